@@ -15,9 +15,14 @@ pub enum ArchiveError {
     /// An object differs from what was uploaded.
     #[error("object {0} is corrupt")]
     Corrupt(String),
+    /// The store lacks the object with the cluster's archive id.
+    #[error(
+        "the store lacks object {0}, so it is not this cluster's archive; correct archive_url or this node's AWS_* variables, or copy the whole archive here"
+    )]
+    WrongLocation(String),
     /// Two copies of a data directory have stored markers under this prefix.
     #[error(
-        "objects are not deleted, because a copy of a data directory has used this archive; give a copied cluster its own archive_url, and once only one cluster uses this one, delete the objects under {0}/"
+        "objects are not deleted, because a copy of a data directory has used this archive, or may have under release 0.1.0; give a copied cluster its own archive_url, and once only one cluster uses this one, delete the objects under {0}/"
     )]
     Shared(String),
     /// A task timed out or could not run, or an object has an unknown format version.

@@ -4,6 +4,9 @@
 //! log. Readers follow that chain, so they never use an object that a deposed leader has left
 //! behind, and they detect any changed byte.
 //!
+//! The archive has the only copy of its records. So a node changes only the store that has the
+//! cluster's [`ArchiveId`], and deletes only objects of its own chains that no copy of the cluster needs.
+//!
 //! No method blocks: each starts a [`Task`] that a sans-I/O service can poll.
 
 mod error;
@@ -17,13 +20,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use gyre_log::Epoch;
 use gyre_log::partition::{ArchivePage, ObjectId, RecordPage, RecordRange};
-use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
@@ -36,6 +40,13 @@ use self::partition::PartitionArchive;
 
 /// The time after which a task fails, so that tasks cannot pile up during an outage.
 const TASK_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Precedes a partition's index in the name of its directory.
+const PARTITION_PREFIX: &str = "partition-";
+
+/// Identifies the archive of one history, at any URL. The store has an object of this name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ArchiveId(pub u64);
 
 /// An operation in progress. Dropping it does not cancel the operation.
 pub struct Task<T>(BoxFuture<'static, Result<T, ArchiveError>>);
@@ -51,7 +62,8 @@ impl<T> Task<T> {
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
     root: Path,
-    own_marker: Option<DirectoryMarker>,
+    /// Only an archive in memory has none.
+    markers: Option<Arc<Markers>>,
     partitions: Mutex<BTreeMap<usize, Arc<PartitionArchive>>>,
     /// Without it, a task runs when it is polled.
     runtime: Option<Runtime>,
@@ -72,10 +84,11 @@ impl Archive {
             .thread_name("archive")
             .enable_all()
             .build()?;
+        let (store, root) = (Arc::new(store), prefix.join(cluster_name));
         Ok(Self {
-            store: Arc::new(store),
-            root: prefix.join(cluster_name),
-            own_marker: None,
+            markers: Some(Arc::new(Markers::new(store.clone(), root.clone(), None))),
+            store,
+            root,
             partitions: Mutex::default(),
             runtime: Some(runtime),
         })
@@ -86,7 +99,7 @@ impl Archive {
         Self {
             store: Arc::new(InMemory::new()),
             root: Path::default(),
-            own_marker: None,
+            markers: None,
             partitions: Mutex::default(),
             runtime: None,
         }
@@ -95,23 +108,65 @@ impl Archive {
     /// Records in the store, in the background, that the directory with `marker` uses the archive.
     #[must_use]
     pub fn with_marker(mut self, marker: Option<DirectoryMarker>) -> Self {
-        self.own_marker = marker;
+        let markers = Arc::new(Markers::new(
+            Arc::clone(&self.store),
+            self.root.clone(),
+            marker,
+        ));
         if let Some(runtime) = &self.runtime {
-            runtime.spawn(self.create_markers().publish_own_marker());
+            runtime.spawn(Arc::clone(&markers).publish_own_marker());
         }
+        self.markers = Some(markers);
         self
+    }
+
+    /// Returns the id of an archive in memory. All nodes share that value, so no id is stored in it.
+    pub fn get_fixed_id(&self) -> Option<ArchiveId> {
+        self.markers.is_none().then_some(ArchiveId(0))
+    }
+
+    /// Stores `id`, so that the cluster can commit it.
+    ///
+    /// The task fails unless most of the `member_count` nodes use this store, and it has those of the
+    /// partitions' `heads` that are not pruned before `first_epoch`.
+    pub fn store_id(
+        &self,
+        id: ArchiveId,
+        member_count: usize,
+        heads: impl IntoIterator<Item = (usize, ObjectId)>,
+        first_epoch: Epoch,
+    ) -> Task<()> {
+        let heads = heads.into_iter();
+        let heads =
+            Vec::from_iter(heads.map(|(partition, head)| (self.get_partition(partition), head)));
+        let (store, markers) = (Arc::clone(&self.store), self.markers.clone());
+        let path = self.build_id_path(id);
+        self.start_task(async move {
+            for (archive, head) in heads {
+                archive.list_ancestors(head, first_epoch).await?;
+            }
+            if let Some(markers) = markers {
+                markers.check_majority(member_count).await?;
+            }
+            store
+                .put(&path, "the id of a Gyre archive\n".into())
+                .await?;
+            Ok(())
+        })
     }
 
     /// Stores `pages` as the object after `previous`, and verifies it by reading it back. Returns
     /// its id and its length in bytes.
     ///
-    /// The task fails if the store lacks `previous`, unless pruning before `first_epoch` covers it.
+    /// The task fails if the store lacks `archive_id`, or a `previous` that pruning before `first_epoch`
+    /// does not cover.
     ///
     /// # Panics
     ///
     /// Panics if `pages` is empty.
     pub fn upload_object(
         &self,
+        archive_id: ArchiveId,
         partition: usize,
         previous: Option<ObjectId>,
         first_epoch: Epoch,
@@ -119,7 +174,11 @@ impl Archive {
     ) -> Task<(ObjectId, u64)> {
         assert!(!pages.is_empty(), "pages of partition {partition} is empty");
         let archive = self.get_partition(partition);
-        self.start_task(async move { archive.upload_object(previous, first_epoch, pages).await })
+        self.start_update(archive_id, async move {
+            archive
+                .upload_object(archive_id, previous, first_epoch, pages)
+                .await
+        })
     }
 
     /// Reads the first page of `range` from the chain of objects that ends with `head`.
@@ -133,26 +192,54 @@ impl Archive {
         self.start_task(async move { archive.read_page(head, range).await })
     }
 
-    /// Deletes the objects that no read from `first_epoch` on needs, and returns their number.
+    /// Deletes the objects of the chain of `head` that no read from `first_epoch` on needs, and returns
+    /// their number.
     ///
-    /// The task fails if a copy of the cluster has used the archive too.
-    pub fn prune_objects(&self, partition: usize, first_epoch: Epoch) -> Task<u64> {
-        let archive = self.get_partition(partition);
-        let markers = self.create_markers();
-        self.start_task(async move {
-            markers.check_exclusive_use().await?;
-            archive.prune_objects(first_epoch).await
+    /// The task fails if the store lacks `archive_id`, or a copy of the cluster has used it too.
+    pub fn prune_objects(
+        &self,
+        archive_id: ArchiveId,
+        partition: usize,
+        head: ObjectId,
+        first_epoch: Epoch,
+    ) -> Task<u64> {
+        let (archive, markers) = (self.get_partition(partition), self.markers.clone());
+        self.start_update(archive_id, async move {
+            let ids = archive.list_pruned_objects(head, first_epoch).await?;
+            if let Some(markers) = markers.filter(|_| !ids.is_empty()) {
+                markers.check_exclusive_use().await?;
+            }
+            archive.delete_objects(&ids).await?;
+            Ok(ids.len() as u64)
         })
     }
 
-    fn create_markers(&self) -> Markers {
-        let store = Arc::clone(&self.store);
-        Markers::new(store, self.root.clone(), self.own_marker.clone())
+    fn build_id_path(&self, id: ArchiveId) -> Path {
+        self.root.clone().join("ids").join(format!("{:016x}", id.0))
+    }
+
+    /// Runs `update` if the store has `id`.
+    fn start_update<T: Send + 'static>(
+        &self,
+        id: ArchiveId,
+        update: impl Future<Output = Result<T, ArchiveError>> + Send + 'static,
+    ) -> Task<T> {
+        let (store, path) = (Arc::clone(&self.store), self.build_id_path(id));
+        let is_fixed = self.get_fixed_id() == Some(id);
+        self.start_task(async move {
+            if !is_fixed && read_object(&*store, &path).await?.is_none() {
+                return Err(ArchiveError::WrongLocation(path.into()));
+            }
+            update.await
+        })
     }
 
     fn get_partition(&self, partition: usize) -> Arc<PartitionArchive> {
         let create_partition = || {
-            let directory = self.root.clone().join(format!("partition-{partition}"));
+            let directory = self
+                .root
+                .clone()
+                .join(format!("{PARTITION_PREFIX}{partition}"));
             Arc::new(PartitionArchive::new(Arc::clone(&self.store), directory))
         };
         let mut partitions = self.partitions.lock();
@@ -180,6 +267,14 @@ impl Drop for Archive {
         if let Some(runtime) = self.runtime.take() {
             runtime.shutdown_background();
         }
+    }
+}
+
+/// Returns the object at `path`, or `None` if there is none.
+async fn read_object(store: &dyn ObjectStore, path: &Path) -> Result<Option<Bytes>, ArchiveError> {
+    match store.get(path).await.map_err(ArchiveError::from) {
+        Err(ArchiveError::Missing(_)) => Ok(None),
+        result => Ok(Some(result?.bytes().await?)),
     }
 }
 

@@ -3,11 +3,12 @@
 use std::os::unix::fs::DirBuilderExt;
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 
-use crate::{ArchiveError, s3};
+use crate::{ArchiveError, read_object, s3};
 
 /// A directory, or `s3://BUCKET[/PREFIX]` with the `AWS_*` environment variables.
 pub struct Location {
@@ -29,7 +30,11 @@ impl Location {
         let path = std::fs::canonicalize(text)?;
         path.read_dir()?;
         Ok(Self {
-            store: Box::new(LocalFileSystem::new_with_prefix(&path)?.with_fsync(true)),
+            store: Box::new(
+                LocalFileSystem::new_with_prefix(&path)?
+                    .with_fsync(true)
+                    .with_automatic_cleanup(true),
+            ),
             name: path.display().to_string(),
         })
     }
@@ -57,15 +62,39 @@ impl Location {
 
     /// Returns the file at the relative `path`, or `None` if there is none.
     pub async fn read_file(&self, path: &str) -> Result<Option<Bytes>, ArchiveError> {
-        match self
-            .store
-            .get(&path.into())
-            .await
-            .map_err(ArchiveError::from)
-        {
-            Err(ArchiveError::Missing(_)) => Ok(None),
-            result => Ok(Some(result?.bytes().await?)),
+        read_object(&*self.store, &path.into()).await
+    }
+
+    /// Writes the file at the relative `path` unless there is one, and returns whether it then holds
+    /// `contents`. So a call can be repeated after an error.
+    pub async fn create_file(&self, path: &str, contents: Bytes) -> Result<bool, ArchiveError> {
+        // The two reads narrow the race on a store that ignores or refuses the condition.
+        if self.read_file(path).await?.is_none() {
+            let (key, payload) = (path.into(), contents.clone().into());
+            match self
+                .store
+                .put_opts(&key, payload, PutMode::Create.into())
+                .await
+            {
+                Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => {}
+                // In a directory, the condition needs a file system with hard links.
+                Err(error)
+                    if !is_url(&self.name) || error.to_string().contains("NotImplemented") =>
+                {
+                    self.write_file(path, contents.clone()).await?;
+                }
+                Err(error) => return Err(error.into()),
+            }
         }
+        Ok(self.read_file(path).await? == Some(contents))
+    }
+
+    /// Deletes all files below the relative `path`.
+    pub async fn delete_directory(&self, path: &str) -> Result<(), ArchiveError> {
+        let paths = self.store.list(Some(&path.into())).map_ok(|it| it.location);
+        let mut results = self.store.delete_stream(paths.boxed());
+        while results.try_next().await?.is_some() {}
+        Ok(())
     }
 
     /// Replaces the file at the relative `path`, atomically and durably.
@@ -77,4 +106,35 @@ impl Location {
 
 fn is_url(text: &str) -> bool {
     text.contains("://")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn exactly_one_of_concurrent_creations_succeeds() {
+        use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+        let config = ThrottleConfig {
+            wait_put_per_call: std::time::Duration::from_millis(5),
+            ..ThrottleConfig::default()
+        };
+        let location = Location {
+            name: "s3://bucket".to_owned(),
+            store: Box::new(ThrottledStore::new(
+                object_store::memory::InMemory::new(),
+                config,
+            )),
+        };
+        let create =
+            async |text: &'static str| location.create_file("a/b", text.into()).await.unwrap();
+        let results = tokio::join!(create("first"), create("second"));
+        assert_ne!(results.0, results.1);
+        assert_eq!((create("first").await, create("second").await), results);
+
+        location.write_file("ab/c", Bytes::new()).await.unwrap();
+        location.delete_directory("a/").await.unwrap();
+        assert!(create("third").await && location.read_file("ab/c").await.unwrap().is_some());
+    }
 }

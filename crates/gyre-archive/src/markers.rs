@@ -1,8 +1,11 @@
 //! Detects that a copy of the cluster uses the same objects.
 //!
 //! A copy has the same id and the same files as the original, so only properties that copying does
-//! not preserve tell them apart. Every node stores a marker with its directory's id and such
-//! properties. Two markers with one id prove a copy, and then no node deletes an object.
+//! not preserve tell them apart. Every node keeps a marker in the store, named by its directory's id
+//! and such properties. Two markers with one id prove a copy, and then no node deletes an object.
+//!
+//! A cloned disk can yield the same name. The contents therefore identify the machine and the
+//! process, and a node that finds another's contents stores them as a second marker.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -11,26 +14,43 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, sleep_until};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::ArchiveError;
+use crate::{ArchiveError, PARTITION_PREFIX, read_object};
 
-const RETRY_DELAY: Duration = Duration::from_secs(3);
+const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// The time from storing a marker to the first deletion, in which a running copy restores its own.
+const DELETION_DELAY: Duration = Duration::from_secs(12);
 
 /// Identifies one instance of a node's data directory.
 #[derive(Clone, Debug)]
 pub struct DirectoryMarker {
     /// The same in all copies of the directory, and different in all other directories.
     pub directory_id: u64,
+    /// Whether the directory is older than `directory_id`, so that its copies may have other ids.
+    pub predates_id: bool,
     /// Text that differs between the copies.
     pub instance: String,
+    /// Identifies the installation of the operating system.
+    pub machine_id: u64,
+    /// Differs in every process.
+    pub process_nonce: u64,
 }
 
-#[derive(Clone)]
+impl DirectoryMarker {
+    fn format_name(&self, instance: &[u8]) -> String {
+        format!("{:016x}-{:016x}", self.directory_id, xxh3_64(instance))
+    }
+}
+
 pub(crate) struct Markers {
     store: Arc<dyn ObjectStore>,
-    prefix: Path,
+    root: Path,
     own_marker: Option<DirectoryMarker>,
+    /// When this process last stored `own_marker`.
+    stored_at: Mutex<Option<Instant>>,
 }
 
 impl Markers {
@@ -41,41 +61,120 @@ impl Markers {
     ) -> Self {
         Self {
             store,
-            prefix: root.join("directories"),
+            root,
             own_marker,
+            stored_at: Mutex::default(),
         }
     }
 
-    /// Retries until the store has this node's marker.
-    pub async fn publish_own_marker(self) {
-        while self.put_own_marker().await.is_err() {
-            tokio::time::sleep(RETRY_DELAY).await;
+    /// Keeps this node's marker in the store. It never returns.
+    pub async fn publish_own_marker(self: Arc<Self>) {
+        loop {
+            // A deletion repeats the call, and reports its error.
+            _ = self.refresh_own_marker().await;
+            sleep(REFRESH_INTERVAL).await;
         }
-    }
-
-    async fn put_own_marker(&self) -> Result<(), ArchiveError> {
-        if let Some(marker) = &self.own_marker {
-            let instance_hash = xxh3_64(marker.instance.as_bytes());
-            let name = format!("{:016x}-{instance_hash:016x}", marker.directory_id);
-            let path = self.prefix.clone().join(name);
-            (self.store.put(&path, marker.instance.clone().into())).await?;
-        }
-        Ok(())
     }
 
     /// Fails if two copies of any data directory have used the archive.
     pub async fn check_exclusive_use(&self) -> Result<(), ArchiveError> {
-        self.put_own_marker().await?;
-        let (mut objects, mut directory_ids) =
-            (self.store.list(Some(&self.prefix)), HashSet::new());
-        while let Some(object) = objects.try_next().await? {
-            let name = object.location.filename().unwrap_or_default();
-            if let Some((directory_id, _)) = name.split_once('-')
-                && !directory_ids.insert(directory_id.to_owned())
-            {
-                return Err(ArchiveError::Shared(self.prefix.to_string()));
+        loop {
+            let deadline = self.refresh_own_marker().await? + DELETION_DELAY;
+            let is_due = Instant::now() >= deadline;
+            let (marker_count, directory_count) = self.count_markers().await?;
+            if marker_count > directory_count {
+                return Err(ArchiveError::Shared(self.build_prefix().to_string()));
+            }
+            if is_due {
+                return Ok(());
+            }
+            sleep_until(deadline).await;
+        }
+    }
+
+    /// Fails unless most of the `member_count` nodes use this store and prefix.
+    pub async fn check_majority(&self, member_count: usize) -> Result<(), ArchiveError> {
+        self.refresh_own_marker().await?;
+        let (_, directory_count) = self.count_markers().await?;
+        if 2 * directory_count > member_count {
+            return Ok(());
+        }
+        Err(ArchiveError::InvalidConfig(format!(
+            "only {directory_count} of {member_count} nodes have reached this node's store; give all nodes the same AWS_* variables"
+        )))
+    }
+
+    fn build_prefix(&self) -> Path {
+        self.root.clone().join("directories")
+    }
+
+    /// Returns the number of markers, and the number of distinct directory ids among them.
+    async fn count_markers(&self) -> Result<(usize, usize), ArchiveError> {
+        let objects = self.store.list(Some(&self.build_prefix()));
+        let objects: Vec<_> = objects.try_collect().await?;
+        let names = objects.iter().filter_map(|it| it.location.filename());
+        let ids = Vec::from_iter(names.filter_map(|name| Some(name.split_once('-')?.0)));
+        Ok((ids.len(), HashSet::<&str>::from_iter(ids).len()))
+    }
+
+    /// Stores this node's marker unless the store has it, and returns when it was stored.
+    async fn refresh_own_marker(&self) -> Result<Instant, ArchiveError> {
+        let marker = self.own_marker.as_ref().ok_or_else(|| {
+            let message = "this node could not identify its data directory; restart it";
+            ArchiveError::InvalidConfig(message.to_owned())
+        })?;
+        let mut stored_at = self.stored_at.lock().await;
+        let instance = marker.instance.as_bytes();
+        let machine_text = format!("{}machine {:016x}\n", marker.instance, marker.machine_id);
+        let contents = format!("{machine_text}process {:016x}\n", marker.process_nonce);
+        let path = self.build_prefix().join(marker.format_name(instance));
+        if let Some(stored) = read_object(&*self.store, &path).await? {
+            let is_foreign = match *stored_at {
+                Some(time) if stored == contents => return Ok(time),
+                Some(_) => true,
+                // Release 0.2.0 stored only `instance`.
+                None => stored != instance && !stored.starts_with(machine_text.as_bytes()),
+            };
+            if is_foreign {
+                self.record_copy(marker, &[b"a clone: ", &stored[..]].concat())
+                    .await?;
             }
         }
+        if marker.predates_id {
+            self.record_possible_copy(marker).await?;
+        }
+        self.store.put(&path, contents.into()).await?;
+        Ok(*stored_at.insert(Instant::now()))
+    }
+
+    async fn record_copy(&self, marker: &DirectoryMarker, text: &[u8]) -> Result<(), ArchiveError> {
+        let path = self.build_prefix().join(marker.format_name(text));
+        self.store.put(&path, text.to_vec().into()).await?;
+        Ok(())
+    }
+
+    /// Presumes that a copy without markers needs the existing objects. This happens once for each
+    /// directory, so that the operator's deletion of the markers lasts.
+    async fn record_possible_copy(&self, marker: &DirectoryMarker) -> Result<(), ArchiveError> {
+        let name = format!("{:016x}", marker.directory_id);
+        let path = self.root.clone().join("upgrades").join(name);
+        if read_object(&*self.store, &path).await?.is_some() {
+            return Ok(());
+        }
+        let prefix = self.root.clone().join(PARTITION_PREFIX);
+        let has_objects = self.store.list(Some(&self.root)).try_any(|object| {
+            std::future::ready(object.location.as_ref().starts_with(prefix.as_ref()))
+        });
+        if has_objects.await? {
+            self.record_copy(marker, b"a possible copy that runs release 0.1.0\n")
+                .await?;
+        }
+        self.store
+            .put(&path, marker.instance.clone().into())
+            .await?;
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;

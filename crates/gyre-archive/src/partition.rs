@@ -1,8 +1,11 @@
 //! The objects of one partition.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use gyre_log::Epoch;
 use gyre_log::partition::{ArchivePage, ObjectId, RecordPage, RecordRange};
@@ -10,10 +13,11 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 
-use crate::ArchiveError;
 use crate::object::{
-    Directory, MAX_DIRECTORY_BYTES, decode_directory, encode_object, format_name, parse_name,
+    Directory, MAX_ANCESTOR_COUNT, MAX_DIRECTORY_BYTES, decode_directory, encode_object,
+    format_name, parse_name,
 };
+use crate::{ArchiveError, ArchiveId};
 
 pub(crate) struct PartitionArchive {
     store: Arc<dyn ObjectStore>,
@@ -22,6 +26,8 @@ pub(crate) struct PartitionArchive {
     chain: futures::lock::Mutex<Vec<ObjectId>>,
     /// The directory of the object that was read last. Reads are mostly sequential.
     last_directory: Mutex<Option<(ObjectId, Arc<Directory>)>>,
+    /// The first objects of a full listing that was interrupted. A long one outlasts a task's timeout.
+    partial_listing: futures::lock::Mutex<Vec<ObjectId>>,
 }
 
 impl PartitionArchive {
@@ -31,6 +37,7 @@ impl PartitionArchive {
             prefix,
             chain: Default::default(),
             last_directory: Mutex::default(),
+            partial_listing: Default::default(),
         }
     }
 
@@ -38,20 +45,35 @@ impl PartitionArchive {
         self.prefix.clone().join(format_name(id))
     }
 
+    /// Returns the hashes that the successor of `head` names, newest first. Fails if the store lacks
+    /// `head`, which is the sign of an incomplete copy, unless pruning before `first_epoch` covers it.
+    pub async fn list_ancestors(
+        &self,
+        head: ObjectId,
+        first_epoch: Epoch,
+    ) -> Result<Vec<u64>, ArchiveError> {
+        let mut hashes = vec![head.hash];
+        if !is_pruned(head, first_epoch) {
+            match self.fetch_directory(head).await {
+                Err(ArchiveError::Corrupt(_)) => hashes.push(head.previous_hash),
+                result => hashes.extend(result?.ancestor_hashes),
+            }
+        }
+        Ok(hashes)
+    }
+
     pub async fn upload_object(
         &self,
+        archive_id: ArchiveId,
         previous: Option<ObjectId>,
         first_epoch: Epoch,
         pages: Vec<ArchivePage>,
     ) -> Result<(ObjectId, u64), ArchiveError> {
-        let mut ancestor_hashes = Vec::from_iter(previous.map(|id| id.hash));
-        if let Some(previous) = previous.filter(|&id| !is_pruned(id, first_epoch)) {
-            match self.fetch_directory(previous).await {
-                Err(ArchiveError::Corrupt(_)) => ancestor_hashes.push(previous.previous_hash),
-                // A leader with another archive_url must not split the chain between two stores.
-                result => ancestor_hashes.extend(result?.ancestor_hashes),
-            }
-        }
+        let ancestor_hashes = match previous {
+            Some(previous) => self.list_ancestors(previous, first_epoch).await?,
+            // With `archive_id` in the first hash, two histories with equal records share no object.
+            None => vec![0, archive_id.0],
+        };
         let (id, bytes) = encode_object(ancestor_hashes, pages);
         let (path, payload) = (self.build_path(id), object_store::PutPayload::from(bytes));
         self.store.put(&path, payload.clone()).await?;
@@ -88,10 +110,7 @@ impl PartitionArchive {
         let entry = (directory.entries.iter()).find(|entry| range.starts_before(entry.end));
         let entry = entry.ok_or_else(create_error)?;
         let path = self.build_path(id);
-        let bytes = self
-            .store
-            .get_range(&path, entry.byte_range.clone())
-            .await?;
+        let bytes = self.read_range(&path, entry.byte_range.clone()).await?;
         let page = entry.decode_page(&bytes);
         let page = page.ok_or_else(|| ArchiveError::Corrupt(path.into()))?;
         page.read_records(range)?.ok_or_else(create_error)
@@ -107,7 +126,10 @@ impl PartitionArchive {
         let last_known = chain.last().copied();
         if last_known.is_none_or(|id| !range.starts_before(id.end) && id.end.index < head.end.index)
         {
-            let stored_ids = self.list_objects(last_known).await?;
+            let stored_ids = match last_known {
+                Some(_) => self.list_objects(last_known).try_collect().await?,
+                None => self.list_all_objects(head).await?,
+            };
             chain.extend(self.follow_chain(head, stored_ids).await?.into_iter().rev());
         }
         let index = chain.partition_point(|id| !range.starts_before(id.end));
@@ -151,39 +173,89 @@ impl PartitionArchive {
 
     async fn fetch_directory(&self, id: ObjectId) -> Result<Directory, ArchiveError> {
         let path = self.build_path(id);
-        decode_directory(
-            id,
-            &self.store.get_range(&path, 0..MAX_DIRECTORY_BYTES).await?,
-        )
+        decode_directory(id, &self.read_range(&path, 0..MAX_DIRECTORY_BYTES).await?)
+    }
+
+    async fn read_range(&self, path: &Path, range: Range<u64>) -> Result<Bytes, ArchiveError> {
+        let result = self.store.get_range(path, range.clone()).await;
+        // The client's error for a range after the object's end is of the same kind as for an outage.
+        if let Err(object_store::Error::Generic { .. }) = result
+            && (self.store.head(path).await).is_ok_and(|object| object.size <= range.start)
+        {
+            return Err(ArchiveError::Corrupt(path.to_string()));
+        }
+        Ok(result?)
     }
 
     /// Returns the stored objects whose names follow that of `after_id`, including those that were
     /// never committed.
-    async fn list_objects(
+    fn list_objects(
         &self,
         after_id: Option<ObjectId>,
-    ) -> Result<Vec<ObjectId>, ArchiveError> {
+    ) -> BoxStream<'static, object_store::Result<ObjectId>> {
         let objects = match after_id {
             Some(id) => (self.store).list_with_offset(Some(&self.prefix), &self.build_path(id)),
             None => self.store.list(Some(&self.prefix)),
         };
         let ids = objects
             .try_filter_map(async |object| Ok(object.location.filename().and_then(parse_name)));
-        Ok(ids.try_collect().await?)
+        ids.boxed()
     }
 
-    pub async fn prune_objects(&self, first_epoch: Epoch) -> Result<u64, ArchiveError> {
-        let ids = self.list_objects(None).await?.into_iter();
-        let pruned_ids = ids.filter(|&id| is_pruned(id, first_epoch));
-        let paths: Vec<_> = pruned_ids.map(|id| Ok(self.build_path(id))).collect();
-        let mut results = self
-            .store
-            .delete_stream(futures::stream::iter(paths).boxed());
-        let mut deleted_count = 0;
-        while results.try_next().await?.is_some() {
-            deleted_count += 1;
+    /// Returns all stored objects. It continues where a failed or dropped call has stopped.
+    async fn list_all_objects(&self, head: ObjectId) -> Result<Vec<ObjectId>, ArchiveError> {
+        let mut first_ids = self.partial_listing.lock().await;
+        let (mut ids, mut later_ids) = (self.list_objects(first_ids.last().copied()), Vec::new());
+        while let Some(id) = ids.try_next().await? {
+            // After `head`, an upload can still add a name before one that has been listed.
+            if id.end.index < head.end.index {
+                first_ids.push(id);
+            } else {
+                later_ids.push(id);
+            }
         }
-        Ok(deleted_count)
+        first_ids.extend(later_ids);
+        Ok(std::mem::take(&mut first_ids))
+    }
+
+    /// Returns the objects before `first_epoch` that belong to the chain of `head`, oldest first.
+    ///
+    /// That includes the branches that deposed leaders have left. Any other object may be the only copy
+    /// of the input of another history with the same cluster id.
+    pub async fn list_pruned_objects(
+        &self,
+        head: ObjectId,
+        first_epoch: Epoch,
+    ) -> Result<Vec<ObjectId>, ArchiveError> {
+        let mut ids = self.list_all_objects(head).await?;
+        let chain = self.follow_chain(head, ids.clone()).await?;
+        let mut own_hashes: HashSet<_> = chain
+            .iter()
+            .flat_map(|id| [id.hash, id.previous_hash])
+            .collect();
+        // The first object of every history has this `previous_hash`.
+        own_hashes.remove(&0);
+        ids.sort_by_key(|id| id.end.index);
+        ids.retain(|id| {
+            if own_hashes.contains(&id.previous_hash) {
+                own_hashes.insert(id.hash);
+            }
+            own_hashes.contains(&id.hash) && is_pruned(*id, first_epoch)
+        });
+        Ok(ids)
+    }
+
+    /// Deletes `ids` in order, so that a failure leaves no gap that the chain cannot lead past.
+    pub async fn delete_objects(&self, ids: &[ObjectId]) -> Result<(), ArchiveError> {
+        let (earlier_ids, last_id) = ids.split_at(ids.len().saturating_sub(1));
+        for chunk in earlier_ids.chunks(MAX_ANCESTOR_COUNT - 1).chain([last_id]) {
+            let paths = Vec::from_iter(chunk.iter().map(|&id| Ok(self.build_path(id))));
+            let mut results = self
+                .store
+                .delete_stream(futures::stream::iter(paths).boxed());
+            while results.try_next().await?.is_some() {}
+        }
+        Ok(())
     }
 }
 

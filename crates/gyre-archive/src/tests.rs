@@ -1,8 +1,9 @@
 use futures::executor::block_on;
 use gyre_log::partition::{LogPosition, SavedRecord};
-use object_store::ObjectStoreExt;
 
 use super::*;
+
+const ARCHIVE_ID: ArchiveId = ArchiveId(0);
 
 fn finish_task<T>(mut task: Task<T>) -> Result<T, ArchiveError> {
     task.take_result().expect("a task in memory never waits")
@@ -28,7 +29,7 @@ fn upload_chain(archive: &Archive, object_count: u64, sealed_at: u64) -> Vec<Obj
     let mut ids: Vec<ObjectId> = Vec::new();
     for number in 0..object_count {
         let pages = [2 * number, 2 * number + 1].map(|epoch| create_page(epoch, sealed_at));
-        let task = archive.upload_object(0, ids.last().copied(), 0, pages.into());
+        let task = archive.upload_object(ARCHIVE_ID, 0, ids.last().copied(), 0, pages.into());
         ids.push(finish_task(task).unwrap().0);
     }
     ids
@@ -106,8 +107,15 @@ fn deleted_objects_are_named_and_hide_no_others() {
 fn placeholder_for_a_deleted_head_lets_uploads_continue() {
     let archive = Archive::create_in_memory();
     let previous = upload_chain(&archive, 3, 1)[2];
-    let upload =
-        || finish_task(archive.upload_object(0, Some(previous), 0, vec![create_page(6, 1)]));
+    let upload = || {
+        finish_task(archive.upload_object(
+            ARCHIVE_ID,
+            0,
+            Some(previous),
+            0,
+            vec![create_page(6, 1)],
+        ))
+    };
     delete_object(&archive, previous);
     assert!(matches!(upload(), Err(ArchiveError::Missing(_))));
     put_object(&archive, previous, b"lost".into());
@@ -138,7 +146,8 @@ fn pruning_keeps_exactly_the_objects_that_later_epochs_need() {
     for first_epoch in 0..8 {
         let archive = Archive::create_in_memory();
         let head = upload_chain(&archive, 4, 1)[3];
-        let deleted_count = finish_task(archive.prune_objects(0, first_epoch)).unwrap();
+        let deleted_count =
+            finish_task(archive.prune_objects(ARCHIVE_ID, 0, head, first_epoch)).unwrap();
         assert_eq!(deleted_count, first_epoch.saturating_sub(1) / 2);
         for epoch in 0..8 {
             let is_retained = deleted_count == 0 || epoch > 2 * deleted_count;
@@ -148,11 +157,95 @@ fn pruning_keeps_exactly_the_objects_that_later_epochs_need() {
 }
 
 #[test]
+fn pruning_deletes_own_branches_and_spares_other_histories() {
+    let archive = Archive::create_in_memory();
+    let other_head = upload_chain(&archive, 3, 1)[2];
+    let ids = upload_chain(&archive, 3, 2);
+    let pages = vec![create_page(2, 2)];
+    finish_task(archive.upload_object(ARCHIVE_ID, 0, Some(ids[0]), 0, pages)).unwrap();
+    let result = finish_task(archive.prune_objects(ARCHIVE_ID, 0, ids[2], 100));
+    assert_eq!(result.unwrap(), 4);
+    assert!((0..6).all(|epoch| read_seal(&archive, other_head, epoch).is_ok()));
+}
+
+#[test]
+fn histories_with_equal_records_share_no_object() {
+    let archive = Archive::create_in_memory();
+    let heads = [1, 2].map(ArchiveId).map(|id| {
+        finish_task(archive.store_id(id, 1, [], 0)).unwrap();
+        let task = archive.upload_object(id, 0, None, 0, vec![create_page(0, 1)]);
+        finish_task(task).unwrap().0
+    });
+    let result = finish_task(archive.prune_objects(ArchiveId(2), 0, heads[1], 100));
+    assert_eq!(result.unwrap(), 1);
+    assert!(read_seal(&archive, heads[0], 0).is_ok());
+}
+
+#[test]
+fn store_without_the_archive_id_is_not_changed() {
+    let (archive, id) = (Archive::create_in_memory(), ArchiveId(7));
+    let head = upload_chain(&archive, 1, 1)[0];
+    let result = finish_task(archive.upload_object(id, 1, None, 0, vec![create_page(0, 1)]));
+    assert!(matches!(result, Err(ArchiveError::WrongLocation(_))));
+    let result = finish_task(archive.prune_objects(id, 0, head, 100));
+    assert!(matches!(result, Err(ArchiveError::WrongLocation(_))));
+}
+
+#[test]
+fn existing_archive_gets_its_id_only_where_its_objects_are() {
+    let archive = Archive::create_in_memory();
+    let heads = [(0, upload_chain(&archive, 1, 1)[0])];
+    let store_id = |archive: &Archive| finish_task(archive.store_id(ArchiveId(7), 1, heads, 0));
+    let result = store_id(&Archive::create_in_memory());
+    assert!(matches!(result, Err(ArchiveError::Missing(_))));
+    store_id(&archive).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn listing_that_outlasts_the_timeout_is_continued() {
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+    let archive = Archive::create_in_memory();
+    let ids = upload_chain(&archive, 20, 1);
+    let config = ThrottleConfig {
+        wait_list_per_entry: TASK_TIMEOUT / 8,
+        ..ThrottleConfig::default()
+    };
+    let store = ThrottledStore::new(Arc::clone(&archive.store), config);
+    let partition = PartitionArchive::new(Arc::new(store), "partition-0".into());
+    let list_objects =
+        || tokio::time::timeout(TASK_TIMEOUT, partition.list_pruned_objects(ids[19], 100));
+    assert!(list_objects().await.is_err() && list_objects().await.is_err());
+    assert_eq!(list_objects().await.unwrap().unwrap(), ids);
+}
+
+#[test]
+fn every_truncation_is_detected() {
+    let (id, object) = object::encode_object(Vec::new(), vec![create_page(0, 1)]);
+    for length in 0..object.len() {
+        let archive = Archive::create_in_memory();
+        put_object(&archive, id, object[..length].to_vec());
+        let result = read_seal(&archive, id, 0);
+        assert!(
+            matches!(result, Err(ArchiveError::Corrupt(_))),
+            "length {length} gave {result:?}"
+        );
+    }
+}
+
+#[test]
 fn upload_to_a_store_without_the_previous_object_fails() {
     let previous = upload_chain(&Archive::create_in_memory(), 1, 1).pop();
     let archive = Archive::create_in_memory();
-    let upload =
-        |first_epoch| archive.upload_object(0, previous, first_epoch, vec![create_page(2, 1)]);
+    let upload = |first_epoch| {
+        archive.upload_object(
+            ARCHIVE_ID,
+            0,
+            previous,
+            first_epoch,
+            vec![create_page(2, 1)],
+        )
+    };
     assert!(matches!(
         finish_task(upload(2)),
         Err(ArchiveError::Missing(_))

@@ -37,6 +37,8 @@ use crate::outdated_data::move_outdated_data;
 const CONFIG_FILE: &str = "node.json";
 const JOB_FILE: &str = "job.toml";
 const MARKER_FILE: &str = "archive-marker";
+/// Starts the [`MARKER_FILE`] of a directory that release 0.1.0 created without one.
+const UPGRADED_MARKER_PREFIX: &str = "upgraded ";
 const OWNER_FILE: &str = "owner";
 const TLS_DIRECTORY: &str = "tls";
 const AUTHORITY_FILE: &str = "authority.pem";
@@ -192,6 +194,9 @@ impl DataDirectory {
             cluster,
             join_view: None,
         };
+        if file_checksums.is_empty() {
+            create_marker_file(path, UPGRADED_MARKER_PREFIX)?;
+        }
         move_outdated_data(path).map_err(attach_path(path))?;
         for name in [gyre_service::input::DIRECTORY, METADATA_DIRECTORY] {
             claim_log_directory(&path.join(name), &config)?;
@@ -228,16 +233,19 @@ impl DataDirectory {
 
     /// Returns what tells this directory from its copies. The first call creates a file.
     pub(crate) fn load_marker(&self) -> Result<DirectoryMarker, DirectoryError> {
-        let path = self.path.join(MARKER_FILE);
-        if !path.exists() {
-            let text = format!("{:032x}\n", rand::random::<u128>());
-            write_private_file(&path, &text).map_err(attach_path(&path))?;
-        }
+        let path = create_marker_file(&self.path, "")?;
         let contents = fs::read(&path).map_err(attach_path(&path))?;
         let metadata = path.metadata().map_err(attach_path(&path))?;
         let birth_time = metadata.created().unwrap_or(UNIX_EPOCH);
         Ok(DirectoryMarker {
             directory_id: xxhash_rust::xxh3::xxh3_64(&contents),
+            predates_id: contents.starts_with(UPGRADED_MARKER_PREFIX.as_bytes()),
+            // Many containers lack the file. The seed keeps its value from being recognized elsewhere.
+            machine_id: xxhash_rust::xxh3::xxh3_64_with_seed(
+                &fs::read("/etc/machine-id").unwrap_or_default(),
+                self.config.cluster.cluster_id.0,
+            ),
+            process_nonce: rand::random(),
             // A copied file has another inode, and a cloned disk usually has another address.
             instance: format!(
                 "peer_address {}, inode {}, birth_time {:?}\n",
@@ -272,6 +280,16 @@ impl DataDirectory {
     pub fn write_checksums(&self) -> Result<(), DirectoryError> {
         write_config_file(&self.path, &self.config, self.credentials.is_some())
     }
+}
+
+/// Returns the path of the [`MARKER_FILE`] in `directory`. A missing one is created with `prefix`.
+fn create_marker_file(directory: &Path, prefix: &str) -> Result<PathBuf, DirectoryError> {
+    let path = directory.join(MARKER_FILE);
+    if !path.exists() {
+        let text = format!("{prefix}{:032x}\n", rand::random::<u128>());
+        write_file(directory, MARKER_FILE, &text)?;
+    }
+    Ok(path)
 }
 
 /// Assigns `directory` to the node of `config`, and fails if it belongs to another.
@@ -439,6 +457,26 @@ mod tests {
         fs::set_permissions(&path, fs::Permissions::from_mode(0o755)).unwrap();
         DataDirectory::open(&path).unwrap();
         assert_eq!(get_mode(&path), 0o700);
+    }
+
+    #[test]
+    fn directory_without_checksums_predates_its_marker_for_good() {
+        for is_first_release in [false, true] {
+            let parent = tempfile::tempdir().unwrap();
+            let path = parent.path();
+            DataDirectory::create(path, &create_config(), "", None).unwrap();
+            if is_first_release {
+                let mut content = read_config_file(path).unwrap();
+                content.file_checksums.clear();
+                write_file(path, CONFIG_FILE, &encode_json(&content)).unwrap();
+            }
+            DataDirectory::open(path)
+                .unwrap()
+                .write_checksums()
+                .unwrap();
+            let marker = DataDirectory::open(path).unwrap().load_marker().unwrap();
+            assert_eq!(marker.predates_id, is_first_release);
+        }
     }
 
     #[test]

@@ -4,16 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_archive::{Archive, ArchiveError, MAX_OBJECT_BYTES, Task};
+use gyre_archive::{Archive, ArchiveError, ArchiveId, MAX_OBJECT_BYTES, Task};
 use gyre_log::partition::{ObjectBuilder, ObjectId, Partitions};
-use gyre_service::control::ClusterView;
+use gyre_service::control::{ClusterSettings, ClusterView};
 use gyre_service::metrics::Metric;
-use gyre_service::{Epoch, Instant, ServiceContext};
+use gyre_service::{Epoch, Instant, Outbox, ServiceContext};
 
-use super::POLL_INTERVAL;
+use super::binding::{ArchiveBinder, get_archive_id};
+use super::{POLL_INTERVAL, RETRY_DELAY};
 
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
-const RETRY_DELAY: Duration = Duration::from_secs(3);
 
 enum Operation {
     Upload(Task<(ObjectId, u64)>),
@@ -34,7 +34,8 @@ struct LedPartition {
 }
 
 pub(crate) struct ArchiveWriter {
-    archive: Arc<Archive>,
+    archive: Option<Arc<Archive>>,
+    binder: ArchiveBinder,
     object_bytes: u64,
     led_partitions: BTreeMap<usize, LedPartition>,
     next_poll_at: Instant,
@@ -44,8 +45,7 @@ pub(crate) struct ArchiveWriter {
 }
 
 impl ArchiveWriter {
-    /// Returns `None` if the node has no archive.
-    pub fn new(context: &ServiceContext) -> Option<Self> {
+    pub fn new(context: &ServiceContext) -> Self {
         let register_counter = |name, help| context.metrics.register_counter(name, help, &[]);
         // The alert rules expect this series on every node.
         let failing_partitions = context.metrics.register_gauge(
@@ -53,8 +53,9 @@ impl ArchiveWriter {
             "Led partitions whose last upload or deletion failed.",
             &[],
         );
-        Some(Self {
-            archive: context.archive.clone()?,
+        Self {
+            archive: context.archive.clone(),
+            binder: ArchiveBinder::new(context),
             object_bytes: (context.settings.archive_object_bytes).clamp(1, MAX_OBJECT_BYTES),
             led_partitions: BTreeMap::new(),
             next_poll_at: Instant::ZERO,
@@ -67,7 +68,7 @@ impl ArchiveWriter {
                 "Archived objects that pruning has deleted.",
             ),
             failing_partitions,
-        })
+        }
     }
 
     /// Advances each partition by one step, and returns when to call it again.
@@ -76,12 +77,26 @@ impl ArchiveWriter {
         now: Instant,
         partitions: &mut Partitions<Ticket>,
         view: &ClusterView,
-    ) -> Instant {
+        outbox: &mut Outbox,
+    ) -> Option<Instant> {
+        let Some(archive) = self.archive.clone() else {
+            let mut settings = view.settings.iter();
+            // With a URL, this node's environment is invalid, so none of its partitions is archived.
+            let has_url = settings.any(|it| !it.get_value(ClusterSettings::ARCHIVE_URL).is_empty());
+            let failing_count = if has_url {
+                partitions.list_archive_heads().len()
+            } else {
+                0
+            };
+            self.failing_partitions.set(failing_count as u64);
+            return None;
+        };
         if now < self.next_poll_at {
-            return self.next_poll_at;
+            return Some(self.next_poll_at);
         }
+        let archive_id = archive.get_fixed_id().or_else(|| get_archive_id(view));
         let mut previous_states = std::mem::take(&mut self.led_partitions);
-        let (mut has_added_records, mut failing_count) = (false, 0);
+        let (mut has_added_records, mut needs_id, mut failing_count) = (false, false, 0);
         for (partition, head) in partitions.list_archive_heads() {
             let mut state = previous_states
                 .remove(&partition)
@@ -104,7 +119,10 @@ impl ArchiveWriter {
                     });
                 }
             } else if state.retry_at.is_none_or(|time| now >= time) {
-                self.start_operation(partition, &mut state, view.get_first_required_input_epoch());
+                if let Some(id) = archive_id {
+                    let first_epoch = view.get_first_required_input_epoch();
+                    self.start_operation(&archive, id, partition, &mut state, first_epoch);
+                }
                 // A worker that restores reads from the seal of the checkpoint's epoch on. One
                 // read per poll keeps the pause of the service short.
                 has_added_records = has_added_records
@@ -112,8 +130,16 @@ impl ArchiveWriter {
                         && (state.builder)
                             .add_records(partitions.groups(), view.checkpoint_epoch().unwrap_or(0));
             }
-            failing_count += u64::from(state.retry_at.is_some());
+            let awaits_id = archive_id.is_none() && (head.is_some() || self.is_object_full(&state));
+            needs_id |= awaits_id;
+            failing_count +=
+                u64::from(state.retry_at.is_some() || awaits_id && self.binder.has_failed());
             self.led_partitions.insert(partition, state);
+        }
+        if needs_id {
+            let heads = (self.led_partitions.iter())
+                .filter_map(|(&partition, state)| Some((partition, state.builder.previous()?)));
+            self.binder.poll(now, &archive, view, heads, outbox);
         }
         self.failing_partitions.set(failing_count);
         let mut states = self.led_partitions.values();
@@ -124,22 +150,32 @@ impl ArchiveWriter {
             } else {
                 IDLE_INTERVAL
             };
-        self.next_poll_at
+        Some(self.next_poll_at)
     }
 
     fn is_object_full(&self, state: &LedPartition) -> bool {
         state.builder.count_bytes() >= self.object_bytes
     }
 
-    fn start_operation(&self, partition: usize, state: &mut LedPartition, first_epoch: Epoch) {
+    fn start_operation(
+        &self,
+        archive: &Archive,
+        id: ArchiveId,
+        partition: usize,
+        state: &mut LedPartition,
+        first_epoch: Epoch,
+    ) {
         let can_upload = self.is_object_full(state);
-        if state.pruned_epoch < first_epoch && !(can_upload && state.has_tried_prune) {
-            let task = self.archive.prune_objects(partition, first_epoch);
+        if let Some(head) = state.builder.previous()
+            && state.pruned_epoch < first_epoch
+            && !(can_upload && state.has_tried_prune)
+        {
+            let task = archive.prune_objects(id, partition, head, first_epoch);
             state.operation = Some(Operation::Prune(task, first_epoch));
             state.has_tried_prune = true;
         } else if can_upload {
             let (previous, pages) = (state.builder.previous(), state.builder.pages().to_vec());
-            let task = (self.archive).upload_object(partition, previous, first_epoch, pages);
+            let task = archive.upload_object(id, partition, previous, first_epoch, pages);
             state.operation = Some(Operation::Upload(task));
             state.has_tried_prune = false;
         }

@@ -18,13 +18,13 @@ use gyre_service::control::{
 };
 use gyre_service::input::{Attempt, ClientKey, LogError, LogMessage, LogRequest, PeerQueue};
 use gyre_service::{
-    Address, Fatal, Instant, Message, NodeId, Notice, Outbox, RateLimiter, Service, ServiceContext,
-    ServiceId,
+    Address, Fatal, Instant, Message, NodeId, Notice, Outbox, RateLimiter, Reply, Service,
+    ServiceContext, ServiceId,
 };
 
 use self::feeds::FeedKey;
 use self::seal_claims::ClaimVote;
-use crate::archive::{ArchiveReader, ArchiveWriter};
+use crate::archive::{ArchiveReader, ArchiveWriter, handle_control_reply};
 use crate::clients::{Action, Clients};
 use crate::feed::PartitionFeed;
 use crate::health::Health;
@@ -61,7 +61,7 @@ pub struct LogService {
     sealer: Sealer,
     claim_votes: BTreeMap<SealClaim, ClaimVote>,
     archive_reader: ArchiveReader<Owner>,
-    archive_writer: Option<ArchiveWriter>,
+    archive_writer: ArchiveWriter,
     health: Health,
     peers: PeerQueue,
     disk_shortage: Option<DiskShortage>,
@@ -313,6 +313,13 @@ impl Service for LogService {
                 ),
                 worker @ ServiceId::Worker(_),
             ) => self.update_feeds(worker, message),
+            (
+                Message::Reply {
+                    reply: Reply::Control(result),
+                    ..
+                },
+                ServiceId::Control,
+            ) => handle_control_reply(self.context.node_id, result, outbox),
             _ => tracing::warn!(%from, "the log service ignored an unexpected message"),
         }
         Ok(())
@@ -352,9 +359,8 @@ impl Service for LogService {
         {
             self.handle_result(now, owner, result, outbox);
         }
-        let writer = self.archive_writer.as_mut();
         let archive_deadline =
-            writer.map(|writer| writer.poll(now, &mut self.partitions, &self.view));
+            (self.archive_writer).poll(now, &mut self.partitions, &self.view, outbox);
         // Local requests and seals are proposed first, so that they share this poll's sync.
         self.router.locate_leaders(now, &self.view, &mut self.peers);
         self.sealer

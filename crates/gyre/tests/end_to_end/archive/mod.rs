@@ -1,6 +1,7 @@
 //! Archiving to an S3-compatible store.
 
 mod copies;
+mod locations;
 mod store;
 
 use std::fs;
@@ -264,7 +265,10 @@ fn backup_in_the_store_is_verified_and_restored() {
     run_backup(&url_option).unwrap();
     assert_refused(&url_option, "already holds a backup");
 
-    let path = "/buckets/logs/backup/partition-0/records-00000001";
+    let mut paths = store.list_files("/buckets/logs/backup").into_keys();
+    let path = &paths
+        .find(|path| path.ends_with("/partition-0/records-00000001"))
+        .unwrap();
     store.move_object(path, "/buckets/logs/moved");
     assert_refused("--verify", "records-00000001 is missing");
     store.move_object("/buckets/logs/moved", path);

@@ -87,7 +87,7 @@ impl ObjectStore {
         assert_eq!(reply.status, 204);
     }
 
-    fn list_files(&self, path: &str) -> BTreeMap<String, u64> {
+    pub fn list_files(&self, path: &str) -> BTreeMap<String, u64> {
         let request = self
             .get_filer()
             .create_request(Method::GET, &format!("{path}/?limit=10000"));

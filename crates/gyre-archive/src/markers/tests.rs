@@ -1,0 +1,113 @@
+use futures::StreamExt;
+use object_store::memory::InMemory;
+
+use super::*;
+
+fn create_marker(process_nonce: u64) -> DirectoryMarker {
+    DirectoryMarker {
+        directory_id: 1,
+        predates_id: false,
+        instance: "inode 1\n".to_owned(),
+        machine_id: 1,
+        process_nonce,
+    }
+}
+
+fn open_markers(store: &Arc<InMemory>, marker: DirectoryMarker) -> Arc<Markers> {
+    Arc::new(Markers::new(store.clone(), "cluster".into(), Some(marker)))
+}
+
+async fn start_node(store: &Arc<InMemory>, marker: DirectoryMarker) -> Arc<Markers> {
+    let markers = open_markers(store, marker);
+    tokio::spawn(Arc::clone(&markers).publish_own_marker());
+    sleep(Duration::from_secs(61)).await;
+    markers
+}
+
+async fn may_delete(markers: &Markers) -> bool {
+    match markers.check_exclusive_use().await {
+        Err(ArchiveError::Shared(_)) => false,
+        result => result.map(|()| true).unwrap(),
+    }
+}
+
+async fn delete_markers(markers: &Markers) {
+    let objects = markers.store.list(Some(&markers.build_prefix()));
+    let paths = objects.map_ok(|object| object.location).boxed();
+    assert!(markers.store.delete_stream(paths).count().await > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_original_is_protected_right_after_its_marker_is_deleted() {
+    let store = Arc::default();
+    let original = start_node(&store, create_marker(1)).await;
+    delete_markers(&original).await;
+    let mut copy = create_marker(2);
+    copy.instance = "inode 2\n".to_owned();
+    assert!(!may_delete(&open_markers(&store, copy)).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn exact_clone_of_a_running_node_is_detected() {
+    let store = Arc::default();
+    let original = start_node(&store, create_marker(1)).await;
+    assert!(!may_delete(&open_markers(&store, create_marker(2))).await);
+    assert!(!may_delete(&original).await);
+    delete_markers(&original).await;
+    assert!(may_delete(&original).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restart_counts_as_a_copy_only_on_another_machine() {
+    let (store, marker) = (Arc::default(), create_marker(1));
+    let markers = open_markers(&store, marker.clone());
+    // This is the marker that release 0.2.0 stored.
+    let result = markers.record_copy(&marker, marker.instance.as_bytes());
+    result.await.unwrap();
+    assert!(may_delete(&markers).await);
+    assert!(may_delete(&open_markers(&store, create_marker(2))).await);
+    let mut clone = create_marker(3);
+    clone.machine_id = 2;
+    assert!(!may_delete(&open_markers(&store, clone)).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn directory_that_predates_its_id_deletes_existing_objects_only_after_a_reset() {
+    let store = Arc::<InMemory>::default();
+    let open_upgraded = |directory_id, process_nonce| {
+        let marker = DirectoryMarker {
+            directory_id,
+            predates_id: true,
+            ..create_marker(process_nonce)
+        };
+        open_markers(&store, marker)
+    };
+    assert!(may_delete(&open_upgraded(1, 1)).await);
+    let path = "cluster/partition-3/object".into();
+    store.put(&path, "records".into()).await.unwrap();
+    assert!(may_delete(&open_upgraded(1, 2)).await);
+    for directory_id in [2, 3] {
+        let markers = open_upgraded(directory_id, 1);
+        assert!(!may_delete(&markers).await);
+        delete_markers(&markers).await;
+        assert!(may_delete(&markers).await);
+        assert!(may_delete(&open_upgraded(directory_id, 2)).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_without_a_marker_deletes_nothing() {
+    let markers = Markers::new(Arc::new(InMemory::new()), Path::default(), None);
+    assert!(markers.check_exclusive_use().await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_of_a_minority_is_refused() {
+    let store = Arc::default();
+    for directory_id in 1..=4 {
+        let mut marker = create_marker(1);
+        marker.directory_id = directory_id;
+        let result = open_markers(&store, marker).check_majority(4).await;
+        assert_eq!(result.is_ok(), directory_id >= 3);
+    }
+}

@@ -1,0 +1,100 @@
+//! Binds the cluster to one archive, whatever URL or endpoint a node has.
+//!
+//! Before the first upload, a node stores an id in the archive and proposes it as a setting. The first
+//! proposal wins, and from then on only a store that has that id is changed.
+
+use gyre_archive::{Archive, ArchiveId, Task};
+use gyre_log::partition::ObjectId;
+use gyre_service::control::{
+    AdminCommand, ClusterView, ControlMessage, ControlReply, ControlRequest, ControlResult,
+};
+use gyre_service::{Address, Instant, NodeId, Outbox, RequestId, ServiceContext};
+
+use super::RETRY_DELAY;
+
+/// The key of the setting, which no operator can change.
+const ARCHIVE_ID_KEY: &str = "archive_id";
+
+/// Returns the id of the archive that the cluster is bound to.
+pub(super) fn get_archive_id(view: &ClusterView) -> Option<ArchiveId> {
+    let value = view.settings.as_ref()?.get_value(ARCHIVE_ID_KEY);
+    value.parse().ok().map(ArchiveId)
+}
+
+/// Continues a proposal of `node`. Its outcome arrives as a view, and a failed one is repeated.
+pub(crate) fn handle_control_reply(node: NodeId, result: ControlResult, outbox: &mut Outbox) {
+    if let Ok(ControlReply::Ticket(ticket)) = result {
+        send_request(node, ControlRequest::RedeemTicket(ticket), outbox);
+    }
+}
+
+fn send_request(node: NodeId, request: ControlRequest, outbox: &mut Outbox) {
+    let message = ControlMessage::Request {
+        request_id: RequestId(0),
+        request,
+    };
+    outbox.send(Address::control(node), message);
+}
+
+/// One node's attempts to bind a cluster that has no archive id.
+pub(super) struct ArchiveBinder {
+    node: NodeId,
+    incarnation: u64,
+    /// The task that stores an id, and the command that then commits it.
+    attempt: Option<(Task<()>, AdminCommand)>,
+    retry_at: Instant,
+    has_failed: bool,
+}
+
+impl ArchiveBinder {
+    pub fn new(context: &ServiceContext) -> Self {
+        Self {
+            node: context.node_id,
+            incarnation: context.incarnation,
+            attempt: None,
+            retry_at: Instant::ZERO,
+            has_failed: false,
+        }
+    }
+
+    /// Returns whether the last attempt could not store an id.
+    pub fn has_failed(&self) -> bool {
+        self.has_failed
+    }
+
+    /// Starts or continues an attempt. `heads` are the last objects of the led partitions.
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        archive: &Archive,
+        view: &ClusterView,
+        heads: impl Iterator<Item = (usize, ObjectId)>,
+        outbox: &mut Outbox,
+    ) {
+        if let Some((task, command)) = &mut self.attempt {
+            let Some(result) = task.take_result() else {
+                return;
+            };
+            let request = ControlRequest::Administer(command.clone());
+            (self.attempt, self.retry_at) = (None, now + RETRY_DELAY);
+            self.has_failed = result.is_err();
+            match result {
+                Ok(()) => send_request(self.node, request, outbox),
+                Err(error) => tracing::warn!(%error, "cannot update the archive"),
+            }
+        } else if let Some(settings) = view.settings.as_ref().filter(|_| now >= self.retry_at) {
+            // Another endpoint implies another process, and another URL another version. So an id that
+            // a failed attempt has left in a store is never committed for a different store.
+            let id = ArchiveId(self.incarnation.wrapping_add(settings.version));
+            let member_count = view.next_node_id as usize - view.removed_nodes().count();
+            let first_epoch = view.get_first_required_input_epoch();
+            let command = AdminCommand::ChangeSetting {
+                key: ARCHIVE_ID_KEY.to_owned(),
+                value: id.0.to_string(),
+                settings_version: settings.version,
+            };
+            let task = archive.store_id(id, member_count, heads, first_epoch);
+            self.attempt = Some((task, command));
+        }
+    }
+}

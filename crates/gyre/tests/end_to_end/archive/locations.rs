@@ -1,0 +1,73 @@
+//! Nodes whose URL or environment does not lead to the cluster's archive.
+
+use std::path::Path;
+
+use super::{advance_checkpoint, complete_epochs, generate_topic, start_cluster_with_options};
+use crate::support::*;
+
+const OPTIONS: &str = "--set archive_object_bytes=300000 --set checkpoint_interval=1ms";
+
+fn count_objects(directory: &Path) -> usize {
+    let paths = list_files(directory).into_iter();
+    paths
+        .filter(|path| path.to_string_lossy().contains("/partition-"))
+        .count()
+}
+
+fn count_failing_partitions(cluster: &Cluster) -> u64 {
+    cluster.sum_metric(3, "gyre_archive_failing_partitions")
+}
+
+#[test]
+fn first_object_of_a_partition_goes_only_to_the_archive_or_its_copy() {
+    let directory = tempfile::tempdir().unwrap();
+    let bucket = Bucket::serve(directory.path().to_owned());
+    let cluster = start_cluster_with_options(&format!("{OPTIONS} {}", bucket.variables));
+    let api = cluster.get_api(0);
+    let [first_path, second_path] = ["first", "second"].map(|name| directory.path().join(name));
+    std::fs::create_dir(&second_path).unwrap();
+    cluster.run_client(0, "settings set archive_url s3://logs/first");
+    complete_epochs(&api, 1);
+    wait_until("an object of partition 0", || {
+        advance_checkpoint(&api);
+        cluster.sum_metric(3, "gyre_archive_uploaded_bytes_total") > 0
+    });
+
+    cluster.run_client(0, "settings set archive_url s3://logs/second");
+    wait_until("every node's marker", || {
+        list_files(&second_path).len() >= 3
+    });
+    let event = serde_json::json!({"type": "message", "source": 1, "topics": [generate_topic(0)]});
+    let (path, body) = (
+        "/v1/events?producer=p@1&sequence=0",
+        format!("{event}\n").repeat(2000),
+    );
+    wait_until("a receipt", || api.post(path, &body).status == 200);
+    wait_until("the refusal to upload", || {
+        advance_checkpoint(&api);
+        assert_eq!(count_objects(&second_path), 0);
+        count_failing_partitions(&cluster) > 0
+    });
+
+    let mut command = std::process::Command::new("cp");
+    command.arg("-rnT").args([&first_path, &second_path]);
+    command.status().unwrap();
+    wait_until("an object of partition 1", || {
+        count_objects(&second_path) > count_objects(&first_path)
+    });
+}
+
+#[test]
+fn partitions_of_a_node_with_an_invalid_environment_count_as_failing() {
+    let directory = tempfile::tempdir().unwrap();
+    let bucket = Bucket::serve(directory.path().to_owned());
+    let cluster = start_cluster_with_options(&bucket.up_options);
+    let api = cluster.get_api(0);
+    api.wait_until_healthy(3);
+    assert_eq!(count_failing_partitions(&cluster), 0);
+    cluster.kill_node(2);
+    // The node then refuses its endpoint, as it refuses to run a client without keys.
+    let _node = cluster.spawn_node(2, &format!("{} AWS_ALLOW_HTTP=false", bucket.variables));
+    cluster.get_api(2).wait_until_ready();
+    wait_until("the gauge", || count_failing_partitions(&cluster) > 0);
+}
