@@ -75,11 +75,13 @@ impl RetainedHistory {
 
     /// Returns the history for a copy with the summaries through `complete_epoch` and the sealed
     /// epochs before `open_epoch`, or `None` if it depends on later ones.
-    pub fn truncate(mut self, complete_epoch: Epoch, open_epoch: Epoch) -> Option<Self> {
-        self.pins.retain(|&epoch| epoch <= complete_epoch);
-        let is_covered = self.oldest_epoch.max(self.first_exact_epoch) <= complete_epoch
+    pub fn truncate(mut self, complete_epoch: Option<Epoch>, open_epoch: Epoch) -> Option<Self> {
+        let next_epoch = complete_epoch.map_or(0, |epoch| epoch + 1);
+        self.pins.retain(|&epoch| epoch < next_epoch);
+        let is_covered = self.oldest_epoch.max(self.first_exact_epoch)
+            <= complete_epoch.unwrap_or(0)
             && (self.input_snapshot).is_none_or(|it| *it.get_part_epochs().end() < open_epoch)
-            && (self.job_versions.iter()).all(|it| it.first_epoch <= complete_epoch + 1);
+            && (self.job_versions.iter()).all(|it| it.first_epoch <= next_epoch);
         is_covered.then_some(self)
     }
 

@@ -25,8 +25,8 @@ const COMPLETION_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct HistoryDescription {
     /// The node's release, which determines the formats of the other replies.
     pub software_version: String,
-    /// The latest complete epoch.
-    pub complete_epoch: Epoch,
+    /// The latest complete epoch, if there is one.
+    pub complete_epoch: Option<Epoch>,
     /// The retained epochs, as of `complete_epoch` or later.
     pub history: RetainedHistory,
     /// The settings that an operator can change.
@@ -82,7 +82,7 @@ pub(super) async fn describe_history(
         server.epochs.wait_until_announced(epoch),
     )
     .await;
-    let complete_epoch = server.epochs.get_latest(false).await?.epoch;
+    let complete_epoch = server.node.get_latest(false).await?.map(|it| it.epoch);
     let mut settings = server.node.read_cluster_settings().await?.values.clone();
     settings.retain(|key, _| CHANGEABLE_KEYS.contains(&key.as_str()));
     Ok(Json(HistoryDescription {

@@ -34,13 +34,7 @@ pub(super) async fn create_backup(
 ) -> Result<Backup> {
     let mut is_reserved = false;
     for _ in 0..MAX_ATTEMPT_COUNT {
-        let download = Download {
-            client,
-            permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
-            max_bytes_per_second,
-            next_request_at: Mutex::new(Instant::now()),
-            bar: create_progress_bar("Copying"),
-        };
+        let download = Download::new(client, max_bytes_per_second);
         let Some((manifest, states)) = download.capture_cluster().await? else {
             continue;
         };
@@ -57,6 +51,7 @@ pub(super) async fn create_backup(
                     if error.downcast_ref().and_then(ClientError::code)
                         == Some(ErrorCode::EpochPruned) =>
                 {
+                    backup.discard_files().await;
                     continue;
                 }
                 result => result?,
@@ -81,7 +76,17 @@ struct Download<'a> {
     bar: ProgressBar,
 }
 
-impl Download<'_> {
+impl<'a> Download<'a> {
+    fn new(client: &'a Client, max_bytes_per_second: u64) -> Self {
+        Self {
+            client,
+            permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
+            max_bytes_per_second,
+            next_request_at: Mutex::new(Instant::now()),
+            bar: create_progress_bar("Copying"),
+        }
+    }
+
     /// Chooses where the backup ends. Returns `None` if the retained history has changed meanwhile.
     async fn capture_cluster(&self) -> Result<Option<(Manifest, Vec<CapturedState>)>> {
         let ClusterDescription {
@@ -105,15 +110,17 @@ impl Download<'_> {
             "the cluster runs release {:?}; make the backup with that release",
             description.software_version
         );
-        let complete_epoch = description.complete_epoch.min(open_epoch - 1);
+        let complete_epoch = description.complete_epoch.min(Some(open_epoch - 1));
         let history =
             (description.history.truncate(complete_epoch, open_epoch)).filter(|history| {
                 states
                     .iter()
                     .all(|it| it.open_epoch >= history.first_log_epoch)
             });
+        let backup_id: u64 = rand::random();
         let manifest = history.map(|history| Manifest {
-            backup_id: rand::random(),
+            backup_id,
+            path_prefix: format!("{backup_id:016x}/"),
             cluster,
             job_file,
             settings: description.settings,
@@ -132,7 +139,7 @@ impl Download<'_> {
             backup.manifest.history.first_summary_epoch,
             backup.manifest.complete_epoch,
         );
-        while epoch <= last_epoch {
+        while let Some(last_epoch) = last_epoch.filter(|&it| epoch <= it) {
             let path = format!("/v1/backup/summaries?from_epoch={epoch}&to_epoch={last_epoch}");
             let summaries: Vec<EncodedSummary> = self.fetch_value(self.client, &path).await?;
             ensure!(
@@ -197,8 +204,10 @@ impl Download<'_> {
     }
 
     async fn fetch_value<T: DeserializeOwned>(&self, client: &Client, path: &str) -> Result<T> {
-        let _permit = self.permits.acquire().await?;
+        let permit = self.permits.acquire().await?;
         let bytes = client.get_bytes(path).await?;
+        // The rate limit must not delay another stream's first page, which pruning reaches first.
+        drop(permit);
         let duration =
             Duration::from_secs_f64(bytes.len() as f64 / self.max_bytes_per_second as f64);
         let deadline = {
@@ -208,5 +217,33 @@ impl Download<'_> {
         };
         sleep_until(deadline).await;
         Ok(postcard::from_bytes(&bytes)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gyre_client::ClientConfig;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn rate_limit_delays_no_first_request() {
+        let stream_count = 2 * MAX_CONCURRENT_REQUESTS;
+        let (sender, mut request_count) = tokio::sync::watch::channel(0);
+        let router = axum::Router::new().fallback(async move || {
+            sender.send_modify(|count| *count += 1);
+            vec![0_u8; 3600]
+        });
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, router).into_future());
+        let client = Client::new(ClientConfig::new([url])).unwrap();
+        let download = Download::new(&client, 1);
+        let requests = (0..stream_count).map(|_| download.fetch_value::<u8>(&client, "/page"));
+        tokio::select! {
+            _ = request_count.wait_for(|&count| count >= stream_count) => {}
+            result = try_join_all(requests) => panic!("the rate limit was ignored: {result:?}"),
+            () = sleep(Duration::from_secs(60)) => panic!("a first request waits for the rate limit"),
+        }
     }
 }

@@ -3,6 +3,9 @@
 //! Each is one checksummed frame: the format's header, and LZ4-compressed content. A stream is a
 //! directory of numbered files whose content starts with the backup's id and the file's own path.
 //! The manifest counts them. It is written last, so a backup without one is unfinished.
+//!
+//! The streams of each attempt have their own parent directory, so that a write which the store applies
+//! late cannot replace a file of another attempt.
 
 use std::fmt;
 use std::time::Duration;
@@ -23,10 +26,10 @@ use tokio::task::spawn_blocking;
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYRE_BAK",
-    version: 1,
+    version: 2,
 };
 const MANIFEST_PATH: &str = "manifest";
-/// An empty file that keeps a second command from overwriting the files of a running one.
+/// A file with a random number, which reserves the location for one command.
 const MARKER_PATH: &str = "started";
 const MAX_CONCURRENT_READS: usize = 8;
 
@@ -39,14 +42,17 @@ const RETRY_DELAYS: [u64; 4] = [1, 2, 4, 8];
 pub(super) struct Manifest {
     /// A random number that every other file repeats.
     pub backup_id: u64,
+    /// Precedes the path of every stream's file. It is empty in version 1.
+    #[serde(default)]
+    pub path_prefix: String,
     /// The configuration of the original cluster.
     pub cluster: ClusterConfig,
     /// The job file with which that was created.
     pub job_file: String,
     pub settings: SettingValues,
     pub history: RetainedHistory,
-    /// The epoch of the last summary.
-    pub complete_epoch: Epoch,
+    /// The epoch of the last summary, if there is one.
+    pub complete_epoch: Option<Epoch>,
     /// The epoch that is open in every partition.
     pub open_epoch: Epoch,
     /// The number of files of each stream.
@@ -68,11 +74,15 @@ pub(super) enum BackupStream {
 }
 
 impl BackupStream {
-    fn format_path(self, file_index: u64) -> String {
+    fn format_path(self, prefix: &str, file_index: u64) -> String {
         match self {
-            Self::Summaries => format!("summaries/{file_index:08}"),
-            Self::Records(partition) => format!("partition-{partition}/records-{file_index:08}"),
-            Self::State(partition) => format!("partition-{partition}/state-{file_index:08}"),
+            Self::Summaries => format!("{prefix}summaries/{file_index:08}"),
+            Self::Records(partition) => {
+                format!("{prefix}partition-{partition}/records-{file_index:08}")
+            }
+            Self::State(partition) => {
+                format!("{prefix}partition-{partition}/state-{file_index:08}")
+            }
         }
     }
 }
@@ -94,17 +104,24 @@ async fn retry_request<T>(send_request: impl AsyncFn() -> Result<T, ArchiveError
     Ok(send_request().await?)
 }
 
+fn encode_file(content: &[u8]) -> Bytes {
+    let mut bytes = Vec::new();
+    append_frame_with(&mut bytes, |buffer| {
+        FORMAT.append_header(buffer);
+        buffer.extend(lz4_flex::block::compress_prepend_size(content));
+    });
+    bytes.into()
+}
+
 async fn write_file(location: &Location, path: &str, content: Vec<u8>) -> Result<()> {
-    let encode_file = move || {
-        let mut bytes = Vec::new();
-        append_frame_with(&mut bytes, |buffer| {
-            FORMAT.append_header(buffer);
-            buffer.extend(lz4_flex::block::compress_prepend_size(&content));
-        });
-        Bytes::from(bytes)
-    };
-    let bytes = spawn_blocking(encode_file).await?;
+    let bytes = spawn_blocking(move || encode_file(&content)).await?;
     let result = retry_request(async || location.write_file(path, bytes.clone()).await).await;
+    result.with_context(|| format!("cannot write {}/{path}", location.name()))
+}
+
+/// Returns whether the file at `path` holds `bytes` afterwards. An existing one is not replaced.
+async fn create_file(location: &Location, path: &str, bytes: Bytes) -> Result<bool> {
+    let result = retry_request(async || location.create_file(path, bytes.clone()).await).await;
     result.with_context(|| format!("cannot write {}/{path}", location.name()))
 }
 
@@ -118,7 +135,7 @@ async fn read_file(location: &Location, path: &str) -> Result<Option<Vec<u8>>> {
         let description = format!("{name} is damaged; copy it again, or use another backup");
         let (payload, rest) = split_frame(&bytes).context(description.clone())?;
         ensure!(rest.is_empty(), "{description}: it has trailing bytes");
-        let content = FORMAT.strip_header(name.as_ref(), payload)?;
+        let content = FORMAT.strip_compatible_header(1, name.as_ref(), payload)?;
         lz4_flex::block::decompress_size_prepended(content).context(description)
     };
     spawn_blocking(decode_file).await?.map(Some)
@@ -165,7 +182,9 @@ impl StreamWriter<'_> {
     async fn flush_items(&mut self) -> Result<()> {
         let file = StreamFile {
             backup_id: self.backup.manifest.backup_id,
-            path: self.stream.format_path(self.file_count),
+            path: self
+                .stream
+                .format_path(&self.backup.manifest.path_prefix, self.file_count),
             items: std::mem::take(&mut self.items),
         };
         (self.file_count, self.buffered_bytes) = (self.file_count + 1, 0);
@@ -190,29 +209,42 @@ impl Backup {
     pub(super) async fn reserve_location(&self) -> Result<()> {
         let (location, name) = (&self.location, self.location.name());
         ensure!(
-            location.read_file(MANIFEST_PATH).await?.is_none(),
+            retry_request(async || location.read_file(MANIFEST_PATH).await)
+                .await?
+                .is_none(),
             "{name} already holds a backup; choose another location"
         );
+        let contents = format!("{:016x}\n", self.manifest.backup_id);
         ensure!(
-            location.read_file(MARKER_PATH).await?.is_none(),
+            create_file(location, MARKER_PATH, contents.into()).await?,
             "{name} holds a backup that is running or was interrupted; delete it, or choose another location"
         );
-        Ok(location.write_file(MARKER_PATH, Bytes::new()).await?)
+        Ok(())
+    }
+
+    /// Deletes the files of an attempt that will not be committed.
+    pub(super) async fn discard_files(self) {
+        // A file that remains only takes space, and the credentials need not permit deletion.
+        _ = self
+            .location
+            .delete_directory(&self.manifest.path_prefix)
+            .await;
     }
 
     /// Reads the files back, and then marks the backup as finished.
     pub(super) async fn commit(&self) -> Result<()> {
         self.verify_files().await?;
-        write_file(
-            &self.location,
-            MANIFEST_PATH,
-            serde_json::to_vec(&self.manifest)?,
-        )
-        .await
+        let bytes = encode_file(&serde_json::to_vec(&self.manifest)?);
+        ensure!(
+            create_file(&self.location, MANIFEST_PATH, bytes).await?,
+            "another command has written a backup to {} meanwhile; choose another location",
+            self.location.name()
+        );
+        Ok(())
     }
 
     /// Reads the manifest at the location `text`.
-    pub(super) async fn open(text: &str) -> Result<Self> {
+    pub async fn open(text: &str) -> Result<Self> {
         let location = Location::open(text).context("cannot open the backup's location")?;
         let name = location.name();
         let content = read_file(&location, MANIFEST_PATH).await?.with_context(|| {
@@ -228,6 +260,11 @@ impl Backup {
         let backup = Self::open(text).await?;
         backup.verify_files().await?;
         Ok(backup)
+    }
+
+    /// Returns the random number that identifies the backup at any location.
+    pub fn get_id(&self) -> u64 {
+        self.manifest.backup_id
     }
 
     pub(super) fn create_writer(&self, stream: BackupStream) -> StreamWriter<'_> {
@@ -266,7 +303,9 @@ impl Backup {
     ) -> Result<()> {
         let paths = (self.manifest.file_counts.iter())
             .filter(|(stream, _)| is_selected(*stream))
-            .flat_map(|&(stream, count)| (0..count).map(move |index| stream.format_path(index)));
+            .flat_map(|&(stream, count)| {
+                (0..count).map(move |index| stream.format_path(&self.manifest.path_prefix, index))
+            });
         let mut files = stream::iter(paths)
             .map(|path| self.read_items(path))
             .buffered(MAX_CONCURRENT_READS);
@@ -292,12 +331,17 @@ impl Backup {
 impl fmt::Display for Backup {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let manifest = &self.manifest;
+        let complete_epochs = match manifest.complete_epoch {
+            Some(epoch) => format!(
+                "complete epochs {} to {epoch}",
+                manifest.history.oldest_epoch
+            ),
+            None => "no complete epoch".to_owned(),
+        };
         write!(
             formatter,
-            "the backup in {}: complete epochs {} to {}, open epoch {}, {} before compression",
+            "the backup in {}: {complete_epochs}, open epoch {}, {} before compression",
             self.location.name(),
-            manifest.history.oldest_epoch,
-            manifest.complete_epoch,
             manifest.open_epoch,
             HumanBytes(manifest.byte_count)
         )

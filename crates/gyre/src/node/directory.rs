@@ -175,6 +175,21 @@ fn read_server_file(directory: &DataDirectory) -> Result<ServerFile> {
     )
 }
 
+/// Fails if `bundle` restores a backup, but the existing directory at `path` belongs to another cluster.
+pub fn check_restore_destination(path: &Path, bundle: &Bundle) -> Result<()> {
+    // A restart does not need the bundle.
+    if let Ok(config) = bundle.read_bootstrap_config()
+        && config.server.pending_import.is_some()
+    {
+        ensure!(
+            DataDirectory::read_cluster_config(path)?.cluster_id == config.cluster.cluster_id,
+            "--data-dir {} holds a node of another cluster than --bundle, so nothing was restored; choose an empty one",
+            path.display()
+        );
+    }
+    Ok(())
+}
+
 /// Imports the backup that `server` names, if any, from `location` or else from its original one.
 /// An interrupted call can be repeated.
 pub async fn complete_import(

@@ -140,6 +140,8 @@ impl NodeCommand {
                 };
                 directory::create_from_bundle(&self.data_dir, &bundle, id)?;
             }
+        } else if let Some(bundle) = self.bundle.as_deref().map(Bundle) {
+            directory::check_restore_destination(&self.data_dir, &bundle)?;
         }
         let (directory, mut server) = open_data_directory(&self.data_dir).await?;
         complete_import(&directory, &mut server, self.backup.as_deref()).await?;

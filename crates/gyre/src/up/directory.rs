@@ -47,6 +47,16 @@ struct State {
     layout: Layout,
     /// Whether the input files of `gyre up` have been saved in full.
     is_loaded: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    restored_backup: Option<RestoredBackup>,
+}
+
+/// The backup from which the cluster was created.
+#[derive(Serialize, Deserialize)]
+struct RestoredBackup {
+    /// The value of `--restore`.
+    location: String,
+    backup_id: u64,
 }
 
 /// A cluster's directory, locked against a second `gyre up`.
@@ -95,7 +105,9 @@ impl ClusterDirectory {
             }
             return Ok(None);
         }
-        let State { layout, is_loaded } = read_json(&state_path)?;
+        let State {
+            layout, is_loaded, ..
+        } = read_json(&state_path)?;
         if is_loaded {
             // This adds the checksum that release 0.1.0 did not store. A full disk only postpones it.
             _ = self.mark_loaded(layout);
@@ -174,6 +186,7 @@ impl ClusterDirectory {
             &State {
                 layout,
                 is_loaded: false,
+                restored_backup: None,
             },
         )?;
         for (index, initial_member) in bootstrap_config.cluster.initial_members.iter().enumerate() {
@@ -186,7 +199,7 @@ impl ClusterDirectory {
         Ok(())
     }
 
-    /// Creates the data directories from the backup at `location`, unless there are any.
+    /// Creates the data directories from the backup at `location`, unless an earlier call has.
     pub async fn restore_cluster(
         &self,
         application: &Application,
@@ -196,7 +209,7 @@ impl ClusterDirectory {
         location: &str,
     ) -> Result<()> {
         if !self.list_node_indexes(0)?.is_empty() {
-            return Ok(());
+            return self.check_restored_backup(location).await;
         }
         let backup = Backup::open_and_verify(location).await?;
         print_outcome(format_args!("Restoring {backup}."))?;
@@ -211,18 +224,46 @@ impl ClusterDirectory {
             let (directory, mut server) = open_data_directory(&self.get_node_path(index)).await?;
             complete_import(&directory, &mut server, None).await?;
         }
-        self.mark_loaded(layout)
+        let state = State {
+            layout,
+            is_loaded: true,
+            restored_backup: Some(RestoredBackup {
+                location: location.to_owned(),
+                backup_id: backup.get_id(),
+            }),
+        };
+        write_json(&self.path.join(STATE_FILE), &state)
+    }
+
+    /// Fails unless the existing cluster was created from the backup at `location`.
+    async fn check_restored_backup(&self, location: &str) -> Result<()> {
+        let state: State = read_json(&self.path.join(STATE_FILE))?;
+        let is_restored = match state.restored_backup {
+            Some(restored) => match Backup::open(location).await {
+                Ok(backup) => backup.get_id() == restored.backup_id,
+                // A restart does not need the backup.
+                Err(_) if location == restored.location => true,
+                Err(error) => return Err(error),
+            },
+            None => false,
+        };
+        ensure!(
+            is_restored,
+            "--data-dir {} already holds a cluster, so nothing was restored; choose an empty one, or omit --restore to restart that cluster",
+            self.path.display()
+        );
+        Ok(())
     }
 
     /// Records that the input files are saved in full. It must precede the seal of epoch 0.
     pub fn mark_loaded(&self, layout: Layout) -> Result<()> {
-        write_json(
-            &self.path.join(STATE_FILE),
-            &State {
-                layout,
-                is_loaded: true,
-            },
-        )
+        let path = self.path.join(STATE_FILE);
+        let state = State {
+            layout,
+            is_loaded: true,
+            ..read_json(&path)?
+        };
+        write_json(&path, &state)
     }
 
     /// Returns the indexes of the first `node_count` nodes and of those added later, in order.

@@ -70,7 +70,7 @@ pub struct UpCommand {
     /// Keep epoch 0 open for `gyre load --initial` until `gyre load --finish`
     #[arg(long, conflicts_with = "demo")]
     await_load: bool,
-    /// Create the cluster from the backup in this directory or s3://BUCKET/PREFIX. A restart ignores it
+    /// Create the cluster from the backup in this directory or s3://BUCKET/PREFIX. A restart may repeat it
     #[arg(long, value_name = "LOCATION", conflicts_with_all = ["edges", "seeds", "demo", "await_load", "job"])]
     restore: Option<String>,
     /// With --upgrade, do not ask before earlier epochs come to depend on the former binary

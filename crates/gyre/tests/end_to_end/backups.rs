@@ -238,7 +238,10 @@ fn incomplete_or_damaged_backup_is_refused() {
         "partition-5/records-00000000",
         "partition-0/state-00000000",
     ] {
-        let path = cluster.path().join("first").join(name);
+        let [path, second_path] = ["first", "second"].map(|backup| {
+            let mut paths = list_files(&cluster.path().join(backup)).into_iter();
+            paths.find(|path| path.ends_with(name)).unwrap()
+        });
         let contents = fs::read(&path).unwrap();
         let mut flipped = contents.clone();
         flipped[contents.len() / 2] ^= 1;
@@ -251,8 +254,12 @@ fn incomplete_or_damaged_backup_is_refused() {
             fs::write(&path, damaged).unwrap();
             assert_refused(&format!("{name} is damaged"));
         }
-        fs::copy(cluster.path().join("second").join(name), &path).unwrap();
-        assert_refused("belongs to another backup");
+        fs::copy(second_path, &path).unwrap();
+        assert_refused(if name == "manifest" {
+            "is missing"
+        } else {
+            "belongs to another backup"
+        });
         crate::formats::write_unknown_version(&path, "GYRE_BAK").unwrap();
         assert_refused("has format version 99");
         fs::remove_file(&path).unwrap();
@@ -267,6 +274,86 @@ fn incomplete_or_damaged_backup_is_refused() {
     fs::remove_file(cluster.path().join("first/manifest")).unwrap();
     let message = run_gyre(cluster.path(), &arguments).unwrap_err();
     assert!(message.contains("running or was interrupted"), "{message}");
+}
+
+#[test]
+fn late_writes_of_another_attempt_leave_a_backup_valid() {
+    let cluster = Cluster::start_worked_example();
+    cluster.run_client(0, "backup first");
+    cluster.run_client(0, "backup second");
+    fs::remove_file(cluster.path().join("second/manifest")).unwrap();
+    let mut command = std::process::Command::new("cp");
+    command
+        .current_dir(cluster.path())
+        .args(["-rT", "second", "first"]);
+    assert!(command.status().unwrap().success());
+    run_gyre(cluster.path(), "backup --verify first").unwrap();
+}
+
+#[test]
+fn restore_into_the_directory_of_another_cluster_is_refused() {
+    let cluster = Cluster::start_worked_example();
+    let path = cluster.path().join("backup");
+    cluster.run_client(0, "backup backup");
+    let mut restored = Cluster::start_with_files(1, &[], &format!("--restore {}", path.display()));
+    restored.stop();
+    restored.restart();
+    restored.stop();
+
+    fs::write(cluster.path().join("hosts"), "127.0.0.1\n").unwrap();
+    run_gyre(cluster.path(), "restore backup --hosts hosts -o bundle").unwrap();
+    let node_path = restored.path().join("data/node-0");
+    let arguments = format!(
+        "node --prepare --bundle bundle --data-dir {}",
+        node_path.display()
+    );
+    let message = run_gyre(cluster.path(), &arguments).unwrap_err();
+    assert!(message.contains("nothing was restored"), "{message}");
+
+    fs::remove_dir_all(path).unwrap();
+    cluster.run_client(0, "backup backup");
+    restored.respawn();
+    let (status, output) = restored.up.wait_for_exit();
+    assert!(
+        !status.success() && output.contains("nothing was restored"),
+        "{output}"
+    );
+}
+
+#[test]
+fn cluster_that_is_stalled_in_epoch_0_is_restored() {
+    let job = "epochs.interval_ms = 0\nrank.iterations = 200\nrank.damping_percent = 100";
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
+    fs::write(directory.path().join("job.toml"), job).unwrap();
+    let options =
+        "--nodes 3 --workers-per-node 1 --job job.toml --await-load --set max_rounds_per_epoch=50";
+    let arguments = format!("up {options} --port {}", ports.first_port);
+    let mut up = Process::spawn(directory.path(), &arguments);
+    up.wait_for_output("Awaiting the initial load");
+    let api = Api::new(format!("http://{}", ports.get_address(0)), None);
+    let edges = (0..20_000).flat_map(|it| (0..5).map(move |step| (it, (it * 31 + step) % 20_000)));
+    let edges = edges.filter(|(source, target)| source != target);
+    let edge_count = edges.clone().count();
+    let follows = edges.map(|it| json!({"type": "follow", "source": it.0, "target": it.1}));
+    let events = follows.chain([json!({"type": "add_seed", "source": 0})]);
+    let body: String = events.map(|event| format!("{event}\n")).collect();
+    wait_until("a receipt", || {
+        api.post("/v1/events?initial=true", &body).status == 200
+    });
+    api.seal_epoch(0);
+    let output = run_gyre(
+        directory.path(),
+        &format!("backup backup --url {}", api.url),
+    )
+    .unwrap();
+    assert!(output.contains("no complete epoch"), "{output}");
+
+    let options = format!("--restore {}", directory.path().join("backup").display());
+    let restored = Cluster::start_with_files(3, &[], &options);
+    assert_eq!(
+        restored.get_api(0).wait_for_summary(0)["edge_count"],
+        edge_count
+    );
 }
 
 /// A copy of running nodes' directories has subdirectories from different times.
