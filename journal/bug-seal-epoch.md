@@ -27,3 +27,8 @@ The tests are in `gyre-input/tests/input_log/whole_epochs.rs` and `seal_timer.rs
   `outcome_unknown`, and a retry returns the receipt.
 - Every timed epoch completes later by one commit of partition 0.
 - The wire protocol has one more request and one more field.
+
+## Not reproduced
+
+A batch and its seal are two Raft entries. By reading, if a leader fails after only the first has been replicated, its claim ends with it. Another `seal_epoch=N` can then
+succeed, and the first one's retry still gets its receipt. Both batches are in N, as their receipts say. Excluding that needs one record for both, in four stored formats.
