@@ -4,6 +4,8 @@ mod client_socket;
 mod read_limit;
 mod reply_budget;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use std::convert::Infallible;
 use std::io;
@@ -11,10 +13,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::http::{Version, header};
 use futures::TryFutureExt;
 use gyre_transport::{Credentials, DescriptorShares};
 use http_body_util::BodyExt;
-use hyper::body::{Frame, Incoming};
+use hyper::body::{Body, Frame, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -30,7 +33,7 @@ pub(crate) use self::client_socket::ClientSocket;
 pub(crate) use self::read_limit::{ReadLimit, limit_reads};
 pub(crate) use self::reply_budget::BYTES_PER_ROW;
 pub use self::reply_budget::ReplyBudget;
-use self::table::{Connection, ConnectionTable, MonitoredWriter};
+use self::table::{Connection, ConnectionTable, MonitoredBody, MonitoredWriter};
 
 const MAX_CONNECTIONS: usize = 6144;
 
@@ -98,6 +101,16 @@ pub async fn serve(
     memory_limit_bytes: u64,
 ) -> Infallible {
     let table = ConnectionTable::new(get_max_connection_count());
+    accept_connections(listener, tls, router, memory_limit_bytes, table).await
+}
+
+async fn accept_connections(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    memory_limit_bytes: u64,
+    table: Arc<ConnectionTable>,
+) -> Infallible {
     let budget_bytes = (memory_limit_bytes / REPLY_BUDGET_DIVISOR)
         .clamp(MIN_REPLY_BUDGET_BYTES, MAX_REPLY_BUDGET_BYTES);
     let budget = ReplyBudget::new(budget_bytes as usize);
@@ -160,7 +173,7 @@ impl HttpServer {
         }
         let client_socket = ClientSocket::new(stream);
         let (reader, writer) = stream.split();
-        let socket = tokio::io::join(reader, MonitoredWriter { writer, connection });
+        let socket = tokio::io::join(reader, MonitoredWriter::new(writer, connection));
         let result = match &self.tls {
             Some(tls) => {
                 let session = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
@@ -169,6 +182,10 @@ impl HttpServer {
             }
             None => self.serve_requests(socket, client_socket, connection).await,
         };
+        // A shutdown would make the part that was sent pass for the whole reply.
+        if connection.has_unfinished_unframed_reply() {
+            return result.map_err(io::Error::other);
+        }
         // Closing a socket with unread input resets it, and a client that is still sending a refused
         // body would lose the reply that says why.
         _ = stream.shutdown().await;
@@ -191,12 +208,21 @@ impl HttpServer {
             request.extensions_mut().insert(budget.clone());
             request.extensions_mut().insert(client_socket);
             let active_request = connection.begin_request();
-            let track_frame = move |frame: Frame<_>| {
-                _ = &active_request;
-                frame.map_data(|bytes| budget.track_chunk(&connection, bytes))
-            };
-            (self.router.call(request))
-                .map_ok(|response| response.map(|body| body.map_frame(track_frame)))
+            let request = request.map(|body| MonitoredBody::new(body, Arc::clone(&connection)));
+            let is_chunking_supported = request.version() >= Version::HTTP_11;
+            self.router.call(request).map_ok(move |response| {
+                if !is_chunking_supported
+                    && !response.headers().contains_key(header::CONTENT_LENGTH)
+                    && !response.body().is_end_stream()
+                {
+                    connection.begin_unframed_reply();
+                }
+                let track_frame = move |frame: Frame<_>| {
+                    _ = &active_request;
+                    frame.map_data(|bytes| budget.track_chunk(&connection, bytes))
+                };
+                response.map(|body| body.map_frame(track_frame))
+            })
         });
         http1::Builder::new()
             .timer(TokioTimer::new())

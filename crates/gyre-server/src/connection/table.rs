@@ -9,8 +9,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use bytes::Bytes;
+use hyper::body::{Body, Frame, Incoming, SizeHint};
 use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
+use tokio::net::tcp::WriteHalf;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
@@ -19,10 +22,12 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a connection is doing.
 struct Activity {
-    /// The last time at which a request began or the socket accepted bytes.
+    /// The last time at which a request began, its body grew or the socket accepted bytes.
     progress_time: Instant,
     request_count: usize,
+    is_read_blocked: bool,
     is_write_blocked: bool,
+    has_unfinished_unframed_reply: bool,
     unsent_bytes: usize,
 }
 
@@ -47,6 +52,15 @@ impl Connection {
         activity.unsent_bytes = activity.unsent_bytes.strict_add_signed(byte_count);
     }
 
+    /// Records that a reply has neither a length nor chunks, and so ends with the connection.
+    pub fn begin_unframed_reply(&self) {
+        self.activity.lock().has_unfinished_unframed_reply = true;
+    }
+
+    pub fn has_unfinished_unframed_reply(&self) -> bool {
+        self.activity.lock().has_unfinished_unframed_reply
+    }
+
     /// Waits until the connection must be closed.
     pub async fn wait_for_eviction(&self) {
         self.eviction.notified().await;
@@ -62,13 +76,81 @@ impl Drop for ActiveRequest {
     }
 }
 
-/// The write half of a socket, which records in `connection` whether the client reads.
-pub(super) struct MonitoredWriter<'a, Writer> {
-    pub writer: Writer,
-    pub connection: &'a Connection,
+/// The body of a request, which records in `connection` whether a handler waits for the client.
+pub(super) struct MonitoredBody {
+    body: Incoming,
+    connection: Arc<Connection>,
 }
 
-impl<Writer: AsyncWrite + Unpin> AsyncWrite for MonitoredWriter<'_, Writer> {
+impl MonitoredBody {
+    pub fn new(body: Incoming, connection: Arc<Connection>) -> Self {
+        Self { body, connection }
+    }
+}
+
+impl Body for MonitoredBody {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        let result = Pin::new(&mut self.body).poll_frame(context);
+        let mut activity = self.connection.activity.lock();
+        if result.is_ready() {
+            activity.progress_time = Instant::now();
+        }
+        activity.is_read_blocked = result.is_pending();
+        result
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+impl Drop for MonitoredBody {
+    fn drop(&mut self) {
+        self.connection.activity.lock().is_read_blocked = false;
+    }
+}
+
+/// The write half of a socket, which records in `connection` whether the client reads.
+///
+/// Only a reset tells the client that an unframed reply is truncated. So `SO_LINGER` is zero from
+/// such a reply's first byte to its shutdown, which also covers a killed process.
+pub(super) struct MonitoredWriter<'a> {
+    writer: WriteHalf<'a>,
+    connection: &'a Connection,
+    resets_on_close: bool,
+}
+
+impl<'a> MonitoredWriter<'a> {
+    pub fn new(writer: WriteHalf<'a>, connection: &'a Connection) -> Self {
+        Self {
+            writer,
+            connection,
+            resets_on_close: false,
+        }
+    }
+
+    fn update_linger(&mut self) -> io::Result<()> {
+        let resets_on_close = self.connection.has_unfinished_unframed_reply();
+        if resets_on_close != self.resets_on_close {
+            let linger = resets_on_close.then_some(Duration::ZERO);
+            socket2::SockRef::from(self.writer.as_ref()).set_linger(linger)?;
+            self.resets_on_close = resets_on_close;
+        }
+        Ok(())
+    }
+}
+
+impl AsyncWrite for MonitoredWriter<'_> {
     fn poll_write(
         self: Pin<&mut Self>,
         context: &mut Context,
@@ -82,6 +164,7 @@ impl<Writer: AsyncWrite + Unpin> AsyncWrite for MonitoredWriter<'_, Writer> {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
+        self.update_linger()?;
         let result = Pin::new(&mut self.writer).poll_write_vectored(context, slices);
         let mut activity = self.connection.activity.lock();
         if result.is_ready() || !activity.is_write_blocked {
@@ -100,6 +183,12 @@ impl<Writer: AsyncWrite + Unpin> AsyncWrite for MonitoredWriter<'_, Writer> {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        // hyper shuts a connection down only after a whole reply.
+        self.connection
+            .activity
+            .lock()
+            .has_unfinished_unframed_reply = false;
+        self.update_linger()?;
         Pin::new(&mut self.writer).poll_shutdown(context)
     }
 }
@@ -145,7 +234,9 @@ impl ConnectionTable {
             activity: Mutex::new(Activity {
                 progress_time: Instant::now(),
                 request_count: 0,
+                is_read_blocked: false,
                 is_write_blocked: false,
+                has_unfinished_unframed_reply: false,
                 unsent_bytes: 0,
             }),
             eviction: Notify::new(),
@@ -164,7 +255,7 @@ impl ConnectionTable {
         let connections = self.connections.lock();
         let idle_connections = connections.values().filter_map(|connection| {
             let activity = connection.activity.lock();
-            (activity.request_count == 0 || activity.is_write_blocked)
+            (activity.request_count == 0 || activity.is_read_blocked || activity.is_write_blocked)
                 .then_some((activity.progress_time, connection))
         });
         let (_, connection) = idle_connections.min_by_key(|&(time, _)| time)?;
