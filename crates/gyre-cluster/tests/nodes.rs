@@ -312,7 +312,13 @@ async fn job_continues_without_a_node_and_heals_when_it_joins_wiped() {
         is_spare: false,
         zone: None,
     };
-    let config = retry(async || cluster.get_handle(1).admit_node(request.clone()).await).await;
+    let config = retry(async || {
+        cluster
+            .get_handle(1)
+            .admit_node::<gyre_service::control::ControlError>(request.clone(), async { Ok(()) })
+            .await
+    })
+    .await;
     assert_eq!(config.node.id, NodeId(3));
     let machine = &mut cluster.machines[0];
     machine.directory = tempfile::tempdir().unwrap();

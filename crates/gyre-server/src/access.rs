@@ -1,28 +1,36 @@
 //! Authentication, and the refusal of requests made by foreign web pages.
 
+mod grant;
+mod policy;
+
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderName, Method, header};
 use axum::middleware::Next;
 use axum::response::Response;
-use futures::StreamExt;
 use gyre_cluster::NodeHandle;
 use gyre_model::api::ErrorCode;
 use gyre_service::control::{ClusterSettings, SettingsSource};
 use tower_http::cors::{AllowHeaders, AllowMethods, AllowOrigin, CorsLayer};
 
+pub(crate) use self::grant::{AccessGrant, enforce_revocations};
+use self::policy::{get_required_scope, get_required_source};
 use crate::{AccessConfig, ApiError, TokenScope, format_token_key, hash_token};
 
 /// Applies the cluster's tokens and allowed origins to the requests of one node.
 pub(crate) struct AccessControl {
     pub node: NodeHandle,
     pub stored_config: AccessConfig,
+    pub has_tls: bool,
 }
+
+/// The allowed origin of another site's page that made the request.
+#[derive(Clone)]
+struct ForeignOrigin(String);
 
 fn forbid(message: String) -> ApiError {
     ApiError::new(ErrorCode::Forbidden, message)
@@ -41,6 +49,20 @@ fn create_unconfirmed_error(subject: &str) -> ApiError {
     ApiError::new(ErrorCode::Unavailable, message)
 }
 
+fn create_unknown_token_error() -> ApiError {
+    let message = "the bearer token is not one of this cluster's";
+    ApiError::new(ErrorCode::Unauthorized, message)
+}
+
+fn check_allowed_origin(settings: &ClusterSettings, origin: &str) -> Result<(), ApiError> {
+    if settings.has_element(ClusterSettings::ALLOWED_ORIGINS, origin) {
+        return Ok(());
+    }
+    Err(forbid(format!(
+        "Origin {origin:?} is not allowed; add it with `gyre settings set allowed_origins`"
+    )))
+}
+
 /// Returns a function that gives an `unavailable` error the code `refused` if `request` writes to
 /// the log, because the code tells the client that nothing was saved.
 fn create_refusal_converter(request: &Request) -> impl Fn(ApiError) -> ApiError + use<> {
@@ -52,16 +74,6 @@ fn create_refusal_converter(request: &Request) -> impl Fn(ApiError) -> ApiError 
         } else {
             error
         }
-    }
-}
-
-/// Returns who must have confirmed the tokens for a request to `route`. The exceptions let an
-/// operator diagnose a missing quorum, and restore it by removing a lost node.
-fn get_required_source(route: &str) -> SettingsSource {
-    match route {
-        "/v1/status" | "/metrics" => SettingsSource::Disk,
-        "/v1/cluster" | "/v1/nodes/{id}" => SettingsSource::Peer,
-        _ => SettingsSource::Quorum,
     }
 }
 
@@ -90,20 +102,10 @@ impl AccessControl {
         match scope {
             Some(scope) if source >= get_required_source(route) => Ok(scope),
             None if source == SettingsSource::Quorum && is_final => {
-                let message = "the bearer token is not one of this cluster's";
-                Err(ApiError::new(ErrorCode::Unauthorized, message))
+                Err(create_unknown_token_error())
             }
             _ => Err(create_unconfirmed_error("the bearer token")),
         }
-    }
-
-    async fn wait_for_revocation(self: Arc<Self>, token_key: String) {
-        let mut views = self.node.watch_view();
-        let revocation = views.wait_for(|view| {
-            let settings = view.as_ref().and_then(|view| view.settings.as_ref());
-            settings.is_some_and(|settings| !settings.values.contains_key(&token_key))
-        });
-        _ = revocation.await;
     }
 
     async fn check_foreign_origin(&self, origin: &str) -> Result<(), ApiError> {
@@ -111,12 +113,7 @@ impl AccessControl {
         else {
             return Err(create_unconfirmed_error("the Origin header"));
         };
-        if settings.has_element(ClusterSettings::ALLOWED_ORIGINS, origin) {
-            return Ok(());
-        }
-        Err(forbid(format!(
-            "Origin {origin:?} is not allowed; add it with `gyre settings set allowed_origins`"
-        )))
+        check_allowed_origin(&settings, origin)
     }
 }
 
@@ -136,6 +133,7 @@ pub(crate) fn create_cors_layer() -> CorsLayer {
 fn find_foreign_origin(
     headers: &HeaderMap,
     requires_token: bool,
+    has_tls: bool,
 ) -> Result<Option<&str>, ApiError> {
     let host = get_header(headers, header::HOST);
     // After DNS rebinding a foreign page is same-origin, and only its host name reveals it.
@@ -147,12 +145,21 @@ fn find_foreign_origin(
             "Host {host:?} is not a loopback name; use localhost or 127.0.0.1"
         )));
     }
+    let site = get_header(headers, HeaderName::from_static("sec-fetch-site"));
     if let Some(origin) = get_header(headers, header::ORIGIN) {
-        let origin_host = origin.split_once("://").map(|(_, host)| host);
-        return Ok((host.is_none() || origin_host != host).then_some(origin));
+        let is_same_origin = origin
+            .split_once("://")
+            .is_some_and(|(scheme, origin_host)| {
+                // A proxy can change the scheme, so the browser's own comparison takes precedence.
+                let is_same_scheme = match site {
+                    Some(site) => site == "same-origin",
+                    None => scheme == if has_tls { "https" } else { "http" },
+                };
+                is_same_scheme && host == Some(origin_host)
+            });
+        return Ok((!is_same_origin).then_some(origin));
     }
     // Browsers omit `Origin` when a page embeds a URL, as in an image element.
-    let site = get_header(headers, HeaderName::from_static("sec-fetch-site"));
     let destination = get_header(headers, HeaderName::from_static("sec-fetch-dest"));
     match (site, destination) {
         (None | Some("same-origin" | "none"), _) | (_, Some("document")) => Ok(None),
@@ -177,7 +184,7 @@ pub(crate) async fn check_origin(
     next: Next,
 ) -> Result<Response, ApiError> {
     let requires_token = access.stored_config.requires_token();
-    if let Some(origin) = find_foreign_origin(request.headers(), requires_token)? {
+    if let Some(origin) = find_foreign_origin(request.headers(), requires_token, access.has_tls)? {
         access
             .check_foreign_origin(origin)
             .await
@@ -186,29 +193,38 @@ pub(crate) async fn check_origin(
     Ok(next.run(request).await)
 }
 
-/// Middleware that requires a valid token and attaches its [`TokenScope`] to the request.
+/// Middleware that requires a token with the route's scope in this node's view, and attaches its
+/// [`TokenScope`] and an [`AccessGrant`] to the request.
 pub(crate) async fn authenticate(
     State(access): State<Arc<AccessControl>>,
     route: MatchedPath,
     mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    if !access.stored_config.requires_token() {
-        request.extensions_mut().insert(TokenScope::Admin);
-        return Ok(next.run(request).await);
-    }
-    let token_key = parse_token_key(request.headers())?;
-    let scope = access
-        .find_scope(&token_key, route.as_str())
-        .await
-        .map_err(create_refusal_converter(&request))?;
-    request.extensions_mut().insert(scope);
-    let response = next.run(request).await;
-    if get_header(response.headers(), header::CONTENT_TYPE) != Some("text/event-stream") {
-        return Ok(response);
-    }
-    let revocation = access.wait_for_revocation(token_key);
-    Ok(response.map(|body| Body::from_stream(body.into_data_stream().take_until(revocation))))
+    let token_key = (access.stored_config.requires_token())
+        .then(|| parse_token_key(request.headers()))
+        .transpose()?;
+    let route = route.as_str();
+    let scope = match &token_key {
+        Some(key) => {
+            (access.find_scope(key, route).await).map_err(create_refusal_converter(&request))?
+        }
+        None => TokenScope::Admin,
+    };
+    let method = request.method();
+    scope.require(
+        get_required_scope(method, route),
+        &format!("{method} {route}"),
+    )?;
+    let extensions = request.extensions_mut();
+    let grant = AccessGrant {
+        node: access.node.clone(),
+        token_key,
+        foreign_origin: extensions.remove().map(|ForeignOrigin(origin)| origin),
+    };
+    extensions.insert(grant);
+    extensions.insert(scope);
+    Ok(next.run(request).await)
 }
 
 #[cfg(test)]
@@ -247,12 +263,29 @@ mod tests {
         for (pairs, is_allowed) in cases {
             assert_eq!(
                 matches!(
-                    find_foreign_origin(&create_headers(pairs), false),
+                    find_foreign_origin(&create_headers(pairs), false, false),
                     Ok(None | Some("https://a.example"))
                 ),
                 is_allowed,
                 "{pairs:?}"
             );
+        }
+    }
+
+    #[test]
+    fn origin_with_another_scheme_is_foreign() {
+        for (origin, site, has_tls, is_foreign) in [
+            ("https://alpha", None, true, false),
+            ("http://alpha", None, true, true),
+            ("https://alpha", None, false, true),
+            ("https://alpha", Some("same-origin"), false, false),
+            ("http://alpha", Some("cross-site"), false, true),
+        ] {
+            let mut pairs = vec![("host", "alpha"), ("origin", origin)];
+            pairs.extend(site.map(|site| ("sec-fetch-site", site)));
+            let headers = create_headers(&pairs);
+            let foreign_origin = find_foreign_origin(&headers, true, has_tls).unwrap();
+            assert_eq!(foreign_origin.is_some(), is_foreign, "{pairs:?}");
         }
     }
 

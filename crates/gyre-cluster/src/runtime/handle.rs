@@ -280,11 +280,27 @@ impl NodeHandle {
         &self,
         command: AdminCommand,
     ) -> Result<Arc<ClusterView>, ControlError> {
-        Ok(self.apply_command(command).await?.1)
+        self.administer_if(command, async { Ok(()) }).await
+    }
+
+    /// Like [`Self::administer`], unless `precondition` fails. That runs once a leader has received
+    /// the command.
+    pub async fn administer_if<Error: From<ControlError>>(
+        &self,
+        command: AdminCommand,
+        precondition: impl Future<Output = Result<(), Error>>,
+    ) -> Result<Arc<ClusterView>, Error> {
+        Ok(self.apply_command(command, precondition).await?.1)
     }
 
     /// Adds a node to the cluster, and returns the configuration of its data directory.
-    pub async fn admit_node(&self, request: JoinRequest) -> Result<NodeConfig, ControlError> {
+    ///
+    /// `precondition` is as for [`Self::administer_if`].
+    pub async fn admit_node<Error: From<ControlError>>(
+        &self,
+        request: JoinRequest,
+        precondition: impl Future<Output = Result<(), Error>>,
+    ) -> Result<NodeConfig, Error> {
         let JoinRequest {
             join_token,
             peer_address,
@@ -299,7 +315,7 @@ impl NodeHandle {
             is_spare,
             zone: zone.clone(),
         };
-        let (id, view) = self.apply_command(command).await?;
+        let (id, view) = self.apply_command(command, precondition).await?;
         let id = id.expect("a join assigns a node id");
         Ok(NodeConfig {
             node: NodeDescriptor {
@@ -314,16 +330,18 @@ impl NodeHandle {
         })
     }
 
-    async fn apply_command(
+    async fn apply_command<Error: From<ControlError>>(
         &self,
         command: AdminCommand,
-    ) -> Result<(Option<NodeId>, Arc<ClusterView>), ControlError> {
+        precondition: impl Future<Output = Result<(), Error>>,
+    ) -> Result<(Option<NodeId>, Arc<ClusterView>), Error> {
         let request = ControlRequest::Administer(command);
         // A caller that is dropped meanwhile, because its client has disconnected, changes nothing.
         let request = match self.request_control(request).await? {
             ControlReply::Ticket(ticket) => ControlRequest::RedeemTicket(ticket),
             reply => unreachable!("a command was answered with {reply:?}"),
         };
+        precondition.await?;
         match self.request_control(request).await? {
             ControlReply::Applied { node, view } => Ok((node, view)),
             reply => unreachable!("a ticket was answered with {reply:?}"),

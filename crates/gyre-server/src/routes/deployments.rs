@@ -21,10 +21,11 @@ use gyre_service::check_same_job;
 
 use super::Server;
 use super::deployment_history::{check_automatic_units, check_whole_input};
+use crate::ApiError;
+use crate::access::AccessGrant;
 use crate::extract::Path;
 use crate::job_catalog::{JobDescription, JobRequest};
 use crate::settings::{wait_for_condition, wait_for_view};
-use crate::{ApiError, TokenScope};
 
 /// Returns the regions of `layout`, as the API shows them.
 pub fn describe_regions(layout: &WorkerLayout) -> Vec<RegionShape> {
@@ -159,11 +160,10 @@ pub(super) async fn get_deployments(
 )]
 pub(super) async fn start_deployment(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<TokenScope>,
+    Extension(grant): Extension<AccessGrant>,
     Path(number): Path<u64>,
     body: Body,
 ) -> Result<Json<Deployments>, ApiError> {
-    scope.require(TokenScope::Admin, "deploying")?;
     let deployment: NewDeployment = server.body_budget.read_json(body).await?;
     let needs_whole_input = !deployment.is_snapshot_sufficient
         && !matches!(server.jobs.get_event_format(), EventFormat::Social);
@@ -173,7 +173,7 @@ pub(super) async fn start_deployment(
     let request = build_request(&server, &view, complete_epoch, number, deployment).await?;
     let view = server
         .node
-        .administer(AdminCommand::Deploy(request))
+        .administer_if(AdminCommand::Deploy(request), grant.confirm_validity())
         .await?;
     // The first snapshot may have been committed since the request was checked.
     if let Err(error) = check_whole_input(&view)
@@ -195,10 +195,8 @@ pub(super) async fn start_deployment(
 )]
 pub(super) async fn cancel_deployment(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<TokenScope>,
     Path(number): Path<u64>,
 ) -> Result<Json<Deployments>, ApiError> {
-    scope.require(TokenScope::Admin, "canceling a deployment")?;
     let view = server
         .node
         .administer(AdminCommand::CancelDeployment(number))

@@ -17,6 +17,7 @@ use gyre_model::BATCH_CONTENT_TYPE;
 
 use super::Server;
 use super::producer_fences::append_batch;
+use crate::access::AccessGrant;
 use crate::connection::ClientSocket;
 use crate::extract::Query;
 use crate::job_catalog::JobRequest;
@@ -83,13 +84,13 @@ impl AppendParameters {
 pub(super) async fn append_events(
     State(server): State<Arc<Server>>,
     Extension(scope): Extension<TokenScope>,
+    Extension(grant): Extension<AccessGrant>,
     Extension(socket): Extension<ClientSocket>,
     Query(parameters): Query<AppendParameters>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Receipt>, ApiError> {
     let (is_initial, seal_epoch) = (parameters.initial, parameters.seal_epoch);
-    scope.require(TokenScope::Write, "sending events")?;
     if is_initial {
         scope.require(TokenScope::Admin, "the initial load")?;
     }
@@ -127,6 +128,7 @@ pub(super) async fn append_events(
         event_count,
         payload,
     };
+    (grant.confirm_validity().await).map_err(ApiError::into_refusal)?;
     let receipt = append_batch(&server, socket, request).await?;
     drop(body.reservation);
 
@@ -213,10 +215,8 @@ pub(super) struct SealParameters {
 )]
 pub(super) async fn seal_epoch(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<TokenScope>,
     Query(parameters): Query<SealParameters>,
 ) -> Result<Json<SealReply>, ApiError> {
-    scope.require(TokenScope::Admin, "sealing")?;
     Ok(Json(SealReply {
         epoch: server.node.seal(parameters.epoch).await?,
     }))

@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
 use super::Server;
+use crate::access::AccessGrant;
 use crate::extract::{Path, Query};
-use crate::{AccessConfig, ApiError, TokenScope};
+use crate::{AccessConfig, ApiError};
 
 /// What a new node needs to know before it joins.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,9 +56,7 @@ pub(super) struct NodePath {
 )]
 pub(super) async fn describe_cluster(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<TokenScope>,
 ) -> Result<Json<ClusterDescription>, ApiError> {
-    scope.require(TokenScope::Admin, "reading the cluster's configuration")?;
     Ok(Json(ClusterDescription {
         cluster: server.node.cluster().clone(),
         access: server.config.access.clone(),
@@ -83,11 +82,15 @@ pub(super) async fn describe_cluster(
 )]
 pub(super) async fn admit_node(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<TokenScope>,
+    Extension(grant): Extension<AccessGrant>,
     Query(request): Query<JoinRequest>,
 ) -> Result<Json<NodeConfig>, ApiError> {
-    scope.require(TokenScope::Admin, "adding a node")?;
-    Ok(Json(server.node.admit_node(request).await?))
+    Ok(Json(
+        server
+            .node
+            .admit_node(request, grant.confirm_validity())
+            .await?,
+    ))
 }
 
 /// Start moving everything off a node.
@@ -99,10 +102,9 @@ pub(super) async fn admit_node(
 )]
 pub(super) async fn start_drain(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<TokenScope>,
     Path(path): Path<NodePath>,
 ) -> Result<Json<MembershipReply>, ApiError> {
-    change_member(&server, scope, path.id, AdminCommand::Drain).await
+    change_member(&server, path.id, AdminCommand::Drain).await
 }
 
 /// Let a draining or drained node take work again.
@@ -112,10 +114,9 @@ pub(super) async fn start_drain(
 )]
 pub(super) async fn cancel_drain(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<TokenScope>,
     Path(path): Path<NodePath>,
 ) -> Result<Json<MembershipReply>, ApiError> {
-    change_member(&server, scope, path.id, AdminCommand::Undrain).await
+    change_member(&server, path.id, AdminCommand::Undrain).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -135,7 +136,7 @@ pub(super) struct RemovalParameters {
 )]
 pub(super) async fn remove_node(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<TokenScope>,
+    Extension(grant): Extension<AccessGrant>,
     Path(path): Path<NodePath>,
     Query(parameters): Query<RemovalParameters>,
 ) -> Result<Json<MembershipReply>, ApiError> {
@@ -143,16 +144,16 @@ pub(super) async fn remove_node(
         true => AdminCommand::ForceRemove,
         false => AdminCommand::Remove,
     };
-    change_member(&server, scope, path.id, create_command).await
+    let command = create_command(NodeId(path.id));
+    (server.node.administer_if(command, grant.confirm_validity())).await?;
+    Ok(Json(MembershipReply { node: path.id }))
 }
 
 async fn change_member(
     server: &Server,
-    scope: TokenScope,
     node: u32,
     create_command: fn(NodeId) -> AdminCommand,
 ) -> Result<Json<MembershipReply>, ApiError> {
-    scope.require(TokenScope::Admin, "changing the membership")?;
     server.node.administer(create_command(NodeId(node))).await?;
     Ok(Json(MembershipReply { node }))
 }

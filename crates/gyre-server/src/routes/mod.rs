@@ -20,7 +20,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::FromRef;
 use axum::http::{HeaderValue, Method, Uri, header};
-use axum::middleware::{from_fn_with_state, map_response};
+use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::response::Response;
 use axum::routing::get;
 use bytes::Bytes;
@@ -89,6 +89,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
     let access = Arc::new(access::AccessControl {
         node: node.clone(),
         stored_config: config.access.clone(),
+        has_tls: config.certificates.is_some(),
     });
     let metrics = Arc::<ServerMetrics>::default();
     let epochs = EpochTracker::start(node.clone(), Arc::clone(&metrics));
@@ -177,6 +178,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
             .routes(routes!(membership::start_drain, membership::cancel_drain))
             .with_state(server)
             .merge(read_routes)
+            .route_layer(from_fn(access::enforce_revocations))
             .reject_undeclared_input()
             .route_layer(from_fn_with_state(
                 Arc::clone(&access),

@@ -16,7 +16,7 @@ use super::Server;
 use super::producer_fences::read_fences;
 use crate::connection::ClientSocket;
 use crate::extract::{Path, Query};
-use crate::{ApiError, ReplyBudget, TokenScope};
+use crate::{ApiError, ReplyBudget};
 
 fn convert_status(status: ProducerStatus) -> ProducerReply {
     ProducerReply {
@@ -54,10 +54,8 @@ pub(super) async fn get_producer(
 )]
 pub(super) async fn register_producer(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<TokenScope>,
     Path(name): Path<String>,
 ) -> Result<Json<ProducerReply>, ApiError> {
-    scope.require(TokenScope::Write, "creating a producer")?;
     if name.starts_with(TEMPORARY_PRODUCER_PREFIX) {
         return Err(ApiError::invalid_request(format!(
             "name must not start with {TEMPORARY_PRODUCER_PREFIX:?}; POST /v1/producers creates a temporary producer"
@@ -83,10 +81,8 @@ pub(super) struct CreateParameters {
 )]
 pub(super) async fn create_temporary_producer(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<TokenScope>,
     Query(parameters): Query<CreateParameters>,
 ) -> Result<Json<NamedProducer>, ApiError> {
-    scope.require(TokenScope::Write, "creating a producer")?;
     let mut name = format!("{TEMPORARY_PRODUCER_PREFIX}{:032x}", rand::random::<u128>());
     name.extend(parameters.partition.map(|number| format!("@{number}")));
     let position = convert_status(server.node.register_producer(name.clone()).await?);
@@ -146,12 +142,10 @@ pub(super) struct DeleteByNameParameters {
 )]
 pub(super) async fn delete_producer(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<TokenScope>,
     Extension(socket): Extension<ClientSocket>,
     Path(name): Path<String>,
     Query(DeleteByNameParameters { fence }): Query<DeleteByNameParameters>,
 ) -> Result<StatusCode, ApiError> {
-    scope.require(TokenScope::Admin, "deleting a producer")?;
     let fences = read_fences(&server, socket, Some(name.clone()), fence.as_deref()).await?;
     server.node.delete_producer(name, fences[0]).await?;
     Ok(StatusCode::NO_CONTENT)
@@ -175,11 +169,9 @@ pub(super) struct DeleteParameters {
 )]
 pub(super) async fn delete_producers(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<TokenScope>,
     Extension(socket): Extension<ClientSocket>,
     Query(DeleteParameters { prefix, fence }): Query<DeleteParameters>,
 ) -> Result<StatusCode, ApiError> {
-    scope.require(TokenScope::Admin, "deleting producers")?;
     if prefix.is_empty() {
         return Err(ApiError::invalid_request("prefix must not be empty"));
     }

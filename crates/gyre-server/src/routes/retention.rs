@@ -11,9 +11,10 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::Server;
+use crate::access::AccessGrant;
 use crate::epoch_request::{EpochPath, WaitParameters};
 use crate::extract::{Path, Query};
-use crate::{ApiError, CompleteEpoch, TokenScope};
+use crate::{ApiError, CompleteEpoch};
 
 fn describe_retention(view: &ClusterView) -> Json<Retention> {
     Json(Retention {
@@ -45,10 +46,12 @@ pub(super) async fn list_pins(
 )]
 pub(super) async fn add_pin(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<TokenScope>,
+    Extension(grant): Extension<AccessGrant>,
     CompleteEpoch(summary): CompleteEpoch,
 ) -> Result<Json<Retention>, ApiError> {
-    change_retention(&server, scope, AdminCommand::Pin(summary.epoch)).await
+    // The token may have been revoked during the wait for the epoch.
+    grant.confirm_validity().await?;
+    change_retention(&server, AdminCommand::Pin(summary.epoch)).await
 }
 
 /// Delete a pin. An epoch before `oldest_epoch` is then pruned.
@@ -59,10 +62,9 @@ pub(super) async fn add_pin(
 )]
 pub(super) async fn delete_pin(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<TokenScope>,
     Path(epoch): Path<Epoch>,
 ) -> Result<Json<Retention>, ApiError> {
-    change_retention(&server, scope, AdminCommand::Unpin(epoch)).await
+    change_retention(&server, AdminCommand::Unpin(epoch)).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -79,11 +81,10 @@ pub(super) struct PruneParameters {
 )]
 pub(super) async fn prune_epochs(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<TokenScope>,
     Query(parameters): Query<PruneParameters>,
 ) -> Result<Json<Retention>, ApiError> {
     let command = AdminCommand::PruneBefore(parameters.before_epoch);
-    change_retention(&server, scope, command).await
+    change_retention(&server, command).await
 }
 
 /// Show whether the input of the pruned epochs has been replaced, so that its disk space is freed.
@@ -99,10 +100,8 @@ pub(super) async fn get_prune_progress(
 
 async fn change_retention(
     server: &Server,
-    scope: TokenScope,
     command: AdminCommand,
 ) -> Result<Json<Retention>, ApiError> {
-    scope.require(TokenScope::Admin, "changing pins or pruning")?;
     let view = server.node.administer(command).await?;
     Ok(describe_retention(&view))
 }

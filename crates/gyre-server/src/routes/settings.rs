@@ -9,6 +9,7 @@ use gyre_service::control::{AdminCommand, ClusterSettings};
 use serde::Deserialize;
 
 use super::Server;
+use crate::access::AccessGrant;
 use crate::extract::{Path, Query};
 use crate::settings::{CHANGEABLE_KEYS, check_key, parse_setting};
 use crate::tokens::{TOKEN_ID_LENGTH, format_token_key, list_token_hashes};
@@ -53,12 +54,12 @@ pub(super) async fn list_settings(
 )]
 pub(super) async fn set_setting(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<TokenScope>,
+    Extension(grant): Extension<AccessGrant>,
     Path(key): Path<String>,
     Query(query): Query<ValueQuery>,
 ) -> Result<Json<SettingList>, ApiError> {
     let change = |_: &_| Ok((key.clone(), parse_setting(&key, &query.value)?));
-    let settings = commit_change(&server, scope, change).await?;
+    let settings = commit_change(&server, &grant, change).await?;
     if key == ClusterSettings::EPOCH_INTERVAL && settings.get_epoch_interval().is_zero() {
         finish_timed_seals(&server).await.map_err(|error| {
             let message = format!("{key} is 0, but one more epoch may be sealed: {error}; retry");
@@ -85,12 +86,12 @@ async fn finish_timed_seals(server: &Server) -> Result<(), gyre_service::input::
 )]
 pub(super) async fn unset_setting(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<TokenScope>,
+    Extension(grant): Extension<AccessGrant>,
     Path(key): Path<String>,
 ) -> Result<Json<SettingList>, ApiError> {
     let change = |_: &_| check_key(&key).map(|()| (key, String::new()));
     Ok(describe_settings(
-        &*commit_change(&server, scope, change).await?,
+        &*commit_change(&server, &grant, change).await?,
     ))
 }
 
@@ -101,9 +102,7 @@ pub(super) async fn unset_setting(
 )]
 pub(super) async fn list_tokens(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<TokenScope>,
 ) -> Result<Json<TokenList>, ApiError> {
-    scope.require(TokenScope::Admin, "listing the tokens")?;
     Ok(describe_tokens(
         &*server.node.read_cluster_settings().await?,
     ))
@@ -122,7 +121,7 @@ pub(super) async fn list_tokens(
 )]
 pub(super) async fn add_token(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<TokenScope>,
+    Extension(grant): Extension<AccessGrant>,
     Query(token): Query<TokenQuery>,
 ) -> Result<Json<TokenList>, ApiError> {
     let change = |settings: &ClusterSettings| {
@@ -143,11 +142,11 @@ pub(super) async fn add_token(
         Err(ApiError::new(ErrorCode::Conflict, message))
     };
     Ok(describe_tokens(
-        &*commit_change(&server, scope, change).await?,
+        &*commit_change(&server, &grant, change).await?,
     ))
 }
 
-/// Make all nodes reject a token, and end its subscriptions.
+/// Make all nodes reject a token, and end its subscriptions, downloads and waiting queries.
 #[utoipa::path(
     delete, path = "/v1/tokens/{id}", tag = "operations",
     params(("id" = String, Path, description = "The token's id, as in the list of tokens.")),
@@ -155,7 +154,7 @@ pub(super) async fn add_token(
 )]
 pub(super) async fn revoke_token(
     State(server): State<Arc<Server>>,
-    Extension(scope): Extension<TokenScope>,
+    Extension(grant): Extension<AccessGrant>,
     Path(id): Path<String>,
 ) -> Result<Json<TokenList>, ApiError> {
     let change = |settings: &ClusterSettings| {
@@ -172,7 +171,7 @@ pub(super) async fn revoke_token(
         Ok((format_token_key(hash), String::new()))
     };
     Ok(describe_tokens(
-        &*commit_change(&server, scope, change).await?,
+        &*commit_change(&server, &grant, change).await?,
     ))
 }
 
@@ -180,11 +179,12 @@ pub(super) async fn revoke_token(
 /// change in the meantime. Returns the new settings.
 async fn commit_change(
     server: &Server,
-    scope: TokenScope,
+    grant: &AccessGrant,
     plan_change: impl FnOnce(&ClusterSettings) -> Result<(String, String), ApiError>,
 ) -> Result<Arc<ClusterSettings>, ApiError> {
-    scope.require(TokenScope::Admin, "changing settings or tokens")?;
     let settings = server.node.read_cluster_settings().await?;
+    // The command names these settings' version, so it cannot follow its own token's revocation.
+    grant.check_settings(&settings)?;
     let (key, value) = plan_change(&settings)?;
     tracing::info!(key, value, "changing a setting");
     let command = AdminCommand::ChangeSetting {

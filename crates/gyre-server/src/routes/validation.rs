@@ -31,7 +31,6 @@ pub(super) async fn validate_events(
     Extension(scope): Extension<TokenScope>,
     body: Body,
 ) -> Result<Json<ValidationReply>, ApiError> {
-    scope.require(TokenScope::Write, "validating events")?;
     let body = server.body_budget.read_body(body, MAX_BATCH_BYTES).await?;
     let request = JobRequest::FindInvalidLines(body.bytes.clone());
     if let Some(invalid_lines) = server.jobs.forward_events(request).await? {

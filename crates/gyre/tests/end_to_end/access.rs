@@ -1,5 +1,7 @@
 //! `gyre init`, TLS, tokens and cross-origin requests.
 
+mod revocation;
+
 use std::fs;
 
 use reqwest::Method;
@@ -49,7 +51,12 @@ fn api_requires_tls_and_a_token_with_the_scope() {
             send(&anonymous).expect_error(401, "unauthorized");
             send(&anonymous.with_token("gyre_admin_0")).expect_error(401, "unauthorized");
             if method != Method::GET && !path.ends_with("/accounts") {
-                assert!(matches!(send(&read).status, 400 | 403), "{method} {path}");
+                send(&read).expect_error(403, "forbidden");
+            }
+            let is_admin_path = ["backup", "cluster", "nodes", "tokens"]
+                .contains(&path.split('/').nth(2).unwrap_or_default());
+            if method == Method::DELETE || is_admin_path {
+                send(&write).expect_error(403, "forbidden");
             }
         }
     }
@@ -60,6 +67,8 @@ fn api_requires_tls_and_a_token_with_the_scope() {
     read.post("/v1/events", FOLLOW)
         .expect_error(403, "forbidden");
     write.get("/v1/cluster").expect_error(403, "forbidden");
+    Reply::receive(read.create_request(Method::PUT, "/v1/pins/9?wait_ms=3600000"))
+        .expect_error(403, "forbidden");
     for (path, body) in [
         ("/v1/events", add_seed),
         ("/v1/events?initial=true", ""),

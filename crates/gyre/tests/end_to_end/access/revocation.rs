@@ -1,0 +1,123 @@
+//! Requests that reach a stale node, or that are waiting, when their token is revoked.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::time::Duration;
+
+use reqwest::Method;
+
+use super::{FOLLOW, spawn_deployment};
+use crate::support::{
+    Api, Deployment, open_connection, pause_process, read_status, send_signal, wait_until,
+};
+
+/// The time that a node gets to admit requests. A slower node refuses them just as well.
+const ADMISSION_DELAY: Duration = Duration::from_millis(500);
+
+const REVOKED_TOKEN: &str = "0123456789abcdef0123456789abcdef";
+
+fn format_creation_path(token: &str) -> String {
+    let hash = gyre_server::hash_token(token);
+    format!("/v1/tokens?scope=admin&sha256={hash}")
+}
+
+/// Starts three nodes without TLS that accept [`REVOKED_TOKEN`]. The clients have another admin token.
+fn start_nodes() -> (Deployment, [Api; 3]) {
+    let deployment = spawn_deployment("--insecure");
+    let apis = [0, 1, 2].map(|index| {
+        let url = format!("http://{}", deployment.ports.get_address(index));
+        Api::new(url, None).with_token(&deployment.read_token("admin"))
+    });
+    apis.iter().for_each(Api::wait_until_ready);
+    apis[0].wait_until_healthy(3);
+    (apis[0].send_with_retries(Method::POST, &format_creation_path(REVOKED_TOKEN))).expect_json();
+    apis[0].get_with_retries("/v1/tokens").expect_json();
+    (deployment, apis)
+}
+
+fn revoke_token(api: &Api) {
+    let id = &gyre_server::hash_token(REVOKED_TOKEN)[..gyre_server::TOKEN_ID_LENGTH];
+    let reply = api.send_with_retries(Method::DELETE, &format!("/v1/tokens/{id}"));
+    // A retry finds the token gone.
+    assert!(matches!(reply.status, 200 | 404), "{reply:?}");
+}
+
+/// Sends node 0 the header of `request`, a method and a path, with [`REVOKED_TOKEN`].
+fn start_request(deployment: &Deployment, request: &str, body_bytes: usize) -> TcpStream {
+    let address = deployment.ports.get_address(0);
+    let header = format!(
+        "{request} HTTP/1.1\r\nHost: {address}\r\nAuthorization: Bearer {REVOKED_TOKEN}\r\n\
+         Content-Length: {body_bytes}\r\n\r\n"
+    );
+    open_connection(&address, header.as_bytes())
+}
+
+fn start_batch(deployment: &Deployment) -> TcpStream {
+    let request = "POST /v1/events?producer=revoked&sequence=0";
+    start_request(deployment, request, FOLLOW.len())
+}
+
+fn assert_no_effect(api: &Api) {
+    let producer = api.get_with_retries("/v1/producers/revoked").expect_json();
+    assert_eq!(producer["next_sequence"], 0);
+    let tokens = api.get_with_retries("/v1/tokens").expect_json();
+    assert_eq!(tokens["tokens"].as_array().unwrap().len(), 3);
+}
+
+#[test]
+fn node_that_missed_a_revocation_refuses_the_token() {
+    let (deployment, apis) = start_nodes();
+    let pids = [0, 1, 2].map(|index| deployment.processes[&index].pid());
+    let list_nodes = || apis[1].get_with_retries("/v1/status").expect_json()["nodes"].take();
+    pause_process(pids[0]);
+    wait_until("node 0 to be down", || list_nodes()[0]["state"] == "down");
+    revoke_token(&apis[1]);
+
+    pids[1..].iter().copied().for_each(pause_process);
+    let mut batch = start_batch(&deployment);
+    batch.write_all(FOLLOW.as_bytes()).unwrap();
+    let streams = [
+        &format!("POST {}", format_creation_path("another token")),
+        "POST /v1/nodes?join_token=1&http_address={address}&peer_address={peer_address}&is_spare=true",
+        "POST /v1/epochs/seal",
+        "GET /v1/producers",
+    ]
+    .map(|request| {
+        let request = request.replace("{address}", &deployment.ports.get_address(3));
+        let request = request.replace("{peer_address}", &deployment.ports.get_address(1003));
+        start_request(&deployment, &request, 0)
+    });
+    send_signal(pids[0], libc::SIGCONT);
+    std::thread::sleep(ADMISSION_DELAY);
+    (pids[1..].iter()).for_each(|&pid| send_signal(pid, libc::SIGCONT));
+
+    let statuses = Vec::from_iter(streams.into_iter().chain([batch]).map(read_status));
+    let is_refusal = |status: &Option<u16>| matches!(status, Some(401 | 503));
+    assert!(statuses.iter().all(is_refusal), "{statuses:?}");
+    assert_no_effect(&apis[1]);
+    assert_eq!(list_nodes().as_array().unwrap().len(), 3);
+}
+
+#[test]
+fn revocation_refuses_the_requests_that_are_waiting() {
+    let (deployment, apis) = start_nodes();
+    let mut batch = start_batch(&deployment);
+    let creation = format!("POST {}", format_creation_path("another token"));
+    let mut creation = start_request(&deployment, &creation, "{}".len());
+    let [export, pin, summary] = [
+        "GET /v1/epochs/1/export",
+        "PUT /v1/pins/1",
+        "GET /v1/epochs/9",
+    ]
+    .map(|request| start_request(&deployment, &format!("{request}?wait_ms=3600000"), 0));
+    std::thread::sleep(ADMISSION_DELAY);
+
+    revoke_token(&apis[1]);
+    _ = batch.write_all(FOLLOW.as_bytes());
+    _ = creation.write_all(b"{}");
+    apis[1].complete_epoch();
+    let statuses = [batch, creation, export, pin].map(read_status);
+    assert_eq!(statuses, [Some(401); 4]);
+    assert_eq!(read_status(summary), Some(401));
+    assert_no_effect(&apis[1]);
+}
