@@ -61,7 +61,12 @@ impl ConnectionArgs {
     }
 
     pub(crate) async fn discover_cluster(&self) -> Result<ClusterClients> {
-        ClusterClients::discover(self.connect()?, !self.no_discovery).await
+        self.discover_cluster_through(self.connect()?).await
+    }
+
+    /// Like [`Self::discover_cluster`], but asks the nodes of `client` instead of the given URLs.
+    pub(crate) async fn discover_cluster_through(&self, client: Client) -> Result<ClusterClients> {
+        ClusterClients::discover(client, !self.no_discovery).await
     }
 }
 

@@ -41,7 +41,7 @@ impl Record {
     /// Returns the value without the prefix that a JSON Schema serializer adds.
     fn get_json_text(&self) -> &[u8] {
         match self.split_schema_prefix() {
-            Some((_, payload @ [b'{', ..])) => payload,
+            Some((_, payload)) if starts_with_json(payload) => payload,
             _ => &self.value,
         }
     }
@@ -56,6 +56,14 @@ impl Record {
             );
         }
     }
+}
+
+/// Returns whether `payload` starts with an object or an array, or its first line is a JSON value.
+fn starts_with_json(payload: &[u8]) -> bool {
+    let mut lines = payload.trim_ascii_start().split(|&byte| byte == b'\n');
+    lines.next().is_some_and(|line| {
+        matches!(line, [b'{' | b'[', ..]) || serde_json::from_slice::<IgnoredAny>(line).is_ok()
+    })
 }
 
 /// The values of consecutive records.
@@ -129,6 +137,18 @@ mod tests {
             batch.locate_records(invalid_lines.into()),
             [(2, "4".into()), (3, "6".into())]
         );
+    }
+
+    #[test]
+    fn schema_prefix_is_removed_from_every_json_type() {
+        let add_prefix = |payload| create_record(&format!("\0\0\0\0\x07{payload}"));
+        for payload in ["[0,1,5]", " {}", "\"text\"", "12\n13"] {
+            assert_eq!(add_prefix(payload).get_json_text(), payload.as_bytes());
+        }
+        // Without its prefix, a blank Avro payload would be accepted as a record without events.
+        for record in ["", " ", "\x02T"].map(add_prefix) {
+            assert_eq!(record.get_json_text(), record.value);
+        }
     }
 
     #[test]

@@ -3,29 +3,24 @@
 use std::collections::BTreeMap;
 use std::ffi::CString;
 
-use anyhow::{Result, bail, ensure};
-use rdkafka::bindings::{rd_kafka_get_watermark_offsets, rd_kafka_position};
+use anyhow::{Result, bail};
+use rdkafka::bindings::rd_kafka_get_watermark_offsets;
 use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::consumer::{Consumer, ConsumerContext, StreamConsumer};
-use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode as Code};
-use rdkafka::message::BorrowedMessage;
+use rdkafka::error::{KafkaError, KafkaResult};
 use rdkafka::{ClientConfig, ClientContext, Offset, TopicPartitionList};
+use tokio::time::Instant;
 
+use super::bootstrap::BootstrapBrokers;
+use super::events::{ConsumerEvent, EventDecoder};
 use super::messages::print_warning;
+use super::monitor::TopicMonitor;
 use super::properties::describe_config_error;
-use super::{MAX_UNKNOWN_TOPIC_REPLIES, REQUEST_TIMEOUT, RETRY_DELAY, StartPosition};
+use super::{REQUEST_TIMEOUT, RETRY_DELAY, StartPosition};
 use crate::parallel::run_blocking;
 
 /// An offset for each partition.
 pub(super) type Offsets = BTreeMap<i32, i64>;
-
-pub(super) enum ConsumerEvent {
-    Record(BorrowedMessage<'static>),
-    /// The partition has no further record at present.
-    EndOfPartition(i32),
-    /// The broker lacks the next offset of some partition, which librdkafka no longer fetches.
-    OffsetOutOfRange,
-}
 
 pub(super) struct WarningPrinter;
 
@@ -37,55 +32,36 @@ impl ClientContext for WarningPrinter {
         }
     }
 
-    fn error(&self, error: KafkaError, reason: &str) {
-        if error.rdkafka_error_code() != Some(Code::PartitionEOF) {
-            print_warning(format_args!("Kafka: {reason}"));
-        }
+    fn error(&self, _: KafkaError, reason: &str) {
+        print_warning(format_args!("Kafka: {reason}"));
     }
 }
-
-impl ConsumerContext for WarningPrinter {}
 
 /// Reads assigned partitions of one topic. It does not join its consumer group.
 #[derive(Clone, Copy)]
 pub(super) struct TopicConsumer {
     /// It lives until the process exits, because closing it waits for unreachable brokers.
-    consumer: &'static StreamConsumer<WarningPrinter>,
+    consumer: &'static StreamConsumer<EventDecoder>,
     topic: &'static str,
 }
 
 impl TopicConsumer {
     pub fn new(config: &ClientConfig, topic: &'static str) -> Result<Self> {
         let consumer = config
-            .create_with_context(WarningPrinter)
+            .create_with_context(EventDecoder::default())
             .map_err(describe_config_error)?;
-        Ok(Self {
-            consumer: Box::leak(Box::new(consumer)),
-            topic,
-        })
+        let consumer: &StreamConsumer<_> = Box::leak(Box::new(consumer));
+        tokio::spawn(BootstrapBrokers::new(config)?.watch_client(consumer.client()));
+        Ok(Self { consumer, topic })
     }
 
     /// Waits for the next event. Cancelling it loses nothing.
-    pub async fn receive_event(self) -> Result<ConsumerEvent> {
+    pub async fn receive_event(self) -> Result<ConsumerEvent<'static>> {
         loop {
-            match self.consumer.recv().await {
-                Ok(message) => return Ok(ConsumerEvent::Record(message)),
-                Err(KafkaError::PartitionEOF(partition)) => {
-                    return Ok(ConsumerEvent::EndOfPartition(partition));
-                }
-                Err(KafkaError::MessageConsumption(Code::AutoOffsetReset)) => {
-                    return Ok(ConsumerEvent::OffsetOutOfRange);
-                }
-                // librdkafka retries these. After others, such as a wrong checksum, it skips records.
-                Err(KafkaError::MessageConsumption(
-                    Code::BrokerTransportFailure
-                    | Code::AllBrokersDown
-                    | Code::Resolve
-                    | Code::SSL
-                    | Code::Authentication
-                    | Code::OperationTimedOut
-                    | Code::GroupAuthorizationFailed,
-                )) => {}
+            let result = self.consumer.recv().await;
+            match self.consumer.context().decode_event(result) {
+                Ok(Some(event)) => return Ok(event),
+                Ok(None) => {}
                 Err(error) => bail!("cannot read topic {}: {error}", self.topic),
             }
         }
@@ -94,10 +70,11 @@ impl TopicConsumer {
     /// Returns the offset at `position` in each of `partitions`. It outlasts an outage.
     pub async fn fetch_offsets(
         self,
+        monitor: &TopicMonitor,
         partitions: impl IntoIterator<Item = i32>,
         position: StartPosition,
     ) -> Result<Offsets> {
-        fetch_offsets(self.consumer, self.topic, partitions, position).await
+        fetch_offsets(self.consumer, self.topic, monitor, partitions, position).await
     }
 
     /// Asks once for the offset of each partition's position in `positions`.
@@ -149,16 +126,6 @@ impl TopicConsumer {
         };
         (high >= 0).then_some(high)
     }
-
-    /// Returns the offset after the last record or transaction marker that `partition` has yielded.
-    pub fn get_position(self, partition: i32) -> KafkaResult<Option<i64>> {
-        // `Consumer::position` waits for another thread to list all assigned partitions.
-        let list = self.list_partitions(&[partition])?;
-        // SAFETY: both pointers outlive the call, which reports errors in the elements of `list`.
-        unsafe { rd_kafka_position(self.consumer.client().native_ptr(), list.ptr()) };
-        let element = list.find_partition(self.topic, partition);
-        Ok(element.and_then(|element| get_absolute_offset(element.offset())))
-    }
 }
 
 /// Implements [`TopicConsumer::request_offsets`] with the isolation level of `client`.
@@ -184,25 +151,21 @@ pub(super) async fn request_offsets<Context: ConsumerContext>(
 pub(super) async fn fetch_offsets<Context: ConsumerContext>(
     client: &'static (impl Consumer<Context> + Sync),
     topic: &'static str,
+    monitor: &TopicMonitor,
     partitions: impl IntoIterator<Item = i32>,
     position: StartPosition,
 ) -> Result<Offsets> {
     let positions = Vec::from_iter(partitions.into_iter().map(|index| (index, position)));
-    let mut unknown_topic_count = 0;
     loop {
         let error = match request_offsets(client, topic, positions.clone()).await {
             Ok(offsets) => return Ok(offsets),
             Err(error) => error,
         };
-        let message = format!("cannot list the offsets of topic {topic}: {error}");
-        let is_missing = matches!(
-            error.rdkafka_error_code(),
-            Some(Code::UnknownTopicOrPartition | Code::UnknownTopic | Code::UnknownPartition)
-        );
-        unknown_topic_count += usize::from(is_missing);
-        ensure!(unknown_topic_count < MAX_UNKNOWN_TOPIC_REPLIES, message);
-        print_warning(format_args!("{message}; retrying"));
+        print_warning(format_args!(
+            "cannot list the offsets of topic {topic}: {error}; retrying"
+        ));
         tokio::time::sleep(RETRY_DELAY).await;
+        monitor.confirm_topic(Instant::now()).await?;
     }
 }
 

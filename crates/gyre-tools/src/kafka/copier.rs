@@ -15,8 +15,11 @@ use super::consumer::{Offsets, TopicConsumer};
 use super::cursor::Cursor;
 use super::lookup::OffsetLookups;
 use super::merge::{MergeConfig, MergeStep, RecordMerger};
-use super::merge_state::{begin_merge, finish_merge, wait_for_merge};
+use super::merge_state::{
+    begin_deferred_merge, begin_merge, finish_merge, is_merge_deferred, wait_for_merge,
+};
 use super::messages::{print_message, print_warning};
+use super::monitor::TopicMonitor;
 use super::partition::{Destination, PartitionWriter};
 use super::scheduler::{PartitionScheduler, SCHEDULER_INTERVAL};
 use super::topic::{TopicReader, get_offset};
@@ -35,6 +38,15 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_KEY_COUNT: usize = 1_500_000;
 const MAX_SHORT_EPOCH_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Why [`Copier::run`] has returned.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum CopyOutcome {
+    /// With `--until-end`, every record is saved unless the topic has gained partitions.
+    Finished,
+    /// Records remain that the next copier must merge.
+    MergeRequired,
+}
+
 pub(super) struct Copier<'a> {
     args: &'a KafkaArgs,
     destination: Arc<Destination>,
@@ -47,6 +59,9 @@ pub(super) struct Copier<'a> {
     merge_deadline: Option<Timestamp>,
     /// See [`MergeConfig::drops_later_records`]. Copying then ends with the merge.
     drops_later_records: bool,
+    /// Whether a record with a key must not be saved without `merger`.
+    has_deferred_merge: bool,
+    outcome: CopyOutcome,
     writers: Writers,
 }
 
@@ -68,12 +83,17 @@ impl<'a> Copier<'a> {
         let is_first_run = writers[0].get_cursor()?.is_none();
         let has_new_partitions =
             !is_first_run && writers[writers.len() - 1].get_cursor()?.is_none();
-        let merge = begin_merge(&destination, partition_count, has_new_partitions).await?;
-        let merge = merge.filter(|_| !args.ignore_keys);
-        if is_first_run || merge.is_some() {
+        if is_first_run {
             report_leaderless_partitions(&destination, partition_count)?;
         }
-        let mut cursors = initialize_cursors(&mut writers, consumer, args.start).await?;
+        let plan = begin_merge(&destination, consumer, partition_count, has_new_partitions).await?;
+        let merge = plan.pending.filter(|_| !args.ignore_keys);
+        if !is_first_run && merge.is_some() {
+            report_leaderless_partitions(&destination, partition_count)?;
+        }
+        let monitor = &destination.monitor;
+        let mut cursors = initialize_cursors(&mut writers, consumer, monitor, args.start).await?;
+        let has_read_records = cursors.values().any(|cursor| cursor.last_record.is_some());
         let next_offsets: Vec<_> = cursors.values().map(|cursor| cursor.next_offset).collect();
 
         let shard = merge.map_or(args.shard, |_| Shard::WHOLE);
@@ -83,7 +103,7 @@ impl<'a> Copier<'a> {
         let writers = (0..).zip(writers).filter(|&(index, _)| is_copied(index));
         let mut writers =
             Writers::spawn(Arc::clone(&destination), writers.collect(), partition_count);
-        if merge.is_some_and(|merge| merge.needs_barrier) {
+        if has_read_records && merge.is_some_and(|merge| merge.needs_barrier) {
             // No writer can have stopped, because none has received a record.
             writers.pass_barrier().await?;
         }
@@ -109,6 +129,8 @@ impl<'a> Copier<'a> {
             scheduler: PartitionScheduler::new(Instant::now()),
             merge_deadline: merge.map(|merge| merge.deadline),
             drops_later_records: config.drops_later_records,
+            has_deferred_merge: plan.has_deferred_merge && !args.ignore_keys,
+            outcome: CopyOutcome::Finished,
             writers,
         };
         copier.refresh_end_offsets().await?;
@@ -117,12 +139,15 @@ impl<'a> Copier<'a> {
         Ok(copier)
     }
 
-    /// Copies records until the topic gains partitions, until a merge returns partitions to the
-    /// other shards, or with `--until-end` until all have ended.
-    pub async fn run(mut self) -> Result<()> {
+    /// Copies records until the topic gains partitions, until a merge begins or returns partitions
+    /// to the other shards, or with `--until-end` until all have ended.
+    pub async fn run(mut self) -> Result<CopyOutcome> {
         let mut discovery = JoinSet::new();
         let destination = Arc::clone(&self.destination);
         discovery.spawn(wait_for_more_partitions(destination, self.partition_count));
+        if self.has_deferred_merge && !self.args.until_end {
+            discovery.spawn(wait_for_deferred_merge(Arc::clone(&self.destination)));
+        }
         let [mut end_offsets_timer, mut stall_timer, mut scheduler_timer] = [
             END_OFFSETS_INTERVAL,
             STALL_CHECK_INTERVAL,
@@ -173,7 +198,8 @@ impl<'a> Copier<'a> {
                 }
             }
         }
-        self.writers.close().await
+        self.writers.close().await?;
+        Ok(self.outcome)
     }
 
     fn schedule_partitions(&mut self) -> Result<()> {
@@ -203,6 +229,11 @@ impl<'a> Copier<'a> {
     async fn forward_records(&mut self) -> Result<ControlFlow<()>> {
         let Some(merger) = &mut self.merger else {
             for (index, record) in self.reader.drain_records() {
+                if self.has_deferred_merge && record.key.is_some() {
+                    begin_deferred_merge(&self.destination).await?;
+                    self.outcome = CopyOutcome::MergeRequired;
+                    return Ok(ControlFlow::Break(()));
+                }
                 self.scheduler.mark_served(index);
                 self.writers.queue_record(index, record).await?;
             }
@@ -227,16 +258,18 @@ impl<'a> Copier<'a> {
         if self.drops_later_records {
             return Ok(ControlFlow::Break(()));
         }
+        // A deferred merge begins with its own barrier.
+        let has_movable_keys = merger.has_movable_keys() && !self.has_deferred_merge;
         self.merger = None;
-        if self.merge_deadline.is_none() {
+        let Some(deadline) = self.merge_deadline else {
             return Ok(ControlFlow::Continue(()));
-        }
-        // The other shards resume at once, and must not overtake the merged records.
+        };
+        // Unmerged records, of any shard or after a restart, must not overtake the merged ones.
         let is_sharded = self.args.shard != Shard::WHOLE;
-        if is_sharded && !self.writers.pass_barrier().await? {
+        if (is_sharded || has_movable_keys) && !self.writers.pass_barrier().await? {
             return Ok(ControlFlow::Break(()));
         }
-        finish_merge(&self.destination, self.partition_count).await?;
+        finish_merge(&self.destination, self.partition_count, deadline).await?;
         Ok(match is_sharded && !self.args.until_end {
             true => ControlFlow::Break(()),
             false => ControlFlow::Continue(()),
@@ -259,6 +292,7 @@ fn report_leaderless_partitions(destination: &Destination, partition_count: i32)
 async fn initialize_cursors(
     writers: &mut [PartitionWriter],
     consumer: TopicConsumer,
+    monitor: &TopicMonitor,
     start: StartPosition,
 ) -> Result<BTreeMap<i32, Cursor>> {
     let indexes = 0..writers.len() as i32;
@@ -266,7 +300,7 @@ async fn initialize_cursors(
     // A partition that is added later starts at offset 0, so that deleted records are noticed.
     let mut start_offsets: Offsets = indexes.clone().map(|index| (index, 0)).collect();
     if writers[0].get_cursor()?.is_none() {
-        let fetch_offsets = |position| consumer.fetch_offsets(indexes.clone(), position);
+        let fetch_offsets = |position| consumer.fetch_offsets(monitor, indexes.clone(), position);
         start_offsets = fetch_offsets(StartPosition::Latest).await?;
         start_offsets.extend(fetch_offsets(start).await?);
     }
@@ -289,4 +323,12 @@ async fn wait_for_more_partitions(destination: Arc<Destination>, known_count: i3
             return Ok(());
         }
     }
+}
+
+/// Waits until some bridge has begun the deferred merge.
+async fn wait_for_deferred_merge(destination: Arc<Destination>) -> Result<()> {
+    while is_merge_deferred(&destination).await? {
+        tokio::time::sleep(DISCOVERY_INTERVAL).await;
+    }
+    Ok(())
 }

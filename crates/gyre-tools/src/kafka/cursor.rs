@@ -14,6 +14,9 @@ pub(super) struct Cursor {
     pub topic_id: Option<String>,
     /// `None` until the partition has yielded a record.
     pub last_record: Option<Fingerprint>,
+    /// Without `last_record`, an offset from which the partition had no record up to `next_offset`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub start_offset: Option<i64>,
 }
 
 /// Identifies a record of a partition.
@@ -64,6 +67,7 @@ mod tests {
         let cursor = Cursor {
             next_offset: 9,
             topic_id: None,
+            start_offset: None,
             last_record: Some(Fingerprint::new(7, Some(5), b"key", b"value")),
         };
         assert_eq!(serde_json::to_string(&cursor).unwrap(), text);

@@ -63,9 +63,16 @@ impl DeadLetter {
         }
     }
 
-    /// Identifies the record. The value tells it from that of an earlier topic with the same name.
+    /// Identifies the record. Its offset does not, after a truncation or in a recreated topic.
     fn compute_id(&self) -> Result<u128> {
-        let identity = (&self.topic, self.partition, self.offset, &self.value);
+        let identity = (
+            &self.topic,
+            self.partition,
+            self.offset,
+            self.timestamp,
+            &self.key,
+            &self.value,
+        );
         Ok(xxh3_128(&serde_json::to_vec(&identity)?))
     }
 }
@@ -75,8 +82,8 @@ pub(super) struct DeadLetterFile {
     path: PathBuf,
     /// `None` after a failed write, which may have left part of a line.
     file: Arc<Mutex<Option<File>>>,
-    /// The entries that the file held when it was opened.
-    known_ids: Arc<HashSet<u128>>,
+    /// The entries that the file holds.
+    known_ids: Arc<Mutex<HashSet<u128>>>,
 }
 
 impl DeadLetterFile {
@@ -87,17 +94,18 @@ impl DeadLetterFile {
         Ok(Self {
             path: path.to_owned(),
             file: Arc::new(Mutex::new(Some(file))),
-            known_ids: Arc::new(known_ids),
+            known_ids: Arc::new(Mutex::new(known_ids)),
         })
     }
 
-    /// Durably appends those of `entries` that an earlier run has not written.
+    /// Durably appends those of `entries` that the file lacks.
     pub async fn append_entries(&self, entries: Vec<DeadLetter>) -> Result<()> {
         let (file, known_ids) = (Arc::clone(&self.file), Arc::clone(&self.known_ids));
         let result = run_blocking(move || {
+            let mut known_ids = known_ids.lock().expect("no writer panics");
             let mut lines = Vec::new();
             for entry in entries {
-                if !known_ids.contains(&entry.compute_id()?) {
+                if known_ids.insert(entry.compute_id()?) {
                     serde_json::to_writer(&mut lines, &entry)?;
                     lines.push(b'\n');
                 }
@@ -176,6 +184,23 @@ mod tests {
                 assert_eq!(append().await, expected, "length {length}");
             }
         }
+    }
+
+    #[tokio::test]
+    async fn records_at_one_offset_are_distinguished_by_key_and_timestamp() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("dead");
+        for (key, timestamp) in [("a", 1), ("b", 1), ("a", 2), ("a", 1)] {
+            let record = Record {
+                fingerprint: Some(Fingerprint::new(0, Some(timestamp), key.as_bytes(), b"")),
+                key: Some(key.into()),
+                ..Record::default()
+            };
+            let entry = DeadLetter::new("events", 0, record, "invalid".into());
+            let file = DeadLetterFile::open(&path).unwrap();
+            file.append_entries(vec![entry]).await.unwrap();
+        }
+        assert_eq!(std::fs::read_to_string(&path).unwrap().lines().count(), 3);
     }
 
     #[test]

@@ -1,4 +1,5 @@
-//! librdkafka's `DescribeTopics`, the only call that returns a topic's id. `rdkafka` does not wrap it.
+//! librdkafka's `DescribeTopics` and `DescribeConfigs`. `rdkafka` does not wrap the first, the only
+//! call that returns a topic's id, and discards a topic's error in the second.
 
 use std::ffi::{CStr, c_char};
 use std::time::Duration;
@@ -31,31 +32,15 @@ pub(super) fn describe_topic(
     topic: &CStr,
     timeout: Duration,
 ) -> Result<TopicDescription, RDKafkaErrorCode> {
-    let (client, timeout_ms) = (client.client().native_ptr(), timeout.as_millis() as i32);
-    let mut error_text = [0 as c_char; 256];
-    let (text, text_length) = (error_text.as_mut_ptr(), error_text.len());
-    // SAFETY: the constructors abort instead of returning null for these arguments, and the request
-    // copies `topics` and `options`. The pointers into `event` are not used after it is dropped.
+    // SAFETY: the constructor aborts instead of returning null, and the request copies `topics`.
+    // The pointers into `event` are not used after it is dropped.
     unsafe {
-        let operation = rd_kafka_admin_op_t::RD_KAFKA_ADMIN_OP_DESCRIBETOPICS;
-        let options = rd_kafka_AdminOptions_new(client, operation);
-        let options = Owned(options, rd_kafka_AdminOptions_destroy);
-        let codes = [
-            rd_kafka_AdminOptions_set_broker(options.0, broker_id, text, text_length),
-            rd_kafka_AdminOptions_set_request_timeout(options.0, timeout_ms, text, text_length),
-        ];
-        codes.into_iter().try_for_each(check_code)?;
         let topics = rd_kafka_TopicCollection_of_topic_names(&mut topic.as_ptr(), 1);
         let topics = Owned(topics, rd_kafka_TopicCollection_destroy);
-        let queue = Owned(rd_kafka_queue_new(client), rd_kafka_queue_destroy);
-        rd_kafka_DescribeTopics(client, topics.0, options.0, queue.0);
-
-        let event = rd_kafka_queue_poll(queue.0, 2 * timeout_ms);
-        if event.is_null() {
-            return Err(RDKafkaErrorCode::OperationTimedOut);
-        }
-        let event = Owned(event, rd_kafka_event_destroy);
-        check_code(rd_kafka_event_error(event.0))?;
+        let operation = rd_kafka_admin_op_t::RD_KAFKA_ADMIN_OP_DESCRIBETOPICS;
+        let send =
+            |client, options, queue| rd_kafka_DescribeTopics(client, topics.0, options as _, queue);
+        let event = run_request(client, broker_id, operation, timeout, send)?;
         let (mut topic_count, mut partition_count) = (0, 0);
         let result = rd_kafka_event_DescribeTopics_result(event.0);
         let descriptions = rd_kafka_DescribeTopics_result_topics(result, &mut topic_count);
@@ -77,6 +62,80 @@ pub(super) fn describe_topic(
             id: (high_bits | low_bits != 0).then(|| format!("{high_bits:016x}{low_bits:016x}")),
             leader_ids: (0..partition_count).map(get_leader_id).collect(),
         })
+    }
+}
+
+/// Asks the broker `broker_id` for the property `key` of `topic`. It blocks until the reply or
+/// `timeout`.
+pub(super) fn describe_property(
+    client: &BaseConsumer,
+    broker_id: i32,
+    topic: &CStr,
+    key: &str,
+    timeout: Duration,
+) -> Result<Option<String>, RDKafkaErrorCode> {
+    // SAFETY: the request copies `resource`. The pointers into `event` are not used after it is
+    // dropped, and of an entry's strings only the value can be null.
+    unsafe {
+        let resource_type = rd_kafka_ResourceType_t::RD_KAFKA_RESOURCE_TOPIC;
+        let resource = rd_kafka_ConfigResource_new(resource_type, topic.as_ptr());
+        if resource.is_null() {
+            return Err(RDKafkaErrorCode::InvalidArgument);
+        }
+        let mut resource = Owned(resource, rd_kafka_ConfigResource_destroy);
+        let operation = rd_kafka_admin_op_t::RD_KAFKA_ADMIN_OP_DESCRIBECONFIGS;
+        let send = |client, options, queue| {
+            rd_kafka_DescribeConfigs(client, &mut resource.0, 1, options as _, queue)
+        };
+        let event = run_request(client, broker_id, operation, timeout, send)?;
+        let (mut resource_count, mut entry_count) = (0, 0);
+        let result = rd_kafka_event_DescribeConfigs_result(event.0);
+        let resources = rd_kafka_DescribeConfigs_result_resources(result, &mut resource_count);
+        if resource_count != 1 {
+            return Ok(None);
+        }
+        check_code(rd_kafka_ConfigResource_error(*resources))?;
+        let entries = rd_kafka_ConfigResource_configs(*resources, &mut entry_count);
+        Ok((0..entry_count)
+            .map(|index| *entries.add(index))
+            .find(|&entry| CStr::from_ptr(rd_kafka_ConfigEntry_name(entry)).to_str() == Ok(key))
+            .map(|entry| rd_kafka_ConfigEntry_value(entry))
+            .filter(|value| !value.is_null())
+            .map(|value| CStr::from_ptr(value).to_string_lossy().into_owned()))
+    }
+}
+
+/// Calls `send` to start `operation` on the broker `broker_id`, and waits for the result's event.
+fn run_request(
+    client: &BaseConsumer,
+    broker_id: i32,
+    operation: rd_kafka_admin_op_t,
+    timeout: Duration,
+    send: impl FnOnce(*mut rd_kafka_t, *mut rd_kafka_AdminOptions_t, *mut rd_kafka_queue_t),
+) -> Result<Owned<rd_kafka_event_t>, RDKafkaErrorCode> {
+    let (client, timeout_ms) = (client.client().native_ptr(), timeout.as_millis() as i32);
+    let mut error_text = [0 as c_char; 256];
+    let (text, text_length) = (error_text.as_mut_ptr(), error_text.len());
+    // SAFETY: the constructors abort instead of returning null for these arguments, and the request
+    // copies `options`.
+    unsafe {
+        let options = rd_kafka_AdminOptions_new(client, operation);
+        let options = Owned(options, rd_kafka_AdminOptions_destroy);
+        let codes = [
+            rd_kafka_AdminOptions_set_broker(options.0, broker_id, text, text_length),
+            rd_kafka_AdminOptions_set_request_timeout(options.0, timeout_ms, text, text_length),
+        ];
+        codes.into_iter().try_for_each(check_code)?;
+        let queue = Owned(rd_kafka_queue_new(client), rd_kafka_queue_destroy);
+        send(client, options.0, queue.0);
+
+        let event = rd_kafka_queue_poll(queue.0, 2 * timeout_ms);
+        if event.is_null() {
+            return Err(RDKafkaErrorCode::OperationTimedOut);
+        }
+        let event = Owned(event, rd_kafka_event_destroy);
+        check_code(rd_kafka_event_error(event.0))?;
+        Ok(event)
     }
 }
 

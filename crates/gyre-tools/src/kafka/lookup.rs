@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::consumer::{Offsets, TopicConsumer};
 use super::messages::print_warning;
+use super::monitor::TopicMonitor;
 use super::partition::Destination;
 use super::{RETRY_DELAY, StartPosition};
 
@@ -42,6 +43,10 @@ impl OffsetLookups {
             destination,
             tasks: JoinSet::new(),
         }
+    }
+
+    pub fn get_monitor(&self) -> &TopicMonitor {
+        &self.destination.monitor
     }
 
     /// Looks up the partitions of `request` after `delay`, and retries without limit.

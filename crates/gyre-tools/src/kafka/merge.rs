@@ -11,13 +11,14 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::batch::Record;
 use super::consumer::Offsets;
+use super::messages::print_warning;
 
 /// Above this memory of queued records, the partitions that exceed an equal share of it pause.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// The records for which an empty queue keeps memory.
 const IDLE_QUEUE_CAPACITY: usize = 64;
-/// A key that has needed more barriers than this does not determine its partition.
-const MAX_MOVES_PER_KEY: u32 = 8;
+/// This many barriers for moved keys suggest that keys do not determine partitions.
+const WARNING_MOVE_COUNT: u64 = 100;
 
 /// What the caller must do next.
 pub(super) enum MergeStep {
@@ -67,8 +68,8 @@ pub(super) struct RecordMerger {
     has_pausing_changed: bool,
     /// The partition of each key hash since the last barrier.
     key_partitions: HashMap<u64, i32>,
-    /// The number of barriers that each key hash has caused.
-    move_counts: HashMap<u64, u32>,
+    /// The number of barriers that moved keys have caused.
+    move_count: u64,
 }
 
 impl RecordMerger {
@@ -87,7 +88,7 @@ impl RecordMerger {
             are_end_offsets_final: false,
             has_pausing_changed: false,
             key_partitions: HashMap::new(),
-            move_counts: HashMap::new(),
+            move_count: 0,
         }
     }
 
@@ -133,6 +134,11 @@ impl RecordMerger {
                 let queue = &self.queues[partition as usize];
                 queue.records[0].offset >= queue.mergeable_offset
             })
+    }
+
+    /// Returns whether a record since the last barrier has a key that another partition can have.
+    pub fn has_movable_keys(&self) -> bool {
+        self.queues.len() > 1 && !self.key_partitions.is_empty()
     }
 
     pub fn are_end_offsets_final(&self) -> bool {
@@ -189,9 +195,13 @@ impl RecordMerger {
         if previous_partition.is_none_or(|previous| previous == partition) {
             return self.key_partitions.len() > self.config.max_key_count;
         }
-        let move_count = self.move_counts.entry(hash).or_default();
-        *move_count = move_count.saturating_add(1);
-        *move_count <= MAX_MOVES_PER_KEY
+        self.move_count += 1;
+        if self.move_count == WARNING_MOVE_COUNT {
+            print_warning(
+                "keys keep changing their partition, and each change waits for a seal; pass --ignore-keys if keys do not determine partitions",
+            );
+        }
+        true
     }
 
     /// Adds the first record of `partition` to `heads`, which has none of that partition.
@@ -295,11 +305,11 @@ mod tests {
     }
 
     #[test]
-    fn key_that_keeps_moving_stops_causing_barriers() {
+    fn every_move_of_a_key_causes_a_barrier() {
         let mut merger = create_merger([6, 6], true);
         for timestamp in 0..12 {
             push_record(&mut merger, timestamp as i32 % 2, "a", timestamp);
         }
-        assert_eq!(take_steps(&mut merger), "0|1|0|1|0|1|0|1|0101.");
+        assert_eq!(take_steps(&mut merger), "0|1|0|1|0|1|0|1|0|1|0|1.");
     }
 }

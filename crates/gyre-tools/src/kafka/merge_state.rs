@@ -7,6 +7,8 @@ use gyre_client::{EventBatch, Producer};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use super::StartPosition;
+use super::consumer::TopicConsumer;
 use super::messages::print_message;
 use super::partition::{Destination, is_sequence_taken, retry_request};
 
@@ -22,6 +24,10 @@ struct MergeState {
     partition_count: i32,
     /// The time after which no key moves. `None` once all earlier records have been merged.
     merge_until: Option<Timestamp>,
+    /// The `merge_until` of a further merge, which begins before any record with a key is saved
+    /// unmerged. A first run sets it if producers may not know all partitions yet.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    deferred_until: Option<Timestamp>,
 }
 
 impl MergeState {
@@ -39,33 +45,111 @@ pub(super) struct PendingMerge {
     pub needs_barrier: bool,
 }
 
-/// Saves and returns the merge that `partition_count` partitions need, if they need one.
-pub(super) async fn begin_merge(
-    destination: &Destination,
-    partition_count: i32,
-    has_new_partitions: bool,
-) -> Result<Option<PendingMerge>> {
-    let (_, state) = load_state(destination).await?;
-    let now = Timestamp::now();
-    let merge_until = match state {
-        Some(state) if state.partition_count >= partition_count => state.merge_until,
-        // The backlog may span an earlier change of the partition count.
-        None if !has_new_partitions => Some(now),
-        _ => Some(Timestamp::MAX),
-    };
-    let Some(deadline) = merge_until.map(|time| time.min(now + TRANSITION_DURATION)) else {
-        return Ok(None);
-    };
-    save_state(destination, partition_count, Some(deadline)).await?;
-    Ok(Some(PendingMerge {
-        deadline,
-        needs_barrier: has_new_partitions || state.is_some(),
-    }))
+/// The merges that a topic needs.
+#[derive(Clone, Copy)]
+pub(super) struct MergePlan {
+    pub pending: Option<PendingMerge>,
+    /// Whether a record with a key needs [`begin_deferred_merge`] once `pending` has finished.
+    pub has_deferred_merge: bool,
 }
 
-/// Records that `partition_count` partitions need no further merge.
-pub(super) async fn finish_merge(destination: &Destination, partition_count: i32) -> Result<()> {
-    save_state(destination, partition_count, None).await
+/// Saves and returns the merges that `partition_count` partitions need.
+pub(super) async fn begin_merge(
+    destination: &Destination,
+    consumer: TopicConsumer,
+    partition_count: i32,
+    has_new_partitions: bool,
+) -> Result<MergePlan> {
+    let is_first_run = !has_new_partitions && load_state(destination).await?.1.is_none();
+    let now = Timestamp::now();
+    let transition_end = now + TRANSITION_DURATION;
+    let may_have_grown = is_first_run
+        && partition_count > 1
+        && !has_record_before(
+            destination,
+            consumer,
+            partition_count - 1,
+            now - TRANSITION_DURATION,
+        )
+        .await?;
+    let state = update_state(destination, |saved| match saved {
+        Some(state) if state.partition_count >= partition_count => Some(MergeState {
+            merge_until: state.merge_until.map(|time| time.min(transition_end)),
+            ..state
+        }),
+        // The backlog may span an earlier change of the partition count.
+        None if is_first_run => Some(MergeState {
+            partition_count,
+            merge_until: Some(now),
+            deferred_until: may_have_grown.then_some(transition_end),
+        }),
+        _ => Some(MergeState {
+            partition_count,
+            merge_until: Some(transition_end),
+            deferred_until: None,
+        }),
+    });
+    let state = state.await?;
+    let deadline = state.and_then(|state| state.merge_until);
+    Ok(MergePlan {
+        pending: deadline.map(|deadline| PendingMerge {
+            deadline,
+            needs_barrier: !is_first_run,
+        }),
+        has_deferred_merge: state.is_some_and(|state| state.deferred_until.is_some()),
+    })
+}
+
+/// Returns whether the first record of `partition` proves that the partition existed at `time`.
+async fn has_record_before(
+    destination: &Destination,
+    consumer: TopicConsumer,
+    partition: i32,
+    time: Timestamp,
+) -> Result<bool> {
+    let fetch_offset = async |position| {
+        let offsets = consumer.fetch_offsets(&destination.monitor, [partition], position);
+        anyhow::Ok(offsets.await?.remove(&partition))
+    };
+    // In this order, neither a concurrent append nor a deletion makes the result `true`.
+    let end_offset = fetch_offset(StartPosition::Latest).await?;
+    let later_offset = fetch_offset(StartPosition::Time(time)).await?;
+    let first_offset = fetch_offset(StartPosition::Earliest).await?;
+    Ok(first_offset.is_some() && first_offset < later_offset.or(end_offset))
+}
+
+/// Records that `partition_count` partitions have been merged up to `deadline`.
+pub(super) async fn finish_merge(
+    destination: &Destination,
+    partition_count: i32,
+    deadline: Timestamp,
+) -> Result<()> {
+    let finish = |mut state: MergeState| {
+        // Another bridge may have begun a later merge.
+        if state.partition_count <= partition_count {
+            state.merge_until.take_if(|time| *time <= deadline);
+        }
+        state
+    };
+    update_state(destination, |saved| saved.map(finish)).await?;
+    Ok(())
+}
+
+/// Makes the deferred merge pending, unless another bridge has done that.
+pub(super) async fn begin_deferred_merge(destination: &Destination) -> Result<()> {
+    let begin = |state: MergeState| MergeState {
+        merge_until: state.deferred_until.or(state.merge_until),
+        deferred_until: None,
+        ..state
+    };
+    update_state(destination, |saved| saved.map(begin)).await?;
+    Ok(())
+}
+
+/// Returns whether a deferred merge exists that no bridge has begun.
+pub(super) async fn is_merge_deferred(destination: &Destination) -> Result<bool> {
+    let (_, state) = load_state(destination).await?;
+    Ok(state.is_some_and(|state| state.deferred_until.is_some()))
 }
 
 /// Waits until the first of `shard_count` bridges has merged `partition_count` partitions.
@@ -100,28 +184,20 @@ async fn load_state(destination: &Destination) -> Result<(Producer, Option<Merge
     Ok((producer, state))
 }
 
-/// Saves the state, unless another bridge has finished the merge or knows more partitions.
-async fn save_state(
+/// Applies the idempotent `update` to the saved state, and returns the result.
+async fn update_state(
     destination: &Destination,
-    partition_count: i32,
-    merge_until: Option<Timestamp>,
-) -> Result<()> {
-    let state = MergeState {
-        partition_count,
-        merge_until,
-    };
-    let mut batch = EventBatch::from_json_lines(Vec::new());
-    batch.cursor = Some(serde_json::to_string(&state)?);
+    update: impl Fn(Option<MergeState>) -> Option<MergeState>,
+) -> Result<Option<MergeState>> {
     // Another bridge's empty batch gets the same receipt, so only reading back proves the save.
     loop {
         let (mut producer, saved) = load_state(destination).await?;
-        if let Some(saved) = saved
-            && (saved == state
-                || saved.partition_count > partition_count
-                || saved.is_finished_for(partition_count))
-        {
-            return Ok(());
+        let state = update(saved);
+        if state == saved {
+            return Ok(state);
         }
+        let mut batch = EventBatch::from_json_lines(Vec::new());
+        batch.cursor = Some(serde_json::to_string(&state)?);
         match retry_request!(producer.send(&batch)) {
             Err(error) if !is_sequence_taken(&error) => return Err(error.into()),
             _ => {}

@@ -4,12 +4,15 @@
 //! is saved atomically with the events, so the bridge has no state of its own.
 
 mod batch;
+mod bootstrap;
+mod broker_poll;
 mod compaction;
 mod consumer;
 mod copier;
 mod cursor;
 mod dead_letters;
 mod describe;
+mod events;
 mod lookup;
 mod merge;
 mod merge_state;
@@ -18,6 +21,7 @@ mod monitor;
 mod partition;
 mod progress;
 mod properties;
+mod rediscovery;
 mod scheduler;
 pub(crate) mod sink;
 mod topic;
@@ -28,16 +32,18 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
 use self::consumer::TopicConsumer;
-use self::copier::Copier;
+use self::copier::{Copier, CopyOutcome};
 use self::dead_letters::DeadLetterFile;
+use self::messages::print_message;
 use self::monitor::TopicMonitor;
 use self::partition::Destination;
 use self::progress::Progress;
+use self::rediscovery::wait_for_replacement_nodes;
 use crate::connection::ConnectionArgs;
 use crate::output::print_report;
 use crate::shard::Shard;
@@ -125,12 +131,17 @@ impl KafkaArgs {
         let progress = Arc::<Progress>::default();
         let mut terminate = signal(SignalKind::terminate())?;
         // Stopping at any point is as safe as a crash.
-        tokio::select! {
-            result = self.copy_topic(Arc::clone(&progress)) => result?,
-            result = tokio::signal::ctrl_c() => result?,
-            _ = terminate.recv() => {}
-        }
+        let is_finished = tokio::select! {
+            result = self.copy_topic(Arc::clone(&progress)) => result.map(|()| true)?,
+            result = tokio::signal::ctrl_c() => result.map(|()| false)?,
+            _ = terminate.recv() => false,
+        };
         let totals = progress.get_totals();
+        ensure!(
+            is_finished || !self.until_end,
+            "interrupted before the end of topic {} ({totals}); run the command again to continue",
+            self.topic
+        );
         Ok(print_report(self.json, &totals, totals)?)
     }
 
@@ -157,8 +168,7 @@ impl KafkaArgs {
             progress,
         });
         if !self.skip_deleted {
-            let broker_id = destination.monitor.get_observation()?.broker_id;
-            compaction::check_cleanup_policy(&config, broker_id, topic).await?;
+            compaction::check_cleanup_policy(&destination.monitor, topic).await?;
         }
         let reporter = Arc::clone(&destination);
         tokio::spawn(async move {
@@ -168,6 +178,41 @@ impl KafkaArgs {
             progress.report_periodically(monitor).await
         });
 
+        let monitor = &destination.monitor;
+        let copy = self.copy_with_rediscovery(consumer, Arc::clone(&destination));
+        if self.skip_deleted {
+            return copy.await;
+        }
+        tokio::select! {
+            result = copy => result?,
+            Err(error) = compaction::watch_cleanup_policy(monitor, topic) => return Err(error),
+        }
+        compaction::check_cleanup_policy(monitor, topic).await
+    }
+
+    /// Runs [`Self::copy_partitions`], and restarts it whenever its nodes have been replaced.
+    async fn copy_with_rediscovery(
+        &self,
+        consumer: TopicConsumer,
+        mut destination: Arc<Destination>,
+    ) -> Result<()> {
+        loop {
+            let client = &destination.cluster.client;
+            let cluster = tokio::select! {
+                result = self.copy_partitions(consumer, &destination) => return result,
+                cluster = wait_for_replacement_nodes(&self.connection, client) => cluster,
+            };
+            let urls = cluster.client.urls().join(", ");
+            print_message(format_args!("continuing with the nodes {urls}"));
+            Arc::make_mut(&mut destination).cluster = cluster;
+        }
+    }
+
+    async fn copy_partitions(
+        &self,
+        consumer: TopicConsumer,
+        destination: &Arc<Destination>,
+    ) -> Result<()> {
         let mut copied_partition_count = 0;
         loop {
             let observation = destination.monitor.confirm_topic(Instant::now()).await?;
@@ -175,9 +220,10 @@ impl KafkaArgs {
             if self.until_end && partition_count == copied_partition_count {
                 return Ok(());
             }
-            let copier = Copier::open(self, consumer, Arc::clone(&destination), partition_count);
-            copier.await?.run().await?;
-            copied_partition_count = partition_count;
+            let copier = Copier::open(self, consumer, Arc::clone(destination), partition_count);
+            if copier.await?.run().await? == CopyOutcome::Finished {
+                copied_partition_count = partition_count;
+            }
         }
     }
 }

@@ -9,16 +9,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use futures::future::{join_all, select_ok};
+use futures::future::join_all;
 use rdkafka::ClientConfig;
 use rdkafka::consumer::{BaseConsumer, CommitMode, Consumer};
 use rdkafka::error::{KafkaResult, RDKafkaErrorCode};
 use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::bootstrap::BootstrapBrokers;
+use super::broker_poll::BrokerPoller;
 use super::consumer::{Offsets, convert_offsets, fetch_offsets, request_offsets};
 use super::cursor::check_topic_id;
-use super::describe::{TopicDescription, describe_topic};
+use super::describe::{TopicDescription, describe_property};
 use super::messages::print_warning;
 use super::{MAX_UNKNOWN_TOPIC_REPLIES, REQUEST_TIMEOUT, RETRY_DELAY, StartPosition};
 use crate::parallel::run_blocking;
@@ -26,8 +29,8 @@ use crate::parallel::run_blocking;
 /// The least time between two requests, and so between two batches of a partition that are not
 /// full. The log's cost follows the batch count.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
-/// Each time that this passes without a reply, twice as many further brokers are asked.
-const HEDGE_DELAY: Duration = Duration::from_millis(100);
+/// The time after which the list of brokers is requested again.
+const BROKER_LIST_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 struct MetadataClient {
@@ -37,7 +40,7 @@ struct MetadataClient {
     topic: &'static str,
 }
 
-/// One broker's description of the topic.
+/// The description of the topic by a broker that knows the most partitions.
 pub(super) struct Observation {
     pub requested_at: Instant,
     pub broker_id: i32,
@@ -67,6 +70,7 @@ impl Observation {
 /// The last observation, or why the topic can no longer be copied.
 type TopicState = Result<Arc<Observation>>;
 
+#[derive(Clone)]
 pub(super) struct TopicMonitor {
     client: MetadataClient,
     topic_id: Option<String>,
@@ -80,9 +84,11 @@ impl TopicMonitor {
         // With `read_committed`, a partition seems to end at its first open transaction.
         let mut config = config.clone();
         config.set("isolation.level", "read_uncommitted");
-        let client = Box::leak(Box::new(config.create()?));
-        let (client, mut broker_ids) = (MetadataClient { client, topic }, Vec::new());
-        let mut last = Arc::new(client.observe_topic(&mut broker_ids).await?);
+        let client: &BaseConsumer = Box::leak(Box::new(config.create()?));
+        tokio::spawn(BootstrapBrokers::new(&config)?.watch_client(client.client()));
+        let client = MetadataClient { client, topic };
+        let mut observer = TopicObserver::connect(client).await?;
+        let mut last = Arc::new(observer.observe_topic(None).await?);
         let (sender, state) = watch::channel(Ok(Arc::clone(&last)));
         let refresh_request = Arc::new(Notify::new());
         let monitor = Self {
@@ -95,7 +101,7 @@ impl TopicMonitor {
             let error = loop {
                 refresh_request.notified().await;
                 sleep_until(last.requested_at + REQUEST_INTERVAL).await;
-                match client.refresh_observation(&last, &mut broker_ids).await {
+                match observer.refresh_observation(&last).await {
                     Ok(observation) => last = Arc::new(observation),
                     Err(error) => break error,
                 }
@@ -132,13 +138,25 @@ impl TopicMonitor {
         }
     }
 
+    /// Returns a responsive broker's reply for the topic's property `key`. It fails only if the
+    /// topic was deleted or recreated.
+    pub async fn fetch_property(
+        &self,
+        key: &'static str,
+    ) -> Result<Result<Option<String>, RDKafkaErrorCode>> {
+        let broker_id = self.confirm_topic(Instant::now()).await?.broker_id;
+        let (client, topic) = (self.client.client, CString::new(self.client.topic)?);
+        let request = move || describe_property(client, broker_id, &topic, key, REQUEST_TIMEOUT);
+        Ok(run_blocking(request).await)
+    }
+
     /// Returns the offset after the last record, committed or not, of each of `partitions`.
     pub async fn fetch_high_watermarks(
         &self,
         partitions: impl Iterator<Item = i32>,
     ) -> Result<Offsets> {
         let MetadataClient { client, topic } = self.client;
-        fetch_offsets(client, topic, partitions, StartPosition::Latest).await
+        fetch_offsets(client, topic, self, partitions, StartPosition::Latest).await
     }
 
     /// Like [`Self::fetch_high_watermarks`], but omits the partitions whose leader does not answer.
@@ -161,77 +179,99 @@ impl TopicMonitor {
     }
 }
 
-impl MetadataClient {
+/// The state of the task that makes observations.
+struct TopicObserver {
+    client: MetadataClient,
+    poller: BrokerPoller,
+    broker_ids: Vec<i32>,
+    /// At most one request for the next `broker_ids`. A hung broker can delay it.
+    broker_list_request: JoinSet<Result<Vec<i32>>>,
+}
+
+impl TopicObserver {
+    async fn connect(client: MetadataClient) -> Result<Self> {
+        Ok(Self {
+            client,
+            poller: BrokerPoller::new(client.client, client.topic)?,
+            broker_ids: client.fetch_broker_ids().await?,
+            broker_list_request: JoinSet::new(),
+        })
+    }
+
     /// Returns the observation that follows `last`. It outlasts an outage.
-    async fn refresh_observation(
-        self,
-        last: &Observation,
-        broker_ids: &mut Vec<i32>,
-    ) -> Result<Observation> {
-        let (topic, known, mut unknown_topic_count) = (self.topic, &last.description, 0);
+    async fn refresh_observation(&mut self, last: &Observation) -> Result<Observation> {
+        let (topic, known, mut unknown_topic_count) = (self.client.topic, &last.description, 0);
         loop {
-            let refreshes_cache = broker_ids.is_empty();
-            match self.observe_topic(broker_ids).await {
+            let mut error = match self.observe_topic(known.id.as_deref()).await {
                 Ok(mut observation) => {
                     let TopicDescription { id, leader_ids } = &mut observation.description;
                     check_topic_id(topic, known.id.as_deref(), id.as_deref())?;
                     // A broker with older metadata must not remove the id or a partition.
                     id.clone_from(&known.id);
                     leader_ids.extend(known.leader_ids.iter().skip(leader_ids.len()));
-                    // Requests for offsets need the new partitions in librdkafka's cache.
-                    if leader_ids.len() == known.leader_ids.len() || refreshes_cache {
-                        return Ok(observation);
+                    if leader_ids.len() > known.leader_ids.len() {
+                        // Requests for offsets are retried until librdkafka's cache has the new
+                        // partitions. This request refreshes it.
+                        _ = self.client.fetch_broker_ids().await;
                     }
+                    return Ok(observation);
                 }
-                Err(error) => {
-                    if error.downcast_ref() == Some(&RDKafkaErrorCode::UnknownTopicOrPartition) {
-                        unknown_topic_count += 1;
-                    }
-                    ensure!(
-                        unknown_topic_count < MAX_UNKNOWN_TOPIC_REPLIES,
-                        "topic {topic} was deleted"
-                    );
-                    print_warning(format_args!("{error:#}; retrying"));
-                    sleep(RETRY_DELAY).await;
-                }
+                Err(error) => error,
+            };
+            match self.client.fetch_broker_ids().await {
+                Ok(broker_ids) => self.broker_ids = broker_ids,
+                // A starting broker knows no topic, but it lists no brokers either.
+                Err(list_error) => error = list_error,
             }
-            broker_ids.clear();
+            if error.downcast_ref() == Some(&RDKafkaErrorCode::UnknownTopicOrPartition) {
+                unknown_topic_count += 1;
+            }
+            ensure!(
+                unknown_topic_count < MAX_UNKNOWN_TOPIC_REPLIES,
+                "topic {topic} was deleted"
+            );
+            print_warning(format_args!("{error:#}; retrying"));
+            sleep(RETRY_DELAY).await;
         }
     }
 
-    /// Sends hedged requests to `broker_ids`, and moves the broker that answers to the front. If
-    /// the list is empty, it is filled first.
-    async fn observe_topic(self, broker_ids: &mut Vec<i32>) -> Result<Observation> {
+    /// Asks all brokers. Returns a description whose id differs from `expected_id`, or else the
+    /// latest one with the most partitions.
+    async fn observe_topic(&mut self, expected_id: Option<&str>) -> Result<Observation> {
+        let client = self.client;
         // The consumer prints the same connection errors, but they must leave this client's queue.
-        while self.client.poll(Duration::ZERO).is_some() {}
-        if broker_ids.is_empty() {
-            *broker_ids = run_blocking(move || self.list_brokers()).await?;
+        while client.client.poll(Duration::ZERO).is_some() {}
+        if let Some(Ok(Ok(broker_ids))) = self.broker_list_request.try_join_next() {
+            self.broker_ids = broker_ids;
         }
-        let requests = (1_u32..).zip(broker_ids.clone()).map(|(rank, broker_id)| {
-            Box::pin(async move {
-                if rank > 1 {
-                    sleep(HEDGE_DELAY * rank.ilog2()).await;
-                }
-                run_blocking(move || self.query_broker(broker_id)).await
-            })
+        if self.broker_list_request.is_empty() {
+            self.broker_list_request.spawn(async move {
+                sleep(BROKER_LIST_INTERVAL).await;
+                client.fetch_broker_ids().await
+            });
+        }
+        let requested_at = Instant::now();
+        let descriptions = (self.poller.collect_descriptions(&self.broker_ids).await)
+            .with_context(|| format!("cannot open topic {}", client.topic))?;
+        let selected = descriptions.into_iter().max_by_key(|(_, description)| {
+            let id_check = check_topic_id(client.topic, expected_id, description.id.as_deref());
+            (id_check.is_err(), description.leader_ids.len())
         });
-        let (observation, _) = select_ok(requests).await?;
-        broker_ids.sort_by_key(|&broker_id| broker_id != observation.broker_id);
-        Ok(observation)
-    }
-
-    fn query_broker(self, broker_id: i32) -> Result<Observation> {
-        let (requested_at, topic) = (Instant::now(), CString::new(self.topic)?);
-        let description = describe_topic(self.client, broker_id, &topic, REQUEST_TIMEOUT)
-            .with_context(|| format!("cannot open topic {}", self.topic))?;
+        let (broker_id, description) = selected.expect("a request has succeeded");
         Ok(Observation {
             requested_at,
             broker_id,
             description,
         })
     }
+}
 
-    /// Returns at least one broker id. The topic's leaders come first.
+impl MetadataClient {
+    async fn fetch_broker_ids(self) -> Result<Vec<i32>> {
+        run_blocking(move || self.list_brokers()).await
+    }
+
+    /// Returns at least one broker id.
     fn list_brokers(self) -> Result<Vec<i32>> {
         let topic = self.topic;
         let metadata = (self.client.fetch_metadata(Some(topic), REQUEST_TIMEOUT))
@@ -242,9 +282,6 @@ impl MetadataClient {
         if let Some(code) = entry.error() {
             return Err(RDKafkaErrorCode::from(code)).context(format!("cannot open topic {topic}"));
         }
-        let mut broker_ids: Vec<_> = brokers.iter().map(|broker| broker.id()).collect();
-        let partitions = entry.partitions();
-        broker_ids.sort_by_cached_key(|&id| partitions.iter().all(|entry| entry.leader() != id));
-        Ok(broker_ids)
+        Ok(brokers.iter().map(|broker| broker.id()).collect())
     }
 }

@@ -33,6 +33,7 @@ pub(super) struct RecordChunk {
 }
 
 /// Where the records of a topic go.
+#[derive(Clone)]
 pub(super) struct Destination {
     pub cluster: ClusterClients,
     /// `None` if epochs are sealed only on request.
@@ -170,8 +171,14 @@ impl PartitionWriter {
 
     /// Returns whether any record remains.
     fn discard_saved_records(&mut self) -> Result<bool> {
-        let next_offset = self.require_cursor()?.next_offset;
-        let saved_count = (self.pending).partition_point(|record| record.offset < next_offset);
+        let cursor = self.require_cursor()?;
+        let saved_count = self.pending.partition_point(|record| {
+            let adds_fingerprint = cursor.last_record.is_none()
+                && record.fingerprint.is_some()
+                && record.value.is_empty()
+                && record.offset + 1 == cursor.next_offset;
+            record.offset < cursor.next_offset && !adds_fingerprint
+        });
         self.pending.drain(..saved_count);
         Ok(!self.pending.is_empty())
     }
@@ -205,10 +212,12 @@ impl PartitionWriter {
         next_offset: i64,
         last_record: Option<Fingerprint>,
     ) -> Result<EventBatch> {
+        let previous = self.get_cursor()?.filter(|_| last_record.is_none());
         let cursor = Cursor {
             next_offset,
             topic_id: self.destination.monitor.topic_id().map(str::to_owned),
             last_record,
+            start_offset: previous.map(|cursor| cursor.start_offset.unwrap_or(cursor.next_offset)),
         };
         let mut batch = EventBatch::from_json_lines(body);
         batch.cursor = Some(serde_json::to_string(&cursor)?);

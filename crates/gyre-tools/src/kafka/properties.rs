@@ -89,7 +89,7 @@ pub(super) fn create_base_config(brokers: &str) -> ClientConfig {
 
 pub(super) fn add_consumer_properties(config: &mut ClientConfig, name: &str) {
     for (key, value) in DEFAULT_PROPERTIES.into_iter().chain(FIXED_PROPERTIES) {
-        config.set(key, value);
+        config.remove(&format!("topic.{key}")).set(key, value);
     }
     config.set("group.id", format!("gyre-{name}"));
 }

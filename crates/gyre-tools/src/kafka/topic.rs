@@ -1,21 +1,26 @@
 //! Reads each partition of a topic from its cursor, and checks that no record is skipped.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::FutureExt;
 use rdkafka::Message;
 
 use super::batch::{Record, TARGET_BATCH_BYTES};
-use super::consumer::{ConsumerEvent, Offsets, TopicConsumer};
+use super::consumer::{Offsets, TopicConsumer};
 use super::cursor::{Cursor, Fingerprint};
+use super::events::ConsumerEvent;
 use super::lookup::{LookupReply, LookupRequest, OffsetLookups};
 use super::messages::{print_message, print_warning};
 use super::{KafkaArgs, StartPosition};
 
 /// The most records that are read again before the last queued one.
 const MAX_REREAD_RECORDS: i64 = 10_000;
+/// The offsets before a cursor without a fingerprint in which a record is searched for one.
+const FINGERPRINT_SEARCH_LENGTH: i64 = 100;
+/// Without a topic id, a partition's last record is verified if the next follows after this long.
+const MAX_UNVERIFIED_IDLE_TIME: Duration = Duration::from_secs(1);
 /// It limits the rate of requests to a broker that keeps rejecting an offset.
 const REASSIGN_DELAY: Duration = Duration::from_millis(100);
 /// The most consumer events whose records are passed on together.
@@ -23,7 +28,7 @@ const MAX_EVENTS_PER_POLL: usize = 4096;
 const REUSED_OFFSETS_REMEDY: &str = "if the topic was recreated or truncated, pass another --name, and --start to choose a position";
 
 pub(super) enum ReaderEvent {
-    Consumer(ConsumerEvent),
+    Consumer(ConsumerEvent<'static>),
     Lookup(LookupReply),
 }
 
@@ -53,8 +58,41 @@ struct Partition {
     /// The calls of [`TopicReader::check_stalled_partition`] since the last record, if an end of
     /// the partition has followed that record.
     stall_count: Option<u64>,
-    /// A last stable offset from before the current assignment.
-    stable_offset: i64,
+    /// See [`Cursor::start_offset`].
+    start_offset: i64,
+    /// The last record before `start_offset` in the current assignment.
+    preceding_record: Option<Fingerprint>,
+    /// Whether an unread record has followed `preceding_record`, which makes that unnecessary.
+    is_search_cancelled: bool,
+    /// When the last record arrived, including one that was read again.
+    received_at: Option<Instant>,
+    /// The value of `next_offset` when [`Self::begin_verification`] last returned `true`.
+    verified_offset: Option<i64>,
+}
+
+impl Partition {
+    /// Returns the first of the offsets before `next_offset` that are known to have no record.
+    fn get_gap_offset(&self) -> i64 {
+        (self.last_record).map_or(self.start_offset, |record| record.offset + 1)
+    }
+
+    /// Returns whether the record at `offset` cancels the search for `preceding_record`. Tansu's
+    /// latest offset lies inside the last record batch, whose rest only that search would yield.
+    fn cancel_search(&mut self, offset: i64) -> bool {
+        let is_searching = self.last_record.is_none() && self.preceding_record.is_some();
+        let is_cancelled = is_searching && offset >= self.next_offset;
+        self.is_search_cancelled |= is_cancelled;
+        is_cancelled
+    }
+
+    /// Registers the arrival of the record at `offset`. Returns whether the last record must be
+    /// read again first, because the topic may have been recreated since its arrival.
+    fn begin_verification(&mut self, offset: i64) -> bool {
+        let previous_time = self.received_at.replace(Instant::now());
+        offset >= self.next_offset
+            && previous_time.is_some_and(|time| time.elapsed() > MAX_UNVERIFIED_IDLE_TIME)
+            && self.verified_offset.replace(self.next_offset) != Some(self.next_offset)
+    }
 }
 
 pub(super) struct TopicReader<'a> {
@@ -78,6 +116,7 @@ impl<'a> TopicReader<'a> {
             let partition = Partition {
                 next_offset: cursor.next_offset,
                 last_record: cursor.last_record,
+                start_offset: cursor.start_offset.unwrap_or(cursor.next_offset),
                 ..Partition::default()
             };
             (index, partition)
@@ -131,16 +170,18 @@ impl<'a> TopicReader<'a> {
         let (consumer, args) = (self.consumer, self.args);
         let partition = self.get_partition(index)?;
         partition.stall_count = partition.stall_count.map(|count| count + 1);
-        let Some(stall_count @ 2..) = partition.stall_count else {
+        if partition.stall_count != Some(2) {
             return Ok(());
-        };
-        let offsets = (consumer.fetch_offsets([index], StartPosition::Latest)).await?;
+        }
+        let (next_offset, monitor) = (partition.next_offset, self.lookups.get_monitor());
+        let offsets = (consumer.fetch_offsets(monitor, [index], StartPosition::Latest)).await?;
         let stable_offset = *get_offset(&offsets, index)?;
-        if stable_offset > partition.next_offset {
-            // The consumer's position does not pass a record batch that compaction has emptied.
-            partition.stable_offset = stable_offset;
-            self.reassign_partitions(|other_index| other_index == index, Duration::ZERO)?;
-        } else if stall_count == 2 {
+        if stable_offset > next_offset {
+            print_message(format_args!(
+                "waiting for a replica of {} partition {index} that ends at offset {next_offset}",
+                args.topic
+            ));
+        } else {
             print_message(format_args!(
                 "waiting for the open transaction at offset {stable_offset} of {} partition {index}",
                 args.topic
@@ -166,7 +207,6 @@ impl<'a> TopicReader<'a> {
         }
         let mut byte_count = 0;
         for _ in 1..MAX_EVENTS_PER_POLL {
-            // An end of a partition must be handled before a later event advances the position.
             let Some(event) = self.consumer.receive_event().now_or_never() else {
                 break;
             };
@@ -181,10 +221,17 @@ impl<'a> TopicReader<'a> {
         Ok(())
     }
 
-    async fn handle_consumer_event(&mut self, event: ConsumerEvent) -> Result<()> {
+    async fn handle_consumer_event(&mut self, event: ConsumerEvent<'static>) -> Result<()> {
         match event {
             ConsumerEvent::Record(message) => {
                 let (index, offset) = (message.partition(), message.offset());
+                let has_topic_id = self.lookups.get_monitor().topic_id().is_some();
+                let partition = self.get_partition(index)?;
+                if partition.cancel_search(offset)
+                    || !has_topic_id && partition.begin_verification(offset)
+                {
+                    return self.reassign_partitions(|other| other == index, Duration::ZERO);
+                }
                 let (key, value) = (message.key(), message.payload().unwrap_or_default());
                 let timestamp = message.timestamp().to_millis();
                 let fingerprint =
@@ -199,19 +246,12 @@ impl<'a> TopicReader<'a> {
                 self.get_partition(index)?.stall_count = None;
                 self.queue_record(index, record)?;
             }
-            ConsumerEvent::EndOfPartition(index) => {
-                if let Some(expected) = self.get_partition(index)?.expected_record.take() {
-                    let end_offsets = self.consumer.fetch_offsets([index], StartPosition::Latest);
-                    self.check_partition_length(index, &end_offsets.await?)?;
-                    self.report_missing_record(index, expected.offset)?;
-                }
-                // If the cursor stayed before a last transaction marker, deleting the marker would
-                // look like the loss of a record.
-                let position = self.consumer.get_position(index)?.unwrap_or(0);
-                let partition = self.get_partition(index)?;
-                (partition.has_reached_end, partition.stall_count) = (true, Some(0));
-                let next_offset = position.max(partition.stable_offset);
-                self.skip_to_offset(index, next_offset)?;
+            ConsumerEvent::EndOfPartition { partition, offset } => {
+                self.handle_partition_end(partition, offset).await?;
+            }
+            // The lookups fail if the topic was deleted.
+            ConsumerEvent::UnknownPartition => {
+                self.reassign_partitions(|_| true, REASSIGN_DELAY)?
             }
             ConsumerEvent::OffsetOutOfRange => {
                 // The event does not name its partition.
@@ -224,14 +264,53 @@ impl<'a> TopicReader<'a> {
         Ok(())
     }
 
+    /// Handles a replica's report that partition `index` ends at `end_offset`.
+    async fn handle_partition_end(&mut self, index: i32, end_offset: i64) -> Result<()> {
+        if end_offset < self.get_partition(index)?.next_offset {
+            // Only the leader's end offset distinguishes a truncation from a lagging replica.
+            let monitor = self.lookups.get_monitor();
+            let end_offsets =
+                (self.consumer).fetch_offsets(monitor, [index], StartPosition::Latest);
+            let end_offsets = end_offsets.await?;
+            return self.check_partition_length(index, &end_offsets);
+        }
+        if let Some(expected) = self.get_partition(index)?.expected_record.take() {
+            self.report_missing_record(index, expected.offset)?;
+        }
+        let partition = self.get_partition(index)?;
+        (partition.has_reached_end, partition.stall_count) = (true, Some(0));
+        if partition.last_record.is_none() && partition.preceding_record.is_some() {
+            partition.last_record = partition.preceding_record;
+            let record = Record {
+                offset: partition.next_offset - 1,
+                fingerprint: partition.last_record,
+                ..Record::default()
+            };
+            self.records.push((index, record));
+        }
+        // If the cursor stayed before a last transaction marker, deleting the marker would look
+        // like the loss of a record.
+        self.skip_to_offset(index, end_offset)
+    }
+
     fn get_partition(&mut self, index: i32) -> Result<&mut Partition> {
         let partition = self.partitions.get_mut(&index);
         partition.with_context(|| format!("partition {index} is not assigned"))
     }
 
-    /// Fails if `actual`, the next record of partition `index`, contradicts the expected record.
+    /// Fails if `actual`, the next record of partition `index`, contradicts what was read before.
     fn check_record(&mut self, index: i32, actual: Fingerprint) -> Result<()> {
-        let expected_record = &mut self.get_partition(index)?.expected_record;
+        let topic = &self.args.topic;
+        let partition = self.get_partition(index)?;
+        ensure!(
+            !(partition.get_gap_offset()..partition.next_offset).contains(&actual.offset),
+            "offset {} of {topic} partition {index} holds a record, but held none when it was read; {REUSED_OFFSETS_REMEDY}",
+            actual.offset
+        );
+        if actual.offset < partition.start_offset {
+            partition.preceding_record = Some(actual);
+        }
+        let expected_record = &mut partition.expected_record;
         match expected_record.take_if(|expected| expected.offset <= actual.offset) {
             Some(expected) if expected.offset < actual.offset => {
                 self.report_missing_record(index, expected.offset)
@@ -344,7 +423,16 @@ impl<'a> TopicReader<'a> {
             let partition = self.get_partition(index)?;
             partition.expected_record =
                 (partition.last_record).filter(|record| record.offset >= first_offset);
-            let offset = partition.expected_record.map_or(next_offset, |record| {
+            partition.preceding_record = None;
+            let mut gap_offset = partition.get_gap_offset();
+            if partition.last_record.is_none()
+                && !partition.is_search_cancelled
+                && reply.end_offsets.get(&index) == Some(&next_offset)
+            {
+                // No unread record exists that would give the cursor a fingerprint.
+                gap_offset -= FINGERPRINT_SEARCH_LENGTH;
+            }
+            let offset = partition.expected_record.map_or(gap_offset, |record| {
                 let batch_offset = reply.batch_offsets.get(&index).unwrap_or(&record.offset);
                 (*batch_offset).clamp(record.offset - MAX_REREAD_RECORDS, record.offset)
             });

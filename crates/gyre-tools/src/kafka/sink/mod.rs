@@ -9,10 +9,10 @@ mod writer;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use gyre_client::{Client, ClientError, EpochSelector};
 use gyre_model::Epoch;
-use gyre_model::api::ErrorCode;
+use gyre_model::api::{ErrorCode, JobSummary};
 use rdkafka::ClientConfig;
 use rdkafka::error::KafkaError;
 use tokio::signal::unix::{SignalKind, signal};
@@ -110,24 +110,30 @@ impl KafkaSinkArgs {
             Some(epoch) => epoch,
             None => (client.wait_for_job_summary(EpochSelector::Latest).await?).epoch,
         };
-        let mut attempt_count = 0;
+        let mut session = Session {
+            args: self,
+            client: &client,
+            first_epoch,
+            last_marker: None,
+            next_epoch: None,
+            resume_epoch: self.resume_epoch,
+        };
+        // Opening a second writer would fence a sink that has replaced this one.
+        let (mut writer, mut attempt_count) = (None, 0);
         loop {
             attempt_count += 1;
-            let writer = TransactionWriter::open(&config, &self.destination).await;
-            let Err(error) = match &writer {
-                Ok(writer) => {
-                    let session = Session {
-                        args: self,
-                        client: &client,
-                        writer,
-                    };
-                    session
-                        .write_epochs(&config, first_epoch, || attempt_count = 0)
-                        .await
-                }
-                Err(error) => Err(properties::describe_config_error(error.clone())),
+            let attempt = async {
+                let writer = match &mut writer {
+                    Some(writer) => writer,
+                    None => {
+                        let result = TransactionWriter::open(&config, &self.destination).await;
+                        writer.insert(result.map_err(properties::describe_config_error)?)
+                    }
+                };
+                (session.write_epochs(&config, writer, || attempt_count = 0)).await
             };
-            if let Ok(writer) = &writer {
+            let Err(error) = attempt.await;
+            if let Some(writer) = &writer {
                 writer.check_fatal_error()?;
             }
             let error = error.context(format!("cannot write the changes to {}", self.destination));
@@ -148,31 +154,46 @@ fn is_transient(error: &anyhow::Error) -> bool {
     }
 }
 
-/// The work of one producer. After any error, the next producer aborts what this one has left open.
+/// The sink's position, which outlives a failed attempt.
 struct Session<'a> {
     args: &'a KafkaSinkArgs,
     client: &'a Client,
-    writer: &'a TransactionWriter,
+    /// The next epoch if the partition has never had a committed record.
+    first_epoch: Epoch,
+    /// The last marker that is known to be committed.
+    last_marker: Option<EpochMarker>,
+    /// `None` if it must be read from Kafka: at the start, and after a failed commit.
+    next_epoch: Option<Epoch>,
+    /// `--resume-epoch`, until a commit may have made it obsolete.
+    resume_epoch: Option<Epoch>,
 }
 
 impl Session<'_> {
     async fn write_epochs(
-        &self,
+        &mut self,
         config: &ClientConfig,
-        first_epoch: Epoch,
+        writer: &mut TransactionWriter,
         mut report_commit: impl FnMut(),
     ) -> Result<std::convert::Infallible> {
-        let mut epoch = self.find_next_epoch(config).await?.unwrap_or(first_epoch);
+        writer.restore_brokers(config)?;
+        writer.resolve_transaction().await?;
+        let mut epoch = match self.next_epoch {
+            Some(epoch) => epoch,
+            None => self.find_next_epoch(config).await?,
+        };
         print_message(format_args!(
             "writing to {} from epoch {epoch}",
             self.args.destination
         ));
         loop {
+            self.next_epoch = Some(epoch);
             let mut summary = Some(self.client.wait_for_job_summary(epoch.into()).await?);
             let started_at = Instant::now();
-            self.writer.begin_transaction()?;
+            let mut markers = Vec::from_iter(self.last_marker);
+            writer.begin_transaction()?;
             while let Some(marker) = summary.take().map(EpochMarker::from) {
-                self.write_epoch(&marker).await?;
+                self.write_epoch(writer, &marker).await?;
+                markers.push(marker);
                 epoch += 1;
                 if started_at.elapsed() < MAX_BATCHING_TIME {
                     summary = match self.client.get_job_summary(epoch.into()).await {
@@ -181,46 +202,59 @@ impl Session<'_> {
                     };
                 }
             }
-            self.writer.commit_transaction().await?;
+            // A restored cluster can replace the original between any two requests.
+            for marker in &markers {
+                let summary = self.client.wait_for_job_summary(marker.epoch.into()).await;
+                check_marker(marker, summary)?;
+            }
+            (self.next_epoch, self.resume_epoch) = (None, None);
+            writer.commit_transaction().await?;
+            self.last_marker = markers.pop();
             report_commit();
         }
     }
 
-    /// Returns the epoch that follows the committed ones, or `None` in the first run.
-    async fn find_next_epoch(&self, config: &ClientConfig) -> Result<Option<Epoch>> {
+    /// Returns the epoch that follows the committed ones.
+    async fn find_next_epoch(&mut self, config: &ClientConfig) -> Result<Epoch> {
         Ok(match position::read_position(config, &self.args.destination).await? {
-            SinkPosition::Empty => None,
-            SinkPosition::Deleted => Some(self.args.resume_epoch.context(
+            SinkPosition::Empty => match self.last_marker {
+                Some(EpochMarker { epoch, .. }) => bail!(
+                    "it has no committed record, although epoch {epoch} was committed; the topic was recreated or truncated"
+                ),
+                None => self.first_epoch,
+            },
+            SinkPosition::Deleted => self.resume_epoch.context(
                 "Kafka has deleted all committed records, so the last written epoch is unknown; pass \
                  --resume-epoch with the epoch after the last one that consumers have read",
-            )?),
+            )?,
             SinkPosition::After(marker) => {
-                let summary = self.client.get_job_summary(marker.epoch.into()).await;
-                let epoch = marker.epoch;
-                let summary = summary.with_context(|| format!("cannot continue after epoch {epoch}"))?;
-                ensure!(
-                    EpochMarker::from(summary) == marker,
-                    "its epoch {epoch} is from another cluster; use another --topic"
-                );
-                Some(epoch + 1)
+                (self.last_marker, self.resume_epoch) = (Some(marker), None);
+                check_marker(&marker, self.client.get_job_summary(marker.epoch.into()).await)?;
+                marker.epoch + 1
             }
         })
     }
 
-    async fn write_epoch(&self, marker: &EpochMarker) -> Result<()> {
+    async fn write_epoch(&self, writer: &TransactionWriter, marker: &EpochMarker) -> Result<()> {
         let (epoch, selection) = (marker.epoch, self.args.selection.to_selection());
         let mut reader = self.client.open_changes(epoch, &selection).await?;
         let prefix = format!(r#"{{"epoch":{epoch},"#);
         while let Some(lines) = reader.read_lines().await? {
             for line in lines.lines() {
-                self.writer
-                    .send_record(&line.replacen('{', &prefix, 1))
-                    .await?;
+                writer.send_record(&line.replacen('{', &prefix, 1)).await?;
             }
         }
-        Ok(self
-            .writer
-            .send_record(&serde_json::to_string(marker)?)
-            .await?)
+        writer.send_record(&serde_json::to_string(marker)?).await
     }
+}
+
+/// Fails unless `summary`, the cluster's reply for the epoch of `marker`, matches `marker`.
+fn check_marker(marker: &EpochMarker, summary: Result<JobSummary, ClientError>) -> Result<()> {
+    let epoch = marker.epoch;
+    let summary = summary.with_context(|| format!("cannot continue after epoch {epoch}"))?;
+    ensure!(
+        EpochMarker::from(summary) == *marker,
+        "its epoch {epoch} is from another cluster; use another --topic"
+    );
+    Ok(())
 }

@@ -7,12 +7,12 @@ use anyhow::{Context, Result};
 use gyre_model::Epoch;
 use gyre_model::api::JobSummary;
 use rdkafka::consumer::{BaseConsumer, Consumer};
-use rdkafka::error::KafkaError;
+use rdkafka::error::{KafkaError, RDKafkaErrorCode as Code};
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 use serde::{Deserialize, Serialize};
 
 use super::SinkDestination;
-use crate::kafka::consumer::WarningPrinter;
+use crate::kafka::events::{ConsumerEvent, EventDecoder};
 use crate::kafka::properties::{add_consumer_properties, describe_config_error};
 use crate::kafka::{REQUEST_TIMEOUT, RETRY_DELAY};
 use crate::parallel::run_blocking;
@@ -24,7 +24,7 @@ const FIRST_SEARCH_LENGTH: i64 = 1024;
 const RECORD_TIMEOUT: Duration = Duration::from_secs(900);
 
 /// The last record of each epoch.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct EpochMarker {
     pub epoch: Epoch,
     end: bool,
@@ -69,7 +69,7 @@ pub(super) async fn read_position(
 }
 
 struct PartitionReader<'a> {
-    consumer: BaseConsumer<WarningPrinter>,
+    consumer: BaseConsumer<EventDecoder>,
     destination: &'a SinkDestination,
 }
 
@@ -80,7 +80,7 @@ impl<'a> PartitionReader<'a> {
         isolation: &str,
     ) -> Result<Self> {
         let consumer =
-            (config.set("isolation.level", isolation)).create_with_context(WarningPrinter);
+            (config.set("isolation.level", isolation)).create_with_context(EventDecoder::default());
         Ok(Self {
             consumer: consumer.map_err(describe_config_error)?,
             destination,
@@ -116,7 +116,7 @@ impl<'a> PartitionReader<'a> {
         let mut length = FIRST_SEARCH_LENGTH;
         while !offsets.is_empty() {
             let start = offsets.start.max(offsets.end - length);
-            if let Some(value) = self.read_last_value(start)? {
+            if let Some(value) = self.read_last_value(start..offsets.end)? {
                 return Ok(SinkPosition::After(serde_json::from_slice(&value).ok().context(
                     "its last record does not end an epoch; use a partition that only the sink writes to",
                 )?));
@@ -130,18 +130,31 @@ impl<'a> PartitionReader<'a> {
         })
     }
 
-    /// Returns the value of the last committed record from `offset` on.
-    fn read_last_value(&self, offset: i64) -> Result<Option<Vec<u8>>> {
+    /// Returns the value of the last committed record from `offsets.start` on. It waits for a
+    /// replica that ends before `offsets.end`.
+    fn read_last_value(&self, offsets: Range<i64>) -> Result<Option<Vec<u8>>> {
         let SinkDestination { topic, partition } = self.destination;
         let mut assignment = TopicPartitionList::new();
-        assignment.add_partition_offset(topic, *partition, Offset::Offset(offset))?;
+        assignment.add_partition_offset(topic, *partition, Offset::Offset(offsets.start))?;
         self.consumer.assign(&assignment)?;
-        let mut value = None;
-        loop {
-            match (self.consumer.poll(RECORD_TIMEOUT)).ok_or(KafkaError::NoMessageReceived)? {
-                Err(KafkaError::PartitionEOF(_)) => return Ok(value),
-                record => value = Some(record?.payload().unwrap_or_default().to_vec()),
+        let (mut value, started_at) = (None, Instant::now());
+        let code = loop {
+            let result =
+                (self.consumer.poll(RECORD_TIMEOUT)).ok_or(KafkaError::NoMessageReceived)?;
+            match self.consumer.context().decode_event(result)? {
+                Some(ConsumerEvent::Record(record)) => {
+                    value = Some(record.payload().unwrap_or_default().to_vec());
+                }
+                Some(ConsumerEvent::EndOfPartition { offset, .. }) if offset >= offsets.end => {
+                    return Ok(value);
+                }
+                Some(ConsumerEvent::EndOfPartition { .. }) => {}
+                Some(ConsumerEvent::OffsetOutOfRange) => break Code::OffsetOutOfRange,
+                Some(ConsumerEvent::UnknownPartition) => break Code::UnknownPartition,
+                None if started_at.elapsed() > RECORD_TIMEOUT => break Code::OperationTimedOut,
+                None => {}
             }
-        }
+        };
+        Err(KafkaError::MessageConsumption(code).into())
     }
 }

@@ -1,14 +1,17 @@
 //! A transactional producer for one partition.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
-use rdkafka::ClientConfig;
+use anyhow::{Result, bail, ensure};
+use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode as Code};
 use rdkafka::producer::{BaseRecord, DeliveryResult, Producer, ProducerContext, ThreadedProducer};
+use rdkafka::{ClientConfig, ClientContext, Message};
 use tokio::time::sleep;
 
 use super::SinkDestination;
+use crate::kafka::bootstrap::BootstrapBrokers;
 use crate::kafka::consumer::WarningPrinter;
 use crate::parallel::run_blocking;
 
@@ -16,24 +19,55 @@ const TRANSACTION_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The properties that the user may override.
-const DEFAULT_PROPERTIES: [(&str, &str); 4] = [
+const DEFAULT_PROPERTIES: [(&str, &str); 5] = [
     // The most that brokers accept by default. A transaction may hold a whole initial load.
     ("transaction.timeout.ms", "900000"),
     ("message.timeout.ms", "60000"),
     ("queue.buffering.max.kbytes", "65536"),
     ("compression.codec", "lz4"),
+    // The maximum, so that the topic's limit applies. `batch.size` still limits a record batch.
+    ("message.max.bytes", "1000000000"),
 ];
 
-impl ProducerContext for WarningPrinter {
+#[derive(Default)]
+struct DeliveryMonitor {
+    /// The length of the first value that a broker has refused as too large.
+    refused_length: OnceLock<usize>,
+}
+
+impl ClientContext for DeliveryMonitor {
+    fn log(&self, level: RDKafkaLogLevel, facility: &str, message: &str) {
+        WarningPrinter.log(level, facility, message);
+    }
+
+    fn error(&self, error: KafkaError, reason: &str) {
+        WarningPrinter.error(error, reason);
+    }
+}
+
+impl ProducerContext for DeliveryMonitor {
     type DeliveryOpaque = ();
 
     /// A failed delivery fails its transaction's commit.
-    fn delivery(&self, _: &DeliveryResult<'_>, (): ()) {}
+    fn delivery(&self, result: &DeliveryResult<'_>, (): ()) {
+        if let Err((KafkaError::MessageProduction(Code::MessageSizeTooLarge), record)) = result {
+            _ = (self.refused_length).set(record.payload().map_or(0, <[u8]>::len));
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum TransactionState {
+    Closed,
+    Open,
+    /// A commit has an unknown outcome. librdkafka permits no call except another commit.
+    Committing,
 }
 
 pub(super) struct TransactionWriter {
-    producer: ThreadedProducer<WarningPrinter>,
+    producer: ThreadedProducer<DeliveryMonitor>,
     destination: SinkDestination,
+    state: TransactionState,
 }
 
 impl TransactionWriter {
@@ -49,7 +83,8 @@ impl TransactionWriter {
             .set("transactional.id", format!("gyre-sink:{topic}:{partition}"))
             .set("allow.auto.create.topics", "false");
         let writer = Self {
-            producer: config.create_with_context(WarningPrinter)?,
+            producer: config.create_with_context(DeliveryMonitor::default())?,
+            state: TransactionState::Closed,
             destination: destination.clone(),
         };
         let producer = writer.producer.clone();
@@ -57,35 +92,79 @@ impl TransactionWriter {
         Ok(writer)
     }
 
-    pub fn begin_transaction(&self) -> KafkaResult<()> {
-        self.producer.begin_transaction()
+    /// See [`BootstrapBrokers::restore_brokers`].
+    pub fn restore_brokers(&self, config: &ClientConfig) -> Result<()> {
+        BootstrapBrokers::new(config)?.restore_brokers(self.producer.client());
+        Ok(())
+    }
+
+    /// Ends the transaction that an error has interrupted, if there is one.
+    pub async fn resolve_transaction(&mut self) -> KafkaResult<()> {
+        match self.state {
+            TransactionState::Closed => {}
+            TransactionState::Committing => self.commit_transaction().await?,
+            TransactionState::Open => {
+                let producer = self.producer.clone();
+                run_blocking(move || producer.abort_transaction(TRANSACTION_REQUEST_TIMEOUT))
+                    .await?;
+                self.state = TransactionState::Closed;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn begin_transaction(&mut self) -> KafkaResult<()> {
+        self.producer.begin_transaction()?;
+        self.state = TransactionState::Open;
+        Ok(())
     }
 
     /// Queues a record with `value`, as soon as the queue has capacity.
-    pub async fn send_record(&self, value: &str) -> KafkaResult<()> {
+    pub async fn send_record(&self, value: &str) -> Result<()> {
         let SinkDestination { topic, partition } = &self.destination;
+        let mut was_queue_full = false;
         loop {
             let record = BaseRecord::<(), _>::to(topic).partition(*partition);
+            let is_queue_empty = was_queue_full && self.producer.in_flight_count() == 0;
             match self.producer.send(record.payload(value)) {
-                Err((KafkaError::MessageProduction(Code::QueueFull), _)) => {}
-                result => return result.map_err(|(error, _)| error),
+                Err((KafkaError::MessageProduction(Code::QueueFull), _)) => was_queue_full = true,
+                result => return Ok(result.map_err(|(error, _)| error)?),
             }
+            ensure!(
+                !is_queue_empty,
+                "a row of {} bytes exceeds queue.buffering.max.kbytes; raise it with --property",
+                value.len()
+            );
             sleep(POLL_INTERVAL).await;
         }
     }
 
-    pub async fn commit_transaction(&self) -> KafkaResult<()> {
+    pub async fn commit_transaction(&mut self) -> KafkaResult<()> {
         // The library's own flush waits in steps of 100 ms.
         while self.producer.in_flight_count() > 0 {
             sleep(POLL_INTERVAL).await;
         }
         let producer = self.producer.clone();
-        run_blocking(move || producer.commit_transaction(TRANSACTION_REQUEST_TIMEOUT)).await
+        let result =
+            run_blocking(move || producer.commit_transaction(TRANSACTION_REQUEST_TIMEOUT)).await;
+        self.state = match &result {
+            Ok(()) => TransactionState::Closed,
+            Err(KafkaError::Transaction(error)) if error.txn_requires_abort() => {
+                TransactionState::Open
+            }
+            Err(_) => TransactionState::Committing,
+        };
+        result
     }
 
-    /// Fails if another attempt would be futile, or would fence the sink that has replaced this one.
+    /// Fails if another attempt would be futile.
     pub fn check_fatal_error(&self) -> Result<()> {
         let destination = &self.destination;
+        if let Some(length) = self.producer.context().refused_length.get() {
+            bail!(
+                "{destination} has refused a record batch that starts with a row of {length} bytes; raise the topic's max.message.bytes"
+            );
+        }
         match self.producer.client().fatal_error() {
             Some((Code::Fenced, _)) => bail!(
                 "another sink has taken over {destination}, or a transaction has exceeded \
@@ -94,5 +173,34 @@ impl TransactionWriter {
             Some((_, reason)) => bail!("cannot write to {destination}: {reason}"),
             None => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rdkafka::mocking::MockCluster;
+
+    use super::*;
+    use crate::kafka::properties::create_base_config;
+
+    #[tokio::test]
+    async fn large_row_is_committed_unless_it_exceeds_the_queue() {
+        let broker = MockCluster::new(1).unwrap();
+        broker.create_topic("changes", 1, 1).unwrap();
+        let mut config = create_base_config(&broker.bootstrap_servers());
+        config.set("queue.buffering.max.kbytes", "2048");
+        let destination = SinkDestination {
+            topic: "changes".into(),
+            partition: 0,
+        };
+        let mut writer = TransactionWriter::open(&config, &destination)
+            .await
+            .unwrap();
+        writer.begin_transaction().unwrap();
+        writer.send_record(&"x".repeat(1_100_000)).await.unwrap();
+        writer.commit_transaction().await.unwrap();
+        writer.begin_transaction().unwrap();
+        let error = writer.send_record(&"x".repeat(3 << 20)).await.unwrap_err();
+        assert!(error.to_string().contains("queue.buffering.max.kbytes"));
     }
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde_json::{Value, json};
 
 use super::broker::TOPIC;
+use super::fake_broker::FakeBroker;
 use crate::support::*;
 
 /// `source` has the options that select the topic.
@@ -39,13 +40,24 @@ pub fn expect_failure(mut bridge: Process, expected: &str) -> String {
     output
 }
 
+/// Returns the cursor of the bridge's producer with `suffix`, or an empty object.
+pub fn read_cursor(cluster: &Cluster, suffix: &str) -> Value {
+    let path = format!("/v1/producers/kafka:{TOPIC}@{suffix}");
+    let producer = cluster.get_api(0).get_with_retries(&path).expect_json();
+    producer["cursor"].as_str().unwrap_or("{}").parse().unwrap()
+}
+
 pub fn wait_for_cursor(cluster: &Cluster, partition: i32, offset: u64) {
-    let path = format!("/v1/producers/kafka:{TOPIC}@{partition}");
     wait_until("the cursor", || {
-        let producer = cluster.get_api(0).get_with_retries(&path).expect_json();
-        let cursor: Value = producer["cursor"].as_str().unwrap_or("{}").parse().unwrap();
-        cursor["next_offset"].as_u64() >= Some(offset)
+        read_cursor(cluster, &partition.to_string())["next_offset"].as_u64() >= Some(offset)
     });
+}
+
+/// Waits for `fetch_count` more fetches of partition 0. Each takes at least 20 ms.
+pub fn wait_for_fetches(broker: &FakeBroker, fetch_count: u64) {
+    let count_fetches = || broker.lock_state().partitions[0].fetch_count;
+    let expected_count = count_fetches() + fetch_count;
+    wait_until("the fetches", || count_fetches() >= expected_count);
 }
 
 /// Returns an event that identifies its record.

@@ -13,7 +13,8 @@ const KEY_COUNT: i32 = 600;
 
 /// Extends the topic to `partition_count`, and produces the event `number` of every key.
 fn produce_round(state: &mut BrokerState, partition_count: usize, number: u64) {
-    (state.partitions).resize_with(partition_count, Default::default);
+    let total_count = partition_count.max(state.partitions.len());
+    (state.partitions).resize_with(total_count, Default::default);
     for key in 0..KEY_COUNT {
         let timestamp = number as i64 * i64::from(KEY_COUNT) + i64::from(key);
         state.partitions[key as usize % partition_count].append_keyed_event(key, number, timestamp);
@@ -124,4 +125,79 @@ fn crashes_during_a_merge_keep_the_order() {
     }
     run_to_end(&cluster, &broker.format_options(), "").unwrap();
     assert_keys_in_order(&cluster, 0..6);
+}
+
+fn wait_for_first_merge(cluster: &Cluster) {
+    wait_until("the end of the merge", || {
+        (read_cursor(cluster, "merge").get("merge_until")).is_some_and(|time| time.is_null())
+    });
+}
+
+#[test]
+fn merge_finishes_only_when_its_records_are_saved_and_sealed() {
+    let (broker, cluster) = (FakeBroker::start(), Cluster::start(MANUAL_SEAL_JOB));
+    produce_round(&mut broker.lock_state(), 2, 0);
+    (broker.lock_state().partitions).resize_with(3, Default::default);
+    // This old record proves that the topic has not grown recently.
+    broker.lock_state().partitions[2].append_blank_records(1, 1);
+    let bridge = spawn_bridge(&cluster, &broker.format_options(), "");
+    wait_for_first_merge(&cluster);
+    drop(bridge);
+    for suffix in ["0", "1"] {
+        assert_eq!(read_cursor(&cluster, suffix)["next_offset"], KEY_COUNT / 2);
+    }
+    produce_round(&mut broker.lock_state(), 3, 1);
+    run_to_end(&cluster, &broker.format_options(), "").unwrap();
+    assert_keys_in_order(&cluster, 0..2);
+    assert!(read_cursor(&cluster, "merge")["merge_until"].is_null());
+}
+
+#[test]
+fn first_run_keeps_the_order_if_producers_do_not_use_all_partitions_yet() {
+    for shard_count in [1, 2] {
+        let (broker, cluster) = (FakeBroker::start(), Cluster::start(MANUAL_SEAL_JOB));
+        produce_round(&mut broker.lock_state(), 2, 0);
+        (broker.lock_state().partitions).resize_with(3, Default::default);
+        let _bridges = spawn_shards(&cluster, &broker.format_options(), shard_count);
+        wait_for_first_merge(&cluster);
+        for (number, partition_count) in [(1, 3), (2, 2), (3, 3)] {
+            produce_round(&mut broker.lock_state(), partition_count, number);
+        }
+        wait_until_saved(&broker, &cluster);
+        assert_keys_in_order(&cluster, 0..4);
+    }
+}
+
+#[test]
+fn broker_with_stale_metadata_does_not_hide_that_keys_have_moved() {
+    let (broker, cluster) = (FakeBroker::start(), Cluster::start(MANUAL_SEAL_JOB));
+    broker.add_broker();
+    produce_round(&mut broker.lock_state(), 2, 0);
+    let _bridge = spawn_bridge(&cluster, &broker.format_options(), "");
+    wait_for_first_merge(&cluster);
+    {
+        let mut state = broker.lock_state();
+        state.stale_partition_count = Some(2);
+        produce_round(&mut state, 2, 1);
+        produce_round(&mut state, 3, 2);
+    }
+    std::thread::sleep(Duration::from_secs(1));
+    broker.lock_state().stale_partition_count = None;
+    wait_until_saved(&broker, &cluster);
+    assert_keys_in_order(&cluster, 0..3);
+}
+
+#[test]
+#[should_panic(expected = "the key is reordered")]
+fn moved_key_with_decreasing_timestamps_keeps_its_order() {
+    let (broker, cluster) = (FakeBroker::start(), Cluster::start(""));
+    (broker.lock_state().partitions).resize_with(3, Default::default);
+    broker.lock_state().partitions[1].append_keyed_event(3, 0, 2000);
+    broker.lock_state().partitions[0].append_keyed_event(3, 1, 1000);
+    run_to_end(&cluster, &broker.format_options(), "").unwrap();
+    assert_eq!(
+        read_saved_offsets(&cluster)[&3],
+        [0, 1],
+        "the key is reordered"
+    );
 }

@@ -5,8 +5,11 @@ mod broker;
 mod broker_failures;
 mod fake_broker;
 mod key_order;
+mod rediscovery;
 mod shards;
 mod sink;
+mod sink_failures;
+mod stale_brokers;
 mod topic_changes;
 
 use std::ops::Range;
@@ -128,6 +131,7 @@ fn invalid_records_stop_the_bridge_or_become_dead_letters() {
 
     for (options, expected) in [
         ("-X auto.offset.reset=latest", "cannot be set"),
+        ("-X topic.auto.offset.reset=latest", "cannot be set"),
         (
             "-X sasl.pasword=hunter2",
             "invalid Kafka property sasl.pasword",
@@ -260,6 +264,20 @@ fn restart_inside_a_record_batch_of_tansu_loses_nothing() {
 }
 
 #[test]
+fn start_latest_on_tansu_omits_the_last_record_batch() {
+    let Some((_broker, topic)) = start_tansu(1) else {
+        return;
+    };
+    let cluster = Cluster::start("");
+    topic.produce_events(0, 0..5);
+    let mut bridge = spawn_bridge(&cluster, &topic.options, "--start latest");
+    bridge.wait_for_output("lag 0 records");
+    topic.produce_events(0, 5..8);
+    wait_for_cursor(&cluster, 0, 8);
+    assert_eq!(read_saved_offsets(&cluster)[&0], [5, 6, 7]);
+}
+
+#[test]
 fn only_committed_transactions_are_copied() {
     let (broker, cluster) = (FakeBroker::start(), Cluster::start(""));
     for (start, is_committed) in [(0, true), (3, false), (6, true), (9, false)] {
@@ -294,6 +312,17 @@ fn until_end_waits_for_the_records_behind_an_open_transaction() {
     let (status, output) = bridge.wait_for_exit();
     assert!(status.success(), "{output}");
     assert_eq!(read_saved_offsets(&cluster)[&0], Vec::from_iter(0..5010));
+}
+
+#[test]
+fn until_end_fails_if_a_signal_interrupts_it() {
+    let (broker, cluster) = (FakeBroker::start(), Cluster::start(""));
+    broker.lock_state().partitions[0].begin_transaction();
+    broker.lock_state().partitions[0].append_events(0, 0..10);
+    let mut bridge = spawn_bridge(&cluster, &broker.format_options(), "--until-end");
+    bridge.wait_for_output("reading 1 partitions");
+    send_signal(bridge.pid(), libc::SIGTERM);
+    expect_failure(bridge, "interrupted before the end of topic events");
 }
 
 #[test]

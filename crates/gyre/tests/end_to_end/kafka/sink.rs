@@ -7,7 +7,7 @@ use super::fake_broker::FakeBroker;
 use crate::changes::{get_changes, sort_rows};
 use crate::support::*;
 
-fn spawn_sink(cluster: &Cluster, broker: &FakeBroker, options: &str) -> Process {
+pub fn spawn_sink(cluster: &Cluster, broker: &FakeBroker, options: &str) -> Process {
     let (destination, ports) = (broker.format_options(), &cluster.ports);
     let urls = [0, 1].map(|index| ports.get_address(index)).join(",");
     let command =
@@ -16,7 +16,7 @@ fn spawn_sink(cluster: &Cluster, broker: &FakeBroker, options: &str) -> Process 
 }
 
 /// Returns the committed epochs, each with its rows.
-fn read_epochs(broker: &FakeBroker) -> Vec<(u64, Vec<Value>)> {
+pub fn read_epochs(broker: &FakeBroker) -> Vec<(u64, Vec<Value>)> {
     let values = broker.lock_state().partitions[0].list_committed_values();
     let records = values
         .iter()
@@ -37,7 +37,7 @@ fn read_epochs(broker: &FakeBroker) -> Vec<(u64, Vec<Value>)> {
         .collect()
 }
 
-fn wait_for_epoch(broker: &FakeBroker, epoch: u64) {
+pub fn wait_for_epoch(broker: &FakeBroker, epoch: u64) {
     wait_until("the epoch's marker", || {
         read_epochs(broker)
             .last()

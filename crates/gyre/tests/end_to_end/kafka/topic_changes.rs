@@ -7,14 +7,14 @@ use super::broker::start_tansu;
 use super::fake_broker::{FakeBroker, PartitionLog};
 use crate::support::*;
 
-fn create_log(partition: i32, numbers: Range<u64>) -> PartitionLog {
+pub fn create_log(partition: i32, numbers: Range<u64>) -> PartitionLog {
     let mut log = PartitionLog::default();
     log.append_events(partition, numbers);
     log
 }
 
 /// Returns a broker whose topic has `topic_id`, and a bridge that has saved its offsets 0 to 9.
-fn start_caught_up_bridge(topic_id: u128, options: &str) -> (FakeBroker, Cluster, Process) {
+pub fn start_caught_up_bridge(topic_id: u128, options: &str) -> (FakeBroker, Cluster, Process) {
     let (broker, cluster) = (FakeBroker::start(), Cluster::start(""));
     broker.lock_state().topic_id = topic_id;
     broker.lock_state().partitions[0].append_events(0, 0..10);
@@ -162,4 +162,98 @@ fn deleting_the_topic_on_tansu_is_an_error_and_not_a_crash() {
     topic.produce_events(0, 100..110);
     let error = run_to_end(&cluster, &topic.options, "").unwrap_err();
     assert!(error.contains("the saved offsets belong to id"), "{error}");
+}
+
+#[test]
+fn truncation_of_an_aborted_transaction_stops_the_bridge() {
+    // The last read record exists, has expired, or has never existed.
+    for (record_count, first_offset) in [(3, 0), (3, 4), (0, 0)] {
+        let (broker, cluster) = (FakeBroker::start(), Cluster::start_with_files(1, &[], ""));
+        let mut log = create_log(0, 0..record_count);
+        log.begin_transaction();
+        log.append_events(0, 10..15);
+        log.end_transaction(false);
+        broker.lock_state().partitions[0] = log;
+        run_to_end(&cluster, &broker.format_options(), "").unwrap();
+        let mut log = create_log(0, 0..20);
+        log.truncate_to(first_offset..20);
+        broker.lock_state().partitions[0] = log;
+        let error = run_to_end(&cluster, &broker.format_options(), "").unwrap_err();
+        assert!(error.contains("held none when it was read"), "{error}");
+    }
+}
+
+#[test]
+fn truncation_before_the_first_record_after_start_latest_stops_the_bridge() {
+    let (broker, cluster) = (FakeBroker::start(), Cluster::start(""));
+    broker.lock_state().partitions[0].append_events(0, 0..10);
+    run_to_end(&cluster, &broker.format_options(), "--start latest").unwrap();
+    broker.lock_state().partitions[0].truncate_to(0..5);
+    broker.lock_state().partitions[0].append_events(0, 100..110);
+    let error = run_to_end(&cluster, &broker.format_options(), "").unwrap_err();
+    assert!(error.contains("holds another record"), "{error}");
+    assert!(read_saved_offsets(&cluster).is_empty());
+}
+
+#[test]
+fn idle_topic_without_an_id_that_is_recreated_between_two_fetches_stops_the_bridge() {
+    let (broker, cluster, bridge) = start_caught_up_bridge(0, "");
+    wait_for_fetches(&broker, 60);
+    broker.lock_state().partitions[0] = create_log(0, 100..120);
+    expect_failure(bridge, "holds another record");
+    assert_eq!(read_saved_offsets(&cluster)[&0], Vec::from_iter(0..10));
+}
+
+#[test]
+fn compaction_that_is_enabled_later_or_cannot_be_excluded_stops_the_bridge() {
+    let (broker, cluster, bridge) = start_caught_up_bridge(0xa, "");
+    broker.lock_state().is_compacted = true;
+    expect_failure(bridge, "cleanup.policy \"compact,delete\"");
+    broker.lock_state().denies_configs = true;
+    let error = run_to_end(&cluster, &broker.format_options(), "").unwrap_err();
+    assert!(error.contains("grant the DescribeConfigs"), "{error}");
+    run_to_end(&cluster, &broker.format_options(), "--skip-deleted").unwrap();
+}
+
+/// Applies `change` to a partition whose offsets 0 to 9 are saved, and expects the next run to fail.
+fn assert_loss_is_reported(change: fn(&mut PartitionLog)) {
+    let (broker, cluster, _) = start_caught_up_bridge(0xa, "");
+    change(&mut broker.lock_state().partitions[0]);
+    let result = run_to_end(&cluster, &broker.format_options(), "");
+    assert!(result.is_err(), "the loss is not reported");
+}
+
+#[test]
+#[should_panic(expected = "the loss is not reported")]
+fn compaction_that_is_disabled_again_before_a_restart_stops_the_bridge() {
+    assert_loss_is_reported(|log| {
+        log.append_events(0, 10..15);
+        log.compact_records(11..13);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the loss is not reported")]
+fn truncation_whose_reused_offsets_have_expired_stops_the_bridge() {
+    assert_loss_is_reported(|log| {
+        log.truncate_to(0..5);
+        log.append_events(0, 100..110);
+        log.truncate_to(10..15);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the loss is not reported")]
+fn busy_topic_without_an_id_that_is_recreated_between_two_fetches_stops_the_bridge() {
+    let (broker, cluster) = (FakeBroker::start(), Cluster::start(""));
+    broker.lock_state().topic_id = 0;
+    broker.lock_state().partitions[0].append_events(0, 0..1000);
+    broker.lock_state().partitions[0].max_fetch_record_count = Some(1);
+    let mut bridge = spawn_bridge(&cluster, &broker.format_options(), "--until-end");
+    wait_for_cursor(&cluster, 0, 10);
+    broker.lock_state().partitions[0] = create_log(0, 2000..4000);
+    let (status, _) = bridge.wait_for_exit();
+    assert!(!status.success(), "the loss is not reported");
+    // The failure is not strict: a bridge that is descheduled for a second does report the loss.
+    panic!("the loss is not reported in every run");
 }

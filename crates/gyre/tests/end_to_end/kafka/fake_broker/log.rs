@@ -17,6 +17,11 @@ pub struct PartitionLog {
     pub max_fetch_record_count: Option<usize>,
     /// The batch at this offset has no records, as after compaction, and a wrong checksum.
     pub emptied_offset: Option<i64>,
+    /// The high watermark that `Fetch` sees, as on a lagging replica. `ListOffsets` ignores it.
+    pub replica_end_offset: Option<i64>,
+    /// The error of the next `Fetch`.
+    pub next_fetch_error: Option<ResponseError>,
+    pub fetch_count: u64,
     records: Vec<Record>,
     /// From the log start offset to the high watermark.
     offsets: Range<i64>,
@@ -102,6 +107,8 @@ impl PartitionLog {
     pub fn truncate_to(&mut self, offsets: Range<i64>) {
         self.records
             .retain(|record| offsets.contains(&record.offset));
+        self.aborted_ranges
+            .retain(|range| range.start < offsets.end);
         self.offsets = offsets;
     }
 
@@ -127,11 +134,18 @@ impl PartitionLog {
     }
 
     /// Answers `Fetch`.
-    pub(super) fn read_records(&self, offset: i64, is_read_committed: bool) -> PartitionData {
+    pub(super) fn read_records(&mut self, offset: i64, is_read_committed: bool) -> PartitionData {
+        self.fetch_count += 1;
+        if let Some(error) = self.next_fetch_error.take() {
+            return create_fetch_error(error);
+        }
+        let get_end_offset = |is_read_committed| {
+            (self.replica_end_offset).unwrap_or(self.get_end_offset(is_read_committed))
+        };
         if offset < self.offsets.start || offset > self.offsets.end {
             return create_fetch_error(ResponseError::OffsetOutOfRange);
         }
-        let offsets = offset..self.get_end_offset(is_read_committed);
+        let offsets = offset..get_end_offset(is_read_committed);
         let records = (self.records.iter()).filter(|record| offsets.contains(&record.offset));
         let (mut bytes, compression) = (BytesMut::new(), Compression::None);
         let options = RecordEncodeOptions {
@@ -157,8 +171,8 @@ impl PartitionLog {
             });
         PartitionData::default()
             .with_log_start_offset(self.offsets.start)
-            .with_last_stable_offset(self.get_end_offset(true))
-            .with_high_watermark(self.offsets.end)
+            .with_last_stable_offset(get_end_offset(true))
+            .with_high_watermark(get_end_offset(false))
             .with_aborted_transactions(Some(transactions.collect()))
             .with_records(Some(bytes.freeze()))
     }

@@ -28,13 +28,24 @@ pub struct BrokerState {
     pub lacks_offsets: bool,
     /// Whether the topic's `cleanup.policy` includes compaction.
     pub is_compacted: bool,
+    /// Whether `DescribeConfigs` fails for lack of a permission.
+    pub denies_configs: bool,
+    /// Whether `FindCoordinator` fails for a consumer group, for lack of a permission.
+    pub denies_groups: bool,
+    /// Whether `Metadata` lists no brokers and no topic, as a starting broker's does.
+    pub lacks_metadata: bool,
+    /// The partition count that broker 1 reports instead of the actual one.
+    pub stale_partition_count: Option<usize>,
+    /// The length of the longest value that `Produce` accepts.
+    pub max_value_length: Option<usize>,
+    /// The address of each broker. The first has id 1 and leads all partitions.
+    addresses: Vec<SocketAddr>,
     pub transactions: transactions::Coordinator,
 }
 
 pub struct FakeBroker {
     state: Arc<Mutex<BrokerState>>,
-    address: SocketAddr,
-    _runtime: Runtime,
+    runtime: Runtime,
 }
 
 impl FakeBroker {
@@ -45,24 +56,30 @@ impl FakeBroker {
             partitions: vec![PartitionLog::default()],
             ..BrokerState::default()
         }));
-        let (runtime, shared_state) = (Runtime::new().unwrap(), Arc::clone(&state));
-        let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
-        let address = listener.local_addr().unwrap();
-        runtime.spawn(async move {
+        let runtime = Runtime::new().unwrap();
+        let broker = Self { state, runtime };
+        broker.add_broker();
+        broker
+    }
+
+    /// Serves the same state under the next broker id.
+    pub fn add_broker(&self) {
+        let listener = (self.runtime.block_on(TcpListener::bind("127.0.0.1:0"))).unwrap();
+        (self.lock_state().addresses).push(listener.local_addr().unwrap());
+        let state = Arc::clone(&self.state);
+        self.runtime.spawn(async move {
             while let Ok((socket, _)) = listener.accept().await {
-                tokio::spawn(protocol::serve_client(socket, Arc::clone(&shared_state)));
+                tokio::spawn(protocol::serve_client(socket, Arc::clone(&state)));
             }
         });
-        Self {
-            state,
-            address,
-            _runtime: runtime,
-        }
     }
 
     /// Returns the options with which `gyre kafka` reaches the topic.
     pub fn format_options(&self) -> String {
-        format!("--brokers {} --topic {TOPIC}", self.address)
+        format!(
+            "--brokers {} --topic {TOPIC}",
+            self.lock_state().addresses[0]
+        )
     }
 
     /// Clients see all changes under one guard at once.

@@ -23,6 +23,7 @@ use super::{BrokerState, TOPIC};
 
 const BROKER_ID: BrokerId = BrokerId(1);
 const TOPIC_RESOURCE_TYPE: i8 = 2;
+const GROUP_KEY_TYPE: i8 = 0;
 const READ_COMMITTED: i8 = 1;
 /// A real broker delays only the fetches that find no record.
 const FETCH_DELAY: Duration = Duration::from_millis(20);
@@ -93,11 +94,9 @@ fn answer_request(
         ApiKey::Fetch => {
             fetch_records(state, Decodable::decode(request, version)?).encode(output, version)
         }
-        ApiKey::FindCoordinator => FindCoordinatorResponse::default()
-            .with_node_id(BROKER_ID)
-            .with_host(address.ip().to_string().into())
-            .with_port(address.port().into())
-            .encode(output, version),
+        ApiKey::FindCoordinator => {
+            find_coordinator(state, Decodable::decode(request, version)?).encode(output, version)
+        }
         ApiKey::InitProducerId => state.start_producer().encode(output, version),
         ApiKey::AddPartitionsToTxn => {
             (state.add_partition(Decodable::decode(request, version)?)).encode(output, version)
@@ -137,23 +136,43 @@ fn authenticate_client(
     }
 }
 
-fn describe_topic(state: &BrokerState, address: SocketAddr) -> MetadataResponse {
-    let broker = MetadataResponseBroker::default()
+fn find_coordinator(
+    state: &BrokerState,
+    request: FindCoordinatorRequest,
+) -> FindCoordinatorResponse {
+    let is_denied = state.denies_groups && request.key_type == GROUP_KEY_TYPE;
+    let error = is_denied.then(|| ResponseError::GroupAuthorizationFailed.code());
+    FindCoordinatorResponse::default()
+        .with_error_code(error.unwrap_or(0))
         .with_node_id(BROKER_ID)
-        .with_host(address.ip().to_string().into())
-        .with_port(address.port().into());
-    let partitions = (0..state.partitions.len() as i32).map(|index| {
+        .with_host(state.addresses[0].ip().to_string().into())
+        .with_port(state.addresses[0].port().into())
+}
+
+fn describe_topic(state: &BrokerState, address: SocketAddr) -> MetadataResponse {
+    let topic = MetadataResponseTopic::default().with_name(Some(TopicName(TOPIC.into())));
+    if state.lacks_metadata {
+        let topic = topic.with_error_code(ResponseError::UnknownTopicOrPartition.code());
+        return MetadataResponse::default().with_topics(vec![topic]);
+    }
+    let brokers = (BROKER_ID.0..).zip(&state.addresses).map(|(id, address)| {
+        MetadataResponseBroker::default()
+            .with_node_id(id.into())
+            .with_host(address.ip().to_string().into())
+            .with_port(address.port().into())
+    });
+    let stale_count = (state.stale_partition_count).filter(|_| address == state.addresses[0]);
+    let partitions = (0..stale_count.unwrap_or(state.partitions.len()) as i32).map(|index| {
         MetadataResponsePartition::default()
             .with_partition_index(index)
             .with_leader_id(BROKER_ID)
     });
-    let topic = MetadataResponseTopic::default()
-        .with_name(Some(TopicName(TOPIC.into())))
+    let topic = topic
         .with_topic_id(format!("{:032x}", state.topic_id).parse().unwrap())
         .with_partitions(partitions.collect());
     MetadataResponse::default()
         .with_controller_id(BROKER_ID)
-        .with_brokers(vec![broker])
+        .with_brokers(brokers.collect())
         .with_topics(vec![topic])
 }
 
@@ -163,10 +182,12 @@ fn describe_configs(state: &BrokerState) -> DescribeConfigsResponse {
         .with_name("cleanup.policy".into())
         .with_config_source(1)
         .with_value(Some(policy.into()));
+    let error = (state.denies_configs).then(|| ResponseError::TopicAuthorizationFailed.code());
     let result = DescribeConfigsResult::default()
+        .with_error_code(error.unwrap_or(0))
         .with_resource_type(TOPIC_RESOURCE_TYPE)
         .with_resource_name(TOPIC.into())
-        .with_configs(vec![entry]);
+        .with_configs(Vec::from_iter(error.is_none().then_some(entry)));
     DescribeConfigsResponse::default().with_results(vec![result])
 }
 
@@ -189,7 +210,7 @@ fn list_offsets(state: &BrokerState, request: ListOffsetsRequest) -> ListOffsets
     ListOffsetsResponse::default().with_topics(vec![topic])
 }
 
-fn fetch_records(state: &BrokerState, request: FetchRequest) -> FetchResponse {
+fn fetch_records(state: &mut BrokerState, request: FetchRequest) -> FetchResponse {
     let (topic, is_read_committed) = (
         &request.topics[0],
         request.isolation_level == READ_COMMITTED,

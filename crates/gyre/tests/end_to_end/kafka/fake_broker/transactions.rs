@@ -15,6 +15,8 @@ pub struct Coordinator {
     pub drops_commit_requests: bool,
     /// Whether `EndTxn` closes its connection after it has taken effect.
     pub drops_commit_replies: bool,
+    /// Whether the next `EndTxn` fails with an error that requires an abort.
+    pub refuses_next_commit: bool,
     producer_epoch: i16,
     next_sequence: i32,
 }
@@ -60,7 +62,13 @@ impl BrokerState {
             .take()
             .unwrap();
         let records = RecordBatchDecoder::decode(&mut bytes)?.records;
-        let error_code = self.get_error_code(records[0].producer_epoch);
+        let mut values = records.iter().flat_map(|record| &record.value);
+        let error_code = match self.max_value_length {
+            Some(limit) if values.any(|value| value.len() > limit) => {
+                ResponseError::MessageTooLarge.code()
+            }
+            _ => self.get_error_code(records[0].producer_epoch),
+        };
         let log = &mut self.partitions[0];
         let partition = PartitionProduceResponse::default()
             .with_error_code(error_code)
@@ -82,7 +90,10 @@ impl BrokerState {
 
     pub(super) fn end_transaction(&mut self, request: EndTxnRequest) -> Result<EndTxnResponse> {
         ensure!(!self.transactions.drops_commit_requests);
-        let error_code = self.get_error_code(request.producer_epoch);
+        let error_code = match std::mem::take(&mut self.transactions.refuses_next_commit) {
+            true => ResponseError::UnknownServerError.code(),
+            false => self.get_error_code(request.producer_epoch),
+        };
         if error_code == 0 {
             self.close_transaction(request.committed);
         }

@@ -1,0 +1,120 @@
+//! `gyre kafka-sink` under outages, restores and broker limits.
+
+use super::bridge::{expect_failure, wait_for_fetches};
+use super::fake_broker::FakeBroker;
+use super::sink::{read_epochs, spawn_sink, wait_for_epoch};
+use crate::support::*;
+
+/// Returns a cluster of one node, and a sink with `options` that has committed epoch 0.
+fn start_sink(options: &str) -> (Cluster, FakeBroker, Process) {
+    let cluster = Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], "--job job.toml");
+    let broker = FakeBroker::start();
+    let sink = spawn_sink(&cluster, &broker, options);
+    wait_for_epoch(&broker, 0);
+    (cluster, broker, sink)
+}
+
+fn commit_next_epoch(cluster: &Cluster, broker: &FakeBroker) {
+    wait_for_epoch(broker, cluster.get_api(0).complete_epochs(1));
+}
+
+fn list_epochs(broker: &FakeBroker) -> Vec<u64> {
+    read_epochs(broker)
+        .iter()
+        .map(|(epoch, _)| *epoch)
+        .collect()
+}
+
+fn delete_all_records(broker: &FakeBroker) {
+    let log = &mut broker.lock_state().partitions[0];
+    let end_offset = log.get_end_offset(false);
+    log.truncate_to(end_offset..end_offset);
+}
+
+#[test]
+fn restarted_sink_waits_for_a_replica_that_lacks_the_last_commit() {
+    let (cluster, broker, sink) = start_sink("");
+    commit_next_epoch(&cluster, &broker);
+    drop(sink);
+    let end_offset = broker.lock_state().partitions[0].get_end_offset(false);
+    // The transaction of epoch 1 has the epoch's marker and the commit marker.
+    broker.lock_state().partitions[0].replica_end_offset = Some(end_offset - 2);
+    let _sink = spawn_sink(&cluster, &broker, "");
+    wait_for_fetches(&broker, 20);
+    broker.lock_state().partitions[0].replica_end_offset = None;
+    commit_next_epoch(&cluster, &broker);
+    assert_eq!(list_epochs(&broker), [0, 1, 2]);
+}
+
+#[test]
+fn restarted_sink_needs_no_permission_for_a_consumer_group() {
+    let (cluster, broker, _) = start_sink("");
+    broker.lock_state().denies_groups = true;
+    let mut sink = spawn_sink(&cluster, &broker, "");
+    sink.wait_for_output("from epoch 1");
+    commit_next_epoch(&cluster, &broker);
+    assert_eq!(list_epochs(&broker), [0, 1]);
+}
+
+#[test]
+fn running_sink_does_not_return_to_its_resume_epoch() {
+    let (mut cluster, broker, _) = start_sink("");
+    delete_all_records(&broker);
+    let mut sink = spawn_sink(&cluster, &broker, "--resume-epoch 1 --retry-timeout 3s");
+    (0..3).for_each(|_| commit_next_epoch(&cluster, &broker));
+    delete_all_records(&broker);
+    cluster.stop();
+    sink.wait_for_output("retrying");
+    cluster.restart();
+    commit_next_epoch(&cluster, &broker);
+    assert_eq!(list_epochs(&broker), [4]);
+}
+
+#[test]
+fn retry_of_a_replaced_sink_does_not_fence_its_successor() {
+    let (mut cluster, broker, mut replaced_sink) = start_sink("--retry-timeout 3s");
+    let mut sink = spawn_sink(&cluster, &broker, "");
+    sink.wait_for_output("from epoch 1");
+    cluster.stop();
+    replaced_sink.wait_for_output("from epoch 1");
+    cluster.restart();
+    commit_next_epoch(&cluster, &broker);
+    expect_failure(replaced_sink, "another sink has taken over");
+    commit_next_epoch(&cluster, &broker);
+    assert_eq!(list_epochs(&broker), [0, 1, 2]);
+}
+
+#[test]
+fn running_sink_stops_at_a_restored_cluster_with_another_history() {
+    let (mut cluster, broker, sink) = start_sink("");
+    commit_next_epoch(&cluster, &broker);
+    cluster.run_client(0, "backup backup");
+    (0..2).for_each(|_| commit_next_epoch(&cluster, &broker));
+    cluster.stop();
+    cluster.up_arguments = (cluster.up_arguments)
+        .replace("--data-dir data", "--data-dir restored")
+        .replace("--job job.toml", "--restore backup");
+    cluster.restart();
+    cluster.get_api(0).complete_epochs(3);
+    expect_failure(sink, "its epoch 3 is from another cluster");
+    assert_eq!(list_epochs(&broker), [0, 1, 2, 3]);
+}
+
+#[test]
+fn sink_repeats_a_transaction_that_a_broker_has_refused() {
+    let (cluster, broker, mut sink) = start_sink("");
+    broker.lock_state().transactions.refuses_next_commit = true;
+    commit_next_epoch(&cluster, &broker);
+    sink.wait_for_output("retrying");
+    commit_next_epoch(&cluster, &broker);
+    assert_eq!(list_epochs(&broker), [0, 1, 2]);
+}
+
+#[test]
+fn row_above_the_limit_of_the_topic_stops_the_sink_with_the_remedy() {
+    let (cluster, broker, sink) = start_sink("");
+    broker.lock_state().max_value_length = Some(10);
+    cluster.get_api(0).complete_epochs(1);
+    expect_failure(sink, "raise the topic's max.message.bytes");
+    assert_eq!(list_epochs(&broker), [0]);
+}
