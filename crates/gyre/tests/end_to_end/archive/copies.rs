@@ -3,9 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use super::{
-    EVENTS_PER_EPOCH, advance_checkpoint, complete_epochs, count_saved_events, wait_until_archived,
-};
+use super::{EVENTS_PER_EPOCH, complete_epochs, count_saved_events, wait_until_archived};
 use crate::support::*;
 
 #[test]
@@ -31,7 +29,7 @@ fn copied_cluster_deletes_no_object_until_it_is_the_only_user() {
     cluster.restart();
     cluster.run_client(0, &format!("prune --before-epoch {last_epoch}"));
     wait_until("the refusal to delete objects", || {
-        advance_checkpoint(&api);
+        api.complete_epoch();
         assert!(paths.iter().all(|path| path.exists()));
         (cluster.up.get_output()).contains("a copy of a data directory")
     });
@@ -54,7 +52,7 @@ fn copied_cluster_deletes_no_object_until_it_is_the_only_user() {
     cluster.restart();
     cluster.run_client(0, &format!("prune --before-epoch {last_epoch}"));
     wait_until("the deletion of objects", || {
-        advance_checkpoint(&api);
+        api.complete_epoch();
         paths.iter().filter(|path| path.exists()).count() < paths.len() / 2
     });
 }

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use super::{advance_checkpoint, complete_epochs, generate_topic, start_cluster_with_options};
+use super::{complete_epochs, generate_topic, start_cluster_with_options};
 use crate::support::*;
 
 const OPTIONS: &str = "--set archive_object_bytes=300000 --set checkpoint_interval=1ms";
@@ -29,7 +29,7 @@ fn first_object_of_a_partition_goes_only_to_the_archive_or_its_copy() {
     cluster.run_client(0, "settings set archive_url s3://logs/first");
     complete_epochs(&api, 1);
     wait_until("an object of partition 0", || {
-        advance_checkpoint(&api);
+        api.complete_epoch();
         cluster.sum_metric(3, "gyre_archive_uploaded_bytes_total") > 0
     });
 
@@ -44,7 +44,7 @@ fn first_object_of_a_partition_goes_only_to_the_archive_or_its_copy() {
     );
     wait_until("a receipt", || api.post(path, &body).status == 200);
     wait_until("the refusal to upload", || {
-        advance_checkpoint(&api);
+        api.complete_epoch();
         assert_eq!(count_objects(&second_path), 0);
         count_failing_partitions(&cluster) > 0
     });

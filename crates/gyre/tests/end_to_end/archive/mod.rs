@@ -58,19 +58,9 @@ fn complete_epochs(api: &Api, epoch_count: u64) -> u64 {
     (0..epoch_count).map(complete_epoch).max().unwrap()
 }
 
-/// Completes an empty epoch, unless the committed checkpoint lags. Every epoch is checkpointed here, so
-/// one epoch per call would let a slow disk build up a backlog that grows with the wait.
-fn advance_checkpoint(api: &Api) {
-    let status = api.get_with_retries("/v1/status").expect_json();
-    let checkpoint_epoch = status["checkpoint_epoch"].as_u64().unwrap_or(0);
-    if status["complete_epoch"].as_u64() <= Some(checkpoint_epoch + 1) {
-        api.complete_epoch();
-    }
-}
-
 fn wait_until_archived(cluster: &Cluster) {
     wait_until("the deletion of local segments", || {
-        advance_checkpoint(&cluster.get_api(0));
+        cluster.get_api(0).complete_epoch();
         // Each of the three replicas keeps its last segment.
         count_segment_bytes(&cluster.path().join("data")) < 3 * 5_000_000
     });
@@ -129,7 +119,7 @@ fn archived_input_survives_an_outage_serves_recovery_and_is_pruned() {
 
     cluster.run_client(0, &format!("prune --before-epoch {last_epoch}"));
     wait_until("the deletion of objects", || {
-        advance_checkpoint(&api);
+        api.complete_epoch();
         store.count_bytes() < 5_000_000
     });
     api.get_with_retries("/v1/events?from_epoch=1")
@@ -193,12 +183,12 @@ fn every_event_is_read_back_after_crashes_of_the_store_and_of_nodes() {
     drop(stop_sender);
     let epochs = producer.join().unwrap();
     wait_until("the remaining uploads", || {
-        advance_checkpoint(&api);
+        api.complete_epoch();
         store.count_bytes() > 450_000 * epochs.len() as u64
     });
     // Each replica keeps its last segment with events, whose length depends on the outages.
     wait_until("the deletion of local segments", || {
-        advance_checkpoint(&api);
+        api.complete_epoch();
         let paths = list_files(&cluster.path().join("data")).into_iter();
         let segments = paths.filter(|path| path.extension() == Some("segment".as_ref()));
         let lengths = segments.flat_map(|path| path.metadata().map(|metadata| metadata.len()));
