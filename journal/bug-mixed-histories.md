@@ -28,7 +28,7 @@ A failed attempt: dropping a parent's updates until a pong had supplied the hist
 
 ## Tests
 
-`disk_of_a_former_history_stops_only_its_own_node`, `message_of_another_history_is_not_delivered`, `log_of_another_cluster_node_or_history_is_refused`,
+`node_of_a_former_history_stops_and_changes_no_other`, `message_of_another_history_is_not_delivered`, `log_of_another_cluster_node_or_history_is_refused`,
 `log_without_an_owner_is_read_only_in_an_upgraded_cluster`, `segment_of_another_history_is_repaired`, `checkpoint_of_another_history_is_not_reported`,
 `header_must_name_the_history_unless_the_cluster_was_upgraded` and `server_file_of_another_cluster_is_refused`.
 

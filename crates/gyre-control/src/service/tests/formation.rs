@@ -236,7 +236,18 @@ fn sole_initial_member_without_activation_waits_for_its_cluster() {
 
 #[test]
 fn fork_of_a_sole_member_is_discarded_after_its_restart() {
-    let mut cluster = grow_and_stop_initial_member(3, false);
+    let (mut cluster, old_disk) = (Cluster::start(1), SimulatedFileSystem::new(0));
+    old_disk.restore_image(&cluster.disks[&INITIAL_MEMBER].capture_image());
+    // The restart gives the cluster's entries the same term as the fork's.
+    restart_cluster(&mut cluster);
+    cluster.run_for(OUTAGE);
+    complete_epochs(&mut cluster, 1..2, 1);
+    for index in 1..3 {
+        cluster.join_node(INITIAL_MEMBER, &format!("host-{index}:7500"));
+    }
+    cluster.run_for(OUTAGE);
+    cluster.cut_power(INITIAL_MEMBER);
+    cluster.disks.insert(INITIAL_MEMBER, old_disk);
     cluster.isolate_node(INITIAL_MEMBER);
     cluster.start_node(INITIAL_MEMBER);
     cluster.run_for(OUTAGE);
@@ -245,8 +256,21 @@ fn fork_of_a_sole_member_is_discarded_after_its_restart() {
     cluster.cut_power(INITIAL_MEMBER);
     cluster.network.blocked_links.clear();
     cluster.start_node(INITIAL_MEMBER);
-    assert_single_history(&mut cluster);
-    assert_eq!(cluster.processes.len(), 3);
+    assert_replicas_agree(&mut cluster);
+}
+
+/// Asserts that the log of each initial replica holds the cluster's summary of epoch 1.
+#[track_caller]
+fn assert_replicas_agree(cluster: &mut Cluster) {
+    cluster.run_for(OUTAGE);
+    for node in INITIAL_REPLICAS {
+        let replica = &cluster.processes[&node].host.service.replica;
+        let summaries = replica.read_summaries(&[1]).unwrap();
+        assert!(
+            summaries[0].payload == build_summary(1, 1).payload,
+            "node {node}"
+        );
+    }
 }
 
 fn wipe_initial_replicas(cluster: &mut Cluster) {
@@ -278,24 +302,27 @@ fn nodes_without_activation_found_a_cluster_only_if_every_disk_is_empty() {
 }
 
 #[test]
-fn disk_of_a_former_history_stops_only_its_own_node() {
+fn node_of_a_former_history_stops_and_changes_no_other() {
     let mut cluster = Cluster::start(3);
     for _ in 0..3 {
         restart_cluster(&mut cluster);
         cluster.run_for(OUTAGE);
     }
-    let former_disk = cluster.disks[&INITIAL_MEMBER].clone();
+    let former_disk = cluster.disks.remove(&INITIAL_MEMBER).unwrap();
+    let former_process = cluster.processes.remove(&INITIAL_MEMBER).unwrap();
+    cluster.start_node(INITIAL_MEMBER);
     wipe_initial_replicas(&mut cluster);
     cluster.run_for(OUTAGE);
     complete_epochs(&mut cluster, 0..2, 1);
 
-    cluster.cut_power(INITIAL_MEMBER);
+    // The former node has the higher term, and would win the vote of node 1.
+    cluster.cut_power(NodeId(2));
     cluster.disks.insert(INITIAL_MEMBER, former_disk);
-    restart_cluster(&mut cluster);
-    cluster.start_node(INITIAL_MEMBER);
+    cluster.processes.insert(INITIAL_MEMBER, former_process);
+    cluster.run_for(OUTAGE);
+    cluster.start_node(NodeId(2));
     assert_nodes_stop(&mut cluster, &[INITIAL_MEMBER], "has history_id");
     cluster.disks.remove(&INITIAL_MEMBER);
     cluster.start_node(INITIAL_MEMBER);
-    cluster.run_for(OUTAGE);
-    cluster.run_until_announced(1);
+    assert_replicas_agree(&mut cluster);
 }

@@ -23,18 +23,16 @@ const FORMAT: FileFormat = FileFormat {
     version: 4,
 };
 
-/// The last version without an owner and without aligned frames.
-const UNALIGNED_FORMAT: FileFormat = FileFormat {
-    version: 3,
-    ..FORMAT
-};
-
 /// Returns the owner and the records in the first `payload` of the file at `path`.
 pub(super) fn split_header<'a>(
     path: &Path,
     payload: &'a [u8],
 ) -> io::Result<(Option<WalOwner>, &'a [u8])> {
-    if let Ok(records) = UNALIGNED_FORMAT.strip_compatible_header(2, path, payload) {
+    let unaligned_format = FileFormat {
+        version: 3,
+        ..FORMAT
+    };
+    if let Ok(records) = unaligned_format.strip_compatible_header(2, path, payload) {
         return Ok((None, records));
     }
     let (owner, records) = decode_prefix(FORMAT.strip_header(path, payload)?)?;
