@@ -1,7 +1,6 @@
 //! What the commands that read the change feed share.
 
 use gyre_model::api::{Change, ChangeSelection, ChangedRow};
-use serde_json::value::to_raw_value;
 
 use crate::output::{escape_json, escape_text, format_topics};
 
@@ -84,7 +83,6 @@ pub(crate) fn format_change(change: &Change) -> String {
 }
 
 fn format_row(sign: char, row: &ChangedRow) -> String {
-    let [key, value] = [&row.key, &row.value]
-        .map(|json| escape_json(&to_raw_value(json).expect("a Value is serializable")));
+    let [key, value] = [&*row.key, &*row.value].map(escape_json);
     format!("  {sign} {} {key}: {value}", escape_text(&row.result))
 }

@@ -1,7 +1,8 @@
 //! The change feed: the rows that turn one epoch's results into the next one's.
 
-use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 use crate::text_format::id;
@@ -14,7 +15,7 @@ pub const END_OF_CHANGES: &str = r#"{"end":true}"#;
 ///
 /// An account without edges is its own community, and an account has rank 0 until a row says otherwise.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(tag = "type", rename_all = "snake_case")]
+#[serde(remote = "Self", tag = "type", rename_all = "snake_case")]
 pub enum Change {
     /// A new version of the job starts at this epoch. Discard all rows; the following ones start
     /// from empty results, as those of epoch 0 do.
@@ -90,16 +91,56 @@ pub enum Change {
     ResultAdded(ChangedRow),
 }
 
+impl Serialize for Change {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+/// The derived function buffers the fields of a tagged enum, which raw JSON does not support. So it
+/// parses only the variants without a [`ChangedRow`].
+impl<'de> Deserialize<'de> for Change {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        struct Tag {
+            r#type: String,
+        }
+
+        let json = Box::<RawValue>::deserialize(deserializer)?;
+        let tag = Tag::deserialize(&*json).map_err(Error::custom)?;
+        match tag.r#type.as_str() {
+            "result_removed" => ChangedRow::deserialize(&*json).map(Self::ResultRemoved),
+            "result_added" => ChangedRow::deserialize(&*json).map(Self::ResultAdded),
+            _ => Self::deserialize(&*json),
+        }
+        .map_err(Error::custom)
+    }
+}
+
 /// A row that a named result has gained or lost.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+///
+/// The key and value are JSON text, because [`serde_json::Value`] rounds 128-bit integers.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ChangedRow {
     /// The result's name.
     pub result: String,
     /// The key.
-    pub key: Value,
+    #[schema(value_type = Value)]
+    pub key: Box<RawValue>,
     /// The value.
-    pub value: Value,
+    #[schema(value_type = Value)]
+    pub value: Box<RawValue>,
 }
+
+impl PartialEq for ChangedRow {
+    fn eq(&self, other: &Self) -> bool {
+        self.result == other.result
+            && self.key.get() == other.key.get()
+            && self.value.get() == other.value.get()
+    }
+}
+
+impl Eq for ChangedRow {}
 
 /// The changes that a client asks for. The default has all but those of single ranks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,5 +158,27 @@ impl ChangeSelection {
     /// Returns whether the result `name` is selected.
     pub fn includes(&self, name: &str) -> bool {
         self.results.is_empty() || self.results.iter().any(|result| result == name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::Summary;
+    use crate::api::CompleteEvent;
+
+    #[test]
+    fn changes_of_an_event_preserve_128_bit_integers() {
+        let row = format!(
+            r#""result":"a","key":{},"value":[{}]"#,
+            u128::MAX,
+            i128::MIN
+        );
+        let changes = format!(
+            r#"[{{"type":"reset"}},{{"type":"result_removed",{row}}},{{"type":"result_added",{row}}}]"#
+        );
+        let summary = serde_json::to_string(&Summary::new(1, Default::default())).unwrap();
+        let json = summary.replacen('{', &format!(r#"{{"changes":{changes},"#), 1);
+        let event: CompleteEvent = serde_json::from_str(&json).unwrap();
+        assert_eq!(serde_json::to_string(&event.changes).unwrap(), changes);
     }
 }
