@@ -21,6 +21,7 @@ def test_events_and_results_of_a_user_defined_job(tmp_path: Path) -> None:
         values = client.get_result("values", receipt)
         assert list(values.iter_rows()) == rows
         assert [values.get_values(key) for key in ("a/7 é", "..")] == [[7], []]
+        assert [values.get_values(key) for key in ("", "null", '"a/7 é"')] == [[], [], []]
         assert client.get_result("counters").get_values(2**64 - 1) == [3]
         assert list(client.get_result("values", 0).iter_rows()) == []
         with client.create_producer() as producer:

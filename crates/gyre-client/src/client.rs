@@ -12,7 +12,10 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ClientError;
-use crate::http::{build_http_client, normalize_url, parse_retry_after, read_error, read_json};
+use crate::history_pin::HistoryPin;
+use crate::http::{
+    build_http_client, check_path, normalize_url, parse_retry_after, read_error, read_json,
+};
 use crate::liveness::NodeMonitor;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
@@ -66,6 +69,7 @@ pub struct Client {
     attempt_timeout: Duration,
     retry_timeout: Duration,
     report_rebuild: fn(RebuildProgress),
+    history_pin: Option<HistoryPin>,
 }
 
 /// What [`Client::execute`] does with a 429 reply.
@@ -105,6 +109,7 @@ impl Client {
             attempt_timeout: config.attempt_timeout,
             retry_timeout: config.retry_timeout,
             report_rebuild: config.report_rebuild,
+            history_pin: None,
         })
     }
 
@@ -148,6 +153,17 @@ impl Client {
         Self {
             attempt_timeout,
             retry_timeout,
+            ..self.clone()
+        }
+    }
+
+    /// Returns a client whose replies all come from one history: that of its first reply, or the one
+    /// that this client is pinned to. After a restore, it fails with [`ClientError::HistoryChanged`].
+    ///
+    /// Use it for reads that span several requests, such as the pages of a listing.
+    pub fn pin_history(&self) -> Self {
+        Self {
+            history_pin: Some(self.history_pin.clone().unwrap_or_default()),
             ..self.clone()
         }
     }
@@ -270,6 +286,7 @@ impl Client {
     where
         Reply: Future<Output = reqwest::Result<Result<T, ClientError>>>,
     {
+        check_path(path)?;
         let mut started_at = Instant::now();
         let (mut failure_count, mut timeout_count) = (0, 0);
         let mut is_outcome_unknown = false;
@@ -285,6 +302,11 @@ impl Client {
             let attempt = async {
                 let response = self.http.execute(request?).await?;
                 self.retries_unreachable.store(true, Relaxed);
+                if let Some(history_pin) = &self.history_pin
+                    && let Err(error) = history_pin.check_response(&response)
+                {
+                    return Ok(Err(error));
+                }
                 retry_after = parse_retry_after(&response);
                 match response.status() {
                     // The epoch is being rebuilt.

@@ -7,7 +7,7 @@ use gyre_model::api::ErrorCode;
 /// A request failed, after any retries.
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
-    /// The [`ClientConfig`](crate::ClientConfig) is invalid.
+    /// The [`ClientConfig`](crate::ClientConfig) is invalid, or a name cannot be part of a URL.
     #[error("{0}")]
     InvalidConfig(String),
     /// A node replied with an error.
@@ -39,6 +39,17 @@ pub enum ClientError {
     /// A reply violates the API's contract.
     #[error("invalid reply: {0}")]
     InvalidReply(String),
+    /// A [pinned](crate::Client::pin_history) client got a reply from another history.
+    #[error(
+        "the cluster was restored or replaced: its history id is {actual_id}, and earlier replies \
+         had {expected_id}; discard their results and read again"
+    )]
+    HistoryChanged {
+        /// The history id of the first reply.
+        expected_id: String,
+        /// The history id of the rejected reply.
+        actual_id: String,
+    },
 }
 
 impl ClientError {
@@ -55,7 +66,7 @@ impl ClientError {
         match self {
             Self::Api { status, .. } => matches!(status, 408 | 429 | 502..=504),
             Self::Unreachable { .. } | Self::Interrupted { .. } => true,
-            Self::InvalidConfig(_) | Self::InvalidReply(_) => false,
+            Self::InvalidConfig(_) | Self::InvalidReply(_) | Self::HistoryChanged { .. } => false,
         }
     }
 
@@ -63,7 +74,7 @@ impl ClientError {
     pub(crate) fn is_outcome_unknown(&self) -> bool {
         match self {
             Self::Api { status, code, .. } => *status >= 500 && *code != ErrorCode::Refused,
-            Self::Interrupted { .. } | Self::InvalidReply(_) => true,
+            Self::Interrupted { .. } | Self::InvalidReply(_) | Self::HistoryChanged { .. } => true,
             Self::InvalidConfig(_) | Self::Unreachable { .. } => false,
         }
     }

@@ -3,11 +3,19 @@
 use std::time::Duration;
 
 use gyre_model::api::{ErrorCode, ErrorReply};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue, RETRY_AFTER};
 use reqwest::{Certificate, Response, Url};
 use serde::de::DeserializeOwned;
 
 use crate::{ClientConfig, ClientError};
+
+/// All but the unreserved characters of RFC 3986.
+const ESCAPED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC
+    .remove(b'-')
+    .remove(b'.')
+    .remove(b'_')
+    .remove(b'~');
 
 pub(crate) async fn read_json<T: DeserializeOwned>(
     response: Response,
@@ -22,12 +30,31 @@ pub fn encode_path<'a>(
     segments: &[&str],
     parameters: impl IntoIterator<Item = (&'a str, String)>,
 ) -> String {
-    let mut url = Url::parse(&format!("http://node{prefix}")).expect("prefix is a valid path");
-    (url.path_segments_mut().expect("an HTTP URL has a path")).extend(segments);
+    let mut path = prefix.to_owned();
+    for segment in segments {
+        path.push('/');
+        path.extend(utf8_percent_encode(segment, ESCAPED_CHARACTERS));
+    }
+    let mut url = Url::parse("http://node").expect("the URL is valid");
     for (name, value) in parameters {
         url.query_pairs_mut().append_pair(name, &value);
     }
-    url.as_str()["http://node".len()..].to_owned()
+    path.extend(url.query().map(|query| format!("?{query}")));
+    path
+}
+
+/// Fails if `path` has a segment that URL parsers resolve, which would select another resource.
+pub(crate) fn check_path(path: &str) -> Result<(), ClientError> {
+    let path = path.split_once('?').map_or(path, |(path, _)| path);
+    match path
+        .split('/')
+        .find(|segment| matches!(*segment, "." | ".."))
+    {
+        Some(segment) => Err(ClientError::InvalidConfig(format!(
+            "the name {segment:?} cannot be a segment of the URL path {path}"
+        ))),
+        None => Ok(()),
+    }
 }
 
 pub(crate) fn parse_json<T: DeserializeOwned>(text: &[u8]) -> Result<T, ClientError> {

@@ -22,6 +22,7 @@
 mod changes;
 mod client;
 mod error;
+mod history_pin;
 mod http;
 mod liveness;
 mod producer;

@@ -189,6 +189,21 @@ impl Producer {
         self.post_batch(batch, OverloadPolicy::Wait).await
     }
 
+    /// Repeats `batch`, which must be the last saved one, and returns its original receipt.
+    ///
+    /// # Errors
+    ///
+    /// As for [`Self::send`]. The code is `sequence_conflict` if the saved batch has other events.
+    ///
+    /// # Panics
+    ///
+    /// Panics if [`Self::next_sequence`] is 0.
+    pub async fn repeat_last_batch(&self, batch: &EventBatch) -> Result<Receipt, ClientError> {
+        let sequence =
+            (self.next_sequence().checked_sub(1)).expect("next_sequence must be positive");
+        (self.create_request(batch, sequence, None, OverloadPolicy::Wait)).await
+    }
+
     /// Saves `batch`, or returns `None` if the cluster is overloaded and certainly did not save it.
     ///
     /// # Errors
@@ -215,7 +230,12 @@ impl Producer {
         epoch: Epoch,
         batch: &EventBatch,
     ) -> impl Future<Output = Result<Receipt, ClientError>> + Send + use<> {
-        let request = self.create_request(batch, Some(epoch), OverloadPolicy::Wait);
+        let request = self.create_request(
+            batch,
+            self.next_sequence(),
+            Some(epoch),
+            OverloadPolicy::Wait,
+        );
         self.advance_position(batch);
         request
     }
@@ -225,7 +245,9 @@ impl Producer {
         batch: &EventBatch,
         policy: OverloadPolicy,
     ) -> Result<Receipt, ClientError> {
-        let receipt = self.create_request(batch, None, policy).await?;
+        let receipt = self
+            .create_request(batch, self.next_sequence(), None, policy)
+            .await?;
         self.advance_position(batch);
         Ok(receipt)
     }
@@ -237,15 +259,15 @@ impl Producer {
         }
     }
 
-    /// Returns a future that posts `batch` with the next sequence.
+    /// Returns a future that posts `batch` with `sequence`.
     fn create_request(
         &self,
         batch: &EventBatch,
+        sequence: u64,
         seal_epoch: Option<Epoch>,
         policy: OverloadPolicy,
     ) -> impl Future<Output = Result<Receipt, ClientError>> + Send + use<> {
         let (client, name, batch) = (self.client.clone(), self.name.clone(), batch.clone());
-        let sequence = self.position.next_sequence;
         let complete_request = move |request: RequestBuilder| {
             request
                 .query(&[("producer", Some(&name)), ("cursor", batch.cursor.as_ref())])

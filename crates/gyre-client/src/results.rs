@@ -25,7 +25,9 @@ impl Client {
         key: &str,
         after: Option<String>,
     ) -> Result<Complete<ResultValues>, ClientError> {
-        self.get_page(epoch, &[name, key], after).await
+        let prefix = format!("/v1/epochs/{epoch}/results");
+        self.get_page(&encode_key_path(&prefix, name, key, after))
+            .await
     }
 
     /// Returns one page of the rows of the result `name`.
@@ -35,7 +37,10 @@ impl Client {
         name: &str,
         after: Option<String>,
     ) -> Result<Complete<ResultPage>, ClientError> {
-        self.get_page(epoch, &[name], after).await
+        let prefix = format!("/v1/epochs/{epoch}/results");
+        let parameter = after.map(|after| ("after", after));
+        self.get_page(&encode_path(&prefix, &[name], parameter))
+            .await
     }
 
     /// Returns the estimate for `key` in the result `name`.
@@ -44,21 +49,26 @@ impl Client {
         name: &str,
         key: &str,
     ) -> Result<ProvisionalValues, ClientError> {
-        let path = encode_path("/v1/provisional/results", &[name, key], []);
+        let path = encode_key_path("/v1/provisional/results", name, key, None);
         self.request(Method::GET, &path).await
     }
 
-    async fn get_page<T: DeserializeOwned>(
-        &self,
-        epoch: EpochSelector,
-        segments: &[&str],
-        after: Option<String>,
-    ) -> Result<Complete<T>, ClientError> {
-        let parameters = after.map(|after| ("after", after));
-        let path = encode_path(&format!("/v1/epochs/{epoch}/results"), segments, parameters);
+    async fn get_page<T: DeserializeOwned>(&self, path: &str) -> Result<Complete<T>, ClientError> {
         // Raw JSON cannot be read through the flattened field of `Complete`.
-        let reply: Box<RawValue> = self.request(Method::GET, &path).await?;
+        let reply: Box<RawValue> = self.request(Method::GET, path).await?;
         let EpochLabel { epoch } = parse_json(reply.get().as_bytes())?;
         Ok(Complete::new(epoch, parse_json(reply.get().as_bytes())?))
     }
+}
+
+/// Returns the path of `key`. A key that cannot be a path segment becomes a query parameter.
+fn encode_key_path(prefix: &str, name: &str, key: &str, after: Option<String>) -> String {
+    let (segment, key_parameter) = match key {
+        "" | "." | ".." => ("-", Some(("key_text", key.to_owned()))),
+        _ => (key, None),
+    };
+    let parameters = key_parameter
+        .into_iter()
+        .chain(after.map(|after| ("after", after)));
+    encode_path(prefix, &[name, segment], parameters)
 }

@@ -31,7 +31,7 @@ impl Client {
     /// Reads the input log of the sealed `epochs`, resuming on another node after a failure.
     pub fn read_saved_batches(&self, epochs: RangeInclusive<Epoch>) -> SavedBatches {
         SavedBatches {
-            client: self.clone(),
+            client: self.pin_history(),
             epochs,
             reader: None,
             node_index: 0,

@@ -50,7 +50,8 @@ pub enum SubscriptionEvent<C = Box<CompleteEvent>, P = Provisional<ProvisionalRe
 /// Complete epochs in order, without gaps or duplicates.
 ///
 /// If its node fails or sends neither an event nor a heartbeat within the client's
-/// `attempt_timeout`, the subscription continues on the next node.
+/// `attempt_timeout`, the subscription continues on the next node. It never continues on a restored
+/// cluster, where the same epoch numbers have other results.
 pub struct Subscription {
     client: Client,
     /// `from_epoch` advances with each complete event.
@@ -64,7 +65,7 @@ impl Client {
     /// Returns a subscription, which connects when its first event is read.
     pub fn subscribe(&self, options: SubscriptionOptions) -> Subscription {
         Subscription {
-            client: self.clone(),
+            client: self.pin_history(),
             options,
             node_index: 0,
             events: None,
@@ -78,7 +79,7 @@ impl Subscription {
     /// # Errors
     ///
     /// Returns [`ClientError`] if no node accepts the subscription within `retry_timeout`, or if a
-    /// node reports a permanent error, or skips or repeats an epoch.
+    /// node reports a permanent error, skips or repeats an epoch, or belongs to another history.
     pub async fn read_next(&mut self) -> Result<SubscriptionEvent, ClientError> {
         self.read_next_as().await
     }

@@ -398,3 +398,14 @@ async fn export_from_a_hung_node_fails() {
     let result = tokio::time::timeout(Duration::from_secs(50), export).await;
     assert!(result.unwrap().unwrap_err().to_string().contains("hangs"));
 }
+
+#[tokio::test]
+async fn producer_name_is_sent_unchanged_or_rejected() {
+    let (client, log) = start_nodes([succeed(NEW_PRODUCER)]).await;
+    client.open_producer("a\t\r\n/%b").await.unwrap();
+    assert_eq!(*log.lock().unwrap(), ["0 /v1/producers/a%09%0D%0A%2F%25b"]);
+    for name in [".", ".."] {
+        let result = client.open_producer(name).await;
+        assert!(matches!(result, Err(ClientError::InvalidConfig(_))));
+    }
+}

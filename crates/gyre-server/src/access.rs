@@ -19,6 +19,7 @@ use tower_http::cors::{AllowHeaders, AllowMethods, AllowOrigin, CorsLayer};
 
 pub(crate) use self::grant::{AccessGrant, enforce_revocations};
 use self::policy::{get_required_scope, get_required_source};
+use crate::routes::reply_headers::{HISTORY_ID, TIME_MS};
 use crate::{AccessConfig, ApiError, TokenScope, format_token_key, hash_token};
 
 /// Applies the cluster's tokens and allowed origins to the requests of one node.
@@ -123,7 +124,7 @@ pub(crate) fn create_cors_layer() -> CorsLayer {
         .allow_origin(AllowOrigin::mirror_request())
         .allow_methods(AllowMethods::mirror_request())
         .allow_headers(AllowHeaders::mirror_request())
-        .expose_headers([header::RETRY_AFTER])
+        .expose_headers([header::RETRY_AFTER, HISTORY_ID, TIME_MS])
         .max_age(Duration::from_secs(600))
 }
 

@@ -11,6 +11,7 @@ use axum::body::{Body, HttpBody, to_bytes};
 use axum::extract::{MatchedPath, Query, Request, State};
 use axum::http::{Method, Uri};
 use axum::middleware::map_request_with_state;
+use percent_encoding::percent_decode_str;
 use tokio::time::timeout;
 use utoipa::openapi::path::{Operation, ParameterIn};
 use utoipa::openapi::{RefOr, Schema};
@@ -81,6 +82,15 @@ impl Signature {
     }
 
     fn check_query(&self, uri: &Uri) -> Result<(), ApiError> {
+        // `Query` replaces invalid bytes with U+FFFD, which would make distinct values equal.
+        let mut encoded_pairs = uri.query().unwrap_or_default().split('&');
+        if let Some(pair) =
+            encoded_pairs.find(|pair| percent_decode_str(pair).decode_utf8().is_err())
+        {
+            return Err(ApiError::invalid_request(format!(
+                "query parameter {pair:?} is not UTF-8 after percent-decoding"
+            )));
+        }
         let Query(pairs) = Query::<Vec<(String, String)>>::try_from_uri(uri)?;
         let mut is_given = vec![false; self.parameters.len()];
         for (name, _) in pairs {

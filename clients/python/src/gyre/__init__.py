@@ -15,7 +15,7 @@ from gyre.changes import (
     TrendingChange,
 )
 from gyre.client import Client
-from gyre.errors import ApiError, GyreError, UnavailableError
+from gyre.errors import ApiError, GyreError, HistoryChangedError, UnavailableError
 from gyre.events import AddSeed, Event, Follow, JsonEvent, Message, RemoveSeed, Unfollow
 from gyre.named_result import NamedResult
 from gyre.producer import Producer
@@ -57,6 +57,7 @@ __all__ = [
     "Event",
     "Follow",
     "GyreError",
+    "HistoryChangedError",
     "JsonEvent",
     "MembershipChange",
     "Message",

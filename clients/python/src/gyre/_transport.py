@@ -9,6 +9,7 @@ import ssl
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from dataclasses import dataclass
 from typing import Any, TypeVar
 from urllib.parse import quote
 
@@ -16,7 +17,7 @@ import httpx
 import msgspec
 
 from gyre._liveness import NodeMonitor
-from gyre.errors import ApiError, GyreError, UnavailableError
+from gyre.errors import ApiError, GyreError, HistoryChangedError, UnavailableError
 
 T = TypeVar("T")
 Parameters = Mapping[str, str | int | None]
@@ -126,6 +127,28 @@ class _Connections:
         ]
 
 
+@dataclass
+class _NodeSelection:
+    index: int = 0
+
+
+class _HistoryPin:
+    """The history id of the first reply that had one."""
+
+    def __init__(self) -> None:
+        self._expected_id: str | None = None
+
+    def check_response(self, response: httpx.Response) -> None:
+        """Raises if `response` has another id. Errors of proxies and starting nodes have none."""
+        actual_id = response.headers.get("Gyre-History-Id")
+        self._expected_id = self._expected_id or actual_id
+        if actual_id not in (None, self._expected_id):
+            raise HistoryChangedError(
+                f"the cluster was restored or replaced: its history id is {actual_id}, and "
+                f"earlier replies had {self._expected_id}; discard their results and read again"
+            )
+
+
 class Transport:
     """A thread-safe connection pool that uses one node until that node fails."""
 
@@ -142,7 +165,8 @@ class Transport:
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError(f"urls must be one or more http:// or https:// URLs, got {urls!r}")
         self.urls = [url.rstrip("/") for url in urls]
-        self.node_index = 0
+        self.node_selection = _NodeSelection()
+        self.history_pin: _HistoryPin | None = None
         self.request_timeout = request_timeout
         self.retry_timeout = retry_timeout
         self._token = token
@@ -162,6 +186,13 @@ class Transport:
         """Returns a transport with the same settings and its own connections."""
         transport = copy.copy(self)
         transport._connections = {}
+        transport.node_selection = copy.copy(self.node_selection)
+        return transport
+
+    def pin_history(self) -> "Transport":
+        """Returns a view of this transport that accepts only the history of its first reply."""
+        transport = copy.copy(self)
+        transport.history_pin = _HistoryPin()
         return transport
 
     def close(self) -> None:
@@ -217,7 +248,7 @@ class Attempts:
     def __init__(self, transport: Transport, deadline: float = math.inf) -> None:
         self._transport = transport
         self._deadline = deadline
-        self._node_index = transport.node_index
+        self._node_index = transport.node_selection.index
         self._failure_count = 0
         self._first_failure_time = 0.0
 
@@ -261,6 +292,8 @@ class Attempts:
                     extensions={"trace": monitor.record_trace_event},
                 ) as response,
             ):
+                if self._transport.history_pin:
+                    self._transport.history_pin.check_response(response)
                 if response.status_code == httpx.codes.OK:
                     yield response
                     return
@@ -285,7 +318,8 @@ class Attempts:
             if self._failure_count == 0:
                 self._first_failure_time = now
             self._failure_count += 1
-            self._node_index = self._transport.node_index = (self._node_index + 1) % len(urls)
+            self._node_index = (self._node_index + 1) % len(urls)
+            self._transport.node_selection.index = self._node_index
             retry_deadline = self._first_failure_time + self._transport.retry_timeout
             remaining_time = min(self._deadline, retry_deadline) - now
             if remaining_time <= 0:

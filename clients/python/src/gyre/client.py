@@ -96,20 +96,22 @@ class Client:
 
         A `datetime` without a time zone is local time.
         """
+        transport = self._transport.pin_history()
         if isinstance(epoch, datetime):
             parameters = {"at": epoch.astimezone(UTC).isoformat()}
-            summary = self._transport.request("epochs", Summary, parameters)
+            summary = transport.request("epochs", Summary, parameters)
         else:
             name = "latest" if epoch is None else validate_id("epoch", epoch)
-            summary = self._transport.request(f"epochs/{name}", Summary)
-        return Snapshot(self._transport, summary)
+            summary = transport.request(f"epochs/{name}", Summary)
+        return Snapshot(transport, summary)
 
     def wait_for_epoch(self, epoch: int | Receipt, *, timeout: float = 60) -> Snapshot:
         """Returns `epoch`, or a receipt's epoch, once it is complete.
 
         After `timeout` seconds, raises `TimeoutError`, or `UnavailableError` if no node answers.
         """
-        return Snapshot(self._transport, self._wait_for_summary(epoch, timeout, Summary))
+        transport = self._transport.pin_history()
+        return Snapshot(transport, self._wait_for_summary(transport, epoch, timeout, Summary))
 
     def get_result(
         self, name: str, epoch: int | Receipt | None = None, *, timeout: float = 60
@@ -118,16 +120,19 @@ class Client:
 
         It waits for a given `epoch` as `wait_for_epoch` does.
         """
+        transport = self._transport.pin_history()
         if epoch is None:
-            reply = self._transport.request("epochs/latest", _EpochReply)
+            reply = transport.request("epochs/latest", _EpochReply)
         else:
-            reply = self._wait_for_summary(epoch, timeout, _EpochReply)
-        return NamedResult(self._transport, name, reply.epoch)
+            reply = self._wait_for_summary(transport, epoch, timeout, _EpochReply)
+        return NamedResult(transport, name, reply.epoch)
 
-    def _wait_for_summary(self, epoch: int | Receipt, timeout: float, reply_type: type[T]) -> T:
+    def _wait_for_summary(
+        self, transport: Transport, epoch: int | Receipt, timeout: float, reply_type: type[T]
+    ) -> T:
         epoch = epoch.epoch if isinstance(epoch, Receipt) else validate_id("epoch", epoch)
         deadline = time.monotonic() + timeout
-        attempts = Attempts(self._transport, deadline)
+        attempts = Attempts(transport, deadline)
         while True:
             duration = min(max(deadline - time.monotonic(), 0), MAX_POLL_DURATION)
             try:
@@ -136,7 +141,7 @@ class Client:
                     attempts.open(
                         f"epochs/{epoch}",
                         {"wait_ms": round(1000 * duration)},
-                        timeout=duration + self._transport.request_timeout,
+                        timeout=duration + transport.request_timeout,
                     ) as response,
                 ):
                     return decode_json(response.read(), reply_type)
@@ -188,8 +193,9 @@ class Client:
             "communities": _join_ids("communities", communities),
             "provisional": provisional,
         }
-        first_epoch = self._get_latest_epoch() if from_epoch is None else from_epoch
-        return stream_results(self._transport, first_epoch, parameters, Summary)
+        transport = self._transport.pin_history()
+        first_epoch = self._get_latest_epoch(transport) if from_epoch is None else from_epoch
+        return stream_results(transport, first_epoch, parameters, Summary)
 
     def subscribe_changes(
         self,
@@ -205,10 +211,9 @@ class Client:
             results: `communities`, `rank`, `trending` or named results. Defaults to all.
             min_rank_change: Include the ranks that change by at least this many units in an epoch.
         """
-        first_epoch = self._get_latest_epoch() if from_epoch is None else from_epoch
-        return stream_changes(
-            self._transport, first_epoch, _select_changes(results, min_rank_change)
-        )
+        transport = self._transport.pin_history()
+        first_epoch = self._get_latest_epoch(transport) if from_epoch is None else from_epoch
+        return stream_changes(transport, first_epoch, _select_changes(results, min_rank_change))
 
     def get_changes(
         self, epoch: int, *, results: str | Iterable[str] = (), min_rank_change: int | None = None
@@ -229,12 +234,13 @@ class Client:
         The bounds are inclusive, and default to the oldest and the latest complete epoch.
         `account` selects the events with that source or target.
         """
+        transport = self._transport.pin_history()
         parameters = {
             "from_epoch": from_epoch,
-            "to_epoch": self._get_latest_epoch() if to_epoch is None else to_epoch,
+            "to_epoch": self._get_latest_epoch(transport) if to_epoch is None else to_epoch,
             "account": None if account is None else validate_id("account", account),
         }
-        return stream_events(self._transport, parameters)
+        return stream_events(transport, parameters)
 
     def get_estimates(self) -> list[Estimate]:
         """Returns the provisional results of the epochs in flight, and none for an idle job."""
@@ -244,10 +250,10 @@ class Client:
         """Returns the state of the cluster."""
         return self._transport.request("status", Status)
 
-    def _get_latest_epoch(self) -> int:
+    def _get_latest_epoch(self, transport: Transport) -> int:
         """Returns 0 during the initial load."""
         try:
-            return self._transport.request("epochs/latest", _EpochReply).epoch
+            return transport.request("epochs/latest", _EpochReply).epoch
         except ApiError as error:
             if error.code != "epoch_not_complete":
                 raise

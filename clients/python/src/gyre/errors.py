@@ -17,5 +17,9 @@ class ApiError(GyreError):
         return f"{self.code}: {self.message}"
 
 
+class HistoryChangedError(GyreError):
+    """The cluster was restored or replaced during a read, so its epochs may have other results."""
+
+
 class UnavailableError(GyreError):
     """No node answered within `retry_timeout`. A write may or may not have been saved."""

@@ -22,9 +22,21 @@ class NamedResult:
 
     def get_values(self, key: object) -> list[Any]:
         """Returns the values of `key` in ascending order, and none for an absent key."""
-        text = key if isinstance(key, str) else msgspec.json.encode(key).decode()
-        path = f"{self._path}/{encode_path_segment(text)}"
-        return list(self._transport.iter_pages(path, "values"))
+        if isinstance(key, str) and self._is_literal_key(key):
+            text = key
+        else:
+            text = msgspec.json.encode(key).decode()
+        # A path segment cannot be empty.
+        path = f"{self._path}/{encode_path_segment(text or '-')}"
+        return list(self._transport.iter_pages(path, "values", None if text else {"key_text": ""}))
+
+    def _is_literal_key(self, key: str) -> bool:
+        """Returns whether the node reads `key` as that string. An optional key is read as JSON."""
+        if not key.lstrip().startswith(("null", '"')):
+            return True
+        path = f"{self._path}/{encode_path_segment(key)}"
+        parsed_key = self._transport.request(path, dict[str, Any], {"limit": 1})["key"]
+        return bool(parsed_key == key)
 
     def iter_rows(self) -> Iterator[tuple[Any, Any]]:
         """Yields every key and value, in ascending order."""

@@ -32,6 +32,11 @@ impl Workers {
         self.view.generation
     }
 
+    /// Returns the id of the history that the workers belong to.
+    pub fn get_history_id(&self) -> u64 {
+        (self.node.get_history_id()).expect("a node with a view has a history id")
+    }
+
     /// Returns whether the workers belong to a rebuild, and not to the live job.
     pub fn is_rebuild(&self) -> bool {
         self.generation() & gyre_service::control::REBUILD_GENERATION_FLAG != 0
@@ -39,6 +44,13 @@ impl Workers {
 }
 
 impl NodeHandle {
+    /// Returns the id of the node's history, within which generations and epochs are numbered.
+    ///
+    /// It is set before the node has a view, and never changes.
+    pub fn get_history_id(&self) -> Option<u64> {
+        self.supervisor.context.history.get_id()
+    }
+
     /// Returns the active workers, as soon as this node has a view.
     ///
     /// # Errors

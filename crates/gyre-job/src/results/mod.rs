@@ -9,6 +9,7 @@
 mod changes;
 mod conversion;
 mod handler;
+mod key_text;
 mod operator;
 mod reader;
 mod summary;

@@ -11,6 +11,7 @@ use serde_json::value::RawValue;
 
 use super::conversion::{Conversion, Converter};
 use super::handler::{Estimate, ResultRequest, TableRequest};
+use super::key_text::parse_key_text;
 
 /// Each worker is asked for this many rows beyond twice its even share of a page.
 const EXTRA_ROWS_PER_WORKER: usize = 16;
@@ -174,14 +175,12 @@ impl ResultReader {
 }
 
 pub(super) fn parse_key<K: Data>(text: &str, partitioner: Partitioner) -> Result<Key, QueryError> {
-    let key: K = serde_json::from_value(text.into())
-        .or_else(|_| serde_json::from_str(text))
-        .map_err(|error| {
-            let type_name = std::any::type_name::<K>();
-            QueryError::Invalid(format!(
-                "key must be the JSON of a {type_name}, got {text:?}: {error}"
-            ))
-        })?;
+    let key: K = parse_key_text(text).map_err(|error| {
+        let type_name = std::any::type_name::<K>();
+        QueryError::Invalid(format!(
+            "key must be the JSON of a {type_name}, got {text:?}: {error}"
+        ))
+    })?;
     Ok(Key {
         encoded: codec::encode(&key),
         json: convert_to_json(&key)?,

@@ -5,6 +5,10 @@ use utoipa::ToSchema;
 
 use crate::Epoch;
 
+/// The reply header that identifies the cluster's history. Epoch numbers and page cursors are
+/// comparable only between replies with the same value.
+pub const HISTORY_ID_HEADER: &str = "gyre-history-id";
+
 /// The body of a 202 reply: the epoch is being rebuilt, and the request must be repeated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RebuildProgress {

@@ -34,6 +34,20 @@ pub(super) struct KeyPath {
     pub key: String,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct KeyParameters {
+    /// Replaces the key in the path. It is for keys that a path cannot hold: empty, `.` and `..`.
+    key_text: Option<String>,
+}
+
+impl KeyParameters {
+    fn replace_key(self, KeyPath { name, key }: KeyPath) -> KeyPath {
+        let key = self.key_text.unwrap_or(key);
+        KeyPath { name, key }
+    }
+}
+
 #[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct ResultPageParameters {
@@ -109,16 +123,18 @@ pub(super) async fn list_rows(
 /// Get the values of one key of a result.
 #[utoipa::path(
     get, path = "/v1/epochs/{epoch}/results/{name}/{key}", tag = "results",
-    params(EpochPath, KeyPath, ResultPageParameters, WaitParameters),
+    params(EpochPath, KeyPath, KeyParameters, ResultPageParameters, WaitParameters),
     responses((status = 200, description = "One page of values.", body = Complete<ResultValues>)),
 )]
 pub(super) async fn get_values(
     State(results): State<Arc<JobApi>>,
     Path(path): Path<KeyPath>,
+    Query(parameters): Query<KeyParameters>,
     Query(page): Query<ResultPageParameters>,
     CompleteEpoch(summary): CompleteEpoch,
     budget: ReplyBudget,
 ) -> Result<Json<Complete<ResultValues>>, ApiError> {
+    let path = parameters.replace_key(path);
     let _permit = budget.reserve_rows(page.create_request()?.limit).await?;
     let values = results.get_values(&summary, &path, &page).await?;
     Ok(Json(Complete::new(summary.epoch, values)))
@@ -126,14 +142,16 @@ pub(super) async fn get_values(
 
 /// Get the estimate for one key of a result.
 #[utoipa::path(
-    get, path = "/v1/provisional/results/{name}/{key}", tag = "results", params(KeyPath),
+    get, path = "/v1/provisional/results/{name}/{key}", tag = "results", params(KeyPath, KeyParameters),
     responses((status = 200, description = "An estimate, which may change.", body = ProvisionalValues)),
 )]
 pub(super) async fn get_provisional_values(
     State(results): State<Arc<JobApi>>,
     Path(path): Path<KeyPath>,
+    Query(parameters): Query<KeyParameters>,
     budget: ReplyBudget,
 ) -> Result<Json<ProvisionalValues>, ApiError> {
+    let path = parameters.replace_key(path);
     let _permit = budget.reserve_rows(DEFAULT_LIMIT).await?;
     let mut estimate = results.get_provisional_values(&path).await?;
     // A restored worker replays complete epochs.

@@ -9,6 +9,7 @@ mod membership;
 mod monitoring;
 mod producer_fences;
 mod producers;
+pub(crate) mod reply_headers;
 mod retention;
 mod settings;
 mod subscribe;
@@ -20,7 +21,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::FromRef;
 use axum::http::{HeaderValue, Method, Uri, header};
-use axum::middleware::{from_fn, from_fn_with_state, map_response};
+use axum::middleware::{from_fn, from_fn_with_state, map_response, map_response_with_state};
 use axum::response::Response;
 use axum::routing::get;
 use bytes::Bytes;
@@ -106,6 +107,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
         body_budget: body_budget.clone(),
         download_limit: Arc::new(Semaphore::new(MAX_CONCURRENT_DOWNLOADS)),
     };
+    let header_layer = map_response_with_state(node.clone(), reply_headers::add_node_headers);
     let history = Arc::clone(&context.history);
     let change_feed = ChangeFeed::start(context.clone());
     let job = Arc::new(JobApi::new(context));
@@ -202,6 +204,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
         .merge(crate::dashboard::create_routes())
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
+        .layer(header_layer)
         .layer(access::create_cors_layer())
         .layer(from_fn_with_state(access, access::check_origin))
         .layer(map_response(forbid_content_sniffing))

@@ -104,6 +104,10 @@ async fn subscribe(
             .await?
             .map_or(0, |summary| summary.epoch),
     };
+    if server.node.get_history_id().is_none() {
+        // The headers must identify the history of the events, which the first view determines.
+        server.node.get_workers().await?;
+    }
     server.epochs.check_retained(next_epoch)?;
     let subscriber = Subscriber {
         epochs: server.epochs.clone(),

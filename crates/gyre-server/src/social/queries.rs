@@ -32,8 +32,10 @@ const CURSOR_POSITION_MASK: u64 = u32::MAX as u64;
 const REPLICA_CURSOR_FLAG: u64 = 1 << u32::BITS;
 
 /// Returns the high bits of the cursors of `source`.
+///
+/// Every history numbers its generations from 0, so the random history id offsets them.
 fn get_cursor_tag(source: &Workers) -> u64 {
-    (source.generation() << (u32::BITS + 1))
+    (source.generation().wrapping_add(source.get_history_id()) << (u32::BITS + 1))
         | (u64::from(source.is_rebuild()) * REPLICA_CURSOR_FLAG)
 }
 

@@ -22,6 +22,7 @@ impl Failures {
             ClientError::Api { code, .. } => serde_json::json!(code).to_string().replace('"', ""),
             ClientError::Unreachable { .. } => "unreachable".to_owned(),
             ClientError::Interrupted { .. } => "no_reply".to_owned(),
+            ClientError::HistoryChanged { .. } => "history_changed".to_owned(),
             ClientError::InvalidConfig(_) | ClientError::InvalidReply(_) => "invalid".to_owned(),
         };
         let first_message = error.to_string();

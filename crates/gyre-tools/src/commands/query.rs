@@ -71,7 +71,7 @@ enum Subject {
 
 impl QueryArgs {
     pub(super) async fn run(self) -> Result<()> {
-        let client = self.connection.connect()?;
+        let client = self.connection.connect()?.pin_history();
         match self.subject.as_ref().unwrap_or(&Subject::Summary) {
             Subject::Summary => {
                 self.print_reply(&client.get_summary(self.epoch).await?, format_summary)

@@ -26,6 +26,7 @@ mod monitoring;
 mod producers;
 mod queries;
 mod recovery;
+mod restored_readers;
 mod scenarios;
 mod seeds;
 mod settings;

@@ -67,3 +67,16 @@ fn rejected_request_has_no_effect() {
     assert_eq!(accounts.as_array().unwrap().len(), 3);
     Reply::receive(api.create_request(Method::GET, "/healthz?").body("{}")).expect_text();
 }
+
+#[test]
+fn query_parameter_that_is_not_utf8_is_rejected() {
+    let cluster = Cluster::start_with_files(1, &[], "");
+    let api = cluster.get_api(0);
+    for query in ["producer=m%FCller", "producer=a&cursor=%C3"] {
+        let reply = api.post(&format!("/v1/events?sequence=0&{query}"), "");
+        let message = reply.expect_error(400, "invalid_request");
+        assert!(message.contains("is not UTF-8"), "{message}");
+    }
+    api.send_with_retries(Method::POST, "/v1/events?sequence=0&producer=m%C3%BCller")
+        .expect_json();
+}

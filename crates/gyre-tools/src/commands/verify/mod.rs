@@ -57,7 +57,7 @@ impl VerifyArgs {
     }
 
     async fn verify_log(self) -> Result<()> {
-        let client = self.connection.connect()?;
+        let client = self.connection.connect()?.pin_history();
         let mut summaries = BTreeMap::new();
         for &epoch in &self.epochs {
             let summary = client.get_summary(epoch).await?;
