@@ -2,6 +2,7 @@
 //!
 //! It is gzipped JSON. With the generator, it replaces the input log for verification.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Write};
 use std::ops::Range;
@@ -27,6 +28,9 @@ pub(crate) struct Receipts {
     pub streams: Vec<StreamReceipts>,
     /// Summaries that the cluster announced during the run: a sample, and the last one.
     pub summaries: Vec<Summary>,
+    /// The `event_count` of every summary that the cluster announced during the run.
+    #[serde(default)]
+    pub announced_event_counts: BTreeMap<Epoch, u64>,
 }
 
 /// The epochs of consecutive events of one stream.

@@ -22,7 +22,7 @@ pub(crate) struct UploadTotals {
     pub saved_event_count: u64,
     /// Events that an earlier upload had saved.
     pub skipped_event_count: u64,
-    /// The last epoch that received a batch.
+    /// The last epoch that received a batch, from this upload or an earlier one.
     pub last_epoch: Option<Epoch>,
 }
 
@@ -41,7 +41,7 @@ impl std::fmt::Display for UploadTotals {
             "saved {} events",
             HumanCount(self.saved_event_count)
         )?;
-        if let Some(epoch) = self.last_epoch {
+        if let Some(epoch) = self.last_epoch.filter(|_| self.saved_event_count > 0) {
             write!(formatter, ", the last in epoch {epoch}")?;
         }
         if self.skipped_event_count > 0 {
@@ -150,10 +150,10 @@ async fn send_batches(
             totals.last_epoch = Some(producer.send(&batch).await?.epoch);
             totals.saved_event_count += event_count;
         } else {
-            ensure!(
-                batch_count < saved_batch_count || batch.cursor.as_deref() == producer.cursor(),
-                mismatch
-            );
+            if batch_count == saved_batch_count {
+                ensure!(batch.cursor.as_deref() == producer.cursor(), mismatch);
+                totals.last_epoch = Some(producer.repeat_last_batch(&batch).await?.epoch);
+            }
             totals.skipped_event_count += event_count;
         }
         progress_bar.inc(event_count);

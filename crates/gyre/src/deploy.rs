@@ -89,6 +89,9 @@ impl DeployCommand {
                 "deployment {number} is canceled"
             ))?);
         }
+        if let Some(number) = last_number.filter(|_| !self.has_change_options()) {
+            return wait_for_takeover(&client, number).await;
+        }
         let layout = self.change_layout(&deployments.layout, deployments.compute_node_count)?;
         let job_build = match self.upgrade {
             Some(None) => Some(JobBuild::identify(application)?.name().to_owned()),
@@ -98,15 +101,18 @@ impl DeployCommand {
         if let Some(job) = &job {
             report_cluster_settings(job, &client.get_job_settings().await?);
         } else if layout == deployments.layout && job_build.is_none() {
-            return match deployments
-                .latest
-                .filter(|it| it.first_epoch.is_none() && it.reason.is_none())
+            if let Some(progress) =
+                (deployments.latest).filter(|it| it.first_epoch.is_none() && it.reason.is_none())
             {
-                Some(progress) => wait_for_takeover(&client, progress.number).await,
-                None => Ok(print_outcome(
-                    "The cluster already has this layout and job.",
-                )?),
-            };
+                bail!(
+                    "deployment {} is in progress and will replace this layout and job; \
+                     `gyre deploy --cancel` aborts it",
+                    progress.number
+                );
+            }
+            return Ok(print_outcome(
+                "The cluster already has this layout and job.",
+            )?);
         }
         let deployment = NewDeployment {
             layout,
@@ -116,6 +122,16 @@ impl DeployCommand {
             is_snapshot_sufficient: self.accept_snapshot,
         };
         run_deployment(&client, last_number.unwrap_or(0) + 1, deployment).await
+    }
+
+    /// Returns whether any option describes the layout or the job.
+    fn has_change_options(&self) -> bool {
+        self.workers_per_node.is_some()
+            || !self.group_options.groups.is_empty()
+            || self.group_options.copies.is_some()
+            || !self.ungroup.is_empty()
+            || self.job.is_some()
+            || self.upgrade.is_some()
     }
 
     /// Applies the options to the `current` layout, in a cluster with `compute_node_count` nodes.

@@ -131,7 +131,7 @@ fn routes_and_commands_serve_a_job_with_its_own_events() {
     assert_eq!(cluster.run_client(0, "query values 12"), "-10\n");
     assert_eq!(
         cluster.run_client(0, "query values 12 --provisional"),
-        "-10\n"
+        "epoch 1 provisional\n-10\n"
     );
     assert_eq!(
         cluster.run_client(0, "query values"),
@@ -221,5 +221,42 @@ fn assert_mutual_follows_are_served(options: &str) {
         cluster.run_client(0, "query result mutual 2 --epoch 1"),
         "1\n3\n"
     );
-    cluster.run_client(0, "verify --epoch 2");
+    let output = cluster.run_client(0, "verify --epoch 2");
+    assert!(
+        output.contains("NOT CHECKED") && output.ends_with("mutual\n"),
+        "{output}"
+    );
+}
+
+#[test]
+fn query_preserves_every_character_of_a_string_key() {
+    let cluster = Cluster::start_program(FAULTY_JOB, 1, MANUAL_SEAL_JOB);
+    let api = cluster.get_api(0);
+    let keys = [
+        "ab", "a\tb", "a\r\nb", "", ".", "..", "-", "%2E", "a\\b?#", "null",
+    ];
+    let epoch = api.send_epoch(
+        keys.iter()
+            .zip(0..)
+            .map(|(key, value)| set_value(key, value)),
+    );
+    api.wait_for_summary(epoch);
+    for (value, key) in keys.into_iter().enumerate() {
+        let arguments = [
+            "query",
+            "values",
+            key,
+            "--url",
+            &cluster.ports.get_address(0),
+        ];
+        let output = gyre_testing::create_command(FAULTY_JOB)
+            .args(arguments)
+            .output()
+            .unwrap();
+        assert_eq!(
+            output.stdout,
+            format!("{value}\n").as_bytes(),
+            "{key:?}: {output:?}"
+        );
+    }
 }

@@ -126,6 +126,7 @@ impl BenchArgs {
             Some(_) => self.closed_loop.run(&target, senders).await?,
             None => self.open_loop.run(&target, senders).await?,
         };
+        let announced_event_counts = std::mem::take(&mut recorder.lock().announced_event_counts);
         let (mut report, summaries) = recorder.finish(&target);
         let samples = start_metrics.zip(fetch_metrics().await);
         report.balance = samples.and_then(|(start, end)| end.compute_balance(&start));
@@ -136,6 +137,7 @@ impl BenchArgs {
                 settings: target.settings,
                 streams: senders.into_iter().map(|sender| sender.receipts).collect(),
                 summaries,
+                announced_event_counts,
             };
             receipts.write(file).context("cannot write --receipts")?;
         }

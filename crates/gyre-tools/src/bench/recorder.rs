@@ -50,6 +50,7 @@ pub(super) struct Measurements {
     measured_epochs: Option<[Epoch; 2]>,
     sampled_summaries: Vec<Summary>,
     last_summary: Option<Summary>,
+    pub announced_event_counts: BTreeMap<Epoch, u64>,
     pub errors: Vec<String>,
 }
 
@@ -173,6 +174,7 @@ impl Measurements {
         {
             self.record_freshness(slice, now);
         }
+        (self.announced_event_counts).insert(summary.epoch, summary.content.event_count);
         // An epoch's first announcement counts, so one observer's failover is not a gap.
         if self
             .last_summary

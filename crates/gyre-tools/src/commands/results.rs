@@ -37,7 +37,7 @@ pub struct JobQueryArgs {
 
 impl JobQueryArgs {
     pub(super) async fn run(self) -> Result<()> {
-        let client = self.connection.connect()?;
+        let client = self.connection.connect()?.pin_history();
         if let Some(name) = &self.name {
             return (self
                 .selection
@@ -72,7 +72,8 @@ pub(super) struct KeySelection {
 impl KeySelection {
     /// Prints the selected part of the result `name`. All pages are from the epoch of the first.
     ///
-    /// As text, each line has a value, after its key and a tab if all rows are selected.
+    /// As text, each line has a value, after its key and a tab if all rows are selected. An estimate
+    /// starts with a line that labels it.
     pub async fn print_result(
         &self,
         client: &Client,
@@ -82,7 +83,14 @@ impl KeySelection {
     ) -> Result<()> {
         if let Some(key) = self.key.as_ref().filter(|_| self.provisional) {
             let estimate = client.get_provisional_values(name, key).await?;
-            return print_page(&estimate, format_values(&estimate.values), is_json);
+            let mut label = format!("epoch {} provisional", estimate.epoch);
+            label.extend(
+                estimate
+                    .iteration
+                    .map(|iteration| format!("  iteration {iteration}")),
+            );
+            let lines = [vec![label], format_values(&estimate.values)].concat();
+            return print_page(&estimate, lines, is_json);
         }
         let mut after = None;
         loop {

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use gyre_model::EventFormat;
+use gyre_model::api::ErrorCode;
 
 use crate::connection::ConnectionArgs;
 use crate::input::{can_read_twice, read_batches_to_send};
@@ -60,7 +61,11 @@ impl SendArgs {
             if client.get_job_settings().await?.epochs.interval().is_none() {
                 client.seal_epoch(epoch).await?;
             }
-            client.wait_for_job_summary(epoch.into()).await?;
+            match client.wait_for_job_summary(epoch.into()).await {
+                // Only complete epochs are pruned.
+                Err(error) if error.code() == Some(ErrorCode::EpochPruned) => {}
+                result => _ = result?,
+            }
         }
         Ok(print_report(self.json, &totals, totals)?)
     }

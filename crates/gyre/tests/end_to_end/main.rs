@@ -7,6 +7,7 @@ mod certificates;
 mod changes;
 mod closed_output;
 mod command_line;
+mod command_outcomes;
 mod deploy;
 mod environment;
 mod exports;

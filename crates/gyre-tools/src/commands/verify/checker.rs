@@ -13,11 +13,17 @@ use crate::output::{
     create_progress_bar, escape_text, format_counts, ignore_closed_pipe, print_json, print_line,
 };
 
-/// Feeds the reference and prints the result for each epoch that has a summary to check.
+/// Feeds the reference and prints the result for each epoch that has a summary to check, or whose
+/// event count differs.
 pub(super) struct EpochVerifier {
     reference: Reference,
     summaries: BTreeMap<Epoch, Summary>,
+    /// The cluster's event counts, which reveal lost and repeated events that change no result.
+    event_counts: BTreeMap<Epoch, u64>,
+    /// The number of events in the reference's open epoch.
+    open_event_count: u64,
     prints_json: bool,
+    reported_epoch_count: usize,
     mismatch_count: usize,
     progress_bar: ProgressBar,
 }
@@ -27,6 +33,9 @@ struct EpochComparison {
     epoch: Epoch,
     matches: bool,
     differences: Vec<Difference>,
+    /// The named results of an extended job, which the reference does not compute.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    unchecked_results: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -47,10 +56,28 @@ impl EpochVerifier {
         Self {
             reference: Reference::new(settings),
             summaries,
+            event_counts: BTreeMap::new(),
+            open_event_count: 0,
             prints_json,
+            reported_epoch_count: 0,
             mismatch_count: 0,
             progress_bar,
         }
+    }
+
+    /// Adds `event_counts` of the cluster. Those up to [`Self::last_epoch`] are checked.
+    pub fn add_event_counts(
+        &mut self,
+        event_counts: impl IntoIterator<Item = (Epoch, u64)>,
+    ) -> Result<()> {
+        for (epoch, event_count) in event_counts {
+            let first_count = *self.event_counts.entry(epoch).or_insert(event_count);
+            ensure!(
+                first_count == event_count,
+                "epoch {epoch} has two different event counts, {first_count} and {event_count}"
+            );
+        }
+        Ok(())
     }
 
     pub fn open_epoch(&self) -> Epoch {
@@ -69,6 +96,7 @@ impl EpochVerifier {
     pub fn apply_chunk(&mut self, epoch: Epoch, chunk: EventChunk) -> Result<()> {
         self.advance_to(epoch)?;
         self.progress_bar.inc(chunk.event_count());
+        self.open_event_count += chunk.event_count();
         self.reference.apply_chunk(chunk);
         Ok(())
     }
@@ -76,7 +104,7 @@ impl EpochVerifier {
     /// Checks the remaining epochs, and returns an error if any epoch differed.
     pub fn finish(mut self) -> Result<()> {
         self.advance_to(self.last_epoch() + 1)?;
-        let (mismatch_count, epoch_count) = (self.mismatch_count, self.summaries.len());
+        let (mismatch_count, epoch_count) = (self.mismatch_count, self.reported_epoch_count);
         ensure!(
             mismatch_count == 0,
             "{mismatch_count} of {epoch_count} checked epochs differ from the reference"
@@ -84,22 +112,37 @@ impl EpochVerifier {
         Ok(())
     }
 
-    fn advance_to(&mut self, open_epoch: Epoch) -> Result<()> {
-        while self.open_epoch() < open_epoch {
-            let epoch = self.reference.finish_epoch();
-            let Some(summary) = self.summaries.get(&epoch) else {
-                continue;
-            };
+    /// Compares the summary of the just finished `epoch`, or else its event count.
+    fn compare_epoch(&mut self, epoch: Epoch) -> Result<EpochComparison> {
+        let (mut differences, mut unchecked_results) = (Vec::new(), Vec::new());
+        if let Some(summary) = self.summaries.get(&epoch) {
             let expected_content = self.reference.compute_summary().content;
-            let mut differences = Vec::new();
             let [cluster, reference] =
                 [&summary.content, &expected_content].map(serde_json::to_value);
             collect_differences("", &cluster?, &reference?, &mut differences);
-            let comparison = EpochComparison {
-                epoch,
-                matches: differences.is_empty(),
-                differences,
-            };
+            unchecked_results.extend(summary.results.keys().cloned());
+        } else if let Some(&event_count) = self.event_counts.get(&epoch) {
+            let [cluster, reference] = [event_count, self.open_event_count].map(Value::from);
+            collect_differences("event_count", &cluster, &reference, &mut differences);
+        }
+        Ok(EpochComparison {
+            epoch,
+            matches: differences.is_empty(),
+            differences,
+            unchecked_results,
+        })
+    }
+
+    fn advance_to(&mut self, open_epoch: Epoch) -> Result<()> {
+        while self.open_epoch() < open_epoch {
+            let epoch = self.reference.finish_epoch();
+            let comparison = self.compare_epoch(epoch)?;
+            self.open_event_count = 0;
+            let summary = self.summaries.get(&epoch);
+            if comparison.matches && summary.is_none() {
+                continue;
+            }
+            self.reported_epoch_count += 1;
             self.mismatch_count += usize::from(!comparison.matches);
             let printed = self.progress_bar.suspend(|| {
                 if self.prints_json {
@@ -139,12 +182,16 @@ fn collect_differences(
     }
 }
 
-fn format_comparison(comparison: &EpochComparison, summary: &Summary) -> String {
-    if comparison.matches {
+fn format_comparison(comparison: &EpochComparison, summary: Option<&Summary>) -> String {
+    if let Some(summary) = summary.filter(|_| comparison.matches) {
+        let (epoch, counts) = (comparison.epoch, format_counts(summary));
+        if comparison.unchecked_results.is_empty() {
+            return format!("epoch {epoch} matches the reference: {counts}");
+        }
+        let names = escape_text(&comparison.unchecked_results.join(", "));
         return format!(
-            "epoch {} matches the reference: {}",
-            comparison.epoch,
-            format_counts(summary)
+            "the built-in results of epoch {epoch} match the reference: {counts}\n  \
+             NOT CHECKED, because the reference does not compute them: {names}"
         );
     }
     let mut text = format!("epoch {} DIFFERS from the reference", comparison.epoch);

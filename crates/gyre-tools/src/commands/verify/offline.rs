@@ -39,6 +39,11 @@ impl VerifyArgs {
             self.select_summaries(&files)?,
             self.json,
         );
+        for file in &files {
+            let summaries = file.summaries.iter();
+            checker.add_event_counts(summaries.map(|it| (it.epoch, it.content.event_count)))?;
+            checker.add_event_counts(file.announced_event_counts.clone())?;
+        }
         apply_initial_graph(&mut checker, &files[0])?;
         apply_streams(&mut checker, &files)?;
         checker.finish()
