@@ -175,7 +175,9 @@ fn resume_former_generation(draft: &mut Draft) {
             for &epoch in &stored.epochs {
                 let holders = holders_by_checkpoint.entry((epoch, stored.generation));
                 let holders = holders.or_insert_with(|| vec![Vec::new(); view.workers.len()]);
-                holders[stored.worker].push(report.node);
+                if let Some(nodes) = holders.get_mut(stored.worker) {
+                    nodes.push(report.node);
+                }
             }
         }
     }

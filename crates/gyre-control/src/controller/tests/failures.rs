@@ -195,6 +195,19 @@ fn only_copy_of_a_checkpoint_is_awaited_before_the_log_is_replayed() {
 }
 
 #[test]
+fn former_checkpoint_of_an_unknown_worker_is_ignored() {
+    let mut model = Model::start(9, 3, 9);
+    let holders = model.view.committed_holders(4).to_vec();
+    model.stopped_nodes.extend(&holders);
+    model.run_for_seconds(60);
+    model.run_until(|model| model.view.generation > 0);
+    let stored = model.former_stored.get_mut(&0).unwrap();
+    stored.insert((model.leader, 100), [1].into());
+    model.run_for_seconds(5);
+    assert!(model.view.generation > 0);
+}
+
+#[test]
 fn holder_that_returns_during_the_recomputation_ends_it() {
     let mut model = Model::start(9, 3, 9);
     let holders = model.view.committed_holders(4).to_vec();

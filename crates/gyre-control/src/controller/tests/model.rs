@@ -88,7 +88,7 @@ pub struct Model {
     /// The checkpoint epochs by node and worker.
     pub stored: StoredEpochs,
     /// The same for each generation but the current one.
-    former_stored: BTreeMap<u64, StoredEpochs>,
+    pub former_stored: BTreeMap<u64, StoredEpochs>,
     /// Every instance that was started after the first view.
     pub started_instances: Vec<(NodeId, usize)>,
     running_from: BTreeMap<(NodeId, usize), Instant>,
