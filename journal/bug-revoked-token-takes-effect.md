@@ -32,6 +32,12 @@ that finds the token gone would have to wait too.
 
 `access/revocation.rs` of the end-to-end tests, and `removal_that_outdated_settings_admitted_ends_no_wait`.
 
+The set-up of `known/j33-recent-epoch-unavailable-without-quorum` seals without a metadata quorum, which a cluster with tokens now refuses.
+`node_without_a_metadata_quorum_refuses_writes_and_answers_stale_reads` has the same cluster and fault, and asserts the refusal and the stale read. That bug's cause in the workers is
+unchanged, and a cluster without tokens still accepts such seals.
+
+The first version answered a producer's deletion with `unavailable`, which `record/refused-producer-deletion-takes-effect` caught. Every write to the log gets `refused`.
+
 ## Cost and limits
 
 With tokens, a write takes one more quorum read, which concurrent requests share. Its latency was not measured. Without a metadata quorum, writes get 503, and so do reads without

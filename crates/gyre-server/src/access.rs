@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, HeaderName, Method, header};
+use axum::http::{HeaderMap, HeaderName, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use gyre_cluster::NodeHandle;
@@ -67,8 +67,9 @@ fn check_allowed_origin(settings: &ClusterSettings, origin: &str) -> Result<(), 
 /// Returns a function that gives an `unavailable` error the code `refused` if `request` writes to
 /// the log, because the code tells the client that nothing was saved.
 fn create_refusal_converter(request: &Request) -> impl Fn(ApiError) -> ApiError + use<> {
-    let is_write = request.method() == Method::POST
-        && matches!(request.uri().path(), "/v1/events" | "/v1/epochs/seal");
+    let path = request.uri().path();
+    let is_write = !request.method().is_safe()
+        && (matches!(path, "/v1/events" | "/v1/epochs/seal") || path.starts_with("/v1/producers"));
     move |error| {
         if is_write {
             error.into_refusal()

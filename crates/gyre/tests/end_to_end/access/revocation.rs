@@ -8,7 +8,8 @@ use reqwest::Method;
 
 use super::{FOLLOW, spawn_deployment};
 use crate::support::{
-    Api, Deployment, open_connection, pause_process, read_status, send_signal, wait_until,
+    Api, Deployment, MANUAL_SEAL_JOB, Reply, open_connection, pause_process, read_status,
+    send_signal, wait_until,
 };
 
 /// The time that a node gets to admit requests. A slower node refuses them just as well.
@@ -120,4 +121,34 @@ fn revocation_refuses_the_requests_that_are_waiting() {
     assert_eq!(statuses, [Some(401); 4]);
     assert_eq!(read_status(summary), Some(401));
     assert_no_effect(&apis[1]);
+}
+
+#[test]
+fn node_without_a_metadata_quorum_refuses_writes_and_answers_stale_reads() {
+    let job_file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&job_file, MANUAL_SEAL_JOB).unwrap();
+    let options = format!("--spares 3 --job {}", job_file.path().display());
+    let mut deployment = Deployment::start(6, &options);
+    let api = deployment.get_api(0);
+    api.complete_epoch();
+    api.wait_until_healthy(6);
+    // The spares hold the metadata, so the log and the workers stay healthy.
+    (4..6).for_each(|index| deployment.kill_node(index));
+
+    let path = "/v1/epochs/latest/accounts/2?allow_stale=true";
+    assert_eq!(api.get_with_retries(path).expect_json()["account"], "2");
+    std::thread::scope(|scope| {
+        for (method, path, code) in [
+            (Method::POST, "/v1/epochs/seal", "refused"),
+            (Method::POST, "/v1/events", "refused"),
+            (Method::PUT, "/v1/producers/a", "refused"),
+            (Method::DELETE, "/v1/producers/a", "refused"),
+            (Method::GET, "/v1/producers/a", "unavailable"),
+        ] {
+            let request = api.create_request(method, path);
+            scope.spawn(move || Reply::receive(request).expect_error(503, code));
+        }
+    });
+    assert_eq!(api.get("/v1/status").expect_json()["has_quorum"], false);
+    api.get("/metrics").expect_text();
 }
