@@ -19,6 +19,7 @@ binds an archive of an earlier release to where it is. A cluster gets its id onl
 
 **Tests.** `first_object_of_a_partition_goes_only_to_the_archive_or_its_copy` (end to end), and `store_without_the_archive_id_is_not_changed`,
 `store_of_a_minority_is_refused` and `existing_archive_gets_its_id_only_where_its_objects_are` in `gyre-archive`.
+The script `one-wrong-endpoint-removes-input` waits for the upload that the fix refuses, so `leader_with_the_endpoint_of_another_store_uploads_nothing` replaces it.
 
 **Cost.** One GET per upload and per prune. The first upload needs most nodes to have reached the store. A move must copy `ids/` too.
 

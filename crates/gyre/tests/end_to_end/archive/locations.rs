@@ -71,3 +71,41 @@ fn partitions_of_a_node_with_an_invalid_environment_count_as_failing() {
     cluster.get_api(2).wait_until_ready();
     wait_until("the gauge", || count_failing_partitions(&cluster) > 0);
 }
+
+#[test]
+fn leader_with_the_endpoint_of_another_store_uploads_nothing() {
+    let [directory, other_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let bucket = Bucket::serve(directory.path().to_owned());
+    let other_bucket = Bucket::serve(other_directory.path().to_owned());
+    let cluster = start_cluster_with_options(&format!("{OPTIONS} {}", bucket.variables));
+    let api = cluster.get_api(1);
+    api.wait_until_healthy(3);
+    cluster.kill_node(0);
+    let mut node = cluster.spawn_node(0, &format!("{OPTIONS} {}", other_bucket.variables));
+    cluster.get_api(0).wait_until_ready();
+    wait_until("the leadership of node 0", || {
+        let status = &api.get_with_retries("/v1/status").expect_json()["nodes"][0];
+        status["pid"] == node.pid() && status["led_partitions"][0] == 0
+    });
+    cluster.run_client(1, "settings set archive_url s3://logs");
+    let mut batch_count = 0;
+    wait_until("the refusal to upload", || {
+        // Another node may lead the partition for a while, and upload the batch.
+        if count_objects(directory.path()) >= batch_count {
+            complete_epochs(&api, 1);
+            batch_count += 1;
+        }
+        api.complete_epoch();
+        assert_eq!(count_objects(other_directory.path()), 0);
+        node.get_output().contains("AWS_* variables")
+    });
+
+    node.stop(libc::SIGKILL);
+    let _node = cluster.spawn_node(0, &format!("{OPTIONS} {}", bucket.variables));
+    wait_until("the refused object", || {
+        api.complete_epoch();
+        count_objects(directory.path()) >= batch_count
+    });
+    let expected_count = batch_count as u64 * super::EVENTS_PER_EPOCH;
+    assert_eq!(super::count_saved_events(&api, 0), expected_count);
+}
