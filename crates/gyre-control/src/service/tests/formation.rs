@@ -326,3 +326,31 @@ fn node_of_a_former_history_stops_and_changes_no_other() {
     cluster.start_node(INITIAL_MEMBER);
     assert_replicas_agree(&mut cluster);
 }
+
+/// A known issue: a block-level image keeps its activation.
+#[test]
+#[should_panic(expected = "a second cluster has formed")]
+fn isolated_exact_image_of_a_sole_member_does_not_lead() {
+    let mut cluster = grow_and_stop_initial_member(3, false);
+    cluster.isolate_node(INITIAL_MEMBER);
+    cluster.start_node(INITIAL_MEMBER);
+    cluster.run_for(OUTAGE);
+    assert!(
+        cluster.call(INITIAL_MEMBER, LATEST).is_err(),
+        "a second cluster has formed"
+    );
+}
+
+/// A known issue: nothing tells this from the first start.
+#[test]
+#[should_panic(expected = "a second cluster has formed")]
+fn wiped_initial_members_that_are_cut_off_from_the_joined_nodes_do_not_lead() {
+    let mut cluster = Cluster::start(3);
+    let joined_node = cluster.join_node(INITIAL_MEMBER, "host-3:7500");
+    cluster.run_for(OUTAGE);
+    cluster.isolate_node(joined_node);
+    cluster.is_activated = false;
+    wipe_initial_replicas(&mut cluster);
+    cluster.run_for(OUTAGE);
+    assert_eq!(cluster.find_leader(), None, "a second cluster has formed");
+}

@@ -55,8 +55,7 @@ fn history_id_is_stored_once_known_and_recovered_from_the_log() {
     assert_eq!(next_owner.history_id.get(), Some(&7));
 }
 
-#[test]
-fn log_without_an_owner_is_read_only_in_an_upgraded_cluster() {
+fn create_version_3_wal() -> SimulatedFileSystem {
     let (disk, mut bytes) = (SimulatedFileSystem::new(0), Vec::new());
     let format = FileFormat {
         magic: *b"GYRE_WAL",
@@ -67,6 +66,26 @@ fn log_without_an_owner_is_read_only_in_an_upgraded_cluster() {
     append_generation_frame(&mut bytes, 1, |buffer| encode_into(buffer, &record));
     let file = disk.create_file(Path::new("wal-0")).unwrap();
     file.write_all_at(&bytes, 0).unwrap();
+    disk
+}
+
+/// A known issue: such a cluster's own files name no owner either.
+#[test]
+#[should_panic(expected = "the foreign log was accepted")]
+fn upgraded_cluster_refuses_a_foreign_log_without_an_owner() {
+    let owner = LogOwner {
+        requires_file_owners: false,
+        ..create_owner(2, 1, 1)
+    };
+    assert!(
+        open_wal(&create_version_3_wal(), &owner).is_err(),
+        "the foreign log was accepted"
+    );
+}
+
+#[test]
+fn log_without_an_owner_is_read_only_in_an_upgraded_cluster() {
+    let disk = create_version_3_wal();
     let (_, contents) = open_wal(&disk, &LogOwner::default()).unwrap();
     assert_eq!(contents.records.unwrap().len(), 1);
     assert!(open_wal(&disk, &create_owner(1, 1, 1)).is_err());
