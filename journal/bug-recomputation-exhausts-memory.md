@@ -57,7 +57,7 @@ Single runs of a development build on an overloaded machine, with the scripts' m
 | Deployment of two workers with 840,000 epochs in the window | 86 MiB | 93 MiB |
 
 A restore without a snapshot also peaks at 214 MiB, so that peak is probably the import's, which reads eight files of the backup at a time.
-A recomputation after a deployment also finished with 200 million events.
+An upgrade from 0.1.0 and a recomputation after a deployment also finished with 200 million events.
 
 ## Cost
 

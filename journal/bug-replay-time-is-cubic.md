@@ -27,6 +27,22 @@ checkpoints of old epochs would make batches depend on timing, because they carr
 `long_replays::holder_copies_short_runs_without_a_pause_for_each` and `replay_keeps_a_bounded_number_of_runs_beside_a_slow_holder`, in `gyre-execution`.
 Without the fix, the first had committed epoch 208 of 2,400, and the second had 601 runs.
 
+The archive's fault tests had been given a lighter load because of this backlog. They have their former load again, and pass on two cores.
+
+## Measurements
+
+These used a development build on 32 cores at a load average of 40 to 100. At the highest load, the reproduction's replay took 77 to 82 s, mostly in the store.
+
+A backup of 0.2.0 with 840,000 idle epochs, sealed with a `checkpoint_interval` of 3 ms, was restored on three nodes. The run was stopped before its end for lack of time.
+No node's peak memory rose after the first sample; the highest was 130 MiB.
+
+| Seconds | 28 | 528 | 1,028 | 1,528 | 2,028 |
+|---|---|---|---|---|---|
+| Committed epoch | 4,697 | 113,407 | 207,855 | 280,418 | 378,895 |
+| Runs on one node | 137 | 158 | 159 | 159 | 152 |
+
+Ten idle days have 8.64 million epochs and 288,000 checkpoints. Writing such a history takes about two hours, and was not done.
+
 ## Cost
 
 A worker that restores while over 64 checkpoints cannot be committed replays as little as one checkpoint interval per second.
