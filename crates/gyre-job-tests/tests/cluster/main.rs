@@ -5,6 +5,7 @@ mod deploy;
 mod failures;
 mod history;
 mod identity;
+mod kafka;
 mod pruned_input;
 mod rank_units;
 mod results;
