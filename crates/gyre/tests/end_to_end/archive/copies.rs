@@ -1,6 +1,7 @@
 //! A copy of a cluster's data directories that uses the original's archive.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 
 use super::{EVENTS_PER_EPOCH, complete_epochs, count_saved_events, wait_until_archived};
@@ -51,8 +52,16 @@ fn copied_cluster_deletes_no_object_until_it_is_the_only_user() {
     cluster.stop();
     cluster.restart();
     cluster.run_client(0, &format!("prune --before-epoch {last_epoch}"));
+    // The job's window needs the epoch before `last_epoch`. An object's name has its last epoch.
+    let is_pruned = |path: &&PathBuf| {
+        let mut parts = path.file_name().unwrap().to_str().unwrap().split('-');
+        path.parent().unwrap().ends_with("partition-0")
+            && parts.nth(1).unwrap().parse::<u64>().unwrap() < last_epoch - 1
+    };
+    let pruned_paths = Vec::from_iter(paths.iter().filter(is_pruned));
+    assert!(!pruned_paths.is_empty());
     wait_until("the deletion of objects", || {
         api.complete_epoch();
-        paths.iter().filter(|path| path.exists()).count() < paths.len() / 2
+        pruned_paths.iter().all(|path| !path.exists())
     });
 }
