@@ -35,15 +35,26 @@ export function getNodeTime() {
 }
 
 /**
- * Moves `clockOffset` into the interval that the `Date` header of `response` implies.
+ * Moves `clockOffset` into the interval that the `Gyre-Time-Ms` header of `response` implies.
  * @param {Response} response
  * @param {number} startTime When the request was sent.
  */
 function adjustClockOffset(response, startTime) {
-  const second = Date.parse(response.headers.get("Date") ?? "");
-  if (Number.isNaN(second)) return;
-  // The header is rounded down to a second, and the server reuses its value for up to another.
-  clockOffset = Math.min(Math.max(clockOffset, second - Date.now()), second + 2000 - startTime);
+  const nodeTime = Number(response.headers.get("Gyre-Time-Ms") ?? NaN);
+  if (Number.isNaN(nodeTime)) return;
+  clockOffset = Math.min(Math.max(clockOffset, nodeTime - Date.now()), nodeTime - startTime);
+}
+
+/** @type {string | null} */
+let historyId = null;
+
+/** Reloads the page if `response` is from another cluster than the results on it. @param {Response} response */
+function checkHistoryId(response) {
+  const id = response.headers.get("Gyre-History-Id");
+  historyId ??= id;
+  if (id === null || id === historyId) return;
+  location.reload();
+  throw new ApiError({ message: `history ${id} has replaced history ${historyId}` });
 }
 
 /** Resolves after `milliseconds`. @param {number} milliseconds @returns {Promise<void>} */
@@ -56,6 +67,7 @@ async function sendRequest(path, signal) {
   const startTime = Date.now();
   const response = await fetch(`v1/${path}`, { signal, headers: getAuthorizationHeaders(), cache: "no-store" });
   adjustClockOffset(response, startTime);
+  checkHistoryId(response);
   if (response.ok) return response;
   if (response.status === 401) requestToken();
   const reply = await response.json().catch(() => null);

@@ -5,7 +5,7 @@ import { RequestSlot, pollJson, sleep } from "./api.js";
 import { COMMUNITY_LIST_VIEW, COMMUNITY_VIEW } from "./communities.js";
 import { createElement, createPlaceholder, getElement, setContent } from "./dom.js";
 import { formatError } from "./format.js";
-import { getEpochPath, updateSelection } from "./selection.js";
+import { getEpochPath, readSelection, updateSelection } from "./selection.js";
 
 /** @typedef {import("./selection.js").Selection} Selection */
 /**
@@ -17,6 +17,7 @@ import { getEpochPath, updateSelection } from "./selection.js";
 /** @typedef {{ value: string, isLatest: boolean, signal: AbortSignal }} ViewContext */
 
 const EPOCH_DEBOUNCE_MS = 500;
+const STALE_AGE_MS = 3000;
 const MIN_VISIBLE_HEIGHT = 120;
 const VIEWS = { account: ACCOUNT_VIEW, community: COMMUNITY_VIEW, sizes: COMMUNITY_LIST_VIEW };
 
@@ -30,6 +31,14 @@ const firstRequests = new RequestSlot();
 /** @type {Selection | undefined} */
 let previousSelection;
 let isRebuilding = false;
+/** Present if the panel shows the epoch that was the latest at `loadTime`. @type {{ epoch: number, loadTime: number } | undefined} */
+let liveDetails;
+
+/** The panel is not refreshed, which would reset its lists, so it says when it is outdated. @param {number} latestEpoch */
+export function renderDetailsAge(latestEpoch) {
+  const { epoch, loadTime } = liveDetails ?? { epoch: Infinity, loadTime: 0 };
+  container.classList.toggle("stale", epoch < latestEpoch && performance.now() - loadTime > STALE_AGE_MS);
+}
 
 export function bindDetailsForms() {
   getElement("account-form", HTMLFormElement).addEventListener("submit", (event) => {
@@ -49,6 +58,9 @@ export async function loadDetails(selection) {
   const isSameSubject = JSON.stringify(subject) === JSON.stringify(previousSelection?.subject);
   const isEpochStep = isSameSubject && epoch !== null && epoch !== previousSelection?.epoch;
   previousSelection = selection;
+  liveDetails = undefined;
+  container.classList.remove("stale");
+  fillForms(subject);
   // The link that was activated is about to be removed.
   if (container.contains(document.activeElement)) container.focus();
   container.replaceChildren(createPlaceholder(subject ? "Loading…" : "Enter an account id, or click any id."));
@@ -71,6 +83,7 @@ export async function loadDetails(selection) {
       container.replaceChildren(createPlaceholder(message));
     });
     signal.throwIfAborted();
+    if (readSelection().epoch === null) liveDetails = { epoch: reply.epoch, loadTime: performance.now() };
     container.replaceChildren(...VIEWS[kind].createContent(reply, { value, isLatest: epoch === null, signal }));
   } catch (error) {
     if (!signal.aborted) container.replaceChildren(createElement("p.error", formatError(error)));
@@ -79,12 +92,16 @@ export async function loadDetails(selection) {
   }
 }
 
-/** Updates the title and the forms, and scrolls to the panel. @param {Selection["subject"]} subject */
-function showSubject(subject) {
-  setContent("details-title", VIEWS[subject?.kind ?? "account"].title);
+/** Replaces text that was typed but not submitted. @param {Selection["subject"]} subject */
+function fillForms(subject) {
   accountInput.value = subject?.kind === "account" ? subject.value : "";
   if (subject?.kind === "sizes")
     sizeInputs.forEach((input, index) => (input.value = subject.value.split("-")[index] ?? ""));
+}
+
+/** Updates the title, and scrolls to the panel. @param {Selection["subject"]} subject */
+function showSubject(subject) {
+  setContent("details-title", VIEWS[subject?.kind ?? "account"].title);
   // Scrolling moves another link under the pointer, so a panel that is partly visible stays.
   const { top } = container.getBoundingClientRect();
   const isVisible = top >= 0 && top + MIN_VISIBLE_HEIGHT <= innerHeight;

@@ -2,8 +2,8 @@
 
 import { ApiError, RETRY_DELAY_MS, RequestSlot, fetchJson, getNodeTime, sleep, subscribe } from "./api.js";
 import { renderCommunities } from "./communities.js";
-import { bindDetailsForms, loadDetails } from "./details.js";
-import { getElement } from "./dom.js";
+import { bindDetailsForms, loadDetails, renderDetailsAge } from "./details.js";
+import { getElement, setContent } from "./dom.js";
 import { Feed } from "./feed.js";
 import { formatError } from "./format.js";
 import { renderFrontier } from "./frontier.js";
@@ -39,6 +39,7 @@ let liveSummary;
 let isUnreachable = false;
 let isPaused = false;
 let isFrontierStale = false;
+let wasFollowingLatest = true;
 
 function renderResults() {
   if (!isPaused) liveSummary = feed.latest;
@@ -46,6 +47,10 @@ function renderResults() {
   timeline.render(summary, status?.oldest_epoch ?? 0, feed.latest?.epoch ?? 0);
   renderNamedResults(summary);
   if (!job?.rank) return;
+  // The pointer locks the order of the rows, which must not be those of a past epoch.
+  if (timeline.isFollowingLatest && !wasFollowingLatest) for (const id of ["ranks", "communities"]) setContent(id, []);
+  wasFollowingLatest = timeline.isFollowingLatest;
+  renderDetailsAge(liveSummary?.epoch ?? 0);
   renderGraph(summary);
   renderRanks(summary, timeline.isFollowingLatest ? feed : undefined);
   renderCommunities(summary, timeline.isFollowingLatest);

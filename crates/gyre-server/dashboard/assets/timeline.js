@@ -3,7 +3,7 @@
 import { ApiError, RequestSlot, getNodeTime, pollJson } from "./api.js";
 import { getElement, setContent } from "./dom.js";
 import { formatError, formatLocalTime } from "./format.js";
-import { getEpochPath, updateSelection } from "./selection.js";
+import { getEpochPath, readSelection, updateSelection } from "./selection.js";
 
 const slider = getElement("epoch-slider", HTMLInputElement);
 const epochInput = getElement("epoch-input", HTMLInputElement);
@@ -28,6 +28,8 @@ export class Timeline {
     // Dragging loads only summaries. The details, which may need a rebuild, wait for the release.
     slider.addEventListener("input", () => this.loadEpoch(slider.value));
     slider.addEventListener("change", () => updateSelection({ epoch: slider.value }));
+    // A release at the starting position fires no `change`. Any other has fired it before the timeout.
+    slider.addEventListener("pointerup", () => setTimeout(() => this.loadEpoch(readSelection().epoch)));
     epochInput.addEventListener("change", () => updateSelection({ epoch: epochInput.value.trim() }));
     latestButton.addEventListener("click", () => updateSelection({ epoch: null }));
     timeInput.addEventListener("change", () => timeInput.value && this.#selectTime(timeInput.value));
@@ -38,7 +40,11 @@ export class Timeline {
     const signal = this.#requests.renew();
     this.#timeRequests.renew();
     this.isFollowingLatest = epoch === null;
-    if (epoch === null) return this.#showSummary(undefined);
+    if (epoch === null) {
+      // A field with the focus is not updated.
+      for (const input of [epochInput, timeInput]) input.blur();
+      return this.#showSummary(undefined);
+    }
     epochInput.value = epoch;
     try {
       this.#showSummary(await pollJson(getEpochPath(epoch), signal, (cause) => this.#showSummary(undefined, cause)));
