@@ -1,6 +1,7 @@
 //! Authentication, and the refusal of requests made by foreign web pages.
 
 mod grant;
+mod local_token;
 mod policy;
 
 use std::net::IpAddr;
@@ -18,6 +19,7 @@ use gyre_service::control::{ClusterSettings, SettingsSource};
 use tower_http::cors::{AllowHeaders, AllowMethods, AllowOrigin, CorsLayer};
 
 pub(crate) use self::grant::{AccessGrant, enforce_revocations};
+use self::local_token::is_unregistered_local_token;
 use self::policy::{get_required_scope, get_required_source};
 use crate::routes::reply_headers::{HISTORY_ID, TIME_MS};
 use crate::{AccessConfig, ApiError, TokenScope, format_token_key, hash_token};
@@ -101,9 +103,13 @@ impl AccessControl {
             .get(token_key)
             .and_then(|name| TokenScope::from_name(name));
         let is_final = settings.as_ref().is_some_and(|settings| settings.is_final);
+        let is_local = is_unregistered_local_token(&self.node, settings.as_deref(), token_key);
         match scope {
             Some(scope) if source >= get_required_source(route) => Ok(scope),
-            None if source == SettingsSource::Quorum && is_final => {
+            None if is_local && get_required_source(route) < SettingsSource::Quorum => {
+                Ok(TokenScope::Admin)
+            }
+            None if source == SettingsSource::Quorum && is_final && !is_local => {
                 Err(create_unknown_token_error())
             }
             _ => Err(create_unconfirmed_error("the bearer token")),

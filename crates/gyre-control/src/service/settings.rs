@@ -158,17 +158,11 @@ impl ControlService {
 
     /// Returns the newest known settings, unless they may be confirmed soon.
     pub(super) fn try_describe_settings(&self, now: Instant) -> Option<ControlReply> {
-        // The survivor of two members must be able to remove the only node that could answer it.
-        let view = self.feed.view();
-        let has_single_peer = view.next_node_id as usize - view.removed_nodes().count() == 2;
         let source = if self.publisher.is_publishing() {
             SettingsSource::Quorum
         } else if now - self.settings_adoption.started_at < CONFIRMATION_TIMEOUT {
             return None;
-        } else if self.settings_adoption.has_reached_peer
-            || self.publisher.is_confirmed()
-            || has_single_peer
-        {
+        } else if self.settings_adoption.has_reached_peer || self.publisher.is_confirmed() {
             SettingsSource::Peer
         } else {
             SettingsSource::Disk

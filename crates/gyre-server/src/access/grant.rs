@@ -15,6 +15,7 @@ use futures::{FutureExt, StreamExt};
 use gyre_cluster::NodeHandle;
 use gyre_service::control::ClusterSettings;
 
+use super::local_token::is_unregistered_local_token;
 use super::policy::{Confirmation, get_confirmation};
 use super::{
     check_allowed_origin, create_refusal_converter, create_unconfirmed_error,
@@ -34,8 +35,11 @@ pub(crate) struct AccessGrant {
 impl AccessGrant {
     /// Fails if `settings` would not admit the request.
     pub fn check_settings(&self, settings: &ClusterSettings) -> Result<(), ApiError> {
-        if (self.token_key.as_ref()).is_some_and(|key| !settings.values.contains_key(key)) {
-            return Err(match settings.is_final {
+        if let Some(key) = &self.token_key
+            && !settings.values.contains_key(key)
+        {
+            let is_local = is_unregistered_local_token(&self.node, Some(settings), key);
+            return Err(match settings.is_final && !is_local {
                 true => create_unknown_token_error(),
                 false => create_unconfirmed_error("the bearer token"),
             });

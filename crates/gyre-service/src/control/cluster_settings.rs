@@ -66,7 +66,7 @@ pub enum FirstJob {
 pub enum SettingsSource {
     /// Nobody. They are as old as the node's disk.
     Disk,
-    /// Another node, which had no newer ones. Each of two members also counts as its own peer.
+    /// Another node, which had no newer ones.
     Peer,
     /// The metadata group.
     Quorum,

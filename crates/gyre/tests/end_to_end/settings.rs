@@ -102,6 +102,34 @@ fn admin_access_can_be_neither_revoked_nor_lost_for_good() {
 }
 
 #[test]
+fn restarted_survivor_of_two_members_accepts_only_a_new_local_token() {
+    let mut deployment = Deployment::start(1, "");
+    let api = deployment.get_api(0);
+    deployment.join_node(1);
+    wait_until("two voters in both groups", || {
+        let issues = api.get("/v1/status").expect_json()["redundancy_issues"].to_string();
+        issues.matches("2 of 3 healthy").count() == 2
+    });
+    deployment.kill_node(1);
+    deployment.kill_node(0);
+
+    let new_token = "0123456789abcdef".repeat(2);
+    fs::write(deployment.get_path("new.token"), &new_token).unwrap();
+    let arguments = "node --data-dir node-0 --admin-token-file new.token";
+    let mut node = Process::spawn(&deployment.get_path(""), arguments);
+    node.wait_for_output("a restarted replica needs every other member");
+    // The disk may precede a revocation of the stored admin token.
+    api.get("/v1/cluster").expect_error(503, "unavailable");
+
+    let arguments = format!(
+        "remove 1 --accept-data-loss --url {} --ca bundle/client/ca.pem --token {new_token}",
+        api.url
+    );
+    run_gyre(&deployment.get_path(""), &arguments).unwrap();
+    api.wait_until_ready();
+}
+
+#[test]
 fn settings_change_without_a_restart_and_survive_one() {
     let mut cluster = Cluster::start(MANUAL_SEAL_JOB);
     let api = cluster.get_api(2);

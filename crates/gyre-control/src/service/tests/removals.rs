@@ -77,14 +77,17 @@ fn removal_survives_a_power_loss_right_after_its_reply() {
 }
 
 #[test]
-fn restarted_survivor_of_two_members_can_check_the_token_of_a_removal() {
-    for (node_count, expected_source) in [(2, SettingsSource::Peer), (3, SettingsSource::Disk)] {
+fn restarted_survivor_does_not_confirm_its_own_settings() {
+    for node_count in [2, 3] {
         let mut cluster = Cluster::start(node_count);
         (0..node_count).for_each(|node| cluster.cut_power(NodeId(node)));
         cluster.start_node(NodeId(0));
         cluster.run_for(OUTAGE);
         let reply = cluster.call(NodeId(0), ControlRequest::GetSettings);
-        assert_eq!(reply, Ok(ControlReply::Settings(None, expected_source)));
+        assert_eq!(
+            reply,
+            Ok(ControlReply::Settings(None, SettingsSource::Disk))
+        );
     }
 }
 
