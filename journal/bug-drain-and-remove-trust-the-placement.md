@@ -33,7 +33,7 @@ removal, "removed" implies "replicated, or loss accepted", and the view needs no
 
 ## Tests
 
-`controller::tests::departures`, `service::tests::removals`, and `node_resumes_beside_a_down_member_unless_its_disk_is_old` with real processes.
+`controller::tests::departures`, `service::tests::removals`, and `removal_beside_a_restarted_node_requires_confirmation` with real processes.
 
 ## Cost
 

@@ -8,6 +8,8 @@
 | `log/acknowledged-removal-is-forgotten` | Neither the commit index nor the view file recorded the removal | The view file is rewritten when the removed nodes change | `removal_survives_a_power_loss_right_after_its_reply` |
 | `log/restarted-survivor-cannot-remove-peer` | The token of a removal had to be confirmed by a peer, and none was left | The operator authorizes the removal with a new token in the survivor's `--admin-token-file` | `restarted_survivor_of_two_members_accepts_only_a_new_local_token` |
 
+The first script removes a node beside restarted ones without `--accept-data-loss`, which must be refused, so its test replaces it.
+
 The first fix of the last case let the survivor accept its stored tokens. It was undone, because an old disk can hold a revoked token, and the
 survivor of two commits the removal alone (`restarted_survivor_does_not_confirm_its_own_settings`). The script sends a stored token without
 `--accept-data-loss`, which must be refused, so the test in the table replaces it. A token in `--admin-token-file` counts only while the node's

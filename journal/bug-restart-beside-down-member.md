@@ -1,25 +1,25 @@
-# A restart beside a down member stalled its groups
+# A restart beside a down member stalls its groups
 
 **Found by** the developers (a known issue of 0.2.0), and reproduced by an independent model tester. **Covers**
-`known/j20-restart-beside-down-member-stalls`. It is fixed for restarts of the process, and open for reboots.
+`known/j20-restart-beside-down-member-stalls`. It is open.
 
 ## Cause
 
-A restarted replica cannot tell that its disk is old, so it waited for every other member (`raft-restart.md`).
+A restarted replica cannot tell that its disk is old, so it waits for every other member (`raft-restart.md`).
 
-## Fix
+## A fix that was undone
 
-A witness in `/dev/shm` records each current replica's term, vote and last position (`gyre-log/src/group/witness.rs`). A replica that
-recovers exactly that state stops waiting for a silent minority after three election timeouts, 2.4 s by default.
+A *witness* in `/dev/shm` recorded each replica's term, vote and last position, and a replica that recovered exactly that state stopped waiting
+for a silent minority. That passed the reproduction. But a node that runs from a copy on another machine, in another container or as another
+user leaves its original disk and witness behind, equally old. Started from those beside a down member, it helped to elect a leader that
+lacked committed entries, where 0.2.0 stopped.
 
-- The state must be equal, not merely later. A run that did not update the witness then invalidates it. To survive a kill during a sync, the
-  witness lists both states for that time.
-- The replica still asks everybody, honors every recent answer, and needs a majority. A wrong witness alone therefore loses nothing. It is wrong
-  only if it goes back in time with the disk: a reverted memory snapshot, or an exact copy from before a run on another machine or as another
-  user. A loss then also needs a second member that is down and a third that lags. That combination stopped the group before, so the manual
-  names it.
+We considered letting each member remember a peer's last start without a witness, and confirm it in its answers. That detects one such node, but
+not two that run from copies at the same time and then return: their disks and witnesses equal those of a history without that run, so they
+confirm each other. Only the third member knows better. The witness is therefore deleted.
 
-`rejoin_model.rs` got restarts that keep the witness before the rule changed, and stays safe.
+The cost is that any restart beside a lost member makes its removal or replacement need `--accept-data-loss`, also under `gyre up`
+(`restarted_cluster_replaces_a_wiped_node`).
 
 ## Why a reboot cannot be fixed
 
@@ -28,14 +28,7 @@ commit n + 1 while C is cut off, and B's disk is then restored to n. B and C hav
 the first loses n + 1 in the second. Only evidence that survives a power loss and no restore can separate them, such as a hardware counter,
 or a commit on all three replicas, which would let any one failure stop the group. So the operator decides, with `--accept-data-loss`.
 
-The script's `power` variant only kills processes, so it passes. `rebooted_machine_resumes_beside_a_down_member` is the expected failure for a
-real power loss.
-
 ## Tests
 
-`restarts::restarted_processes_resume_beside_a_down_member`, `restarts::witness_rejects_a_disk_that_lacks_one_acknowledged_entry`, and
-`node_resumes_beside_a_down_member_unless_its_disk_is_old`. The simulator keeps the witness across crashes, also when it replaces the disk.
-
-## Cost
-
-Two small writes to memory per sync of the log. Their time was not measured.
+`restarts::two_members_that_return_to_old_disks_wait_for_the_third` failed with the witness, when the test gave the two members their former
+witnesses back. `restarted_processes_resume_beside_a_down_member` and `rebooted_machine_resumes_beside_a_down_member` are the expected failures.

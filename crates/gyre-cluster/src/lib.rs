@@ -9,7 +9,6 @@ mod factory;
 mod outdated_data;
 mod priority;
 mod runtime;
-mod volatile_directory;
 
 pub use directory::{DataDirectory, DirectoryError, NodeConfig};
 pub use factory::{PERMANENT_SERVICES, create_service};

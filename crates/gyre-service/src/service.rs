@@ -113,9 +113,6 @@ pub struct ServiceContext {
     pub settings: Arc<Settings>,
     /// The node's data directory. Each service creates and uses its own subdirectory.
     pub file_system: Arc<dyn FileSystem>,
-    /// A directory that outlives the process but not a power loss, if the node has one. See
-    /// [`gyre_log::Groups::open_with_witness`].
-    pub volatile_file_system: Option<Arc<dyn FileSystem>>,
     /// The store for old input. The Log service replaces it as the cluster's settings say.
     pub archive: Option<Arc<Archive>>,
     /// Tells the data directory from its copies, if it is a real one.

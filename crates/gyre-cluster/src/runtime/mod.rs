@@ -126,7 +126,6 @@ impl Node {
             settings: Arc::new(settings),
             history: Arc::new(history),
             file_system,
-            volatile_file_system: crate::volatile_directory::open_volatile_directory(&directory),
             archive: None,
             directory_marker: (directory.load_marker())
                 .inspect_err(|error| tracing::warn!(%error, "cannot identify the data directory"))

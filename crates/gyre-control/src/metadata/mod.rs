@@ -62,11 +62,7 @@ impl MetadataReplica {
             election_timeout: context.settings.failure_timeout,
             random_seed: context.random_seed,
         };
-        let groups = Groups::open_with_witness(
-            config,
-            context.volatile_file_system.as_deref(),
-            context.clock.now().since_origin(),
-        )?;
+        let groups = Groups::open(config, context.clock.now().since_origin())?;
         let voters = groups.get_status(GROUP).map(|it| it.membership.voters);
         Ok(Self {
             node: context.node_id,

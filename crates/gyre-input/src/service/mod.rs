@@ -85,11 +85,7 @@ impl LogService {
             election_timeout: settings.failure_timeout * 4 / 5,
             random_seed: context.random_seed,
         };
-        let groups = Groups::open_with_witness(
-            groups_config,
-            context.volatile_file_system.as_deref(),
-            context.clock.now().since_origin(),
-        )?;
+        let groups = Groups::open(groups_config, context.clock.now().since_origin())?;
         let partitions_config = PartitionsConfig {
             max_pending_bytes: settings.max_pending_bytes,
             has_seal_timer: !settings.epoch_interval.is_zero(),

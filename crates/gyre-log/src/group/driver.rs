@@ -4,14 +4,13 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use gyre_storage::{FileSystem, corruption_error};
+use gyre_storage::corruption_error;
 use raft::eraftpb::MessageType;
 
 use super::directories::Directories;
 use super::message::{Body, ProbeReply};
 use super::pacing::CopyRate;
 use super::replica::Replica;
-use super::witness::{DurableState, Witness};
 use super::{GroupEvent, GroupMessage, GroupsConfig, HEARTBEAT_TICKS, Placement, StateMachine};
 use crate::storage::{DiskActivity, Wal, WalRecord};
 use crate::{GroupId, NodeId};
@@ -42,7 +41,6 @@ pub struct Groups<S: StateMachine> {
     pub(super) tick_count: usize,
     /// The rate of all appends to learners.
     pub(super) copy_rate: CopyRate,
-    pub(super) witness: Witness,
 }
 
 /// What the replicas of a node have in common.
@@ -111,23 +109,6 @@ impl<S: StateMachine> Groups<S> {
     /// Fails on I/O errors, and if a group's only copy is corrupt. A corrupt replica of a group
     /// with other members is repaired from them.
     pub fn open(config: GroupsConfig, now: Duration) -> io::Result<Self> {
-        Self::open_with_witness(config, None, now)
-    }
-
-    /// Like [`Groups::open`], but records in `volatile_file_system` what the disk holds. A replica
-    /// that recovers exactly that state waits only briefly for a minority of its group.
-    ///
-    /// `volatile_file_system` must lose its files at a power loss, and must not be restored together
-    /// with the disk. Until it loses them, every run of the node must use it.
-    pub fn open_with_witness(
-        config: GroupsConfig,
-        volatile_file_system: Option<&dyn FileSystem>,
-        now: Duration,
-    ) -> io::Result<Self> {
-        let witness = match volatile_file_system {
-            Some(file_system) => Witness::open(file_system, &config.directory)?,
-            None => Witness::default(),
-        };
         let directories = Directories::open(
             config.file_system.clone(),
             config.directory.clone(),
@@ -173,7 +154,6 @@ impl<S: StateMachine> Groups<S> {
             is_out_of_space: false,
             tick_count: 0,
             copy_rate: CopyRate::default(),
-            witness,
         };
 
         let create_wal_error = || {
@@ -184,12 +164,6 @@ impl<S: StateMachine> Groups<S> {
             Some(records) => groups.recover_replicas(records, create_wal_error)?,
             None => groups.create_initial_replicas(&config, create_wal_error)?,
         }
-        for replica in groups.replicas.values_mut() {
-            replica.verify_disk(&groups.witness);
-        }
-        groups
-            .witness
-            .replace_states(groups.list_current_states())?;
         // The rejoin rule needs the last committed membership, which can follow the checkpoint.
         groups.process_ready_replicas()?;
         groups.sync_wal(now)?;
@@ -289,10 +263,6 @@ impl<S: StateMachine> Groups<S> {
         if now >= self.next_tick_at {
             self.next_tick_at = now + self.tick_interval;
             self.is_waiting_for_space = false;
-            // A replica can become current without a write.
-            if !self.shared.wal.has_staged_records() {
-                self.witness.replace_states(self.list_current_states())?;
-            }
             self.tick_replicas()?;
             self.update_copy_rates();
         }
@@ -355,7 +325,6 @@ impl<S: StateMachine> Groups<S> {
 
     fn sync_wal(&mut self, now: Duration) -> io::Result<()> {
         let result = if self.shared.wal.has_rotated() {
-            self.witness.add_states(self.list_current_states())?;
             self.shared.wal.sync().and_then(|()| self.complete_sync())
         } else {
             self.write_checkpoint(now)
@@ -395,14 +364,7 @@ impl<S: StateMachine> Groups<S> {
         replicas.try_for_each(|replica| replica.process_ready(&mut self.shared))
     }
 
-    /// Returns what the current replicas will recover once the staged records are durable.
-    pub(super) fn list_current_states(&self) -> Vec<DurableState> {
-        let replicas = self.replicas.values().filter(|it| it.is_current());
-        replicas.map(Replica::get_durable_state).collect()
-    }
-
     pub(super) fn complete_sync(&mut self) -> io::Result<()> {
-        self.witness.replace_states(self.list_current_states())?;
         self.is_out_of_space = false;
         for replica in self.replicas.values_mut() {
             replica.complete_sync(&mut self.shared);

@@ -42,7 +42,6 @@ impl<S: StateMachine> Groups<S> {
     }
 
     pub(super) fn write_checkpoint(&mut self, now: Duration) -> io::Result<()> {
-        self.witness.add_states(self.list_current_states())?;
         let records = self.replicas.values().flat_map(Replica::build_checkpoint);
         self.shared.wal.rotate(now, records)?;
         self.complete_sync()?;

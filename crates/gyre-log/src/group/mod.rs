@@ -14,7 +14,6 @@ mod rejoin;
 #[cfg(test)]
 mod rejoin_model;
 mod replica;
-mod witness;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;

@@ -11,8 +11,7 @@
 //!
 //! All members must answer, not just the leader, which may have been deposed with a forgotten vote.
 //! A replica that is itself rejoining answers too, and the one with the best log meets every
-//! floor, so a whole group can restart at once. Only a [witness](super::witness) or a removal exempts
-//! a member.
+//! floor, so a whole group can restart at once. Only a removal exempts a member.
 //!
 //! If no other replica has a log, nothing shows that the membership is current: a sole voter's disk
 //! may be from before the group grew, and blank initial members may all have been replaced. The replica

@@ -18,7 +18,6 @@ const MAX_ENTRY_COUNT: usize = 2;
 /// Whose answers a starting replica waits for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Rule {
-    /// A replica with a verified disk may ignore one of them.
     AllMembers,
     OneOtherMember,
     NoMember,
@@ -72,8 +71,6 @@ struct Replica {
     role: Role,
     rejoin: Option<Rejoin>,
     floor: Option<EntryId>,
-    /// Whether the replica is rejoining, and its witness has vouched for its disk.
-    is_disk_verified: bool,
 }
 
 impl Replica {
@@ -116,11 +113,7 @@ enum Action {
     Replicate(usize, usize),
     Commit(usize),
     Probe(usize, usize),
-    /// A probe by a replica with a verified disk that ignores the third member.
-    ProbeAfterTimeout(usize, usize),
     Restart(usize),
-    /// A restart that keeps the witness.
-    RestartProcess(usize),
     /// Restarts replica 0, to which the others are symmetric, with this many entries, the term of
     /// the last of them, and no vote.
     RollBack(usize),
@@ -130,7 +123,7 @@ struct RestartModel(Rule);
 
 impl RestartModel {
     fn restart_replica(&self, replica: &mut Replica) {
-        (replica.role, replica.is_disk_verified) = (Role::Follower, false);
+        replica.role = Role::Follower;
         (replica.rejoin, replica.floor) = match self.0 {
             Rule::NoMember => (None, Some(EntryId::INITIAL)),
             _ => (Some(Rejoin::default()), None),
@@ -258,16 +251,9 @@ impl RestartModel {
             Action::Probe(index, peer) => {
                 self.probe_peer(state, index, peer, self.0 == Rule::OneOtherMember)?
             }
-            Action::ProbeAfterTimeout(index, peer) => {
-                require(state.replicas[index].is_disk_verified)?;
-                self.probe_peer(state, index, peer, true)?;
-            }
-            Action::Restart(index) | Action::RestartProcess(index) => {
+            Action::Restart(index) => {
                 require(!std::mem::replace(&mut state.has_restarted, true))?;
-                let replica = &mut state.replicas[index];
-                let was_current = replica.rejoin.is_none();
-                self.restart_replica(replica);
-                replica.is_disk_verified = was_current && action == Action::RestartProcess(index);
+                self.restart_replica(&mut state.replicas[index]);
             }
             Action::RollBack(entry_count) => {
                 require(!std::mem::replace(&mut state.has_rolled_back, true))?;
@@ -282,7 +268,7 @@ impl RestartModel {
             .iter_mut()
             .filter(|replica| replica.has_reached_floor())
         {
-            (replica.rejoin, replica.is_disk_verified) = (None, false);
+            replica.rejoin = None;
         }
         Some(())
     }
@@ -323,7 +309,6 @@ impl Model for RestartModel {
             role: Role::Follower,
             rejoin: None,
             floor: Some(EntryId::INITIAL),
-            is_disk_verified: false,
         };
         vec![State {
             replicas: std::array::from_fn(|_| replica.clone()),
@@ -343,9 +328,8 @@ impl Model for RestartModel {
         }
         for (index, peer) in list_pairs() {
             actions.extend([RequestVote, Replicate, Probe].map(|create| create(index, peer)));
-            actions.push(ProbeAfterTimeout(index, peer));
         }
-        actions.extend([Restart(0), Restart(1), RestartProcess(1)]);
+        actions.extend([Restart(0), Restart(1)]);
         actions.extend((0..=MAX_ENTRY_COUNT).map(RollBack));
     }
 

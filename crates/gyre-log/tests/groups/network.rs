@@ -44,8 +44,6 @@ pub struct Packet {
 pub struct Network {
     pub now: Duration,
     pub disks: Vec<SimulatedFileSystem>,
-    /// The files of each node that outlive its process, but not a power loss.
-    volatile_file_systems: BTreeMap<NodeId, SimulatedFileSystem>,
     /// The running nodes.
     pub nodes: BTreeMap<NodeId, Groups<HistoryHash>>,
     /// The messages that have been sent and not delivered.
@@ -81,7 +79,6 @@ impl Network {
             disks: (0..MEMBER_COUNT.into())
                 .map(SimulatedFileSystem::new)
                 .collect(),
-            volatile_file_systems: BTreeMap::new(),
             nodes: BTreeMap::new(),
             packets: Vec::new(),
             isolated_node: None,
@@ -100,7 +97,6 @@ impl Network {
     pub fn restart_node(&mut self, node: NodeId) -> io::Result<()> {
         self.nodes.remove(&node);
         self.get_disk(node).lose_power_with_torn_writes();
-        (self.volatile_file_systems).insert(node, SimulatedFileSystem::new(0));
         self.restart_process(node)
     }
 
@@ -119,8 +115,7 @@ impl Network {
             election_timeout: 16 * TICK,
             random_seed: self.next_unique_value << 32,
         };
-        let volatile_file_system = &self.volatile_file_systems[&node];
-        let mut groups = Groups::open_with_witness(config, Some(volatile_file_system), self.now)?;
+        let mut groups = Groups::open(config, self.now)?;
         groups.set_placement(GROUP, self.placement.clone());
         self.nodes.insert(node, groups);
         Ok(())

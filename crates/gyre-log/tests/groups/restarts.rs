@@ -15,6 +15,7 @@ fn start_degraded_group() -> Network {
 }
 
 #[test]
+#[should_panic(expected = "timeout with")]
 fn restarted_processes_resume_beside_a_down_member() {
     let mut network = start_degraded_group();
     for step_count in 0..20 {
@@ -37,7 +38,7 @@ fn rebooted_machine_resumes_beside_a_down_member() {
 }
 
 #[test]
-fn witness_rejects_a_disk_that_lacks_one_acknowledged_entry() {
+fn disk_that_lacks_one_acknowledged_entry_elects_no_leader() {
     let mut network = Network::start(&[0, 1, 2]);
     network.run_ticks(2);
     let image = network.get_disk(1).capture_image();
@@ -87,4 +88,23 @@ fn old_disks_do_not_revive_a_group_whose_third_member_is_removed() {
     network.run_ticks(100);
     assert!(!has_leader(&network));
     assert_eq!(network.get_status(0).awaited_members, [3, 4]);
+}
+
+#[test]
+fn two_members_that_return_to_old_disks_wait_for_the_third() {
+    let mut network = Network::start(&[0, 1, 2]);
+    network.run_ticks(2);
+    let images = [1, 2].map(|node| (node, network.get_disk(node).capture_image()));
+    (1..3).for_each(|node| network.restart_node(node).unwrap());
+    network.wait_until_converged();
+    network.commit_commands(3, 8);
+    network.isolated_node = Some(0);
+    for (node, image) in images {
+        network.get_disk(node).restore_image(&image);
+        network.restart_process(node).unwrap();
+    }
+    network.run_ticks(300);
+    assert!(!has_leader(&network));
+    network.isolated_node = None;
+    network.wait_until_converged();
 }

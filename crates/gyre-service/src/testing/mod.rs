@@ -99,7 +99,6 @@ pub fn create_context(
         file_system: Arc::new(disk.clone()),
         clock: Arc::new(ManualClock::default()),
         archive: None,
-        volatile_file_system: None,
         directory_marker: None,
         measure_memory: || None,
         process_id: 1,

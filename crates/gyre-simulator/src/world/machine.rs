@@ -19,8 +19,6 @@ use gyre_storage::{DiskImage, FileSystem, SimulatedFileSystem};
 pub struct Machine {
     pub node_id: NodeId,
     pub disk: SimulatedFileSystem,
-    /// The files that outlive a crash of the process, but not a power loss.
-    pub volatile_file_system: SimulatedFileSystem,
     /// The disk before the node first started.
     pub initial_image: DiskImage,
     pub process: Option<Process>,

@@ -152,7 +152,6 @@ impl World {
         self.machines.push(Machine {
             node_id,
             disk: SimulatedFileSystem::new(random.random()),
-            volatile_file_system: SimulatedFileSystem::new(0),
             initial_image: DiskImage::default(),
             process: None,
             job_build: None,
@@ -196,7 +195,6 @@ impl World {
                 ..self.scenario.settings.clone()
             }),
             file_system: Arc::new(machine.disk.clone()),
-            volatile_file_system: Some(Arc::new(machine.volatile_file_system.clone())),
             clock: clock.clone(),
             archive: self.archive.clone(),
             directory_marker: None,
@@ -233,9 +231,6 @@ impl World {
             Shutdown::Crash => {}
             Shutdown::PowerLoss => machine.disk.lose_power(),
             Shutdown::TornPowerLoss => machine.disk.lose_power_with_torn_writes(),
-        }
-        if shutdown != Shutdown::Crash {
-            machine.volatile_file_system = SimulatedFileSystem::new(0);
         }
         self.has_woken_client = true;
         let listener = if shutdown == Shutdown::Crash {

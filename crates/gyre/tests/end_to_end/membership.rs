@@ -1,7 +1,5 @@
 //! Joining, draining and removing nodes under load.
 
-use std::process::Command;
-
 use serde_json::json;
 
 use crate::support::{Cluster, Load, run_gyre, send_signal};
@@ -61,7 +59,7 @@ fn drain_ends_on_three_nodes() {
 }
 
 #[test]
-fn node_resumes_beside_a_down_member_unless_its_disk_is_old() {
+fn removal_beside_a_restarted_node_requires_confirmation() {
     let mut cluster = Cluster::start("");
     let apis = cluster.list_apis(3);
     let load = Load::start(apis.clone());
@@ -70,25 +68,13 @@ fn node_resumes_beside_a_down_member_unless_its_disk_is_old() {
         cluster.kill_node(index);
         cluster.up.wait_for_output(&format!("node-{index} ended"));
     }
-    let [directory, image] = ["data/node-1", "image"].map(|name| cluster.path().join(name));
-    let copy_status = Command::new("cp")
-        .arg("-a")
-        .args([&directory, &image])
-        .status();
-    assert!(copy_status.unwrap().success());
-    let node = cluster.spawn_node(1, "");
-    load.wait_for_progress(&apis[1]);
-    load.stop_and_verify(&apis[..2]);
-
-    drop(node);
-    std::fs::remove_dir_all(&directory).unwrap();
-    std::fs::rename(image, directory).unwrap();
     let mut node = cluster.spawn_node(1, "");
     node.wait_for_output("a restarted replica needs every other member");
     let error = run_gyre(cluster.path(), &format!("remove 2 --url {}", apis[1].url)).unwrap_err();
     assert!(error.contains("may hold the only copy"), "{error}");
     cluster.run_client(0, "remove 2 --accept-data-loss");
-    apis[1].wait_until_ready();
+    load.wait_for_progress(&apis[1]);
+    load.stop_and_verify(&apis[..2]);
 }
 
 #[test]

@@ -93,6 +93,11 @@ fn restarted_cluster_replaces_a_wiped_node() {
     api.wait_until_healthy(3);
     cluster.up.stop(libc::SIGTERM);
     std::fs::remove_dir_all(cluster.path().join("data/node-0")).unwrap();
+    cluster.respawn();
+    // Only the operator knows that the disks of the two restarted nodes are current.
+    cluster.up.wait_for_output("may hold the only copy");
+    cluster.run_client(1, "remove 0 --accept-data-loss");
+    cluster.up.stop(libc::SIGTERM);
     cluster.restart();
     api.wait_until_healthy(3);
     assert_worked_example(&api);

@@ -7,9 +7,8 @@ mod probing;
 mod reads;
 mod ready;
 mod repair;
-mod verified_disk;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 
 use bytes::Bytes;
@@ -52,10 +51,6 @@ pub(super) struct Replica<S> {
     rejoin: Option<Rejoin>,
     /// `None` while the replica ignores Raft. See [`super::rejoin`].
     floor: Option<EntryId>,
-    /// Whether the [witness](super::witness) has vouched for the recovered state.
-    is_disk_verified: bool,
-    /// The tick of each node's last answer to a probe.
-    answer_ticks: BTreeMap<NodeId, usize>,
     /// Nodes to probe that `membership` may lack.
     contacts: BTreeSet<NodeId>,
     ticks_until_probe: usize,
@@ -155,8 +150,6 @@ impl<S: StateMachine> Replica<S> {
             nonce: 0,
             rejoin: None,
             floor: None,
-            is_disk_verified: false,
-            answer_ticks: BTreeMap::new(),
             contacts: BTreeSet::new(),
             ticks_until_probe: 0,
             is_removed: false,
@@ -218,7 +211,7 @@ impl<S: StateMachine> Replica<S> {
             membership: self.membership.clone(),
             healthy_voters: self.list_healthy_voters(shared),
             is_rejoining: self.is_rejoining(),
-            is_current: self.is_current(),
+            is_current: !self.is_rejoining(),
             awaited_members: self.list_awaited_members(shared),
             first_index: self.log().first_index(),
             applied_index: self.applied_index(),

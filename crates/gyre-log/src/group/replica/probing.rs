@@ -63,7 +63,6 @@ impl<S: StateMachine> Replica<S> {
             MessageType::MsgHeartbeat
                 if message.term >= raft.term && message.commit > raft.raft_log.last_index() =>
             {
-                self.is_disk_verified = false;
                 if self.is_rejoining() {
                     self.renew_nonce(shared);
                 } else {
@@ -183,7 +182,6 @@ impl<S: StateMachine> Replica<S> {
             return;
         };
         rejoin.record_answer(from, reply.replica);
-        self.answer_ticks.insert(from, self.tick_count);
         self.evaluate_rejoin(shared);
         for member in self.list_awaited_members(shared) {
             self.add_contact(member, shared);
@@ -211,8 +209,7 @@ impl<S: StateMachine> Replica<S> {
             return;
         };
         let (own, replicas) = (self.summarize(), shared.get_placed_replicas(self.group));
-        let exempt_nodes = self.list_exempt_nodes(rejoin, shared);
-        if let Some(admission) = rejoin.evaluate(self.node, &own, &exempt_nodes, replicas) {
+        if let Some(admission) = rejoin.evaluate(self.node, &own, &shared.lost_nodes, replicas) {
             self.admit(admission, shared);
         }
     }
