@@ -135,7 +135,10 @@ impl ClusterView {
     /// Fails if a command has changed this view into `next` in a way that moves the start of workers
     /// without a checkpoint.
     pub fn check_snapshot_start(&self, next: &Self) -> Result<(), ControlError> {
-        if self.get_snapshot_start() != next.get_snapshot_start() {
+        let start = self.get_snapshot_start();
+        // The first stored epoch bounds `find_epoch_before_window`, even before `first_exact_epoch`.
+        let are_summaries_pruned = next.get_first_stored_epoch() != self.get_first_stored_epoch();
+        if start != next.get_snapshot_start() || start.is_some() && are_summaries_pruned {
             let message = "the workers are recomputing their state from the retained history, so \
                            nothing was pruned; retry once the status has a checkpoint_epoch";
             return Err(ControlError::Postponed(message.to_owned()));
@@ -268,7 +271,7 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::control::{Deployment, JobVersion};
+    use crate::control::{CommittedCheckpoint, Deployment, JobVersion};
 
     #[test]
     fn snapshots_of_the_same_generation_differ_in_a_restored_cluster() {
@@ -308,6 +311,40 @@ mod tests {
         });
         assert!(view.commit_snapshot(create_snapshot(0)).is_err());
         view.commit_snapshot(create_snapshot(1)).unwrap();
+    }
+
+    #[test]
+    fn prune_is_postponed_while_it_would_move_the_resumed_epoch_of_a_recomputation() {
+        let mut view = ClusterView {
+            oldest_epoch: 25,
+            input_snapshot: Some(InputSnapshot::default()),
+            ..ClusterView::default()
+        };
+        Arc::make_mut(&mut view.deployments).current = Some(Deployment {
+            layout: gyre_dataflow::Grid::for_worker_count(1).into(),
+            copy_count: 1,
+            job_version: 0,
+            home_nodes: Vec::new(),
+            start: None,
+            first_exact_epoch: 60,
+        });
+        let check_prune = |view: &ClusterView| {
+            view.check_snapshot_start(&ClusterView {
+                oldest_epoch: 58,
+                ..view.clone()
+            })
+        };
+        assert_eq!(view.find_epoch_before_window(60, 20), 40);
+        let result = check_prune(&view);
+        assert!(
+            matches!(result, Err(ControlError::Postponed(_))),
+            "{result:?}"
+        );
+        view.committed_checkpoint = Some(CommittedCheckpoint {
+            epoch: 60,
+            holders: Vec::new(),
+        });
+        check_prune(&view).unwrap();
     }
 
     #[test]
