@@ -60,8 +60,8 @@ pub struct DeployCommand {
     /// Do not ask before earlier epochs come to depend on the former binary
     #[arg(long, requires = "upgrade")]
     yes: bool,
-    /// Declare that the new job needs no pruned event that the former job's snapshot has dropped
-    #[arg(long, requires = "upgrade")]
+    /// Declare that the new job needs no event that the snapshot has dropped, and no rank of a pruned epoch
+    #[arg(long, conflicts_with = "cancel")]
     accept_snapshot: bool,
     /// Abort the deployment that is in progress
     #[arg(long, conflicts_with_all = ["workers_per_node", "groups", "copies", "ungroup", "job", "upgrade"])]

@@ -1,7 +1,7 @@
 //! The social job with each account's gain of rank in the last 20 epochs.
 
 use gyre::Application;
-use gyre::collections::Collection;
+use gyre::collections::{Collection, Keyed};
 
 const WINDOW_EPOCHS: u64 = 20;
 
@@ -11,9 +11,13 @@ fn main() -> std::process::ExitCode {
             social.enable_snapshots(job, WINDOW_EPOCHS);
         }
         let ranks = social.select_accounts(|account| Some(account.rank_units as i64));
-        job.publish(
-            "gains",
-            &Collection::from(ranks).window(WINDOW_EPOCHS).sum(),
-        );
+        let ranks = Collection::from(ranks);
+        let gains = if job.get_parameter("has_rank_window", true) {
+            ranks.window(WINDOW_EPOCHS)
+        } else {
+            // The current ranks of the new accounts depend on no rank of an earlier epoch.
+            ranks.semijoin(&Collection::from(social.new_accounts()).window(WINDOW_EPOCHS))
+        };
+        job.publish("gains", &gains.sum());
     }))
 }

@@ -68,3 +68,39 @@ fn job_with_snapshots_never_adopts_the_units_of_a_version_that_pinned_them() {
     assert_eq!(api.wait_for_summary(epoch)["units_per_seed"], 1 << 22);
     cluster.run_client(0, &format!("verify --epoch {epoch}"));
 }
+
+/// Asserts that `gyre deploy` with `options` changes a job whose pruned window holds no ranks, and
+/// that the results are exact although `units_per_seed` has changed in that window.
+fn assert_pruned_window_is_deployed(options: &str) {
+    let job = format!("{JOB}parameters.has_rank_window = false\n");
+    let cluster = Cluster::start_program(RANK_GAINS, 1, &job);
+    let api = cluster.get_api(0);
+    api.send_epoch([add_seed(1)]);
+    api.complete_epochs(25);
+    api.send_epoch([json!({"type": "follow", "source": 1, "target": 2})]);
+    let epoch = api.send_epoch([3, 4, 5].map(add_seed));
+    api.wait_for_summary(epoch);
+    let path = format!("/v1/prune?before_epoch={epoch}");
+    api.send_with_retries("POST".parse().unwrap(), &path)
+        .expect_json();
+
+    std::fs::write(cluster.path().join("new.toml"), job + "trending.top_k = 2").unwrap();
+    let arguments = format!("deploy --job new.toml --url {} {options}", api.url);
+    run_program(RANK_GAINS.as_ref(), cluster.path(), arguments.trim_end()).unwrap();
+    let epoch = api.send_epoch([add_seed(1)]);
+    api.wait_for_summary(epoch);
+    let reply = api.get_with_retries(&format!("/v1/epochs/{epoch}/results/gains/1"));
+    assert_eq!(reply.expect_json()["values"], json!([1 << 20]));
+}
+
+#[test]
+fn pruned_window_without_ranks_is_deployed_with_accept_snapshot() {
+    assert_pruned_window_is_deployed("--accept-snapshot");
+}
+
+/// An open bug: the cluster cannot determine whether a window holds ranks.
+#[test]
+#[should_panic(expected = "whose units_per_seed is unknown")]
+fn pruned_window_without_ranks_is_deployed_by_default() {
+    assert_pruned_window_is_deployed("");
+}

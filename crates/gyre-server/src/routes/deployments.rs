@@ -20,7 +20,7 @@ use gyre_service::control::{
 use gyre_service::check_same_job;
 
 use super::Server;
-use super::deployment_history::{check_automatic_units, check_whole_input};
+use super::deployment_history::{check_automatic_units, check_whole_input, check_window_units};
 use crate::ApiError;
 use crate::access::AccessGrant;
 use crate::extract::Path;
@@ -263,6 +263,9 @@ async fn build_request(
         is_upgrade || check_same_job(jobs.get_identity(view, version), &job.identity).is_err();
     if is_new_job && is_social && settings.rank.units_per_seed.is_none() {
         check_automatic_units(jobs, view, &job, complete_epoch)?;
+        if !deployment.is_snapshot_sufficient {
+            check_window_units(view, &job, complete_epoch)?;
+        }
     }
     if is_upgrade && !is_social && !deployment.is_snapshot_sufficient {
         check_whole_input(view)?;
