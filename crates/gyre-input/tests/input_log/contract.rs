@@ -493,3 +493,25 @@ fn only_the_active_generation_reads_its_backlog_without_a_rate_limit() {
     assert!(measure_replay(0) < Duration::from_secs(1));
     assert!(measure_replay(1) > Duration::from_secs(3));
 }
+
+/// An open bug: checkpoints follow the time of the seal instead of the time of the computation.
+#[test]
+#[should_panic(expected = "the backlog has no checkpoint")]
+fn backlog_of_requested_seals_has_checkpoints() {
+    let settings = Settings {
+        epoch_interval: Duration::ZERO,
+        ..Settings::default()
+    };
+    let mut cluster = Cluster::start(1, 1, 1, settings);
+    let first_epoch = cluster.seal(0, None).unwrap() + 1;
+    // At 100 ms of computation per epoch, they span five checkpoint intervals.
+    let mut epochs = first_epoch..first_epoch + 150;
+    for epoch in epochs.clone() {
+        assert_eq!(cluster.seal(0, Some(epoch)), Ok(epoch));
+    }
+    cluster.wait_until_complete(epochs.end - 1);
+    assert!(
+        epochs.any(|epoch| cluster.history.get_delivery(0, epoch).checkpoint),
+        "the backlog has no checkpoint"
+    );
+}

@@ -127,3 +127,34 @@ fn estimates_hold_only_the_seed_of_their_epoch() {
         assert!(estimated_epochs.len() > 1, "schedule_seed {schedule_seed}");
     }
 }
+
+/// An open bug: an estimate omits the accounts below the threshold of the previous epoch.
+#[test]
+#[should_panic(expected = "the last estimate omits top accounts")]
+fn last_estimate_lists_the_top_accounts_after_their_ranks_fall() {
+    let mut settings = JobSettings::default();
+    settings.rank.units_per_seed = Some(1 << 22);
+    let mut fixture = Fixture::new(&settings, &[1], 5);
+    // Each seed follows one account of a ring of 200, which keeps the mass in the loop.
+    let ring = (0..200).map(|source| follow(source, (source + 1) % 200));
+    let seeds = (1000..2000).flat_map(|source| [add_seed(source), follow(source, source % 200)]);
+    fixture.push_epoch(&Vec::from_iter(ring.chain(seeds)));
+    fixture.complete_and_assert_summaries();
+    fixture.push_epoch(&Vec::from_iter(
+        (1000..1800).map(|source| Event::RemoveSeed { source }),
+    ));
+    let mut last_accounts = None;
+    while fixture.cluster.run_actions(1) {
+        let reply = block_on(fixture.reader().get_provisional()).unwrap();
+        for result in reply.results {
+            if let ProvisionalResult::Rank { top_ranks } = result.value {
+                last_accounts = Some(Vec::from_iter(top_ranks.iter().map(|row| row.account)));
+            }
+        }
+    }
+    assert_eq!(
+        last_accounts.unwrap(),
+        Vec::from_iter(0..10),
+        "the last estimate omits top accounts"
+    );
+}
