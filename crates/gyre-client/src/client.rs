@@ -70,6 +70,7 @@ pub struct Client {
     retry_timeout: Duration,
     report_rebuild: fn(RebuildProgress),
     history_pin: Option<HistoryPin>,
+    allow_stale: bool,
 }
 
 /// What [`Client::execute`] does with a 429 reply.
@@ -110,6 +111,7 @@ impl Client {
             retry_timeout: config.retry_timeout,
             report_rebuild: config.report_rebuild,
             history_pin: None,
+            allow_stale: false,
         })
     }
 
@@ -154,6 +156,26 @@ impl Client {
             attempt_timeout,
             retry_timeout,
             ..self.clone()
+        }
+    }
+
+    /// Returns a client whose queries and exports of an epoch pass `allow_stale`. If it is set, they
+    /// need no metadata quorum, and `latest` may lag behind other nodes.
+    pub fn with_stale_reads(&self, allow_stale: bool) -> Self {
+        Self {
+            allow_stale,
+            ..self.clone()
+        }
+    }
+
+    /// Returns the suffix that adds `allow_stale` to `path`, or an empty string if it does not apply.
+    fn get_staleness_suffix(&self, path: &str) -> &'static str {
+        let is_epoch_read =
+            (path.strip_prefix("/v1/epochs/")).is_some_and(|it| !it.starts_with("seal"));
+        match (self.allow_stale && is_epoch_read, path.contains('?')) {
+            (false, _) => "",
+            (true, false) => "?allow_stale=true",
+            (true, true) => "&allow_stale=true",
         }
     }
 
@@ -287,14 +309,17 @@ impl Client {
         Reply: Future<Output = reqwest::Result<Result<T, ClientError>>>,
     {
         check_path(path)?;
+        let suffix = self.get_staleness_suffix(path);
         let mut started_at = Instant::now();
         let (mut failure_count, mut timeout_count) = (0, 0);
         let mut is_outcome_unknown = false;
         loop {
             let node_index = self.node_index.load(Relaxed) % self.urls.len();
             let url = &self.urls[node_index];
-            let request =
-                complete_request(self.http.request(method.clone(), format!("{url}{path}")));
+            let request = complete_request(
+                self.http
+                    .request(method.clone(), format!("{url}{path}{suffix}")),
+            );
             let request = request.build();
             let body = request.as_ref().ok().and_then(|it| it.body()?.as_bytes());
             let body_bytes = body.map_or(0, <[u8]>::len);

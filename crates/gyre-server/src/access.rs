@@ -110,10 +110,19 @@ impl AccessControl {
                 Ok(TokenScope::Admin)
             }
             None if source == SettingsSource::Quorum && is_final && !is_local => {
-                Err(create_unknown_token_error())
+                self.read_confirmed_scope(token_key).await
             }
             _ => Err(create_unconfirmed_error("the bearer token")),
         }
+    }
+
+    /// Looks up `token_key` after a quorum read, because this node's view may precede its creation.
+    async fn read_confirmed_scope(&self, token_key: &str) -> Result<TokenScope, ApiError> {
+        let settings = (self.node.read_cluster_settings().await)
+            .map_err(|_| create_unconfirmed_error("the bearer token"))?;
+        (settings.values.get(token_key))
+            .and_then(|name| TokenScope::from_name(name))
+            .ok_or_else(create_unknown_token_error)
     }
 
     async fn check_foreign_origin(&self, origin: &str) -> Result<(), ApiError> {

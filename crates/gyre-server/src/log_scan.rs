@@ -121,12 +121,13 @@ pub(crate) async fn resolve_epochs(
     JobContext { node, epochs, .. }: &JobContext,
     from_epoch: Option<Epoch>,
     to_epoch: Option<Epoch>,
+    allow_stale: bool,
 ) -> Result<RangeInclusive<Epoch>, ApiError> {
     let from_epoch = from_epoch.unwrap_or_else(|| epochs.get_default_start(to_epoch));
     epochs.check_retained(from_epoch)?;
     let announced_epoch = epochs.get_last_announced().map(|summary| summary.epoch);
     let to_epoch = match to_epoch {
-        None => epochs.get_latest(false).await?.epoch,
+        None => epochs.get_latest(allow_stale).await?.epoch,
         Some(epoch) if to_epoch <= announced_epoch => epoch,
         Some(epoch) => match (node.count_sealed_epochs().await).map_err(ApiError::from_log_read)? {
             0 => return Ok(RangeInclusive::new(1, 0)),

@@ -28,6 +28,9 @@ pub(super) struct EpochRange {
     /// End JSON Lines with `{"end":true}`, which shows that no proxy has hidden a truncation.
     #[serde(default)]
     end_line: bool,
+    /// Answer from this node's own knowledge, which may lag behind other nodes.
+    #[serde(default)]
+    allow_stale: bool,
 }
 
 /// Read the saved events, in the order in which they apply.
@@ -44,7 +47,13 @@ pub(super) async fn read_events(
     budget: ReplyBudget,
 ) -> Result<Response, ApiError> {
     let node = &results.context.node;
-    let epochs = resolve_epochs(&results.context, range.from_epoch, range.to_epoch).await?;
+    let epochs = resolve_epochs(
+        &results.context,
+        range.from_epoch,
+        range.to_epoch,
+        range.allow_stale,
+    )
+    .await?;
     let partitions = Vec::from_iter(0..node.cluster().partition_count());
     let permit = reserve_download(&results.context.download_limit, partitions.len())?;
     let mut scan = LogScan::open(node.clone(), partitions, epochs).await?;

@@ -47,6 +47,9 @@ pub(super) struct EventParameters {
     /// End JSON Lines with `{"end":true}`, which shows that no proxy has hidden a truncation.
     #[serde(default)]
     end_line: bool,
+    /// Answer from this node's own knowledge, which may lag behind other nodes.
+    #[serde(default)]
+    allow_stale: bool,
 }
 
 /// Read the saved events, in the order in which they apply.
@@ -68,6 +71,7 @@ pub(super) async fn read_events(
         account,
         format,
         end_line,
+        allow_stale,
     } = parameters;
     if account.is_some() && matches!(format, EventFormat::Batches) {
         return Err(ApiError::invalid_request(
@@ -75,7 +79,7 @@ pub(super) async fn read_events(
         ));
     }
     let node = &social.context.node;
-    let epochs = resolve_epochs(&social.context, from_epoch, to_epoch).await?;
+    let epochs = resolve_epochs(&social.context, from_epoch, to_epoch, allow_stale).await?;
     if let Some(account) = account {
         let chunks = search_log(node.clone(), epochs, account).map_ok(|(partition, matches)| {
             format_events(

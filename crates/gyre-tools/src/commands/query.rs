@@ -35,6 +35,9 @@ pub struct QueryArgs {
     /// Print JSON; lists print one page per line
     #[arg(long)]
     json: bool,
+    /// Read what the node knows, even without a metadata quorum; latest may lag
+    #[arg(long)]
+    allow_stale: bool,
     #[command(flatten)]
     connection: ConnectionArgs,
 }
@@ -72,6 +75,7 @@ enum Subject {
 impl QueryArgs {
     pub(super) async fn run(self) -> Result<()> {
         let client = self.connection.connect()?.pin_history();
+        let client = client.with_stale_reads(self.allow_stale);
         match self.subject.as_ref().unwrap_or(&Subject::Summary) {
             Subject::Summary => {
                 self.print_reply(&client.get_summary(self.epoch).await?, format_summary)

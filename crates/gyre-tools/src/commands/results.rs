@@ -31,6 +31,9 @@ pub struct JobQueryArgs {
     /// Print JSON, one page per line
     #[arg(long)]
     json: bool,
+    /// Read what the node knows, even without a metadata quorum; latest may lag
+    #[arg(long)]
+    allow_stale: bool,
     #[command(flatten)]
     connection: ConnectionArgs,
 }
@@ -38,6 +41,7 @@ pub struct JobQueryArgs {
 impl JobQueryArgs {
     pub(super) async fn run(self) -> Result<()> {
         let client = self.connection.connect()?.pin_history();
+        let client = client.with_stale_reads(self.allow_stale);
         if let Some(name) = &self.name {
             return (self
                 .selection

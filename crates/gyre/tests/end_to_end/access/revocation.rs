@@ -100,6 +100,29 @@ fn node_that_missed_a_revocation_refuses_the_token() {
 }
 
 #[test]
+fn node_that_missed_a_creation_does_not_reject_the_token() {
+    let (deployment, apis) = start_nodes();
+    let pids = [0, 1, 2].map(|index| deployment.processes[&index].pid());
+    let list_nodes = || apis[1].get_with_retries("/v1/status").expect_json()["nodes"].take();
+    pause_process(pids[0]);
+    wait_until("node 0 to be down", || list_nodes()[0]["state"] == "down");
+    let token = "fedcba9876543210fedcba9876543210";
+    (apis[1].send_with_retries(Method::POST, &format_creation_path(token))).expect_json();
+
+    pids[1..].iter().copied().for_each(pause_process);
+    let address = deployment.ports.get_address(0);
+    let header = format!(
+        "GET /v1/tokens HTTP/1.1\r\nHost: {address}\r\nAuthorization: Bearer {token}\r\n\r\n"
+    );
+    let stream = open_connection(&address, header.as_bytes());
+    send_signal(pids[0], libc::SIGCONT);
+    std::thread::sleep(ADMISSION_DELAY);
+    (pids[1..].iter()).for_each(|&pid| send_signal(pid, libc::SIGCONT));
+    let status = read_status(stream);
+    assert!(matches!(status, Some(200 | 503)), "{status:?}");
+}
+
+#[test]
 fn revocation_refuses_the_requests_that_are_waiting() {
     let (deployment, apis) = start_nodes();
     let mut batch = start_batch(&deployment);
@@ -137,6 +160,12 @@ fn node_without_a_metadata_quorum_refuses_writes_and_answers_stale_reads() {
 
     let path = "/v1/epochs/latest/accounts/2?allow_stale=true";
     assert_eq!(api.get_with_retries(path).expect_json()["account"], "2");
+    (api.get_with_retries("/v1/events?allow_stale=true")).expect_text();
+    for command in ["query", "query account 2"] {
+        deployment
+            .run_client(&format!("{command} --allow-stale"))
+            .unwrap();
+    }
     std::thread::scope(|scope| {
         for (method, path, code) in [
             (Method::POST, "/v1/epochs/seal", "refused"),
