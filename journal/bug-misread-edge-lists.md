@@ -17,7 +17,15 @@ The tests are in `gyre-tools/src/input/tests/misreadings.rs`. All six failed bef
 | A shifted row was accepted when columns were selected by name | Any selection turned the shape check off | Only indexes do |
 | One direction was missing after a comment before `% sym`, or with a short first row | Only the first line could declare; a longer header counted as a title | All leading comments are read, and a row may omit its last fields |
 
-**Cost:** a file with quotes is split into rows once more, on the reading thread. Block boundaries differ for some files, so a load that 0.2.0 left unfinished may start over.
+**Cost:** a file with quotes is split into rows once more, on the reading thread. Block boundaries can differ for a file with stray quotes or very long comments, which then counts as a new load.
+
+## After an independent test of the fix
+
+- The first version also moved the block boundary before an unterminated last row, so repeating a finished load saved the file again. A test pins the boundaries.
+- It judged grouped digits by the first row alone. That refused valid files, and missed decimal suffixes, Indian grouping, `, ` and `|`. The whole sample decides.
+- It refused titles such as `2023-2024` above a header.
+
+A tab-aligned file in which another row has as many tabs and both ids stays refused, because it equals a file with an empty field.
 
 ## Open
 

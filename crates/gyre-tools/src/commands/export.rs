@@ -64,8 +64,11 @@ impl ExportArgs {
             return self.write_export(&client, &mut io::stdout()).await;
         };
         let describe_failure = || format!("cannot write {}", path.display());
-        if path.exists() && !path.is_file() {
-            let mut file = File::create(path).with_context(describe_failure)?;
+        if path.exists() && (!path.is_file() || is_descriptor(path)) {
+            let mut file = File::options()
+                .append(true)
+                .open(path)
+                .with_context(describe_failure)?;
             return self.write_export(&client, &mut file).await;
         }
         let path = resolve_links(path).with_context(describe_failure)?;
@@ -107,6 +110,13 @@ impl ExportArgs {
             reader.consume(byte_count);
         }
     }
+}
+
+/// Returns whether the existing `path` leads through an open descriptor, as `/dev/stdout` does.
+fn is_descriptor(path: &Path) -> bool {
+    let directory = path.parent().and_then(|it| it.canonicalize().ok());
+    directory.is_some_and(|directory| directory.starts_with("/proc"))
+        || (path.read_link()).is_ok_and(|target| is_descriptor(&path.with_file_name(target)))
 }
 
 /// Returns the absolute path that opening `path` would write, even if no such file exists.

@@ -11,9 +11,6 @@ use super::source::InputSource;
 /// Small enough that a block's events fit in one batch, even as two directions of `1 2`.
 const BLOCK_BYTES: usize = 512 << 10;
 
-/// The most text that is held in order to detect the layout of a table.
-const MAX_FIRST_BLOCK_BYTES: usize = 256 << 20;
-
 /// The length of the prefix that shows whether a file is binary.
 const SIGNATURE_BYTES: usize = 1024;
 
@@ -67,7 +64,7 @@ impl BlockReader {
             let end = match self.framing {
                 Framing::Rows {
                     has_quoted_newlines,
-                } => self.find_row_end(has_quoted_newlines, byte_count < BLOCK_BYTES),
+                } => self.find_row_end(has_quoted_newlines, byte_count == 0),
                 _ if byte_count == 0 => Some(self.buffer.len()),
                 _ => memchr::memrchr(b'\n', &self.buffer).map(|index| index + 1),
             };
@@ -125,6 +122,8 @@ impl BlockReader {
     }
 
     /// Returns the end of a block of whole rows, unless the buffer is too short to tell.
+    ///
+    /// The blocks identify a load, so moving their ends makes a later release load a file again.
     fn find_row_end(&self, has_quoted_newlines: bool, is_at_end: bool) -> Option<usize> {
         let text = &self.buffer;
         // The buffer is longer only after a search for a closing quote.
@@ -143,11 +142,17 @@ impl BlockReader {
         let mut end = 0;
         for row in split_rows(text, has_quoted_newlines) {
             end = row.offset;
-            if end >= BLOCK_BYTES {
+            if end >= BLOCK_BYTES && text.len() > 2 * BLOCK_BYTES {
                 return Some(end);
             }
             if row.has_open_quote && may_continue {
                 return Some(end).filter(|&end| end >= BLOCK_BYTES / 2);
+            }
+            let terminator = &text[row.offset + row.text.len()..];
+            if matches!(terminator, b"\n" | b"\r\n")
+                || terminator == b"\r" && !text.contains(&b'\n')
+            {
+                return Some(text.len());
             }
         }
         if is_at_end {
@@ -157,20 +162,18 @@ impl BlockReader {
         }
     }
 
-    /// Returns the first block, extended beyond long comments until it has over `row_count` other rows.
-    pub fn read_first_block(&mut self, row_count: usize) -> Result<Block> {
-        let (mut text, mut found_count) = (Vec::new(), 0);
-        while found_count <= row_count
+    /// Returns the first block, extended by the following ones until `is_sufficient` holds for its text.
+    pub fn read_first_block(&mut self, is_sufficient: impl Fn(&[u8]) -> bool) -> Result<Block> {
+        let mut text = Vec::new();
+        while !is_sufficient(&text)
             && let Some(block) = self.read_block()?
         {
-            let rows = split_rows(&block.text, true).filter(|row| row.has_content());
-            found_count += rows.take(row_count + 1).count();
-            text.extend(block.text);
             ensure!(
-                text.len() <= MAX_FIRST_BLOCK_BYTES,
-                "{}: the comments and the first {row_count} rows must have at most {MAX_FIRST_BLOCK_BYTES} bytes",
+                text.len() <= MAX_BATCH_BYTES,
+                "{}: the lines before the first row must have at most {MAX_BATCH_BYTES} bytes",
                 self.name,
             );
+            text.extend(block.text);
         }
         Ok(Block {
             text,

@@ -67,6 +67,7 @@ impl FromStr for ColumnSelector {
 }
 
 /// A column that a reader needs.
+#[derive(Clone)]
 pub(super) struct Column {
     /// Its name in messages and in the option `--NAME-column`.
     pub name: &'static str,
@@ -132,6 +133,7 @@ fn normalize_header(header: &[u8]) -> String {
 }
 
 /// The columns that a reader needs, in their default order.
+#[derive(Clone)]
 pub(super) struct Columns<const N: usize>(pub [Column; N]);
 
 impl<const N: usize> Columns<N> {

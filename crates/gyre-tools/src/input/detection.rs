@@ -3,8 +3,8 @@
 use super::columns::{Column, Columns, split_headers};
 use super::declaration::Declaration;
 use super::fields::{
-    Row, RowError, Separator, is_formatted_number, is_numeric, parse_id, split_rows,
-    starts_with_id_pair,
+    Row, RowError, Separator, describe_invalid_id, is_grouped_integer, is_numeric, parse_id,
+    split_rows, starts_with_id_pair,
 };
 use super::layout::ColumnLayout;
 
@@ -44,10 +44,14 @@ impl<const N: usize> ColumnLayout<N> {
             skipped_offsets: Vec::new(),
         };
         let preamble = layout.read_preamble(text)?;
+        if let Some(row) = (preamble.other_rows.iter()).find(|row| starts_with_id_pair(row.text)) {
+            return Err(row.reject(describe_invalid_id(layout.columns.0[0].name, row.text)));
+        }
         let rows = Vec::from_iter(layout.split_data_rows(text, true).take(SAMPLE_ROW_COUNT));
         if rows.is_empty() {
             layout.check_empty_table(&preamble)?;
         } else {
+            layout.check_grouped_digits(&rows)?;
             layout.detect_empty_fields(&rows);
             layout.choose_columns(&preamble, &rows)?;
         }
@@ -150,31 +154,42 @@ impl<const N: usize> ColumnLayout<N> {
             self.indexes[..checked_count].iter().any(is_number)
         };
         let is_valid = |&separator: &Separator| self.parse_fields(separator, row).is_ok();
-        // Another separator would cut these numbers into valid ids.
-        let has_grouped_ids = |&separator: &Separator| {
-            let fields = self.indexes.map(|index| {
-                separator
-                    .split_fields(row.text)
-                    .nth(index)
-                    .unwrap_or_default()
-            });
-            fields.iter().any(|field| is_formatted_number(field))
-                && (fields.iter())
-                    .all(|field| is_formatted_number(field) || parse_id(field).is_some())
-        };
         let mut separators: Vec<_> = row.list_separators().collect();
         if separators.is_empty() || has_header && separators.contains(&self.separator) {
             separators = vec![self.separator];
         }
         let separators = separators.into_iter();
         let find_invalid = || {
-            separators.clone().find(|separator| {
-                has_header || has_number(separator) || starts_with_id_pair(row.text)
-            })
+            separators
+                .clone()
+                .find(|separator| has_header || has_number(separator))
         };
-        (separators.clone().find(has_grouped_ids))
-            .or_else(|| separators.clone().find(is_valid))
-            .or_else(find_invalid)
+        separators.clone().find(is_valid).or_else(find_invalid)
+    }
+
+    /// Refuses `rows` if all of them also read as ids with grouped digits around another delimiter.
+    fn check_grouped_digits(&self, rows: &[Row]) -> Result<(), RowError> {
+        let is_valid = |row: &&Row| self.parse_fields(self.separator, **row).is_ok();
+        let find_error = |delimiter: &str| {
+            let mut error = None;
+            for row in rows.iter().filter(is_valid) {
+                let text = String::from_utf8_lossy(row.text);
+                let fields = Vec::from_iter(text.trim().split(delimiter).map(str::trim));
+                for (column, &index) in self.columns.0.iter().zip(&self.indexes) {
+                    let field = fields.get(index).filter(|_| fields.len() > 1)?;
+                    if is_grouped_integer(field) {
+                        error.get_or_insert_with(|| {
+                            row.reject(describe_invalid_id(column.name, field.as_bytes()))
+                        });
+                    } else {
+                        parse_id(field.as_bytes())?;
+                    }
+                }
+            }
+            error
+        };
+        let mut delimiters = ["\t", ";", "|", ", ", ",", " "].into_iter();
+        delimiters.find_map(find_error).map_or(Ok(()), Err)
     }
 
     /// Selects the tab as the separator if adjacent tabs in the first row enclose an empty field. They
@@ -267,7 +282,10 @@ impl<const N: usize> ColumnLayout<N> {
         if is_title || are_indexed || header_count == field_count {
             // A row may omit its last fields, unless the header is the words of a title.
             let is_row_short = header_count > field_count && separator != Separator::Whitespace;
-            return Ok(!is_title && (header_count == field_count || is_row_short));
+            let has_no_surplus = first_row
+                .get(header_count..)
+                .is_some_and(|fields| fields.iter().all(|field| field.is_empty()));
+            return Ok(!is_title && (has_no_surplus || is_row_short));
         }
         let indexes = named_indexes.unwrap_or(self.indexes);
         let has_id = |index: usize| first_row.get(index).copied().and_then(parse_id).is_some();

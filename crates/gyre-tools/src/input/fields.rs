@@ -213,26 +213,34 @@ pub(super) fn is_numeric(field: &[u8]) -> bool {
 /// Returns whether `text` is one number with grouped digits or a decimal comma and an exponent, such
 /// as `1,234,567` or `1,23E+18`, which a separator would cut into smaller numbers.
 pub(super) fn is_formatted_number(text: &[u8]) -> bool {
-    let is_grouped = |separator: &str| {
-        let text = String::from_utf8_lossy(text);
-        let groups: Vec<_> = text.split(separator).collect();
-        let is_digits = |group: &&str| group.bytes().all(|byte| byte.is_ascii_digit());
-        matches!(&groups[..], [first, rest @ ..] if (1..=3).contains(&first.len())
-            && !rest.is_empty()
-            && rest.iter().all(|group| group.len() == 3))
-            && groups.iter().all(is_digits)
-    };
     let has_exponent = matches!(text, [b'1'..=b'9', b',', rest @ ..]
         if is_numeric(rest) && !rest.contains(&b',') && rest.iter().any(|byte| b"eE".contains(byte)));
-    has_exponent
-        || [",", ".", " ", "'", "\u{a0}", "\u{202f}"]
-            .into_iter()
-            .any(is_grouped)
+    has_exponent || is_grouped_integer(&String::from_utf8_lossy(text))
+}
+
+/// Returns whether `text` is an integer such as `1,234,567`, `12,34,567` or `1 234,00`.
+pub(super) fn is_grouped_integer(text: &str) -> bool {
+    let is_grouped = |separator: char| {
+        let is_decimal_mark = |mark| matches!(mark, '.' | ',') && mark != separator;
+        let integer = text.trim_end_matches('0').strip_suffix(is_decimal_mark);
+        let integer = integer.filter(|_| text.ends_with("00")).unwrap_or(text);
+        let lengths = Vec::from_iter(integer.split(separator).map(str::len));
+        integer
+            .chars()
+            .all(|it| it.is_ascii_digit() || it == separator)
+            && matches!(&lengths[..], [first @ 1..=3, middle @ .., 3]
+                if middle.iter().all(|&length| length == 3)
+                    || separator == ',' && *first < 3 && middle.iter().all(|&length| length == 2))
+    };
+    [',', '.', ' ', '\'', '\u{a0}', '\u{202f}']
+        .into_iter()
+        .any(is_grouped)
 }
 
 /// Returns whether `text` starts with two ids around an unsupported separator, as `1|2` does. A date
 /// has three numbers, or is followed by a word.
 pub(super) fn starts_with_id_pair(text: &[u8]) -> bool {
+    let text = Vec::from_iter(text.iter().copied().filter(|&byte| byte != b'"'));
     let classify = |byte: &u8| {
         (
             byte.is_ascii_digit(),

@@ -6,7 +6,7 @@ use gyre_model::{AccountId, GraphEvent};
 use super::blocks::{Block, BlockReader, Framing};
 use super::columns::{Column, ColumnSelector, Columns};
 use super::detection::MAX_PREAMBLE_ROWS;
-use super::fields::{RowError, find_rounded_id};
+use super::fields::{RowError, find_rounded_id, split_rows};
 use super::layout::ColumnLayout;
 use super::source::InputSource;
 use crate::output::print_diagnostic;
@@ -121,8 +121,14 @@ impl<const N: usize> Table<N> {
                 has_quoted_newlines,
             },
         )?;
-        // A header and a size line may follow the titles.
-        let first_block = blocks.read_first_block(MAX_PREAMBLE_ROWS + 2)?;
+        // A size line and a header may follow the titles.
+        let has_data = |text: &[u8]| {
+            let mut rows = split_rows(text, has_quoted_newlines).filter(|row| row.has_content());
+            rows.nth(MAX_PREAMBLE_ROWS + 2).is_some()
+                || ColumnLayout::detect(text, columns.clone(), args.quoted_newlines)
+                    .is_ok_and(|layout| layout.data_offset < text.len())
+        };
+        let first_block = blocks.read_first_block(has_data)?;
         let layout = ColumnLayout::detect(&first_block.text, columns, args.quoted_newlines)
             .map_err(|error| locate_error(&blocks.name, &first_block, error))?;
         Ok(Self {

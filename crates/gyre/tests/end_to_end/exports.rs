@@ -124,3 +124,17 @@ fn export_writes_the_target_of_a_symbolic_link() {
         assert_eq!(edges.lines().count(), 5);
     }
 }
+
+#[test]
+fn export_to_a_descriptor_keeps_the_content_of_its_file() {
+    let cluster = Cluster::start_worked_example();
+    let path = cluster.path().join("all");
+    std::fs::write(&path, "earlier\n").unwrap();
+    let status = create_command(env!("CARGO_BIN_EXE_gyre"))
+        .args(["export", "--format=edges", "--output=/dev/fd/1", "--url"])
+        .arg(cluster.ports.get_address(0))
+        .stdout(std::fs::File::options().append(true).open(&path).unwrap())
+        .status();
+    assert!(status.unwrap().success());
+    assert_eq!(std::fs::read_to_string(path).unwrap().lines().count(), 6);
+}

@@ -1,6 +1,6 @@
 //! Files whose first row, quotes or block boundaries suggest a wrong reading.
 
-use super::{EdgeListArgs, read_edges, select_columns};
+use super::{EdgeListArgs, InputSource, Table, create_file, read_edges, select_columns};
 
 #[track_caller]
 fn assert_error(text: &str, args: &EdgeListArgs, expected_cause: &str) {
@@ -18,6 +18,11 @@ fn grouped_digits_are_not_columns() {
         "1,234,567;2,345,678\n",
         "a b\n1,234,567 2,345,678\n",
         "1 234 567;89\n",
+        "1,234,567.00\t2,345,678.00\n",
+        "1 234 567,00;2 345 678,00\n",
+        "12,34,567\t23,45,678\n",
+        "1,234,567, 2,345,678\n",
+        "1,234,567|2,345,678\n",
         "1 234 567,2 345 678\n",
     ] {
         assert_error(text, &EdgeListArgs::default(), "digit grouping");
@@ -27,7 +32,7 @@ fn grouped_digits_are_not_columns() {
 #[test]
 fn ids_with_an_unknown_separator_are_not_a_title() {
     let args = EdgeListArgs::default();
-    for row in ["1|2", "1|2|friend", "1->2", "1:2"] {
+    for row in ["1|2", "1|2|friend", "1->2", "1:2", "\"1\"|\"2\""] {
         assert_error(&format!("{row}\n3,4\n"), &args, ":1: source");
     }
     for title in ["2024-01-05", "5/1/2024 10:30", "2024-01 export"] {
@@ -57,6 +62,7 @@ fn both_directions_are_read_wherever_the_file_declares_them() {
         "Source,Target,Type,Label\n1,2,Undirected,12\" vinyl\n3,4,Undirected,a\n",
         "Source,Target,Type,Label\n1,2,Undirected\n3,4,Undirected,a\n",
         &format!("{comments}Source,Target,Type\n1,2,Undirected\n3,4,Undirected"),
+        "Source,Target,Type\n1,2,Undirected,\n3,4,Undirected,\n",
         "% downloaded today\n% sym unweighted\n1 2\n3 4\n",
     ] {
         for args in [EdgeListArgs::default(), select_columns("1", "2")] {
@@ -83,6 +89,41 @@ fn no_block_ends_inside_a_quoted_field() {
     }
     let unclosed_quote = format!("1,2,\"a\n{long_field}");
     assert_eq!(read_edges(&unclosed_quote, &args).unwrap().len(), 200_001);
+}
+
+#[test]
+fn later_rows_or_a_header_settle_a_doubtful_first_row() {
+    for text in [
+        "12 345\t1700000000\n1 2\t1700000001\n",
+        "12 345 100,5\n1 2 3,5\n",
+        "2023-2024\nsource,target\n12,345\n1,2\n",
+    ] {
+        let edges = read_edges(text, &EdgeListArgs::default());
+        assert_eq!(edges, Ok(vec![(12, 345), (1, 2)]), "{text:?}");
+    }
+}
+
+/// The blocks identify a load and divide it into shards, so they must not change between releases.
+#[test]
+fn block_ends_with_the_last_whole_row_that_has_been_read() {
+    const READ_BYTES: usize = 512 << 10;
+    for (row_count, quote, terminator) in [(3, "", "\n"), (40_000, "\"", "\n"), (40_000, "", "\r")]
+    {
+        let format_row =
+            |index: usize| format!("7,{index},{quote}{}{quote}", "a".repeat(index * 37 % 200));
+        let text = Vec::from_iter((0..row_count).map(format_row)).join(terminator);
+        let count_rows = |chunk| memchr::memchr2_iter(b'\n', b'\r', chunk).count();
+        let expected_counts = text
+            .as_bytes()
+            .chunks(READ_BYTES)
+            .map(count_rows)
+            .chain([1]);
+        let file = create_file(&text);
+        let source = InputSource::open(file.path()).unwrap();
+        let table = Table::open_edges(source, &EdgeListArgs::default()).unwrap();
+        let counts = Vec::from_iter(table.read_events().map(|events| events.unwrap().len()));
+        assert_eq!(counts, Vec::from_iter(expected_counts));
+    }
 }
 
 /// A known issue: the file equals an edge list with weights.
