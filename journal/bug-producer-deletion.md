@@ -15,8 +15,16 @@ a prefix, or a batch of a producer that does not exist.
 **Tests:** `gyre-input/tests/input_log/deletions.rs`, and `late_copy_of_a_deletion_spares_the_recreated_producer` and `abandoned_first_batch_creates_no_producer` in
 `gyre/tests/end_to_end/producers.rs`.
 
-**Cost:** one quorum read for each retry of a saved batch, each deletion and each batch 0 of a permanent producer. `gyre producers delete` fails with `conflict` if an attempt's outcome is unknown
+**Cost:** one quorum read for each retry of a saved batch, each deletion and the first batch of a permanent producer on each node and after each leader change. `gyre producers delete` fails with `conflict` if an attempt's outcome is unknown
 and the producer still exists.
+
+## After an independent test of the fix
+
+- **An abandoned batch 1 entered a recreated producer,** because only batch 0 was fenced. Every batch of a permanent producer is, from a cache on the node, so a quorum read is needed only
+  for a new producer or a stale fence. Test: `abandoned_later_batch_does_not_enter_the_recreated_producer`.
+- **Concurrent deletions of one producer got 503.** A stale deletion of an absent producer succeeds. Test: `concurrent_deletions_of_one_producer_both_succeed`.
+- **A node's own retry saved batch 0 twice** when the deletion and a failover both fell within one request. Answering `outcome_unknown` would only move the same retry to the
+  client, so this belongs to the open case below.
 
 ## Open: a late copy of a batch whose connection still looks open
 

@@ -25,6 +25,8 @@ The tests are in `gyre-input/tests/input_log/whole_epochs.rs` and `seal_timer.rs
 
 - A `seal_epoch` batch takes two more round trips to every partition, and is refused while any partition has no leader. If the last step fails, the reply is
   `outcome_unknown`, and a retry returns the receipt.
+- Pipelined epochs are claimed one at a time. An independent tester measured 4.2 to 5.1 s for 600 epochs of one event with a debug build, against 0.65 to 1.1 s with the release build of
+  0.2.0, on an overloaded machine. Claiming a range of epochs could recover that.
 - Every timed epoch completes later by one commit of partition 0.
 - The wire protocol has one more request and one more field.
 

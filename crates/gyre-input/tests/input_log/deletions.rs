@@ -89,6 +89,15 @@ fn resent_deletion_spares_the_recreated_producer() {
 }
 
 #[test]
+fn concurrent_deletions_of_one_producer_both_succeed() {
+    let mut cluster = start_cluster();
+    cluster.append(1, create_first_batch()).unwrap();
+    for deletion in [1, 2].map(|node| cluster.prepare_deletion(node, "source")) {
+        assert_eq!(cluster.call(1, deletion), Ok(LogResponse::Deleted));
+    }
+}
+
+#[test]
 fn fence_becomes_stale_with_a_deletion_of_its_producer_or_a_new_leader() {
     let mut cluster = start_cluster();
     let fence = cluster.read_fences(1).pop();

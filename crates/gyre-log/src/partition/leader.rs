@@ -232,7 +232,14 @@ impl<Ticket> Leader<Ticket> {
         context: &mut LeaderContext<Ticket>,
     ) {
         if let Err(error) = self.deletions.check_fence(fence, &selection) {
-            return self.answer_after_confirmation(ticket, Err(error), context);
+            let producers = self.projected_state.producers();
+            let answer = match &selection {
+                Selection::Name(name) if producers.get_status(name).is_none() => {
+                    Ok(PartitionResponse::Deleted)
+                }
+                _ => Err(error),
+            };
+            return self.answer_after_confirmation(ticket, answer, context);
         }
         self.deletions.record_deletion(selection.clone());
         let epoch = self.open_epoch();

@@ -71,6 +71,7 @@ struct Server {
     history: Arc<HistoryAccess>,
     change_feed: Arc<ChangeFeed>,
     body_budget: BodyBudget,
+    fences: producer_fences::FenceCache,
     metrics: Arc<ServerMetrics>,
     config: ServerConfig,
 }
@@ -120,6 +121,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
         jobs,
         epochs,
         body_budget,
+        fences: Default::default(),
         metrics: Arc::clone(&metrics),
         config,
     });

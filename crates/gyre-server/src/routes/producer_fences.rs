@@ -4,6 +4,7 @@
 //! that the client makes after it has given up thus follows the fence, and the leader rejects the
 //! abandoned request.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use axum::Json;
@@ -12,6 +13,7 @@ use gyre_model::api::{ErrorCode, FenceReply};
 use gyre_service::input::{
     AppendRequest, DeletionFence, LogError, Receipt, TEMPORARY_PRODUCER_PREFIX,
 };
+use parking_lot::Mutex;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use xxhash_rust::xxh3::xxh3_64;
@@ -23,6 +25,11 @@ use crate::extract::Query;
 
 /// How often a request is sent again after its fence became stale.
 const MAX_RETRY_COUNT: usize = 3;
+
+const MAX_CACHED_FENCE_COUNT: usize = 10_000;
+
+/// The last fence that was read for each producer. An old one is safe, because it only rejects more.
+pub(super) type FenceCache = Mutex<HashMap<String, DeletionFence>>;
 
 fn format_fences(fences: &[DeletionFence]) -> String {
     let bytes = serde_json::to_vec(fences).expect("fences are serializable");
@@ -55,21 +62,29 @@ pub(super) async fn read_fences(
     }
 }
 
-/// Saves `request`, with a fence if it is a batch that creates its producer.
+/// Saves `request`, with a fence if its producer's name can be used again after a deletion.
 pub(super) async fn append_batch(
     server: &Server,
     socket: ClientSocket,
     mut request: AppendRequest,
 ) -> Result<Receipt, ApiError> {
     let name = match &request.producer {
-        Some(it) if it.sequence == 0 && !it.name.starts_with(TEMPORARY_PRODUCER_PREFIX) => {
-            it.name.clone()
-        }
+        Some(it) if !it.name.starts_with(TEMPORARY_PRODUCER_PREFIX) => it.name.clone(),
         _ => return Ok(server.node.append(request).await?),
     };
+    let mut cached_fence = server.fences.lock().get(&name).copied();
     let mut retry_count = 0;
     loop {
-        request.fence = (read_fences(server, socket, Some(name.clone()), None).await?).pop();
+        request.fence = cached_fence.take().filter(|_| !socket.is_closed());
+        if request.fence.is_none() {
+            let fence = read_fences(server, socket, Some(name.clone()), None).await?[0];
+            let mut cache = server.fences.lock();
+            if cache.len() == MAX_CACHED_FENCE_COUNT {
+                cache.clear();
+            }
+            cache.insert(name.clone(), fence);
+            request.fence = Some(fence);
+        }
         match server.node.append(request.clone()).await {
             Err(LogError::StaleFence) if retry_count < MAX_RETRY_COUNT => retry_count += 1,
             result => return Ok(result?),

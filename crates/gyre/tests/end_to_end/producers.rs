@@ -5,6 +5,7 @@ use std::net::TcpStream;
 
 use futures::{StreamExt, stream};
 use gyre_client::{Client, ClientConfig};
+use reqwest::Method;
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -102,6 +103,28 @@ fn abandoned_first_batch_creates_no_producer() {
     api.wait_until_healthy(3);
     api.complete_epoch();
     assert_eq!(get_next_sequence(&api), 0);
+}
+
+#[test]
+fn abandoned_later_batch_does_not_enter_the_recreated_producer() {
+    let cluster = Cluster::start(MANUAL_SEAL_JOB);
+    let (api, pid) = (cluster.get_api(1), cluster.get_pid(0));
+    let format_path = |index, sequence| format!("/v1/events?producer=p{index}&sequence={sequence}");
+    pause_process(pid);
+    for index in 0..30 {
+        let request_line = format!("POST {}", format_path(index, 1));
+        let mut stream = start_delayed_request(&cluster, &request_line);
+        stream.write_all(b"\n").unwrap();
+        drop(stream);
+        api.send_with_retries(Method::POST, &format_path(index, 0))
+            .expect_json();
+    }
+    send_signal(pid, libc::SIGCONT);
+    cluster.get_api(0).wait_until_healthy(3);
+    cluster.get_api(0).complete_epoch();
+    let list = api.get_with_retries("/v1/producers").expect_json();
+    let producers = list["producers"].as_array().unwrap().iter();
+    assert_eq!(producers.filter(|it| it["next_sequence"] == 1).count(), 30);
 }
 
 /// A known issue: while its connection is open, the late copy equals the first batch of a new sender.
