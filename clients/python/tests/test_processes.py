@@ -9,7 +9,7 @@ import pytest
 import gyre
 
 PREAMBLE = """
-import multiprocessing, os, signal, sys, time
+import multiprocessing, os, sys, threading, time
 import gyre
 
 client = gyre.Client(sys.argv[1])
@@ -41,6 +41,12 @@ def count_saved_events(client: gyre.Client) -> int:
     [
         "run_worker(lambda: queue_events(client.create_producer()))",
         "with client: queue_events(client.create_producer())",
+        "run_worker(lambda: threading.Timer(1, queue_events, [client.create_producer()]).start())",
+        """
+        producers = []
+        os.register_at_fork(after_in_child=lambda: producers.append(client.create_producer()))
+        run_worker(lambda: queue_events(producers[0]))
+        """,
     ],
 )
 def test_queue_is_saved_at_exit(client: gyre.Client, urls: list[str], program: str) -> None:

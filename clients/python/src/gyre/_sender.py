@@ -9,7 +9,8 @@ import sys
 import threading
 import traceback
 from collections.abc import Callable
-from multiprocessing.util import Finalize
+from multiprocessing import parent_process
+from multiprocessing.util import Finalize, register_after_fork
 from queue import Empty, SimpleQueue
 
 from gyre.errors import GyreError
@@ -52,11 +53,7 @@ class Sender:
         self._is_closed = False
         self._is_stopped = False
         threading.Thread(target=self._run_thread, name="gyre-producer", daemon=True).start()
-        senders: set[Sender] = set()
-        if _open_senders.setdefault(self._pid, senders) is senders:
-            # Unlike `atexit`, this also runs when a worker of `multiprocessing` ends.
-            Finalize(None, _close_at_exit, args=[senders], exitpriority=EXIT_PRIORITY)
-        _open_senders[self._pid].add(self)
+        _open_senders.setdefault(self._pid, set()).add(self)
 
     def enqueue(self, lines: bytes, cursor: str | None) -> None:
         """Queues `lines`, which stay in one batch. Blocks while a full batch is waiting."""
@@ -150,9 +147,12 @@ class Sender:
 _open_senders: dict[int, set[Sender]] = {}
 
 
-def _close_at_exit(senders: set[Sender]) -> None:
+def _close_at_exit() -> None:
+    # Some versions finalize a worker before they join its threads, which may still send events.
+    if parent_process() is not None and threading.main_thread().is_alive():
+        threading._shutdown()  # type: ignore[attr-defined]
     has_failed = False
-    for sender in senders.copy():
+    for sender in _open_senders.get(os.getpid(), set()).copy():
         try:
             sender.close()
         except BaseException:
@@ -165,3 +165,15 @@ def _close_at_exit(senders: set[Sender]) -> None:
             sys.stdout.flush()
         finally:
             os._exit(1)
+
+
+def _register_finalizer(*_: object) -> None:
+    """Unlike `atexit`, a finalizer also runs when a worker of `multiprocessing` ends."""
+    Finalize(None, _close_at_exit, exitpriority=EXIT_PRIORITY)
+
+
+# A finalizer is valid in one process, and a worker drops those from before its start.
+_register_finalizer()
+register_after_fork(_register_finalizer, _register_finalizer)
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_register_finalizer)
