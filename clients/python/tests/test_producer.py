@@ -96,3 +96,13 @@ def test_invalid_calls_queue_nothing(client: gyre.Client) -> None:
     with pytest.raises(ValueError, match="closed"):
         producer.send(Follow(1, 2))
     assert seal_events(client) == []
+
+
+@pytest.mark.xfail(reason="a known issue: a retry is recognized by its events alone", strict=True)
+def test_second_writer_with_equal_events_fails(client: gyre.Client) -> None:
+    second = client.create_producer("equal")
+    with client.create_producer("equal") as first:
+        first.send_atomically([], cursor="first")
+    second.send_atomically([], cursor="second")
+    with pytest.raises(gyre.ApiError, match="sequence_conflict"):
+        second.close()
