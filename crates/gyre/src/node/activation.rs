@@ -43,6 +43,11 @@ impl ActivationFile {
         compare_identity().unwrap_or(false)
     }
 
+    /// Returns whether the node of this data directory may start without hearing from other members.
+    pub fn permits_start(&self) -> bool {
+        self.is_missing() || self.is_valid()
+    }
+
     /// Durably stores the permission.
     pub fn grant_permission(&self) -> Result<()> {
         let temporary_path = self.0.with_added_extension("new");

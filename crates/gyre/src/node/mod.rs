@@ -73,7 +73,7 @@ pub struct NodeCommand {
     prepare: bool,
     /// Like --prepare, and let the node start without hearing from every other member. Use it only
     /// if the cluster is new or has no other member
-    #[arg(long, conflicts_with = "join")]
+    #[arg(long)]
     activate: bool,
     #[command(flatten)]
     join: join::JoinOptions,
@@ -124,6 +124,10 @@ impl NodeCommand {
         if !DataDirectory::is_initialized(&self.data_dir) {
             let bundle = self.bundle.as_deref().map(Bundle);
             if !self.join.members.is_empty() {
+                ensure!(
+                    !self.activate,
+                    "--activate with --join needs the data directory of a node that has already joined"
+                );
                 self.join
                     .join_cluster(
                         application,
@@ -196,7 +200,7 @@ impl NodeCommand {
             epoch_interval: Duration::ZERO,
             is_new_cluster: self.new_cluster,
             is_existing_cluster: self.existing_cluster && !self.new_cluster,
-            is_activated: activation.is_missing() || activation.is_valid(),
+            is_activated: activation.permits_start(),
             min_next_node_id: growth_record.as_ref().map_or(0, GrowthRecord::next_node_id),
             allow_plaintext_peers: server.is_insecure,
             ..apply_overrides(&self.runtime.overrides)?

@@ -93,6 +93,28 @@ fn bundle_activates_one_data_directory_and_a_copy_activates_none() {
     assert_eq!(outcomes, [false, true, false]);
 }
 
+/// A known issue: such a copy has the same files as the original at its upgrade.
+#[test]
+#[should_panic(expected = "the copy may start alone")]
+fn copy_of_a_data_directory_of_release_0_2_needs_activation() {
+    let directory = tempfile::tempdir().unwrap();
+    let [bundle_path, node_path, copy_path] =
+        ["bundle", "node", "copy"].map(|name| directory.path().join(name));
+    create_bundle(&bundle_path);
+    create_from_bundle(&node_path, &Bundle(&bundle_path), 0).unwrap();
+    fs::remove_file(node_path.join("activation")).unwrap();
+    for path in list_files(&node_path) {
+        let target = copy_path.join(path.strip_prefix(&node_path).unwrap());
+        fs::create_dir_all(target.parent().unwrap()).unwrap();
+        fs::copy(path, target).unwrap();
+    }
+    assert!(ActivationFile::in_data_directory(&node_path).permits_start());
+    assert!(
+        !ActivationFile::in_data_directory(&copy_path).permits_start(),
+        "the copy may start alone"
+    );
+}
+
 #[test]
 fn every_flipped_bit_of_a_bundle_or_a_data_directory_is_detected() {
     let directory = tempfile::tempdir().unwrap();
