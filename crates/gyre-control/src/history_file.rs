@@ -7,7 +7,7 @@ use gyre_service::control::build_initial_view;
 use gyre_service::{ClusterConfig, NodeHistory, NodeId};
 use gyre_storage::{FileFormat, FileSystem, is_corruption, read_atomic_file, write_atomic_file};
 
-use crate::view_file::load_view;
+use crate::view_file::load_view_file;
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYREHIST",
@@ -28,9 +28,12 @@ pub fn load_history(
     node: NodeId,
     cluster: &ClusterConfig,
 ) -> io::Result<NodeHistory> {
-    let view = load_view(file_system, cluster.cluster_id)?;
-    let view = view.unwrap_or_else(|| build_initial_view(cluster));
-    Ok(NodeHistory::new(node, load_history_id(file_system)?, &view))
+    let view_file = load_view_file(file_system, cluster.cluster_id)?;
+    // A node that starts from a view must not adopt another history than that view's.
+    let view_history_id = view_file.as_ref().and_then(|file| file.history_id);
+    let history_id = load_history_id(file_system)?.or(view_history_id);
+    let view = view_file.map_or_else(|| build_initial_view(cluster), |file| file.view);
+    Ok(NodeHistory::new(node, history_id, &view))
 }
 
 /// Returns the stored id. A corrupt file counts as none, since the write-ahead logs hold the id too.

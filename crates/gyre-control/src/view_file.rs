@@ -7,56 +7,99 @@ use gyre_service::ClusterId;
 use gyre_service::control::ClusterView;
 use gyre_storage::{FileFormat, FileSystem, is_corruption, read_atomic_file, write_atomic_file};
 
+use super::history_file::load_history_id;
 use super::metadata::release_0_1;
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYREVIEW",
-    version: 4,
+    version: 5,
 };
 const FILE_NAME: &str = "view";
 
-/// Stores `view` on the node's disk. A joining node calls this with the reply to its join.
+/// The contents of the file.
+pub(crate) struct ViewFile {
+    /// `None` if the node had none yet, or if release 0.1.0 or 0.2.0 wrote the file.
+    pub history_id: Option<u64>,
+    pub view: ClusterView,
+}
+
+/// Stores `view` on the disk of a node without a history id. A joining node calls this with the reply
+/// to its join.
 pub fn save_view(
     file_system: &dyn FileSystem,
     cluster_id: ClusterId,
     view: &ClusterView,
 ) -> io::Result<()> {
-    let bytes = postcard::to_vec(&(cluster_id, view)).map_err(io::Error::other)?;
+    write_view_file(file_system, cluster_id, None, view)
+}
+
+pub(crate) fn write_view_file(
+    file_system: &dyn FileSystem,
+    cluster_id: ClusterId,
+    history_id: Option<u64>,
+    view: &ClusterView,
+) -> io::Result<()> {
+    let bytes = postcard::to_vec(&(cluster_id, history_id, view)).map_err(io::Error::other)?;
     write_atomic_file(file_system, Path::new(FILE_NAME), FORMAT, &bytes)
 }
 
-/// Returns the stored view. A corrupt file, or one without `cluster_id`, counts as none, since any
-/// member can supply a view.
+/// Adds `history_id` to a stored view that has none.
+pub(crate) fn label_view(
+    file_system: &dyn FileSystem,
+    cluster_id: ClusterId,
+    history_id: u64,
+) -> io::Result<()> {
+    match load_view_file(file_system, cluster_id)? {
+        Some(file) if file.history_id.is_none() => {
+            write_view_file(file_system, cluster_id, Some(history_id), &file.view)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns the stored view. A file that is corrupt, lacks `cluster_id` or names another history than the
+/// node's counts as none, since any member can supply a view.
 pub fn load_view(
     file_system: &dyn FileSystem,
     cluster_id: ClusterId,
 ) -> io::Result<Option<ClusterView>> {
-    match read_atomic_file(file_system, Path::new(FILE_NAME), FORMAT) {
-        Ok(None) => Ok(None),
-        Ok(Some(bytes)) => {
-            match postcard::from_bytes::<(ClusterId, _)>(&bytes).map_err(io::Error::other)? {
-                (stored_id, view) if stored_id == cluster_id => Ok(Some(view)),
-                _ => {
-                    tracing::warn!("ignoring the stored view, which belongs to another cluster");
-                    Ok(None)
-                }
-            }
-        }
+    Ok(load_view_file(file_system, cluster_id)?.map(|file| file.view))
+}
+
+/// Like [`load_view`], with the view's history id.
+pub(crate) fn load_view_file(
+    file_system: &dyn FileSystem,
+    cluster_id: ClusterId,
+) -> io::Result<Option<ViewFile>> {
+    let read_version = |version| {
+        let format = FileFormat { version, ..FORMAT };
+        read_atomic_file(file_system, Path::new(FILE_NAME), format)
+    };
+    let (stored_cluster_id, history_id, view) = match read_version(FORMAT.version) {
+        Ok(None) => return Ok(None),
+        Ok(Some(bytes)) => postcard::from_bytes(&bytes).map_err(io::Error::other)?,
         Err(error) if is_corruption(&error) => {
             tracing::warn!(%error, "ignoring the stored view");
-            Ok(None)
+            return Ok(None);
         }
         Err(error) => {
-            let previous_format = FileFormat {
-                version: 3,
-                ..FORMAT
-            };
-            match read_atomic_file(file_system, Path::new(FILE_NAME), previous_format) {
-                Ok(Some(bytes)) => release_0_1::decode_view(&bytes).map(Some),
-                _ => Err(error),
+            if let Ok(Some(bytes)) = read_version(4) {
+                let (stored_id, view) = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
+                (stored_id, None::<u64>, view)
+            } else if let Ok(Some(bytes)) = read_version(3) {
+                (cluster_id, None, release_0_1::decode_view(&bytes)?)
+            } else {
+                return Err(error);
             }
         }
+    };
+    let is_other_history = (load_history_id(file_system)?.zip(history_id))
+        .is_some_and(|(own_id, stored_id)| own_id != stored_id);
+    if stored_cluster_id != cluster_id || is_other_history {
+        tracing::warn!("ignoring the stored view, which belongs to another cluster or history");
+        return Ok(None);
     }
+    Ok(Some(ViewFile { history_id, view }))
 }
 
 /// Returns whether a node that knows `left` would look for the cluster where `right` has it, and

@@ -116,6 +116,8 @@ impl RetainedHistory {
 pub struct NodeImporter {
     node: NodeId,
     view: Arc<ClusterView>,
+    /// The imported [`MetadataState::history_id`].
+    history_id: u64,
     partitions: GroupImporter,
     metadata: GroupImporter,
 }
@@ -123,7 +125,7 @@ pub struct NodeImporter {
 /// The summaries that have been imported so far.
 pub struct SummaryImporter {
     log: ImportedLog,
-    state: MetadataState,
+    pub(crate) state: MetadataState,
 }
 
 impl SummaryImporter {
@@ -143,7 +145,16 @@ impl NodeImporter {
         cluster: &ClusterConfig,
         history: &RetainedHistory,
     ) -> io::Result<Self> {
-        let file_system: Arc<dyn FileSystem> = Arc::new(OsFileSystem::new(data_directory)?);
+        let file_system = Arc::new(OsFileSystem::new(data_directory)?);
+        Self::create_in_file_system(file_system, node, cluster, history)
+    }
+
+    pub(crate) fn create_in_file_system(
+        file_system: Arc<dyn FileSystem>,
+        node: NodeId,
+        cluster: &ClusterConfig,
+        history: &RetainedHistory,
+    ) -> io::Result<Self> {
         let owner = NodeHistory::default().build_log_owner(node, cluster);
         let create_importer = |name: &str| {
             GroupImporter::create(
@@ -156,6 +167,11 @@ impl NodeImporter {
         Ok(Self {
             node,
             view: Arc::new(history.build_view(cluster)),
+            // All replicas must import the same state, and releases 0.1.0 and 0.2.0 import `cluster_id`.
+            history_id: match cluster.requires_file_owners {
+                true => 0,
+                false => cluster.cluster_id.0,
+            },
             partitions: create_importer(input::DIRECTORY)?,
             metadata: create_importer(DIRECTORY)?,
         })
@@ -185,6 +201,7 @@ impl NodeImporter {
             log: self.metadata.start_group(GROUP, false),
             state: MetadataState {
                 view: Some(Arc::clone(&self.view)),
+                history_id: self.history_id,
                 ..MetadataState::default()
             },
         })

@@ -138,6 +138,17 @@ impl MetadataReplica {
         self.was_sole_voter
     }
 
+    /// Returns whether the local log holds the join of `node`, applied or not.
+    pub fn has_logged_join(&self, node: NodeId) -> bool {
+        let includes_join = |command: &[u8]| match MetadataCommand::decode(command) {
+            Ok(MetadataCommand::ChangeView(delta)) => node.0 < delta.next_node_id,
+            _ => false,
+        };
+        let view = (self.groups.get_state(GROUP)).and_then(|state| state.view.as_ref());
+        view.is_some_and(|view| node.0 < view.next_node_id)
+            || (self.groups.read_unapplied_commands(GROUP).iter()).any(|it| includes_join(it))
+    }
+
     /// Returns whether the local replica has started as the only voter.
     pub fn is_sole_voter(&self) -> bool {
         (self.groups.get_status(GROUP))

@@ -174,6 +174,7 @@ impl SummaryTail {
 pub struct MetadataState {
     pub view: Option<Arc<ClusterView>>,
     /// 0 until a [`MetadataCommand::Initialize`], which follows the summaries of an imported log.
+    /// An import for a bundle of release 0.1.0 or 0.2.0 has the cluster id instead, and no such command.
     pub history_id: u64,
     pub summaries: SummaryTail,
 }

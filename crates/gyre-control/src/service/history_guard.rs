@@ -13,6 +13,7 @@ use super::ControlService;
 use crate::history_file::{
     DIVERGED_MARKER, OUTDATED_MARKER, create_marker, load_history_id, store_history_id,
 };
+use crate::view_file::label_view;
 
 /// A process that outlives its cluster stops reporting a leader within this many failure timeouts.
 const STALE_LEADER_IN_TIMEOUTS: u32 = 2;
@@ -59,6 +60,11 @@ impl HistoryGuard {
             )));
         }
         if !std::mem::replace(&mut self.is_stored, true) {
+            label_view(
+                &*context.file_system,
+                context.cluster.cluster_id,
+                history_id,
+            )?;
             store_history_id(&*context.file_system, history_id)?;
         }
         Ok(())
@@ -143,13 +149,15 @@ impl ControlService {
         if peer.0 < view.next_node_id {
             return Ok(false);
         }
-        // A sole voter has committed every join of its own history.
-        if self.replica.is_sole_voter() {
+        // A sole voter has committed every join of its own history. Only its log has all of them,
+        // because the `view` file may be corrupt or stale.
+        if self.replica.is_sole_voter() && !self.replica.has_logged_join(peer) {
             return Err(self.mark_diverged());
         }
         self.formation_guard.record_unknown_member(peer);
         Ok(self.replica.has_recovered_as_sole_voter()
-            && view.metadata_replicas == [self.context.node_id])
+            && view.metadata_replicas == [self.context.node_id]
+            && !self.replica.has_logged_join(peer))
     }
 
     /// Records that `peer` has the other `history_id`, and fails if that is the cluster's.

@@ -436,7 +436,10 @@ impl Service for ControlService {
         }
         self.report_state(now);
         let replica_deadline = self.poll_metadata_group(now, outbox)?;
-        if let Some(history_id) = self.replica.get_history_id() {
+        // An imported `history_id` does not show that the cluster has run.
+        if let Some(history_id) = self.replica.get_history_id()
+            && !self.replica.is_blank()
+        {
             (self.history_guard).check_history(&self.context, history_id)?;
         }
         (self.context.history).record_view(self.context.node_id, self.feed.view());

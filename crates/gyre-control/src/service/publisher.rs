@@ -8,7 +8,7 @@ use gyre_service::metrics::Metric;
 use gyre_service::{Epoch, Fatal, Notice, Outbox, ServiceContext};
 
 use crate::feed::MetadataFeed;
-use crate::view_file::{has_same_membership, save_view};
+use crate::view_file::{has_same_membership, write_view_file};
 
 pub(super) struct NoticePublisher {
     /// Whether a quorum has confirmed the feed since the process started.
@@ -109,7 +109,8 @@ impl NoticePublisher {
 
     fn store_view(&mut self, context: &ServiceContext, view: &Arc<ClusterView>) -> io::Result<()> {
         self.stored_view = Arc::clone(view);
-        match save_view(&*context.file_system, context.cluster.cluster_id, view) {
+        let (cluster_id, history_id) = (context.cluster.cluster_id, context.history.get_id());
+        match write_view_file(&*context.file_system, cluster_id, history_id, view) {
             // The older file still leads to the cluster as long as one of its members remains.
             Err(error) if error.kind() == io::ErrorKind::StorageFull => {
                 tracing::warn!(%error, "cannot store the view");

@@ -112,6 +112,27 @@ impl<S: StateMachine> Groups<S> {
         Ok(commands)
     }
 
+    /// Returns the commands that follow the applied ones, up to the first unreadable entry. They may be
+    /// uncommitted.
+    pub fn read_unapplied_commands(&self, group: GroupId) -> Vec<Bytes> {
+        let mut commands = Vec::new();
+        let Some(replica) = self.replicas.get(&group) else {
+            return commands;
+        };
+        let (log, mut index) = (replica.log(), replica.applied_index() + 1);
+        while index <= log.last_index()
+            && let Some(entries) = log.read_entries(index, log.last_index() + 1, 64 << 10)
+        {
+            for entry in entries {
+                if !entry.is_membership && !entry.data.is_empty() {
+                    commands.push(entry.data);
+                }
+                index += 1;
+            }
+        }
+        commands
+    }
+
     /// Returns the first retained, applied command for which `has_reached` returns `Some(true)`,
     /// with its index.
     ///

@@ -58,7 +58,7 @@ pub struct Cluster {
     clock_errors: BTreeMap<NodeId, i64>,
     /// Nodes that may stop with an error, each with that error once it has.
     pub expected_failures: BTreeMap<NodeId, Option<String>>,
-    config: Arc<ClusterConfig>,
+    pub config: Arc<ClusterConfig>,
     pub replies: BTreeMap<RequestId, ControlResult>,
     next_id: u64,
 }

@@ -9,6 +9,7 @@ mod random_faults;
 mod reads;
 mod removals;
 mod settings;
+mod stored_files;
 
 use std::time::Duration;
 
