@@ -4,6 +4,6 @@ An independent model tester of the clients found this regression of `bug-revoked
 
 - **Symptom:** with tokens and two lost metadata replicas, `gyre export` and `GET /v1/events` got 503, although the log and the workers were healthy.
 - **Cause:** only a read with `allow_stale=true` skips the confirmation of its token. Neither that route nor the command line had the parameter.
-- **Fix:** `GET /v1/events` accepts `allow_stale`. `gyre query` has `--allow-stale`, through `Client::with_stale_reads`.
+- **Fix:** `GET /v1/events` accepts `allow_stale`. `gyre export` and `gyre query` have `--allow-stale`, through `Client::with_stale_reads`.
 - **Test:** `node_without_a_metadata_quorum_refuses_writes_and_answers_stale_reads`.
 - **Cost:** a node that is cut off shows its events to a token whose revocation it has missed, as it does its results.

@@ -33,6 +33,9 @@ pub struct ExportArgs {
     /// File to create once the export is whole [default: standard output]
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
+    /// Read what the node knows, even without a metadata quorum; latest may lag
+    #[arg(long)]
+    allow_stale: bool,
     #[command(flatten)]
     connection: ConnectionArgs,
 }
@@ -60,6 +63,7 @@ impl std::error::Error for TruncationError {}
 impl ExportArgs {
     pub(super) async fn run(self) -> Result<()> {
         let client = self.connection.connect()?.pin_history();
+        let client = client.with_stale_reads(self.allow_stale);
         let Some(path) = &self.output else {
             return self.write_export(&client, &mut io::stdout()).await;
         };
