@@ -24,6 +24,8 @@ mod readers;
 mod rebuilds;
 #[cfg(test)]
 mod recomputations;
+#[cfg(test)]
+mod removals;
 mod scale_test;
 mod scenario;
 mod schedule;

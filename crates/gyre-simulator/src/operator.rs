@@ -9,10 +9,10 @@ use gyre_service::control::{
 };
 use gyre_storage::SimulatedFileSystem;
 
-use crate::Violation;
 use crate::checker::describe_view;
 use crate::handle::WorldHandle;
 use crate::world::{MachineIndex, Shutdown, describe_node};
+use crate::{Profile, Violation};
 
 /// The virtual time within which every expected condition must come about.
 pub const LIVENESS_TIMEOUT: Duration = Duration::from_secs(90);
@@ -82,6 +82,8 @@ pub async fn wait_for_health(handle: &WorldHandle) -> Result<(), Violation> {
         Ok((now - *healthy_since.get_or_insert(now) >= STABLE_DURATION).then_some(()))
     })
     .await?;
+    let now = handle.now();
+    handle.world().last_healthy_time = now;
     wait_for_progress(handle).await
 }
 
@@ -130,7 +132,7 @@ pub async fn replace_node(handle: &WorldHandle, machine: MachineIndex) -> Result
     };
     let (node_id, view) = wait_until(handle, "a join", async || {
         Ok(
-            match administer_removal(handle, machine, command.clone()).await {
+            match administer_removal(handle, machine, command.clone()).await? {
                 Ok(ControlReply::Applied {
                     node: Some(node_id),
                     view,
@@ -181,26 +183,47 @@ pub async fn remove_node(handle: &WorldHandle, machine: MachineIndex) -> Result<
     handle.world().removed_nodes.insert(node_id);
     let command = AdminCommand::Remove(node_id);
     wait_until(handle, "a removal", async || {
-        let result = administer_removal(handle, machine, command.clone()).await;
+        let result = administer_removal(handle, machine, command.clone()).await?;
         Ok(result.ok().map(drop))
     })
     .await
 }
 
-/// Sends `command`, which removes the node of `machine`, and confirms the removal if that is required.
+/// Sends `command`, which removes the node of `machine`.
 ///
-/// Unlike the cluster, the operator knows that no other disk has lost data.
+/// A refusal is overridden only if another node has restarted since the cluster was healthy: unlike
+/// the cluster, the operator knows that its disk is intact. Any other refusal must end with the
+/// overlapping faults that caused it.
+///
+/// # Errors
+///
+/// Fails if a confirmation is required although `machine` is the only failure.
 async fn administer_removal(
     handle: &WorldHandle,
     machine: MachineIndex,
     command: AdminCommand,
-) -> ControlResult {
+) -> Result<ControlResult, Violation> {
     let result = administer(handle, command).await;
-    if let Err(ControlError::ConfirmationRequired(_)) = result {
+    let Err(ControlError::ConfirmationRequired(reason)) = &result else {
+        return Ok(result);
+    };
+    let start_times: Vec<_> = (handle.world().machines.iter().enumerate())
+        .filter(|&(index, _)| index != machine)
+        .map(|(_, other)| other.process.as_ref().map(|process| process.start_time))
+        .collect();
+    let last_healthy_time = Some(handle.world().last_healthy_time);
+    if start_times.iter().any(|&time| time > last_healthy_time) {
         let node_id = handle.world().machines[machine].node_id;
-        administer(handle, AdminCommand::ForceRemove(node_id)).await?;
+        // The caller repeats `command` until it succeeds.
+        _ = administer(handle, AdminCommand::ForceRemove(node_id)).await;
+    } else if handle.world().scenario.profile != Profile::Overlapping
+        && start_times.iter().all(Option::is_some)
+    {
+        return Err(Violation::WrongStatus(format!(
+            "machine {machine} is the only failure, but its removal requires confirmation: {reason}"
+        )));
     }
-    result
+    Ok(result)
 }
 
 /// Deletes the history before a random complete epoch.

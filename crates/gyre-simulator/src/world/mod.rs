@@ -71,6 +71,8 @@ pub struct World {
     pub has_damaged_disk: bool,
     /// The nodes whose removal the operator has requested.
     pub removed_nodes: BTreeSet<NodeId>,
+    /// The last time at which the operator found the cluster healthy.
+    pub last_healthy_time: Duration,
     /// The time until which producers send nothing.
     pub idle_until: Duration,
     /// The machine whose wall clock is wrong, and the error in microseconds.
@@ -130,6 +132,7 @@ impl World {
             traffic: None,
             has_damaged_disk: false,
             removed_nodes: BTreeSet::new(),
+            last_healthy_time: Duration::ZERO,
             idle_until: Duration::ZERO,
             wrong_clock: None,
             misconfigured_machine: None,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gyre_service::NodeId;
-use gyre_service::control::{AdminCommand, ControlReply, ControlRequest};
+use gyre_service::control::{AdminCommand, ControlError, ControlReply, ControlRequest};
 use gyre_storage::SimulatedFileSystem;
 
 use super::cluster::{Cluster, build_summary};
@@ -193,30 +193,65 @@ fn isolated_initial_replicas_of_a_declared_cluster_wait_for_it() {
     assert_eq!(cluster.processes.len(), 6);
 }
 
+/// Asserts that `command`, which removes the other of two members, is refused and has no effect.
+#[track_caller]
+fn assert_confirmation_is_required(cluster: &mut Cluster, survivor: NodeId, command: AdminCommand) {
+    let result = cluster.call(survivor, ControlRequest::Administer(command));
+    assert!(
+        matches!(result, Err(ControlError::ConfirmationRequired(_))),
+        "{result:?}"
+    );
+    cluster.run_for(OUTAGE);
+    assert_eq!(cluster.find_leader(), None);
+}
+
 #[test]
 fn lost_one_of_two_nodes_can_be_removed_or_replaced() {
-    for (is_replaced, is_restarted) in [(false, false), (false, true), (true, false), (true, true)]
-    {
-        let mut cluster = Cluster::start(2);
-        complete_epochs(&mut cluster, 1..2, 1);
-        cluster.cut_power(INITIAL_MEMBER);
-        if is_restarted {
+    #[derive(Clone, Copy, PartialEq)]
+    enum Restart {
+        Never,
+        BeforeLoss,
+        AfterLoss,
+    }
+    const SURVIVOR: NodeId = NodeId(1);
+    const LOST_ADDRESS: &str = "host-0:7500";
+
+    for restart in [Restart::Never, Restart::BeforeLoss, Restart::AfterLoss] {
+        for is_replaced in [false, true] {
+            let mut cluster = Cluster::start(2);
+            complete_epochs(&mut cluster, 1..2, 1);
+            if restart == Restart::BeforeLoss {
+                restart_cluster(&mut cluster);
+                cluster.run_for(OUTAGE);
+            }
+            cluster.cut_power(INITIAL_MEMBER);
+            if restart == Restart::AfterLoss {
+                restart_cluster(&mut cluster);
+                cluster.run_for(OUTAGE);
+                let command = match is_replaced {
+                    true => AdminCommand::Join {
+                        join_token: u64::MAX,
+                        peer_address: LOST_ADDRESS.to_owned(),
+                        http_address: String::new(),
+                        is_spare: false,
+                        zone: None,
+                    },
+                    false => AdminCommand::Remove(INITIAL_MEMBER),
+                };
+                assert_confirmation_is_required(&mut cluster, SURVIVOR, command);
+                let request = ControlRequest::Administer(AdminCommand::ForceRemove(INITIAL_MEMBER));
+                cluster.call(SURVIVOR, request).unwrap();
+            }
+            if is_replaced {
+                cluster.join_node(SURVIVOR, LOST_ADDRESS);
+            } else {
+                cluster.run_for(OUTAGE);
+                remove_node(&mut cluster, SURVIVOR, INITIAL_MEMBER);
+            }
+            assert_single_history(&mut cluster);
             restart_cluster(&mut cluster);
-            cluster.run_for(OUTAGE);
-            let request = ControlRequest::Administer(AdminCommand::Remove(INITIAL_MEMBER));
-            cluster.call(NodeId(1), request).unwrap_err();
-            let request = ControlRequest::Administer(AdminCommand::ForceRemove(INITIAL_MEMBER));
-            cluster.call(NodeId(1), request).unwrap();
+            assert_single_history(&mut cluster);
         }
-        if is_replaced {
-            cluster.join_node(NodeId(1), "host-0:7500");
-        } else {
-            cluster.run_for(OUTAGE);
-            remove_node(&mut cluster, NodeId(1), INITIAL_MEMBER);
-        }
-        assert_single_history(&mut cluster);
-        restart_cluster(&mut cluster);
-        assert_single_history(&mut cluster);
     }
 }
 
