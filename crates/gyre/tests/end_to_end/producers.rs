@@ -52,14 +52,14 @@ fn full_partition_refuses_a_named_load_before_it_saves_anything() {
 const FIRST_BATCH_PATH: &str = "/v1/events?producer=source&sequence=0";
 
 /// Sends a request to node 0 without its last byte, which holds it back as a slow network would.
-fn start_delayed_request(cluster: &Cluster, request_line: &str) -> TcpStream {
+pub fn start_delayed_request(cluster: &Cluster, request_line: &str) -> TcpStream {
     let mut stream = TcpStream::connect(cluster.ports.get_address(0)).unwrap();
     let header = format!("{request_line} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r");
     stream.write_all(header.as_bytes()).unwrap();
     stream
 }
 
-fn finish_delayed_request(mut stream: TcpStream) -> String {
+pub fn finish_delayed_request(mut stream: TcpStream) -> String {
     stream.write_all(b"\n").unwrap();
     std::io::read_to_string(stream).unwrap()
 }

@@ -181,3 +181,20 @@ fn node_without_a_metadata_quorum_refuses_writes_and_answers_stale_reads() {
     assert_eq!(api.get("/v1/status").expect_json()["has_quorum"], false);
     api.get("/metrics").expect_text();
 }
+
+/// A known issue: the status needs no quorum, so the node checks only its own list of tokens.
+#[test]
+#[should_panic(expected = "the revoked token has read the status")]
+fn isolated_node_refuses_its_status_to_a_revoked_token() {
+    let (mut deployment, apis) = start_nodes();
+    let revoked_api = apis[0].with_token(REVOKED_TOKEN);
+    revoked_api.get_with_retries("/v1/tokens").expect_json();
+    // A paused node could receive the revocation from its socket buffers.
+    deployment.kill_node(0);
+    revoke_token(&apis[1]);
+    (1..3).for_each(|index| deployment.kill_node(index));
+    deployment.start_node(0);
+    apis[0].get_with_retries("/v1/status").expect_json();
+    let reply = revoked_api.get("/v1/status");
+    assert_ne!(reply.status, 200, "the revoked token has read the status");
+}
