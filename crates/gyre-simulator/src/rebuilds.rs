@@ -168,12 +168,14 @@ async fn read_from_rebuild(
 
 #[cfg(test)]
 mod tests {
+    use std::num::NonZero;
     use std::time::Duration;
 
     use super::*;
     use crate::deployments::tests::run_script;
     use crate::faults::record_fault;
     use crate::world::Shutdown;
+    use crate::{Scenario, run_alongside, run_world, writers};
 
     #[test]
     fn rebuilds_leave_no_gap_in_completions() {
@@ -217,5 +219,49 @@ mod tests {
                 wait_for_pin(handle, epoch).await
             });
         }
+    }
+
+    /// Writes 600 epochs, and expects a rebuild of the last one within 10 s of virtual time.
+    fn rebuild_long_history(part_bytes: Option<NonZero<usize>>) {
+        let (node_count, epoch) = (3, 600);
+        let mut scenario = Scenario {
+            part_bytes,
+            account_count: 8,
+            network_delay: Duration::from_millis(10),
+            ..Scenario::for_scale_test(0, node_count, node_count)
+        };
+        scenario.job.epochs.interval_ms = 100;
+        scenario.job.trending.window_epochs = 4;
+        let report = run_world(&scenario, async move |handle| {
+            (0..node_count).for_each(|machine| handle.world().start_process(machine));
+            writers::load_initial_graph(&handle).await?;
+            let is_complete =
+                async || Ok((handle.world().checker.announced_epoch >= Some(epoch)).then_some(()));
+            run_alongside(
+                writers::run_producer(&handle, "first"),
+                wait_until(&handle, "the epoch to pin", is_complete),
+            )
+            .await?;
+            administer(&handle, AdminCommand::Pin(epoch)).await.unwrap();
+            let start_time = handle.now();
+            wait_for_pin(&handle, epoch).await?;
+            let duration = handle.now() - start_time;
+            println!("with part_bytes {part_bytes:?}, the rebuild takes {duration:?}");
+            assert!(duration.as_secs() < 10, "the rebuild took {duration:?}");
+            Ok(())
+        });
+        assert!(report.violation.is_none(), "{report}");
+    }
+
+    #[test]
+    fn rebuild_of_many_epochs_per_step_finishes_within_the_timeout() {
+        rebuild_long_history(None);
+    }
+
+    /// Steps do not overlap as live epochs do, so each costs the latency of all its rounds.
+    #[test]
+    #[should_panic(expected = "the rebuild took")]
+    fn rebuild_of_one_epoch_per_step_finishes_within_the_timeout() {
+        rebuild_long_history(NonZero::new(8));
     }
 }

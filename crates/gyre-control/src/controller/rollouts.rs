@@ -538,6 +538,14 @@ mod tests {
         assert_eq!(find_abort_second(|it| u64::from(it % 400 == 0)), Some(800));
     }
 
+    /// Any reduction of the lag restarts the timeout, even one that only undoes the previous increase.
+    #[test]
+    #[should_panic(expected = "the candidate was never aborted")]
+    fn candidate_whose_lag_only_oscillates_is_aborted() {
+        let get_rate = |second| if (second - 1) / 300 % 2 == 0 { 9 } else { 11 };
+        find_abort_second(get_rate).expect("the candidate was never aborted");
+    }
+
     #[test]
     fn outage_does_not_abort_a_candidate_that_is_otherwise_fast_enough() {
         for start in (0..700).step_by(7) {
