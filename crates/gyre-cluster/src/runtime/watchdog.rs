@@ -141,4 +141,23 @@ mod tests {
         });
         assert_eq!(watchdog.list_stuck_services(), []);
     }
+
+    /// A known issue: the watchdog counts any processor time as progress.
+    #[test]
+    #[should_panic(expected = "the spinning thread is not detected")]
+    fn thread_that_spins_without_progress_is_stuck() {
+        let (watchdog, service) = (Watchdog::default(), ServiceId::worker(0, 0));
+        watchdog.monitor_service(service, &create_mailbox(true), || {
+            let clock = ThreadClock::for_current_thread();
+            for _ in 0..10 * STUCK_SAMPLE_COUNT {
+                let start_time = clock.read_cpu_time().unwrap();
+                while clock.read_cpu_time() == Some(start_time) {
+                    std::hint::spin_loop();
+                }
+                watchdog.sample_threads();
+            }
+            let services = watchdog.list_stuck_services();
+            assert_eq!(services, [service], "the spinning thread is not detected");
+        });
+    }
 }

@@ -28,6 +28,10 @@ enum Event {
     Full,
     /// Allocates 300 MiB at once.
     Allocate,
+    /// Keeps the process id in the operator's state, and sends no record.
+    StoreProcessId,
+    /// Publishes the process id that the same worker has stored.
+    PublishStoredProcessId,
 }
 
 fn build(events: Stream<Event>, job: &mut JobBuilder) {
@@ -76,6 +80,7 @@ fn trigger_faults(events: &Stream<Event>) -> Stream<((u32, u32), i64)> {
     let mut builder = events.scope().new_operator("faults");
     let input = builder.new_input(events);
     let (output, process_ids) = builder.new_output();
+    let mut stored_process_id = 0;
     builder.build(move |context: &mut Context| {
         for event in input.take(context) {
             match event {
@@ -83,6 +88,8 @@ fn trigger_faults(events: &Stream<Event>) -> Stream<((u32, u32), i64)> {
                 Event::ProcessId => {
                     (0..32).for_each(|key| output.send(((key, std::process::id()), 1)))
                 }
+                Event::StoreProcessId => stored_process_id = std::process::id(),
+                Event::PublishStoredProcessId => output.send(((0, stored_process_id), 1)),
                 Event::Poison => assert!(Path::new("fixed").exists(), "the event is poison"),
                 Event::Hang => block_forever(),
                 Event::Allocate => drop(std::hint::black_box(vec![0_u8; 300 << 20])),

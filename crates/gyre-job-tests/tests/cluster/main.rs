@@ -6,6 +6,7 @@ mod failures;
 mod history;
 mod identity;
 mod kafka;
+mod known_issues;
 mod pruned_input;
 mod rank_units;
 mod results;

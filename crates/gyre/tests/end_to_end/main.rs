@@ -18,6 +18,7 @@ mod hostile;
 mod input;
 #[cfg(feature = "kafka")]
 mod kafka;
+mod known_issues;
 mod limits;
 mod lost_checkpoints;
 mod lost_disks;
