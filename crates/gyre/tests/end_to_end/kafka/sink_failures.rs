@@ -118,3 +118,35 @@ fn row_above_the_limit_of_the_topic_stops_the_sink_with_the_remedy() {
     expect_failure(sink, "raise the topic's max.message.bytes");
     assert_eq!(list_epochs(&broker), [0]);
 }
+
+/// Completes one epoch while `broker` is down, and keeps it down for 4 s more.
+fn complete_epoch_during_outage(cluster: &Cluster, broker: &FakeBroker) {
+    broker.lock_state().is_down = true;
+    cluster.get_api(0).complete_epochs(1);
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    broker.lock_state().is_down = false;
+}
+
+#[test]
+fn message_timeout_follows_the_transaction_timeout() {
+    // librdkafka refuses a `message.timeout.ms` above `transaction.timeout.ms`.
+    let (cluster, broker, _sink) = start_sink("-X transaction.timeout.ms=59000");
+    complete_epoch_during_outage(&cluster, &broker);
+    wait_for_epoch(&broker, 1);
+    assert_eq!(list_epochs(&broker), [0, 1]);
+}
+
+#[test]
+#[should_panic(expected = "the sink cannot get a new producer epoch")]
+fn sink_continues_after_a_message_timeout_before_kafka_2_5() {
+    let (cluster, broker, mut sink) = start_sink("-X message.timeout.ms=10000");
+    broker.lock_state().is_down = true;
+    cluster.get_api(0).complete_epochs(1);
+    sink.wait_for_output("retrying");
+    broker.lock_state().is_down = false;
+    wait_until("epoch 1", || {
+        let has_failed = sink.get_output().contains("KIP-360");
+        assert!(!has_failed, "the sink cannot get a new producer epoch");
+        list_epochs(&broker) == [0, 1]
+    });
+}

@@ -67,7 +67,12 @@ impl BrokerState {
             Some(limit) if values.any(|value| value.len() > limit) => {
                 ResponseError::MessageTooLarge.code()
             }
-            _ => self.get_error_code(records[0].producer_epoch),
+            _ => match self.get_error_code(records[0].producer_epoch) {
+                0 if records[0].sequence > self.transactions.next_sequence => {
+                    ResponseError::OutOfOrderSequenceNumber.code()
+                }
+                error_code => error_code,
+            },
         };
         let log = &mut self.partitions[0];
         let partition = PartitionProduceResponse::default()
