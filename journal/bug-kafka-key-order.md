@@ -14,7 +14,11 @@ Merging every first run for 7 minutes was rejected: a topic without keys would l
 
 **Cost.** None of it was timed. A check sends one request per broker and waits for the slowest; a hung broker delays it once by 3 s. A new keyed
 topic is merged, by shard 0 alone, for its first 7 minutes. With `interval_ms = 0`, the end of a merge seals an epoch, or waits for a seal if the
-token may not. The merge cursor has the optional field `deferred_until`.
+token may not. The merge cursor has the optional field `deferred_until`. [A later fix](bug-kafka-unmoved-keys-wait-for-seal.md) removed that seal.
+
+An independent model tester then timed the removal of the limit (`spread-key-saves-one-record-per-epoch`). Of 3,000 records with 2 keys, spread round-robin
+over 3 partitions, a debug build copied 1,088 in 60 s; 0.2.0 copied all in 2 s. Exact order needs one epoch per move, so the cost stays. `--ignore-keys` avoids it.
+The manual says so, and the bridge warns at the first move and at every hundredth.
 
 **No fix is possible** for timestamps that are not in the order of production. Producing record A to partition 1 and then B to partition 0 leaves the same
 logs as producing B and then A, so no reader can order both histories correctly. `message.timestamp.type=LogAppendTime` avoids it.

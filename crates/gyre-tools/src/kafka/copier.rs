@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::try_join_all;
+use gyre_model::Epoch;
 use jiff::Timestamp;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval};
@@ -59,7 +60,9 @@ pub(super) struct Copier<'a> {
     merge_deadline: Option<Timestamp>,
     /// See [`MergeConfig::drops_later_records`]. Copying then ends with the merge.
     drops_later_records: bool,
-    /// Whether a record with a key must not be saved without `merger`.
+    /// The last epoch of the finished merge. While it is set, `merger` remains to detect moved keys.
+    unsealed_epoch: Option<Epoch>,
+    /// Whether a record with a key must not be saved unless `merger` orders it.
     has_deferred_merge: bool,
     outcome: CopyOutcome,
     writers: Writers,
@@ -103,6 +106,7 @@ impl<'a> Copier<'a> {
         let writers = (0..).zip(writers).filter(|&(index, _)| is_copied(index));
         let mut writers =
             Writers::spawn(Arc::clone(&destination), writers.collect(), partition_count);
+        writers.set_required_epoch(plan.last_merged_epoch.filter(|_| !args.ignore_keys));
         if has_read_records && merge.is_some_and(|merge| merge.needs_barrier) {
             // No writer can have stopped, because none has received a record.
             writers.pass_barrier().await?;
@@ -130,6 +134,7 @@ impl<'a> Copier<'a> {
             merge_deadline: merge.map(|merge| merge.deadline),
             drops_later_records: config.drops_later_records,
             has_deferred_merge: plan.has_deferred_merge && !args.ignore_keys,
+            unsealed_epoch: None,
             outcome: CopyOutcome::Finished,
             writers,
         };
@@ -145,8 +150,9 @@ impl<'a> Copier<'a> {
         let mut discovery = JoinSet::new();
         let destination = Arc::clone(&self.destination);
         discovery.spawn(wait_for_more_partitions(destination, self.partition_count));
+        let mut merge_discovery = JoinSet::new();
         if self.has_deferred_merge && !self.args.until_end {
-            discovery.spawn(wait_for_deferred_merge(Arc::clone(&self.destination)));
+            merge_discovery.spawn(wait_for_deferred_merge(Arc::clone(&self.destination)));
         }
         let [mut end_offsets_timer, mut stall_timer, mut scheduler_timer] = [
             END_OFFSETS_INTERVAL,
@@ -160,7 +166,8 @@ impl<'a> Copier<'a> {
         while self.forward_records().await?.is_continue() {
             self.writers.flush_records().await?;
             let merger = self.merger.as_ref();
-            if self.args.until_end && merger.is_none() && self.reader.has_reached_end() {
+            let is_merging = merger.is_some() && self.unsealed_epoch.is_none();
+            if self.args.until_end && !is_merging && self.reader.has_reached_end() {
                 break;
             }
             let idle_since = Instant::now();
@@ -174,6 +181,10 @@ impl<'a> Copier<'a> {
                     result??;
                     break;
                 }
+                Some(result) = merge_discovery.join_next(), if self.has_deferred_merge => {
+                    result??;
+                    break;
+                }
                 _ = end_offsets_timer.tick(), if merger.is_some_and(RecordMerger::needs_end_offsets) => {
                     self.refresh_end_offsets().await?;
                 }
@@ -184,6 +195,12 @@ impl<'a> Copier<'a> {
                     // A merge that lags must not extend to the records that follow its deadline.
                     if self.has_merge_deadline_passed() && !merger.is_some_and(RecordMerger::are_end_offsets_final) {
                         self.refresh_end_offsets().await?;
+                    }
+                    if let Some(epoch) = self.unsealed_epoch
+                        && !self.has_deferred_merge
+                        && self.writers.is_epoch_sealed(epoch).await?
+                    {
+                        self.unsealed_epoch = None;
                     }
                     // A slow check must leave time for the consumer's events.
                     stall_timer.reset();
@@ -239,10 +256,24 @@ impl<'a> Copier<'a> {
             }
             return Ok(ControlFlow::Continue(()));
         };
-        loop {
-            for (index, record) in self.reader.drain_records() {
-                merger.push_record(index, record);
+        let mut has_unordered_key = false;
+        for (index, record) in self.reader.drain_records() {
+            has_unordered_key |=
+                record.key.is_some() && !merger.orders_offset(index, record.offset);
+            merger.push_record(index, record);
+        }
+        if self.has_deferred_merge && has_unordered_key {
+            let deadline = begin_deferred_merge(&self.destination).await?;
+            if self.args.until_end {
+                self.outcome = CopyOutcome::MergeRequired;
+                return Ok(ControlFlow::Break(()));
             }
+            // `merger` has the keys of all unsealed records, so it continues without a barrier.
+            self.merge_deadline = Some(deadline);
+            (self.has_deferred_merge, self.unsealed_epoch) = (false, None);
+            self.refresh_end_offsets().await?;
+        }
+        while let Some(merger) = &mut self.merger {
             match merger.take_step() {
                 MergeStep::Save(index, record) => self.writers.queue_record(index, record).await?,
                 MergeStep::Barrier if self.writers.pass_barrier().await? => {}
@@ -255,25 +286,46 @@ impl<'a> Copier<'a> {
                 MergeStep::Finish => break,
             }
         }
+        self.complete_merge().await
+    }
+
+    /// Handles [`MergeStep::Finish`]. It breaks if no further record may be saved.
+    async fn complete_merge(&mut self) -> Result<ControlFlow<()>> {
         if self.drops_later_records {
             return Ok(ControlFlow::Break(()));
         }
-        // A deferred merge begins with its own barrier.
-        let has_movable_keys = merger.has_movable_keys() && !self.has_deferred_merge;
-        self.merger = None;
-        let Some(deadline) = self.merge_deadline else {
-            return Ok(ControlFlow::Continue(()));
-        };
-        // Unmerged records, of any shard or after a restart, must not overtake the merged ones.
-        let is_sharded = self.args.shard != Shard::WHOLE;
-        if (is_sharded || has_movable_keys) && !self.writers.pass_barrier().await? {
-            return Ok(ControlFlow::Break(()));
+        if let Some(deadline) = self.merge_deadline.take() {
+            // Unmerged records, of any shard or after a restart, must not overtake the merged ones.
+            let is_sharded = self.args.shard != Shard::WHOLE;
+            if is_sharded {
+                if !self.writers.pass_barrier().await? {
+                    return Ok(ControlFlow::Break(()));
+                }
+            } else if (self.merger.as_ref()).is_some_and(RecordMerger::has_movable_keys) {
+                self.unsealed_epoch = self.writers.wait_until_saved().await?;
+                if self.unsealed_epoch.is_none() {
+                    return Ok(ControlFlow::Break(()));
+                }
+            }
+            if let Some(merger) = self.merger.as_mut().filter(|_| !self.has_deferred_merge) {
+                merger.stop_adding_keys();
+            }
+            let last_epoch = self.unsealed_epoch;
+            finish_merge(
+                &self.destination,
+                self.partition_count,
+                deadline,
+                last_epoch,
+            )
+            .await?;
+            if is_sharded && !self.args.until_end {
+                return Ok(ControlFlow::Break(()));
+            }
         }
-        finish_merge(&self.destination, self.partition_count, deadline).await?;
-        Ok(match is_sharded && !self.args.until_end {
-            true => ControlFlow::Break(()),
-            false => ControlFlow::Continue(()),
-        })
+        if self.unsealed_epoch.is_none() {
+            self.merger = None;
+        }
+        Ok(ControlFlow::Continue(()))
     }
 }
 

@@ -17,7 +17,7 @@ use super::messages::print_warning;
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// The records for which an empty queue keeps memory.
 const IDLE_QUEUE_CAPACITY: usize = 64;
-/// This many barriers for moved keys suggest that keys do not determine partitions.
+/// The warning about moved keys is printed at the first barrier, and then once in this many.
 const WARNING_MOVE_COUNT: u64 = 100;
 
 /// What the caller must do next.
@@ -68,6 +68,8 @@ pub(super) struct RecordMerger {
     has_pausing_changed: bool,
     /// The partition of each key hash since the last barrier.
     key_partitions: HashMap<u64, i32>,
+    /// Whether `key_partitions` accepts new keys.
+    adds_keys: bool,
     /// The number of barriers that moved keys have caused.
     move_count: u64,
 }
@@ -88,6 +90,7 @@ impl RecordMerger {
             are_end_offsets_final: false,
             has_pausing_changed: false,
             key_partitions: HashMap::new(),
+            adds_keys: true,
             move_count: 0,
         }
     }
@@ -141,6 +144,17 @@ impl RecordMerger {
         self.queues.len() > 1 && !self.key_partitions.is_empty()
     }
 
+    /// Returns whether the record at `offset` of `partition` is merged with all earlier records.
+    pub fn orders_offset(&self, partition: i32, offset: i64) -> bool {
+        !self.config.ignores_keys
+            && (!self.are_end_offsets_final || offset < self.queues[partition as usize].end_offset)
+    }
+
+    /// Limits barriers to the keys that are already remembered. Call it once no key can move again.
+    pub fn stop_adding_keys(&mut self) {
+        self.adds_keys = false;
+    }
+
     pub fn are_end_offsets_final(&self) -> bool {
         self.are_end_offsets_final
     }
@@ -191,14 +205,17 @@ impl RecordMerger {
         let Some(hash) = key.map(xxh3_64) else {
             return false;
         };
+        if !self.adds_keys {
+            return (self.key_partitions.get(&hash)).is_some_and(|&previous| previous != partition);
+        }
         let previous_partition = self.key_partitions.insert(hash, partition);
         if previous_partition.is_none_or(|previous| previous == partition) {
             return self.key_partitions.len() > self.config.max_key_count;
         }
         self.move_count += 1;
-        if self.move_count == WARNING_MOVE_COUNT {
+        if self.move_count == 1 || self.move_count.is_multiple_of(WARNING_MOVE_COUNT) {
             print_warning(
-                "keys keep changing their partition, and each change waits for a seal; pass --ignore-keys if keys do not determine partitions",
+                "a key has changed its partition, and each change waits for a seal, which can limit the merge to one record per epoch; pass --ignore-keys if keys do not determine partitions",
             );
         }
         true

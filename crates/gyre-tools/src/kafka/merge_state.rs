@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use gyre_client::{EventBatch, Producer};
+use gyre_model::Epoch;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,9 @@ struct MergeState {
     /// unmerged. A first run sets it if producers may not know all partitions yet.
     #[serde(skip_serializing_if = "Option::is_none")]
     deferred_until: Option<Timestamp>,
+    /// The epoch that was open when a merge of keyed records finished without a barrier.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    last_merged_epoch: Option<Epoch>,
 }
 
 impl MergeState {
@@ -51,6 +55,8 @@ pub(super) struct MergePlan {
     pub pending: Option<PendingMerge>,
     /// Whether a record with a key needs [`begin_deferred_merge`] once `pending` has finished.
     pub has_deferred_merge: bool,
+    /// The epoch that must be sealed before a record with a key is saved.
+    pub last_merged_epoch: Option<Epoch>,
 }
 
 /// Saves and returns the merges that `partition_count` partitions need.
@@ -82,11 +88,13 @@ pub(super) async fn begin_merge(
             partition_count,
             merge_until: Some(now),
             deferred_until: may_have_grown.then_some(transition_end),
+            last_merged_epoch: None,
         }),
         _ => Some(MergeState {
             partition_count,
             merge_until: Some(transition_end),
             deferred_until: None,
+            last_merged_epoch: None,
         }),
     });
     let state = state.await?;
@@ -97,6 +105,7 @@ pub(super) async fn begin_merge(
             needs_barrier: !is_first_run,
         }),
         has_deferred_merge: state.is_some_and(|state| state.deferred_until.is_some()),
+        last_merged_epoch: state.and_then(|state| state.last_merged_epoch),
     })
 }
 
@@ -118,32 +127,36 @@ async fn has_record_before(
     Ok(first_offset.is_some() && first_offset < later_offset.or(end_offset))
 }
 
-/// Records that `partition_count` partitions have been merged up to `deadline`.
+/// Records that `partition_count` partitions have been merged up to `deadline`. `last_epoch` is the
+/// last epoch that may hold unsealed records of that merge with keys.
 pub(super) async fn finish_merge(
     destination: &Destination,
     partition_count: i32,
     deadline: Timestamp,
+    last_epoch: Option<Epoch>,
 ) -> Result<()> {
     let finish = |mut state: MergeState| {
         // Another bridge may have begun a later merge.
         if state.partition_count <= partition_count {
             state.merge_until.take_if(|time| *time <= deadline);
         }
+        state.last_merged_epoch = state.last_merged_epoch.max(last_epoch);
         state
     };
     update_state(destination, |saved| saved.map(finish)).await?;
     Ok(())
 }
 
-/// Makes the deferred merge pending, unless another bridge has done that.
-pub(super) async fn begin_deferred_merge(destination: &Destination) -> Result<()> {
+/// Makes the deferred merge pending, unless another bridge has done that, and returns its deadline.
+pub(super) async fn begin_deferred_merge(destination: &Destination) -> Result<Timestamp> {
     let begin = |state: MergeState| MergeState {
         merge_until: state.deferred_until.or(state.merge_until),
         deferred_until: None,
         ..state
     };
-    update_state(destination, |saved| saved.map(begin)).await?;
-    Ok(())
+    let state = update_state(destination, |saved| saved.map(begin)).await?;
+    let deadline = state.and_then(|state| state.merge_until);
+    Ok(deadline.unwrap_or_else(Timestamp::now))
 }
 
 /// Returns whether a deferred merge exists that no bridge has begun.

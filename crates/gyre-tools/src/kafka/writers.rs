@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use gyre_model::Epoch;
 use gyre_model::api::ErrorCode;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
@@ -29,6 +30,8 @@ pub(super) struct Writers {
     buffered_byte_count: usize,
     tasks: JoinSet<Result<()>>,
     memory_budget: Arc<Semaphore>,
+    /// The epoch that must be sealed before a record with a key is queued.
+    required_epoch: Option<Epoch>,
 }
 
 impl Writers {
@@ -52,11 +55,20 @@ impl Writers {
             buffered_byte_count: 0,
             tasks,
             memory_budget: Arc::new(Semaphore::new(MAX_PENDING_BYTES as usize)),
+            required_epoch: None,
         }
+    }
+
+    /// Makes the first record with a key wait until `epoch` is sealed.
+    pub fn set_required_epoch(&mut self, epoch: Option<Epoch>) {
+        self.required_epoch = epoch;
     }
 
     /// Buffers `record`. Call [`Self::flush_records`] before waiting for more records.
     pub async fn queue_record(&mut self, partition: i32, record: Record) -> Result<()> {
+        if let Some(epoch) = self.required_epoch.take_if(|_| record.key.is_some()) {
+            self.wait_for_seal(epoch).await?;
+        }
         self.buffered_byte_count += record.count_bytes();
         self.buffers.entry(partition).or_default().push(record);
         if self.buffered_byte_count >= TARGET_BATCH_BYTES {
@@ -87,13 +99,36 @@ impl Writers {
     /// Waits until all queued records are saved in sealed epochs, and returns `true`. Returns
     /// `false` if a writer has stopped instead.
     pub async fn pass_barrier(&mut self) -> Result<bool> {
+        let Some(epoch) = self.wait_until_saved().await? else {
+            return Ok(false);
+        };
+        self.wait_for_seal(epoch).await?;
+        Ok(true)
+    }
+
+    /// Waits until all queued records are saved, and returns the open epoch. Returns `None` if a
+    /// writer has stopped instead.
+    pub async fn wait_until_saved(&mut self) -> Result<Option<Epoch>> {
         self.flush_records().await?;
         drop(self.memory_budget.acquire_many(MAX_PENDING_BYTES).await?);
         if self.queues.values().any(mpsc::UnboundedSender::is_closed) {
-            return Ok(false);
+            return Ok(None);
         }
         let client = &self.destination.cluster.client;
-        let epoch = retry_request!(client.get_log_epochs())?.open_epoch;
+        Ok(Some(retry_request!(client.get_log_epochs())?.open_epoch))
+    }
+
+    pub async fn is_epoch_sealed(&self, epoch: Epoch) -> Result<bool> {
+        let client = &self.destination.cluster.client;
+        Ok(retry_request!(client.get_log_epochs())?.sealed_epoch_count > epoch)
+    }
+
+    /// Waits until `epoch` is sealed. It requests the seal if the job has no epoch interval.
+    async fn wait_for_seal(&self, epoch: Epoch) -> Result<()> {
+        if self.is_epoch_sealed(epoch).await? {
+            return Ok(());
+        }
+        let client = &self.destination.cluster.client;
         if self.destination.epoch_interval.is_none()
             && let Err(error) = retry_request!(client.seal_epoch(epoch))
             && error.code() != Some(ErrorCode::Forbidden)
@@ -101,16 +136,16 @@ impl Writers {
             return Err(error.into());
         }
         let mut poll_count = 0;
-        while retry_request!(client.get_log_epochs())?.sealed_epoch_count <= epoch {
+        while !self.is_epoch_sealed(epoch).await? {
             poll_count += 1;
             if poll_count == SILENT_POLL_COUNT {
                 print_message(format_args!(
-                    "waiting until epoch {epoch} is sealed, because keys have changed their partition"
+                    "waiting until epoch {epoch} is sealed, because keys may have changed their partition; pass --ignore-keys if keys do not determine partitions"
                 ));
             }
             tokio::time::sleep(SEAL_POLL_INTERVAL).await;
         }
-        Ok(true)
+        Ok(())
     }
 
     /// Waits until a writer fails, or stops because the topic has gained partitions.

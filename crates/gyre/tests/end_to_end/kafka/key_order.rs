@@ -201,3 +201,64 @@ fn moved_key_with_decreasing_timestamps_keeps_its_order() {
         "the key is reordered"
     );
 }
+
+#[test]
+fn later_until_end_run_begins_the_deferred_merge() {
+    let (broker, cluster) = (FakeBroker::start(), Cluster::start(MANUAL_SEAL_JOB));
+    (broker.lock_state().partitions).resize_with(3, Default::default);
+    produce_round(&mut broker.lock_state(), 2, 0);
+    run_to_end(&cluster, &broker.format_options(), "").unwrap();
+    produce_round(&mut broker.lock_state(), 2, 1);
+    produce_round(&mut broker.lock_state(), 3, 2);
+    run_to_end(&cluster, &broker.format_options(), "").unwrap();
+    assert_keys_in_order(&cluster, 0..3);
+}
+
+fn get_open_epoch(cluster: &Cluster) -> u64 {
+    let log = cluster.get_api(0).get_with_retries("/v1/log").expect_json();
+    log["open_epoch"].as_u64().unwrap()
+}
+
+#[test]
+fn running_bridge_seals_only_for_a_key_that_has_moved() {
+    // With 4 partitions the last is empty, so the first run defers a merge.
+    for partition_count in [3, 4] {
+        let (broker, cluster) = (FakeBroker::start(), Cluster::start(MANUAL_SEAL_JOB));
+        (broker.lock_state().partitions).resize_with(partition_count, Default::default);
+        broker.lock_state().partitions[2].append_blank_records(1, 1);
+        produce_round(&mut broker.lock_state(), 2, 0);
+        let _bridge = spawn_bridge(&cluster, &broker.format_options(), "");
+        wait_for_first_merge(&cluster);
+        produce_round(&mut broker.lock_state(), 2, 1);
+        wait_until_saved(&broker, &cluster);
+        assert_eq!(get_open_epoch(&cluster), 1);
+        produce_round(&mut broker.lock_state(), 3, 2);
+        wait_until_saved(&broker, &cluster);
+        assert_keys_in_order(&cluster, 0..3);
+    }
+}
+
+/// Returns the open epoch after `run_count` runs with `--until-end`, in which no key moves.
+fn copy_unmoved_keys(run_count: u64) -> u64 {
+    let (broker, cluster) = (FakeBroker::start(), Cluster::start(MANUAL_SEAL_JOB));
+    for number in 0..run_count {
+        produce_round(&mut broker.lock_state(), 2, number);
+        run_to_end(&cluster, &broker.format_options(), "").unwrap();
+    }
+    get_open_epoch(&cluster)
+}
+
+#[test]
+fn first_until_end_run_does_not_seal_for_unmoved_keys() {
+    assert_eq!(copy_unmoved_keys(1), 1);
+}
+
+#[test]
+#[should_panic(expected = "the second run has sealed an epoch")]
+fn restarted_bridge_does_not_seal_for_unmoved_keys() {
+    assert_eq!(
+        copy_unmoved_keys(2),
+        1,
+        "the second run has sealed an epoch"
+    );
+}
