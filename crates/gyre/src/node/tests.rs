@@ -6,9 +6,9 @@ use std::path::Path;
 
 use crate::Application;
 use clap::Parser;
-use futures::FutureExt;
 use gyre_service::NodeId;
 use gyre_testing::list_files;
+use tokio::runtime::Runtime;
 
 use super::ActivationFile;
 use super::directory::{create_from_bundle, open_data_directory};
@@ -65,7 +65,7 @@ fn server_file_of_another_cluster_is_refused() {
         path
     });
     fs::copy(other_path.join("server.json"), path.join("server.json")).unwrap();
-    let result = open_data_directory(&path).now_or_never().unwrap();
+    let result = Runtime::new().unwrap().block_on(open_data_directory(&path));
     let error = result.err().unwrap().to_string();
     assert!(
         error.contains("server.json is invalid: it belongs to"),
@@ -125,14 +125,13 @@ fn every_flipped_bit_of_a_bundle_or_a_data_directory_is_detected() {
 
     let node_files = list_files(&node_path);
     assert!(node_files.len() >= 6, "{node_files:?}");
+    let runtime = Runtime::new().unwrap();
     for path in node_files {
         let open = || {
             let is_activated = ActivationFile::in_data_directory(&node_path).is_valid();
             anyhow::ensure!(is_activated, "activation is invalid");
-            open_data_directory(&node_path)
-                .now_or_never()
-                .unwrap()
-                .map(drop)
+            // It may wait for the lock, which a child of another test inherits until its `exec`.
+            runtime.block_on(open_data_directory(&node_path)).map(drop)
         };
         assert_every_flip_is_detected(&path, open);
     }
