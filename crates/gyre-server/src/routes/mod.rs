@@ -7,6 +7,7 @@ mod deployments;
 mod input;
 mod membership;
 mod monitoring;
+mod pending_batches;
 mod producer_fences;
 mod producers;
 pub(crate) mod reply_headers;
@@ -72,6 +73,7 @@ struct Server {
     change_feed: Arc<ChangeFeed>,
     body_budget: BodyBudget,
     fences: producer_fences::FenceCache,
+    pending_batches: pending_batches::PendingBatches,
     metrics: Arc<ServerMetrics>,
     config: ServerConfig,
 }
@@ -122,6 +124,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
         epochs,
         body_budget,
         fences: Default::default(),
+        pending_batches: Default::default(),
         metrics: Arc::clone(&metrics),
         config,
     });

@@ -68,12 +68,18 @@ pub(super) async fn append_batch(
     socket: ClientSocket,
     mut request: AppendRequest,
 ) -> Result<Receipt, ApiError> {
-    let name = match &request.producer {
-        Some(it) if !it.name.starts_with(TEMPORARY_PRODUCER_PREFIX) => it.name.clone(),
+    let (name, sequence) = match &request.producer {
+        Some(it) if !it.name.starts_with(TEMPORARY_PRODUCER_PREFIX) => {
+            (it.name.clone(), it.sequence)
+        }
         _ => return Ok(server.node.append(request).await?),
     };
     let mut cached_fence = server.fences.lock().get(&name).copied();
     let mut retry_count = 0;
+    let _registration = server
+        .pending_batches
+        .register_batch((name.clone(), sequence));
+    let mut previous_sequence = sequence.checked_sub(1);
     loop {
         request.fence = cached_fence.take().filter(|_| !socket.is_closed());
         if request.fence.is_none() {
@@ -87,6 +93,11 @@ pub(super) async fn append_batch(
         }
         match server.node.append(request.clone()).await {
             Err(LogError::StaleFence) if retry_count < MAX_RETRY_COUNT => retry_count += 1,
+            // The previous batch may be on its way again with a new fence.
+            Err(error @ LogError::SequenceGap { .. }) => {
+                let key = (name.clone(), previous_sequence.take().ok_or(error)?);
+                server.pending_batches.wait_for_batch(key).await;
+            }
             result => return Ok(result?),
         }
     }

@@ -7,7 +7,7 @@ use gyre_model::{BATCH_CONTENT_TYPE, MAX_BATCH_BYTES, parse_json_lines};
 use reqwest::Method;
 use serde_json::json;
 
-use crate::support::{Cluster, MANUAL_SEAL_JOB, Reply, wait_for};
+use crate::support::{Cluster, MANUAL_SEAL_JOB, Reply, pause_process, send_signal, wait_for};
 
 const FOLLOW: &str = "{\"type\":\"follow\",\"source\":1,\"target\":2}\n";
 const UNFOLLOW: &str = "{\"type\":\"unfollow\",\"source\":1,\"target\":2}\n";
@@ -207,4 +207,30 @@ fn download_beyond_the_sealed_epochs_has_only_whole_epochs() {
     assert_eq!(download.text().unwrap().lines().count(), 3 * BATCH_LENGTH);
     let reply = api.get("/v1/events?from_epoch=2&to_epoch=1000");
     assert_eq!(reply.expect_json_lines().len(), 2);
+}
+
+#[test]
+fn pending_batches_of_a_producer_keep_their_order_across_a_failover() {
+    let cluster = Cluster::start(MANUAL_SEAL_JOB);
+    let api = cluster.get_api(0);
+    api.wait_until_healthy(3);
+    let partition = wait_for("a partition that node 1 leads", || {
+        api.get("/v1/status").expect_json()["nodes"][1]["led_partitions"][0].as_u64()
+    });
+    let format_path =
+        |sequence| format!("/v1/events?producer=source@{partition}&sequence={sequence}");
+    api.post(&format_path(0), "").expect_json();
+    // Without a quorum, all batches are pending when the next leader is elected.
+    let follower_pid = cluster.get_pid(2);
+    let leader_pid = cluster.get_pid(1);
+    pause_process(follower_pid);
+    send_signal(leader_pid, libc::SIGKILL);
+    std::thread::scope(|scope| {
+        for sequence in 1..=8 {
+            let (api, path) = (&api, format_path(sequence));
+            scope.spawn(move || api.post(&path, "").expect_json());
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        }
+        send_signal(follower_pid, libc::SIGCONT);
+    });
 }
