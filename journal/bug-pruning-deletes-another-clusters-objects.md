@@ -1,7 +1,7 @@
 # Pruning deleted the archived input of another cluster
 
 Found by independent model testers of the known limits and of the operator's tools. Reproductions: `leads/second-cluster-prunes-archive`,
-`known/j04-copy-prunes-original-archive`, `tester-operator/copy-prunes-archive-after-marker-reset`.
+`known/j04-copy-prunes-original-archive`, and a copy that prunes after a reset of the markers.
 
 In each case a cluster with the same id was pruned, and the original's `/v1/events` then got 500.
 

@@ -16,7 +16,7 @@
 A thread that is not a daemon would also be joined in a worker, but it cannot know whether an exit handler will still send events.
 
 An independent test of the fix found two faults at a worker's exit. The finalizer ran before the worker's other threads had ended, and closed their producers; it joins them first.
-A finalizer from before `Process.run` was dropped; it is registered again after each fork. Both are cases of `test_queue_is_saved_at_exit`.
+A finalizer from before `Process.run` was dropped; it is registered again after each fork. A second test found that joining can raise in a worker that an executor's thread has forked; the queues are saved regardless. All three are cases of `test_queue_is_saved_at_exit`.
 
 **Tests:** `clients/python/tests/test_processes.py`. Every case failed before its fix. One runs a handler at every line of `send_atomically` and `close`.
 

@@ -10,8 +10,8 @@
 | `deploy/stale-node-binds-build-to-former-binary` | `--accept-build` on a node that had missed an upgrade joined the retired binary, and epochs stopped | The node chose the binary from its `view` file | It compares its job with a confirmed view, and the leader accepts only the active binary | `node_that_missed_an_upgrade_declares_its_build_for_the_active_binary` |
 | `reports/zero-max-age-deletes-history` | `max_age` 0, which elsewhere means no limit, pruned everything | No lower bound | The command, `--job` and a new cluster refuse 0. Stored job files still open. | `job_file_with_a_max_age_of_zero_is_refused`, `settings_change_without_a_restart_and_survive_one` |
 | `backup/restored-origin-returns` | A removed origin returned with the next `--allow-origin` | A backup's origins were added to the option at every start | They are part of the first value only | `origins_of_a_backup_are_only_the_first_value` |
-| `tester-operator/restore-revives-former-max-age` | A restore with unchanged command lines pruned by a `max_age` that had been unset | In the first vote, an option preceded the backup's value | A value of `--job` that differs from the backup's starts out overridden, unless it prunes less | `restore_keeps_the_settings_that_were_unset` |
-| `tester-operator/restore-turns-default-interval-into-zero` | A restored cluster sealed no epoch | An unset interval was read as undecided, which means 0 | A backup's settings are final | The same |
+| A model tester of the operator's tools | A restore with unchanged command lines pruned by a `max_age` that had been unset | In the first vote, an option preceded the backup's value | A value of `--job` that differs from the backup's starts out overridden, unless it prunes less | `restore_keeps_the_settings_that_were_unset` |
+| The same tester | A restored cluster sealed no epoch | An unset interval was read as undecided, which means 0 | A backup's settings are final | The same |
 
 ## Decisions
 

@@ -43,6 +43,12 @@ def count_saved_events(client: gyre.Client) -> int:
         "with client: queue_events(client.create_producer())",
         "run_worker(lambda: threading.Timer(1, queue_events, [client.create_producer()]).start())",
         """
+        from concurrent.futures import ThreadPoolExecutor
+        def run_task():
+            queue_events(client.create_producer())
+        ThreadPoolExecutor().submit(run_worker, run_task).exception()
+        """,
+        """
         producers = []
         os.register_at_fork(after_in_child=lambda: producers.append(client.create_producer()))
         run_worker(lambda: queue_events(producers[0]))

@@ -148,9 +148,15 @@ _open_senders: dict[int, set[Sender]] = {}
 
 
 def _close_at_exit() -> None:
-    # Some versions finalize a worker before they join its threads, which may still send events.
-    if parent_process() is not None and threading.main_thread().is_alive():
-        threading._shutdown()  # type: ignore[attr-defined]
+    try:
+        # Some versions finalize a worker before they join its threads, which may still send events.
+        if parent_process() is not None and threading.main_thread().is_alive():
+            threading._shutdown()  # type: ignore[attr-defined]
+    finally:
+        _close_open_senders()
+
+
+def _close_open_senders() -> None:
     has_failed = False
     for sender in _open_senders.get(os.getpid(), set()).copy():
         try:

@@ -174,7 +174,12 @@ impl<const N: usize> ColumnLayout<N> {
             let mut error = None;
             for row in rows.iter().filter(is_valid) {
                 let text = String::from_utf8_lossy(row.text);
-                let fields = Vec::from_iter(text.trim().split(delimiter).map(str::trim));
+                let fields = text.split(delimiter).map(str::trim);
+                let fields = Vec::from_iter(fields.filter(|field| !field.is_empty()));
+                // A later row that lacks an id does not contradict the reading.
+                if error.is_some() && matches!(fields[..], [field] if is_grouped_integer(field)) {
+                    continue;
+                }
                 for (column, &index) in self.columns.0.iter().zip(&self.indexes) {
                     let field = fields.get(index).filter(|_| fields.len() > 1)?;
                     if is_grouped_integer(field) {
