@@ -58,6 +58,8 @@ pub struct Cluster {
     clock_errors: BTreeMap<NodeId, i64>,
     /// Nodes that may stop with an error, each with that error once it has.
     pub expected_failures: BTreeMap<NodeId, Option<String>>,
+    /// The only node that may discard its data as outdated.
+    pub expected_outdated_node: Option<NodeId>,
     pub config: Arc<ClusterConfig>,
     pub replies: BTreeMap<RequestId, ControlResult>,
     next_id: u64,
@@ -98,6 +100,7 @@ impl Cluster {
             is_activated: true,
             history_ids: BTreeMap::new(),
             expected_failures: BTreeMap::new(),
+            expected_outdated_node: None,
             clock_errors: BTreeMap::new(),
             config: Arc::new(build_cluster(node_count, 0, node_count as usize)),
             replies: BTreeMap::new(),
@@ -381,6 +384,7 @@ impl Cluster {
             .is_ok()
         {
             assert!(error.needs_restart(), "{error}");
+            assert_eq!(self.expected_outdated_node, Some(node), "{error}");
             return self.start_node(node);
         }
         let previous = self.expected_failures.insert(node, Some(error.to_string()));

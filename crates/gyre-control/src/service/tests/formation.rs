@@ -273,6 +273,7 @@ fn sole_initial_member_without_activation_waits_for_its_cluster() {
 fn fork_of_a_sole_member_is_discarded_after_its_restart() {
     let (mut cluster, old_disk) = (Cluster::start(1), SimulatedFileSystem::new(0));
     old_disk.restore_image(&cluster.disks[&INITIAL_MEMBER].capture_image());
+    cluster.expected_outdated_node = Some(INITIAL_MEMBER);
     // The restart gives the cluster's entries the same term as the fork's.
     restart_cluster(&mut cluster);
     cluster.run_for(OUTAGE);
