@@ -27,6 +27,7 @@ fn grow_and_stop_initial_member(node_count: u32, is_disk_empty: bool) -> Cluster
     complete_epochs(&mut cluster, 1..2, 1);
     cluster.cut_power(INITIAL_MEMBER);
     cluster.disks.insert(INITIAL_MEMBER, disk);
+    cluster.expected_outdated_node = (!is_disk_empty).then_some(INITIAL_MEMBER);
     cluster
 }
 
