@@ -1,0 +1,92 @@
+# The cost of the correctness fixes
+
+With tokens, [each write takes a quorum read](bug-revoked-token-takes-effect.md). [A `seal_epoch` batch takes two more round trips](bug-seal-epoch.md),
+and a timed epoch waits for one more commit. These runs compare `f57edf5`, which precedes the fixes, with `f3a439c` and the later `6018275`.
+They measure all commits in between together, and attribute nothing to a single fix.
+
+## Results
+
+Cells are the median and the range of five runs on the second VM. Ratios are of medians. The last column is from four runs of each commit on the first VM.
+
+| Figure | `f57edf5` | `6018275` | Ratio | Ratio of `f3a439c` |
+|---|---|---|---|---|
+| Open loop: freshness p50, ms | 94.2 (90.6–108.0) | 97.3 (95.7–104.4) | 1.03 | 1.01 |
+| Open loop: freshness p99, ms | 148.5 (145.4–163.8) | 152.6 (150.5–162.8) | 1.03 | 1.01 |
+| Open loop: acknowledgement p50, ms | 1.2 (1.1–2.2) | 1.8 (1.6–2.6) | 1.50 | 1.29 |
+| Open loop: acknowledgement p99, ms | 4.2 (3.7–6.1) | 5.9 (5.1–8.8) | 1.40 | 1.29 |
+| 4,500 per epoch: events/s | 775,467 (619,493–862,904) | 757,629 (679,036–771,422) | 0.98 | 1.04 |
+| 4,500 per epoch: acknowledgement p50, ms | 3.5 (3.1–4.0) | 8.2 (7.6–9.7) | 2.34 | 2.08 |
+| 4,500 per epoch: acknowledgement p99, ms | 16.3 (15.6–22.9) | 46.6 (34.8–60.7) | 2.86 | 2.37 |
+| 375 per epoch: events/s | 132,954 (114,105–147,762) | 122,985 (52,461–130,138) | 0.93 | 0.84 |
+| 375 per epoch: acknowledgement p50, ms | 1.7 (1.5–1.9) | 6.6 (6.1–10.1) | 3.88 | 4.39 |
+| 375 per epoch: acknowledgement p99, ms | 8.5 (6.4–12.2) | 33.3 (27.9–79.4) | 3.92 | 5.25 |
+| CPU time of a whole run, s | 284 (252–373) | 322 (299–345) | 1.14 | 1.06 |
+
+- The acknowledgement of a `seal_epoch` batch takes about two to five times as long. The two commits' ranges are disjoint on both VMs.
+- An open-loop acknowledgement takes 0.4 to 0.6 ms longer at p50. It was slower in eight of the nine pairs, and equal in one.
+- With 375 events per epoch, throughput was lower in eight of the nine pairs.
+- Open-loop freshness and the throughput with 4,500 events per epoch differ by at most 4%, and their ranges overlap on both VMs.
+
+`gyre verify` matched the reference in all 54 clusters. No event was refused or unfinished, and no query failed. All 18 runs ended with these digests:
+
+| Case | Communities | Rank | Trending |
+|---|---|---|---|
+| Open loop | `ed1313b64c130ce1` | `2eead57639626b3a` | `ca1cad6764ffd749` |
+| 4,500 per epoch | `c33ccd134d78be1b` | `2afff3d3a33698b7` | `4a23f78e8d0a1e81` |
+| 375 per epoch | `035ad44d56795ad8` | `ad10bc4da514d570` | `00a81bcfeb2d8baa` |
+
+**Not measured:** a real network, whose round trips are longer than those of loopback; more than three nodes; TLS; a cluster without tokens; commits after `6018275`.
+
+## Method
+
+Each comparison alternated the commits on its own fresh VM with 32 AMD EPYC cores, 126 GiB and ext4, as root. The VM ran nothing else, but its host had
+other tenants. Each commit was built with `cargo build --release`, and used its own `gyre bench`. No run was discarded.
+
+A run has three cases, each on a new cluster with tokens. The clients ran under `taskset -c 16-23`. The open loop measures 20 s, which does not fill
+the trending window, and a closed loop lasted 5 to 14 s.
+
+```sh
+printf '127.0.0.1:%s\n' 7400 7401 7402 > hosts
+gyre init --insecure --hosts hosts --workers-per-node 3 --job job.toml --await-load -o bundle
+for i in 0 1 2; do taskset -c 0-15 gyre node --bundle bundle --id $i --data-dir node-$i & done
+export GYRE_URL=$(cat bundle/client/urls) GYRE_TOKEN=$(cat bundle/client/admin.token)
+gyre load --initial --generate 10M --finish    # once every node answers /healthz
+
+# One of these three. Open loop: job.toml is empty.
+gyre bench --edges 10M --producers 9 --rate 110000 --duration 25s --warmup 5s
+# Closed loops: job.toml sets epochs.interval_ms = 0 and trending.window_epochs = 700.
+gyre bench --edges 10M --producers 9 --events-per-epoch 4500 --epochs 1400 --epochs-in-flight 16
+gyre bench --edges 10M --producers 9 --events-per-epoch 375 --epochs 2000 --epochs-in-flight 16
+
+gyre verify
+curl -H "Authorization: Bearer $GYRE_TOKEN" http://127.0.0.1:7400/v1/epochs/latest    # the digests
+```
+
+## Every run
+
+The rows are in the order of the runs. Pairs are p50 / p99 in ms. The host measured the last two columns over the whole run, including the loads and
+verifications: the VM's CPU time, and the total time that its cores waited for the host's.
+
+| VM | Commit | Open loop: freshness | Acknowledgement | 4,500: events/s | Freshness | Acknowledgement | 375: events/s | Freshness | Acknowledgement | CPU, s | Wait, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | `f57edf5` | 98.8 / 153.6 | 1.5 / 4.1 | 604,616 | 114.2 / 175.1 | 5.3 / 22.1 | 132,697 | 43.3 / 70.1 | 1.7 / 6.4 | 314 | 17.67 |
+| 1 | `f3a439c` | 98.3 / 153.6 | 1.8 / 5.6 | 751,891 | 93.2 / 159.7 | 8.5 / 44.0 | 111,846 | 51.5 / 88.1 | 7.8 / 35.8 | 317 | 2.63 |
+| 1 | `f57edf5` | 96.8 / 151.6 | 1.4 / 4.3 | 761,956 | 90.6 / 165.9 | 3.7 / 19.3 | 130,046 | 42.5 / 91.1 | 1.7 / 6.6 | 289 | 1.86 |
+| 1 | `f3a439c` | 100.9 / 155.6 | 2.0 / 6.0 | 512,547 | 129.0 / 268.3 | 16.3 / 65.5 | 112,131 | 51.5 / 103.4 | 7.4 / 38.1 | 340 | 31.10 |
+| 1 | `f57edf5` | 97.8 / 153.6 | 1.4 / 4.7 | 702,076 | 99.3 / 149.5 | 4.2 / 20.6 | 140,652 | 41.0 / 62.0 | 1.6 / 7.2 | 293 | 4.47 |
+| 1 | `f3a439c` | 95.2 / 149.5 | 1.6 / 5.2 | 775,633 | 89.6 / 156.7 | 7.9 / 42.2 | 133,964 | 42.8 / 75.8 | 6.0 / 36.6 | 289 | 0.15 |
+| 1 | `f57edf5` | 95.7 / 150.5 | 1.3 / 4.7 | 811,251 | 86.0 / 129.5 | 3.4 / 16.0 | 141,516 | 40.4 / 72.7 | 1.6 / 9.5 | 273 | 0.14 |
+| 1 | `f3a439c` | 98.8 / 165.9 | 1.8 / 21.6 | 802,945 | 86.5 / 152.6 | 7.6 / 50.4 | 117,161 | 48.9 / 98.3 | 7.1 / 32.1 | 302 | 0.30 |
+| 2 | `f57edf5` | 108.0 / 163.8 | 2.2 / 6.1 | 619,493 | 114.7 / 179.2 | 4.0 / 22.9 | 132,954 | 43.3 / 71.2 | 1.7 / 7.8 | 373 | 0.22 |
+| 2 | `6018275` | 99.8 / 154.6 | 2.2 / 6.0 | 757,629 | 91.1 / 162.8 | 8.2 / 46.6 | 126,803 | 45.3 / 85.0 | 6.6 / 30.3 | 322 | 0.16 |
+| 2 | `f57edf5` | 90.6 / 145.4 | 1.1 / 4.2 | 862,904 | 81.4 / 122.4 | 3.1 / 16.1 | 147,762 | 39.2 / 62.5 | 1.5 / 10.7 | 252 | 0.08 |
+| 2 | `6018275` | 95.7 / 150.5 | 1.6 / 5.4 | 766,638 | 90.1 / 155.6 | 7.8 / 34.8 | 113,432 | 50.9 / 87.6 | 7.2 / 35.3 | 308 | 0.43 |
+| 2 | `f57edf5` | 95.2 / 150.5 | 1.3 / 4.4 | 770,260 | 90.1 / 145.4 | 3.5 / 16.3 | 141,232 | 40.4 / 72.2 | 1.6 / 8.5 | 284 | 0.18 |
+| 2 | `6018275` | 96.3 / 150.5 | 1.6 / 5.1 | 771,422 | 90.1 / 161.8 | 7.6 / 42.2 | 122,985 | 46.1 / 99.8 | 6.3 / 33.3 | 299 | 0.15 |
+| 2 | `f57edf5` | 94.2 / 148.5 | 1.2 / 3.7 | 775,467 | 90.1 / 148.5 | 3.6 / 17.9 | 114,105 | 49.2 / 112.1 | 1.9 / 12.2 | 294 | 0.22 |
+| 2 | `6018275` | 104.4 / 162.8 | 2.6 / 8.8 | 689,035 | 102.9 / 176.1 | 8.9 / 56.1 | 130,138 | 43.5 / 100.4 | 6.1 / 27.9 | 344 | 0.39 |
+| 2 | `f57edf5` | 91.6 / 147.5 | 1.1 / 4.0 | 783,819 | 89.1 / 145.4 | 3.5 / 15.6 | 132,254 | 43.5 / 71.2 | 1.8 / 6.4 | 276 | 0.14 |
+| 2 | `6018275` | 97.3 / 152.6 | 1.8 / 5.9 | 679,036 | 96.8 / 216.1 | 9.7 / 60.7 | 52,461 | 62.0 / 606.2 | 10.1 / 79.4 | 345 | 57.90 |
+
+The lowest throughput of each closed loop, 512,547 and 52,461 events/s, came from the two runs with the longest waits. The open-loop acknowledgement p99
+of 21.6 ms came from a run without such a wait. It did not recur, and its cause was not investigated.
