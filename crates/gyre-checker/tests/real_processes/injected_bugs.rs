@@ -61,16 +61,17 @@ fn detects_early_completion() {
             let (leaders, followers): (Vec<_>, Vec<_>) = (3..6)
                 .partition(|&node| cluster.read_metric(node, "gyre_metadata_leader") == Some(1));
             cluster.kill_nodes(&followers);
-            // The followers have no summary after this epoch, so no later epoch can be committed.
-            let last_epoch = cluster
-                .read_metric(leaders[0], "gyre_announced_epoch")
-                .unwrap();
             let count_epochs = || {
                 cluster
                     .read_metric(0, "gyre_worker_retired_epochs_total")
                     .unwrap()
             };
+            // The leader's metrics wait for a quorum, and meanwhile the workers run out of sealed epochs.
             let expected_count = count_epochs() + 10;
+            // The followers have no summary after this epoch, so no later epoch can be committed.
+            let last_epoch = cluster
+                .read_metric(leaders[0], "gyre_announced_epoch")
+                .unwrap();
             wait_until("10 more retired epochs", || {
                 count_epochs() >= expected_count
             });
