@@ -24,7 +24,7 @@ The tests are in `gyre-tools/src/input/tests/misreadings.rs`. All six failed bef
 - The first version also moved the block boundary before an unterminated last row, so repeating a finished load saved the file again. A test pins the boundaries.
 - It judged grouped digits by the first row alone. That refused valid files, and missed decimal suffixes, Indian grouping, `, ` and `|`. The whole sample decides.
 - It refused titles such as `2023-2024` above a header. Without a known header they are still refused, as possible edges.
-- A second test found that aligned columns, or a row with one id, disabled the check of grouped digits.
+- A second test found that aligned columns, or a row with one id, disabled the check of grouped digits. A third found the same for digits grouped by spaces.
 
 A tab-aligned file in which another row has as many tabs and both ids stays refused, because it equals a file with an empty field.
 

@@ -23,7 +23,8 @@ and the producer still exists.
 - **An abandoned batch 1 entered a recreated producer,** because only batch 0 was fenced. Every batch of a permanent producer is, from a cache on the node, so a quorum read is needed only
   for a new producer or a stale fence. Test: `abandoned_later_batch_does_not_enter_the_recreated_producer`.
 - **That fence reordered pending batches at a failover:** while one was sent again, its successors got `sequence_gap`. After a gap, a batch waits for its predecessor on this node and is
-  sent once more. Test: `pending_batches_of_a_producer_keep_their_order_across_a_failover`.
+  sent once more. Test: `pending_batches_of_a_producer_keep_their_order_across_a_failover`. A batch stays pending while any of its requests does, because the end of an abandoned one
+  had released its successors (`batch_is_pending_until_its_last_request_has_ended`).
 - **Concurrent deletions of one producer got 503.** A stale deletion of an absent producer succeeds. Test: `concurrent_deletions_of_one_producer_both_succeed`.
 - **A node's own retry saved batch 0 twice** when the deletion and a failover both fell within one request. Answering `outcome_unknown` would only move the same retry to the
   client, so this belongs to the open case below.

@@ -128,8 +128,11 @@ pub(super) async fn append_events(
         event_count,
         payload,
     };
-    (grant.confirm_validity().await).map_err(ApiError::into_refusal)?;
-    let receipt = append_batch(&server, socket, request).await?;
+    let confirmation = async { (grant.confirm_validity().await).map_err(ApiError::into_refusal) };
+    let submission = append_batch(&server, socket, request);
+    let receipt = (server.submission_order)
+        .submit_after(confirmation, submission)
+        .await?;
     drop(body.reservation);
 
     Ok(Json(Receipt {

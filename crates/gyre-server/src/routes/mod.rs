@@ -13,6 +13,7 @@ mod producers;
 pub(crate) mod reply_headers;
 mod retention;
 mod settings;
+mod submission_order;
 mod subscribe;
 mod summaries;
 mod validation;
@@ -74,6 +75,7 @@ struct Server {
     body_budget: BodyBudget,
     fences: producer_fences::FenceCache,
     pending_batches: pending_batches::PendingBatches,
+    submission_order: submission_order::SubmissionOrder,
     metrics: Arc<ServerMetrics>,
     config: ServerConfig,
 }
@@ -125,6 +127,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
         body_budget,
         fences: Default::default(),
         pending_batches: Default::default(),
+        submission_order: Default::default(),
         metrics: Arc::clone(&metrics),
         config,
     });

@@ -193,7 +193,7 @@ impl<const N: usize> ColumnLayout<N> {
             }
             error
         };
-        let mut delimiters = ["\t", ";", "|", ", ", ",", " "].into_iter();
+        let mut delimiters = ["\t", ";", "|", ", ", ",", "  ", " "].into_iter();
         delimiters.find_map(find_error).map_or(Ok(()), Err)
     }
 
