@@ -175,7 +175,7 @@ impl Session<'_> {
         writer: &mut TransactionWriter,
         mut report_commit: impl FnMut(),
     ) -> Result<std::convert::Infallible> {
-        writer.restore_brokers(config)?;
+        let _watcher = writer.watch_brokers(config)?;
         writer.resolve_transaction().await?;
         let mut epoch = match self.next_epoch {
             Some(epoch) => epoch,

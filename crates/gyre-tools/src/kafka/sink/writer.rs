@@ -8,6 +8,7 @@ use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode as Code};
 use rdkafka::producer::{BaseRecord, DeliveryResult, Producer, ProducerContext, ThreadedProducer};
 use rdkafka::{ClientConfig, ClientContext, Message};
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::SinkDestination;
@@ -93,10 +94,12 @@ impl TransactionWriter {
         Ok(writer)
     }
 
-    /// See [`BootstrapBrokers::restore_brokers`].
-    pub fn restore_brokers(&self, config: &ClientConfig) -> Result<()> {
-        BootstrapBrokers::new(config)?.restore_brokers(self.producer.client());
-        Ok(())
+    /// Runs [`BootstrapBrokers::watch_client`] until the returned value is dropped.
+    pub fn watch_brokers(&self, config: &ClientConfig) -> Result<JoinSet<()>> {
+        let (brokers, producer) = (BootstrapBrokers::new(config)?, self.producer.clone());
+        brokers.restore_brokers(producer.client());
+        let task = async move { brokers.watch_client(producer.client()).await };
+        Ok(JoinSet::from_iter([task]))
     }
 
     /// Ends the transaction that an error has interrupted, if there is one.
