@@ -196,6 +196,8 @@ fn assert_mutual_follows_are_served(options: &str) {
     let edges = [(1, 2), (2, 1), (2, 1), (2, 3), (3, 2), (3, 3), (4, 1)];
     let first =
         api.send_epoch(edges.map(|(source, target)| create_event(("follow", source, target))));
+    // A replica that is still starting would wait for the killed node.
+    api.wait_until_healthy(4);
     cluster.kill_node(1);
     let second = api.send_epoch([("unfollow", 2, 1), ("unfollow", 5, 6)].map(create_event));
 

@@ -89,6 +89,7 @@ fn late_copy_of_a_deletion_spares_the_recreated_producer() {
 fn abandoned_first_batch_creates_no_producer() {
     let cluster = Cluster::start(MANUAL_SEAL_JOB);
     let pid = cluster.get_pid(0);
+    cluster.get_api(0).wait_until_healthy(3);
     pause_process(pid);
     let mut stream = TcpStream::connect(cluster.ports.get_address(0)).unwrap();
     let header = "Host: localhost\r\nContent-Length: 1";
@@ -110,6 +111,7 @@ fn abandoned_later_batch_does_not_enter_the_recreated_producer() {
     let cluster = Cluster::start(MANUAL_SEAL_JOB);
     let (api, pid) = (cluster.get_api(1), cluster.get_pid(0));
     let format_path = |index, sequence| format!("/v1/events?producer=p{index}&sequence={sequence}");
+    cluster.get_api(0).wait_until_healthy(3);
     pause_process(pid);
     for index in 0..30 {
         let request_line = format!("POST {}", format_path(index, 1));
