@@ -31,13 +31,21 @@ impl Controller {
                     holders.filter(|&it| is_staying(it)).count() >= report.quorum_size.max(2)
                 })
         };
+        // A change of leader among other nodes interrupts the reports, but adds no member.
+        let has_left = |group: &GroupHealth<'_>| {
+            let last_members =
+                (group.partition).and_then(|it| self.observations.get_last_members(it));
+            !group.may_include_node(node)
+                || (!group.is_known_member(node)
+                    && last_members.is_some_and(|members| !members.contains(&node)))
+        };
         is_draining(node)
             && node != state.leader
             && (self.observations.get_last_report(node))
                 .is_some_and(|report| report.led_partitions.is_empty())
             && !(view.workers.iter()).any(|it| it.is_hosted_on(node) || it.is_stored_on(node))
             && !view.partitions.iter().any(|it| it.preferred_leader == node)
-            && (groups.iter()).all(|group| !group.may_include_node(node) || is_dispensable(group))
+            && (groups.iter()).all(|group| has_left(group) || is_dispensable(group))
     }
 
     /// Fails if `node` is running, in use and not drained.

@@ -33,16 +33,18 @@ impl fmt::Display for GroupHealth<'_> {
 impl GroupHealth<'_> {
     /// Returns `true` unless both the view and a report show that `node` is not a member.
     pub fn may_include_node(&self, node: NodeId) -> bool {
-        if self.placed_replicas.contains(&node) {
-            return true;
-        }
-        if let Some(report) = self.leader_report {
-            return report.members.contains(&node);
-        }
-        let mut replicas = self.leaderless_replicas.iter();
-        let has_current_replica = (replicas.clone())
+        let has_current_replica = (self.leaderless_replicas.iter())
             .any(|(host, replica)| replica.is_current && self.placed_replicas.contains(host));
-        !has_current_replica || replicas.any(|(_, replica)| replica.voters.contains(&node))
+        self.is_known_member(node) || (self.leader_report.is_none() && !has_current_replica)
+    }
+
+    /// Returns whether the view or a current report names `node` as a member.
+    pub fn is_known_member(&self, node: NodeId) -> bool {
+        self.placed_replicas.contains(&node)
+            || match self.leader_report {
+                Some(report) => report.members.contains(&node),
+                None => (self.leaderless_replicas.iter()).any(|(_, it)| it.voters.contains(&node)),
+            }
     }
 
     /// Returns whether `node` reports a restarted replica whose disk may be old or empty.

@@ -20,6 +20,8 @@ pub(super) struct Observations {
     previous_incarnations: BTreeMap<NodeId, (u64, Instant)>,
     /// The nodes whose connection to the leader has closed since their last report.
     disconnected_nodes: BTreeSet<NodeId>,
+    /// The highest reported term of each partition, and the members that its leader reported last.
+    last_members: BTreeMap<usize, (u64, Vec<NodeId>)>,
     failure_timeout: Duration,
     report_lifetime: Duration,
     pub term_started_at: Instant,
@@ -33,6 +35,7 @@ impl Observations {
             reports: BTreeMap::new(),
             previous_incarnations: BTreeMap::new(),
             disconnected_nodes: BTreeSet::new(),
+            last_members: BTreeMap::new(),
             failure_timeout: settings.failure_timeout,
             report_lifetime: settings.failure_timeout * REPORT_LIFETIME_IN_TIMEOUTS,
             term_started_at: now,
@@ -65,6 +68,13 @@ impl Observations {
             .unreachable_nodes
             .iter()
             .any(|node| !previous_suspects.contains(node));
+        for partition in &report.led_partitions {
+            let (term, members) = self.last_members.entry(partition.partition).or_default();
+            if *term <= partition.term {
+                *term = partition.term;
+                members.clone_from(&partition.members);
+            }
+        }
         let (node, incarnation) = (report.node, report.incarnation);
         self.disconnected_nodes.remove(&node);
         let previous = self.reports.insert(node, (now, report));
@@ -168,6 +178,11 @@ impl Observations {
             }
         }
         partitions
+    }
+
+    /// Returns the members of `partition` in the last report of its latest leader, however old.
+    pub fn get_last_members(&self, partition: usize) -> Option<&[NodeId]> {
+        (self.last_members.get(&partition)).map(|(_, members)| members.as_slice())
     }
 
     /// Returns the number of sealed but incomplete epochs that the typical node has reported.

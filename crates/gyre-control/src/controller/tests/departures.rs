@@ -81,6 +81,12 @@ fn replaced_voter_is_neither_drained_nor_removable_without_a_report() {
     let mut model = Model::start(5, 0, 5);
     let node = model.view.partitions[0].replicas[1];
     drain_node(&mut model, node);
+    deliver_reports(&mut model, |report| {
+        for partition in &mut report.led_partitions {
+            partition.members.push(node);
+        }
+    });
+    assert!(!is_drained(&model, node));
     deliver_reports(&mut model, |report| report.led_partitions.clear());
     assert!(!is_drained(&model, node));
     let result = model.administer(AdminCommand::Remove(node));
@@ -88,6 +94,17 @@ fn replaced_voter_is_neither_drained_nor_removable_without_a_report() {
 
     report_leaderless_partition(&mut model, &[]);
     assert!(is_drained(&model, node), "no replica lists it as a voter");
+}
+
+#[test]
+fn drained_node_stays_drained_while_other_nodes_transfer_leadership() {
+    let mut model = Model::start(5, 0, 5);
+    let node = model.view.partitions[0].replicas[1];
+    drain_node(&mut model, node);
+    deliver_reports(&mut model, |report| report.led_partitions.clear());
+    assert!(is_drained(&model, node));
+    let result = model.administer(AdminCommand::Remove(node));
+    assert!(matches!(result, Err(ControlError::Postponed(_))));
 }
 
 #[test]
