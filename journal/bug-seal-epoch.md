@@ -30,7 +30,14 @@ The tests are in `gyre-input/tests/input_log/whole_epochs.rs` and `seal_timer.rs
 - Every timed epoch completes later by one commit of partition 0.
 - The wire protocol has one more request and one more field.
 
-## Not reproduced
+## A failover between the batch and its seal
 
-A batch and its seal are two Raft entries. By reading, if a leader fails after only the first has been replicated, its claim ends with it. Another `seal_epoch=N` can then
-succeed, and the first one's retry still gets its receipt. Both batches are in N, as their receipts say. Excluding that needs one record for both, in four stored formats.
+A model found this by reading the fix. A batch and its seal are two Raft entries, and a batch above 512 KiB is replicated one round trip before its seal. If the leader failed
+in between, its claim ended with it. Later batches entered N, another `seal_epoch=N` succeeded, and the first one's retry still got its receipt.
+
+The batch now has a record kind of its own, `FinalBatch`, which sets a flag in the replicated state until the seal. A leader proposes the seal of a flagged epoch before it handles any
+request, and without one at its next poll. One record for both was rejected: pruning, archiving and backups all keep a seal as the boundary of an epoch, and would have kept the batch with it.
+
+**Test:** `failover_between_a_batch_and_its_seal_admits_no_later_batch` stops the leader at each millisecond. Before the fix, both requests got a receipt at 13 ms.
+
+**Cost:** archived objects have version 4. The other formats with partition records had been raised already.

@@ -158,3 +158,37 @@ fn batch_that_expires_during_the_initial_load_is_never_saved() {
     cluster.run_for(1000);
     assert_eq!(cluster.seal(0, None), Ok(1));
 }
+
+/// A batch above the limit of an append message is replicated one round trip before its seal.
+#[test]
+fn failover_between_a_batch_and_its_seal_admits_no_later_batch() {
+    let first_batch = AppendRequest {
+        payload: vec![b'a'; 600 << 10].into(),
+        ..create_final_batch(1, 1)
+    };
+    let mut saved_count = 0;
+    for delay in 0..24 {
+        let mut cluster = start_cluster(delay);
+        let leader = cluster.find_leader(1).unwrap();
+        let other_node = (leader + 1) % CLUSTER_SIZE;
+        // The request ends with its node, so nothing repeats it.
+        cluster.send_request(leader, LogRequest::Append(first_batch.clone()));
+        cluster.run_for(delay);
+        cluster.stop_node(leader, true);
+        cluster.run_for(3000);
+
+        let later_batch = create_batch(Some(("later@1", 0)), "later");
+        let later_epoch = cluster.append(other_node, later_batch).unwrap().epoch;
+        let second_reply = cluster.append(other_node, create_final_batch(2, 1));
+        let retry_reply = cluster.append(other_node, first_batch.clone());
+        assert_ne!(
+            retry_reply.is_ok(),
+            second_reply.is_ok(),
+            "delay {delay}: got {retry_reply:?} and {second_reply:?}"
+        );
+        let expected_epoch = 1 + u64::from(retry_reply.is_ok());
+        assert_eq!(later_epoch, expected_epoch, "delay {delay}");
+        saved_count += u64::from(retry_reply.is_ok());
+    }
+    assert!((1..24).contains(&saved_count), "saved_count {saved_count}");
+}

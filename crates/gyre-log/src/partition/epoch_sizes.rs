@@ -31,7 +31,7 @@ pub(super) fn push_epoch_size(sizes: &mut VecDeque<(Epoch, u64)>, entry: (Epoch,
 
 #[cfg(test)]
 mod tests {
-    use crate::partition::record::{BatchIdentity, Header};
+    use crate::partition::record::{BatchHeader, BatchIdentity, Header};
     use crate::partition::{PartitionState, RequestOrigin, Seal};
 
     #[test]
@@ -45,12 +45,12 @@ mod tests {
                 number: epoch,
                 first_pending_number: epoch,
             });
-            let batch = Header::Batch {
+            let batch = Header::Batch(BatchHeader {
                 epoch,
                 offset: epoch,
                 event_count: 1,
                 source,
-            };
+            });
             state.apply_record(batch, 100);
             let seal = Seal {
                 epoch,

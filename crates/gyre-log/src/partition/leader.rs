@@ -14,7 +14,7 @@ use self::early_batches::EarlyBatches;
 pub use self::early_batches::SealClaim;
 use super::admission::{Load, PartitionEnvironment, PartitionsConfig, admit_batch};
 use super::reader::read_page;
-use super::record::{BatchIdentity, Header};
+use super::record::{BatchHeader, BatchIdentity, Header};
 use super::{
     AppendRequest, CapturedState, LogError, ObjectId, Outcome, PartitionRequest, PartitionResponse,
     PartitionState, ProducerRange, Receipt, RecordRange, RequestOrigin, Seal,
@@ -155,6 +155,7 @@ impl<Ticket> Leader<Ticket> {
         if !is_blocking_read && let Err(error) = self.check_completeness(context) {
             return self.answer_after_confirmation(ticket, Err(error), context);
         }
+        self.propose_due_seal(context);
         match request {
             PartitionRequest::Append(request) => match request.seal_epoch {
                 None => self.handle_append(ticket, origin, request, context),
@@ -266,7 +267,7 @@ impl<Ticket> Leader<Ticket> {
                     .push((ticket, Outcome::Answered(Err(error))));
             }
             result => {
-                // A retry also seals, because a failure can separate a batch from its seal.
+                // A retry also seals, because releases up to 0.2.0 did not mark a final batch.
                 if let Ok(receipt) = &result
                     && seal_epoch == Some(receipt.epoch)
                 {
@@ -329,11 +330,15 @@ impl<Ticket> Leader<Ticket> {
             offset: state.next_offset(),
             event_count: request.event_count,
         };
-        let header = Header::Batch {
+        let batch = BatchHeader {
             epoch: receipt.epoch,
             offset: receipt.offset,
             event_count: receipt.event_count,
             source,
+        };
+        let header = match request.seal_epoch {
+            Some(_) => Header::FinalBatch(batch),
+            None => Header::Batch(batch),
         };
         self.propose(header, &request.payload, context);
         Ok(receipt)

@@ -12,12 +12,7 @@ use crate::codec::{decode_prefix, encode_into};
 /// The start of a command. The rest is a batch's payload, which is read without copying.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Header {
-    Batch {
-        epoch: Epoch,
-        offset: u64,
-        event_count: u32,
-        source: BatchIdentity,
-    },
+    Batch(BatchHeader),
     Seal(Seal),
     /// The records up to the end of `object` are in the archive.
     Archived {
@@ -39,6 +34,16 @@ pub(super) enum Header {
         epoch: Epoch,
         name: String,
     },
+    /// A batch with a `seal_epoch`. Whichever leader finds it without its seal appends that next.
+    FinalBatch(BatchHeader),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct BatchHeader {
+    pub epoch: Epoch,
+    pub offset: u64,
+    pub event_count: u32,
+    pub source: BatchIdentity,
 }
 
 /// What a retry of a batch is recognized by.
@@ -70,7 +75,8 @@ impl Header {
 
     pub fn epoch(&self) -> Epoch {
         match self {
-            Self::Batch { epoch, .. }
+            Self::Batch(BatchHeader { epoch, .. })
+            | Self::FinalBatch(BatchHeader { epoch, .. })
             | Self::Seal(Seal { epoch, .. })
             | Self::Archived { epoch, .. }
             | Self::ProducerDeleted { epoch, .. }
@@ -81,15 +87,10 @@ impl Header {
 
     pub fn into_saved_record(self, payload: Bytes) -> Option<SavedRecord> {
         match self {
-            Self::Batch {
-                epoch,
-                offset,
-                event_count,
-                ..
-            } => Some(SavedRecord::Batch(SavedBatch {
-                epoch,
-                offset,
-                event_count,
+            Self::Batch(batch) | Self::FinalBatch(batch) => Some(SavedRecord::Batch(SavedBatch {
+                epoch: batch.epoch,
+                offset: batch.offset,
+                event_count: batch.event_count,
                 payload,
             })),
             Self::Seal(seal) => Some(SavedRecord::Seal(seal)),

@@ -9,12 +9,15 @@ use serde::{Deserialize, Serialize};
 use super::admission::count_charged_bytes;
 use super::epoch_sizes::push_epoch_size;
 use super::producers::ProducerTable;
-use super::record::{BatchIdentity, Header};
+use super::record::{BatchHeader, BatchIdentity, Header};
 use super::{LogError, ObjectId, Receipt, RequestOrigin};
+use crate::codec::{decode_prefix, encode};
 use crate::{Epoch, NodeId, StateMachine};
 
 /// The process runs per node whose anonymous batches are recognized.
 const RETAINED_SESSION_COUNT: usize = 4;
+/// Follows an encoded state whose `is_seal_due` is set. Releases up to 0.2.0 wrote no suffix.
+const SEAL_DUE_SUFFIX: &[u8] = &[1];
 
 /// The open epoch, the next offset and the deduplication tables of a partition.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -28,6 +31,9 @@ pub struct PartitionState {
     /// The charged bytes of the non-empty stream epochs, oldest first.
     epoch_sizes: VecDeque<(Epoch, u64)>,
     archive_head: Option<ObjectId>,
+    /// Whether the open epoch has its final batch. It is encoded as [`SEAL_DUE_SUFFIX`].
+    #[serde(skip)]
+    is_seal_due: bool,
 }
 
 /// A [`Receipt`] without its partition.
@@ -61,6 +67,10 @@ impl PartitionState {
     /// Returns the epoch that new batches go to. All earlier ones are sealed.
     pub fn open_epoch(&self) -> Epoch {
         self.open_epoch
+    }
+
+    pub(super) fn is_seal_due(&self) -> bool {
+        self.is_seal_due
     }
 
     pub(super) fn next_offset(&self) -> u64 {
@@ -129,8 +139,10 @@ impl PartitionState {
             self.open_epoch,
             "a record's epoch must be the open_epoch"
         );
+        self.is_seal_due |= matches!(header, Header::FinalBatch(_));
         match header {
             Header::Seal(seal) => {
+                self.is_seal_due = false;
                 self.open_epoch += 1;
                 self.last_sealed_at = seal.sealed_at;
             }
@@ -138,12 +150,13 @@ impl PartitionState {
             Header::ProducerDeleted { name, .. } => self.producers.delete_by_name(name),
             Header::ProducersDeleted { prefix, .. } => self.producers.delete_by_prefix(&prefix),
             Header::ProducerRegistered { name, .. } => self.producers.register(name),
-            Header::Batch {
-                epoch,
-                offset,
-                event_count,
-                source,
-            } => {
+            Header::Batch(batch) | Header::FinalBatch(batch) => {
+                let BatchHeader {
+                    epoch,
+                    offset,
+                    event_count,
+                    source,
+                } = batch;
                 assert_eq!(
                     offset, self.next_offset,
                     "a batch's offset must be the next_offset"
@@ -209,5 +222,38 @@ impl StateMachine for PartitionState {
         let (header, payload) = Header::decode(command)?;
         self.apply_record(header, payload.len());
         Ok(())
+    }
+
+    fn encode_state(&self) -> Vec<u8> {
+        let mut bytes = encode(self);
+        if self.is_seal_due {
+            bytes.extend(SEAL_DUE_SUFFIX);
+        }
+        bytes
+    }
+
+    fn decode_state(bytes: &[u8]) -> io::Result<Self> {
+        let (state, suffix) = decode_prefix(bytes)?;
+        Ok(Self {
+            is_seal_due: suffix == SEAL_DUE_SUFFIX,
+            ..state
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn due_seal_survives_encoding() {
+        for is_seal_due in [false, true] {
+            let state = PartitionState {
+                is_seal_due,
+                ..PartitionState::default()
+            };
+            let decoded = PartitionState::decode_state(&state.encode_state()).unwrap();
+            assert_eq!(decoded.is_seal_due, is_seal_due);
+        }
     }
 }

@@ -7,6 +7,7 @@
 //!
 //! A claim is not stored, and is valid only in its term. An answer is confirmed by a quorum, so it
 //! comes from the claim's holder, or from a successor that knows whether the batch has committed.
+//! The batch's record is marked as final, so that successor seals the epoch before it answers.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -87,6 +88,7 @@ impl<Ticket> Leader<Ticket> {
     /// Answers the batches whose epoch is sealed or that have waited too long, and claims the open
     /// epoch if a batch waits for it.
     pub fn release_early_batches(&mut self, context: &mut LeaderContext<Ticket>) {
+        self.propose_due_seal(context);
         let (open_epoch, now) = (self.open_epoch(), context.environment.now);
         self.append_early_batches(open_epoch, context);
         while let queue = &mut self.early_batches.queue
@@ -113,6 +115,13 @@ impl<Ticket> Leader<Ticket> {
                 epoch: open_epoch,
                 number: context.claim_count,
             }));
+        }
+    }
+
+    /// Seals the open epoch if an earlier leader has replicated its final batch without the seal.
+    pub(super) fn propose_due_seal(&mut self, context: &mut LeaderContext<Ticket>) {
+        if self.projected_state.is_seal_due() {
+            self.seal_through(self.open_epoch(), context);
         }
     }
 
