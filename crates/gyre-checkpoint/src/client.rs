@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use gyre_dataflow::{
     CheckpointReader, Iteration, RecordVisitor, StateDelta, TableDelta, TableId, Worker,
+    WorkerError,
 };
 use gyre_service::checkpoint::{LocalRequest, RunInfo, StoreBody, StoreMessage};
 use gyre_service::{Address, Fatal, NodeId, Outbox, ServiceContext};
@@ -104,26 +105,31 @@ impl StoreClient {
         );
     }
 
-    /// Loads `runs` into the new `worker`, and returns whether that succeeded.
+    /// Loads `runs` into the new `worker`, and returns whether that succeeded, or else the error of
+    /// a job that rejects a record whose checksum is valid.
     ///
-    /// It fails if a run is corrupt. The store is then told, and the caller must discard `worker` and
-    /// ask again.
+    /// It does not succeed if a run is corrupt. The store is then told, and the caller must discard
+    /// `worker` and ask again.
     ///
     /// # Errors
     ///
-    /// Fails if the device fails, or if the job rejects a record whose checksum is valid.
+    /// Fails if the device fails.
     pub fn restore_worker(
         &self,
         context: &ServiceContext,
         runs: &[RunInfo],
         worker: &mut Worker,
         outbox: &mut Outbox,
-    ) -> Result<bool, Fatal> {
+    ) -> Result<Result<bool, WorkerError>, Fatal> {
         let Some(last_run) = runs.last() else {
-            return Ok(true);
+            return Ok(Ok(true));
         };
-        let restore = |runs: &mut MergedRuns| worker.restore(last_run.id.checkpoint.epoch, runs);
-        Ok(self.read_runs(context, runs, restore, outbox)?.is_some())
+        let epoch = last_run.id.checkpoint.epoch;
+        let restore = |runs: &mut MergedRuns| match worker.restore(epoch, runs) {
+            Ok(()) => Ok(Ok(true)),
+            Err(error) => error.downcast::<WorkerError>().map(Err),
+        };
+        Ok((self.read_runs(context, runs, restore, outbox)?).unwrap_or(Ok(false)))
     }
 
     /// Returns the [record](set_instance_record) of `runs` that belongs to no operator, which is empty

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::io;
 
-use gyre_dataflow::{StateDelta, TableDelta};
-use gyre_service::checkpoint::{CheckpointId, RunId, RunInfo};
+use gyre_dataflow::{StateDelta, TableDelta, catch_panic};
+use gyre_service::checkpoint::{CheckpointId, RunId, RunInfo, StoreEvent};
 
 use super::SLICE_LENGTH;
 use super::delta::DeltaWriter;
@@ -22,6 +22,10 @@ pub struct Session {
     /// The deltas for which [`Self::take_credit`] has not yet returned `true`.
     uncredited_count: usize,
     writer: Option<DeltaWriter>,
+    /// Whether a deferred change has panicked, so that the later deltas lack their predecessor.
+    has_panicked: bool,
+    /// The report of that panic, until it is sent to the instance.
+    pub panic_event: Option<StoreEvent>,
 }
 
 impl Session {
@@ -34,6 +38,8 @@ impl Session {
             deltas: VecDeque::new(),
             uncredited_count: 0,
             writer: None,
+            has_panicked: false,
+            panic_event: None,
         }
     }
 
@@ -54,8 +60,10 @@ impl Session {
 
     /// Queues `delta` to be saved.
     pub fn push_delta(&mut self, delta: StateDelta) {
-        self.deltas.push_back(delta);
-        self.uncredited_count += 1;
+        if !self.has_panicked {
+            self.deltas.push_back(delta);
+            self.uncredited_count += 1;
+        }
     }
 
     /// Returns whether the instance may send one more delta.
@@ -70,8 +78,9 @@ impl Session {
     }
 
     fn is_backlog_small(&mut self) -> bool {
-        let later_deltas = self.deltas.iter_mut().skip(1);
-        (later_deltas.flat_map(|delta| &mut delta.tables)).for_each(TableDelta::write_all_deferred);
+        if !(1..self.deltas.len()).all(|index| self.write_deferred_changes(index, usize::MAX)) {
+            return false;
+        }
         let mut byte_counts = self.deltas.iter().map(count_bytes);
         byte_counts.next().unwrap_or(0) / 2 > byte_counts.sum()
     }
@@ -80,12 +89,14 @@ impl Session {
     ///
     /// After an error, the next call starts that delta again.
     pub fn save_slice(&mut self, directory: &RunDirectory) -> io::Result<Option<RunInfo>> {
-        let Some(delta) = self.deltas.front_mut() else {
+        if self.deltas.is_empty()
+            || self.writer.is_none() && !self.write_deferred_changes(0, SLICE_LENGTH)
+        {
             return Ok(None);
-        };
+        }
+        let delta = &mut self.deltas[0];
         let mut writer = match self.writer.take() {
             Some(writer) => writer,
-            None if !write_deferred_slice(delta) => return Ok(None),
             None => {
                 let file = directory.create_file("delta", count_bytes(delta) as u64)?;
                 DeltaWriter::new(file, self.head, delta)
@@ -100,25 +111,44 @@ impl Session {
         self.deltas.pop_front();
         Ok(Some(run))
     }
+
+    /// Encodes about `max_byte_count` bytes of the changes that the operators deferred in
+    /// `deltas[index]`, and returns whether that delta is complete. A panic discards all deltas.
+    fn write_deferred_changes(&mut self, index: usize, max_byte_count: usize) -> bool {
+        let delta = &mut self.deltas[index];
+        let mut byte_count = 0;
+        for table in &mut delta.tables {
+            let start_length = table.byte_count();
+            let write_table = || {
+                while table.write_deferred() {
+                    if byte_count + table.byte_count() - start_length >= max_byte_count {
+                        return false;
+                    }
+                }
+                true
+            };
+            match catch_panic(write_table) {
+                Ok(true) => byte_count += table.byte_count() - start_length,
+                Ok(false) => return false,
+                Err(message) => {
+                    self.panic_event = Some(StoreEvent::Panicked {
+                        session: self.id,
+                        operator: table.id.operator.clone(),
+                        epoch: delta.epoch,
+                        message,
+                    });
+                    self.deltas.clear();
+                    (self.has_panicked, self.uncredited_count, self.writer) = (true, 0, None);
+                    return false;
+                }
+            }
+        }
+        true
+    }
 }
 
 fn count_bytes(delta: &StateDelta) -> usize {
     delta.tables.iter().map(TableDelta::byte_count).sum()
-}
-
-/// Encodes a slice of the changes that the operators deferred, and returns whether none remain.
-fn write_deferred_slice(delta: &mut StateDelta) -> bool {
-    let mut slice_byte_count = 0;
-    for table in &mut delta.tables {
-        let start_length = table.byte_count();
-        while table.write_deferred() {
-            if slice_byte_count + table.byte_count() - start_length >= SLICE_LENGTH {
-                return false;
-            }
-        }
-        slice_byte_count += table.byte_count() - start_length;
-    }
-    true
 }
 
 #[cfg(test)]

@@ -326,6 +326,9 @@ impl WorkerStore {
             let session = session.id();
             self.send_event(StoreEvent::Saved { session }, outbox);
         }
+        if let Some(event) = self.session.as_mut().and_then(|it| it.panic_event.take()) {
+            self.send_event(event, outbox);
+        }
         let placement = &view.workers[self.worker];
         let is_mirror = placement.mirror == Some(self.node);
         // A whole checkpoint would compete with the successor for the only copy's bandwidth.

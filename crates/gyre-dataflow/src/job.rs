@@ -102,7 +102,8 @@ pub trait QueryHandler {
     ///
     /// The worker has retired `epoch`, and no operator has run more than
     /// [`HISTORY_EPOCHS`](crate::HISTORY_EPOCHS) epochs beyond it. The answer must not change
-    /// anything that affects the operators' outputs.
+    /// anything that affects the operators' outputs. A panic fails only this query, so it must leave
+    /// the handler usable.
     fn answer(&mut self, epoch: Option<Epoch>, request: &[u8]) -> Result<Vec<u8>, QueryError>;
 
     /// Returns the class of `request` for the retired `epoch`. It must be much cheaper than
@@ -202,6 +203,9 @@ pub enum QueryError {
     /// cluster's worker repeats the request itself, within the share of its [`QueryClass`].
     #[error("the query is unfinished")]
     Unfinished,
+    /// The job's code panicked while it answered. The worker continues.
+    #[error("the job panicked while it answered the query: {0}")]
+    Panicked(String),
 }
 
 impl From<crate::DecodeError> for QueryError {

@@ -14,6 +14,8 @@ pub struct JobFailure {
     operator: Option<String>,
     channel: Option<usize>,
     epoch: Epoch,
+    /// Whether it is the checkpoint of `epoch` that has failed, and not the epoch's computation.
+    is_in_checkpoint: bool,
     pub message: String,
 }
 
@@ -24,10 +26,17 @@ impl From<WorkerError> for JobFailure {
             WorkerError::Nondeterministic { channel, .. } => channel,
             _ => None,
         };
+        let is_in_checkpoint = matches!(error, WorkerError::CheckpointFailed { .. });
         let (reason, operator, epoch) = match error {
             WorkerError::Panicked {
                 operator, epoch, ..
+            }
+            | WorkerError::CheckpointFailed {
+                operator, epoch, ..
             } => (BlockReason::OperatorFailed, Some(operator), epoch),
+            WorkerError::RestoreFailed {
+                operator, epoch, ..
+            } => (BlockReason::OperatorFailed, Some(operator), epoch + 1),
             // Frames are checksummed, so the likely cause is a record type that the codec cannot read.
             WorkerError::InvalidBatch { epoch, .. } => (BlockReason::OperatorFailed, None, epoch),
             WorkerError::Nondeterministic {
@@ -38,35 +47,50 @@ impl From<WorkerError> for JobFailure {
             reason,
             operator,
             channel,
-            epoch,
-            message,
+            is_in_checkpoint,
+            ..Self::new(epoch, message)
         }
     }
 }
 
 impl JobFailure {
+    /// Describes a failure in `epoch` that belongs to no particular operator.
+    pub fn new(epoch: Epoch, message: String) -> Self {
+        Self {
+            reason: BlockReason::OperatorFailed,
+            operator: None,
+            channel: None,
+            epoch,
+            is_in_checkpoint: false,
+            message,
+        }
+    }
+
+    /// Describes an output of `epoch` that differs from the committed summary.
+    pub fn from_differing_summary(epoch: Epoch) -> Self {
+        let message = format!(
+            "the job is nondeterministic: two runs produced different summaries for epoch {epoch}; \
+             TestJob::check_determinism names the operator"
+        );
+        Self::from_divergence(epoch, message)
+    }
+
     /// Describes a job that does not reproduce the stored results of `epoch`.
     pub fn from_divergence(epoch: Epoch, message: String) -> Self {
         Self {
             reason: BlockReason::Nondeterministic,
-            operator: None,
-            channel: None,
-            epoch,
-            message,
+            ..Self::new(epoch, message)
         }
     }
 
     /// Returns a failure if the output of `epoch`, which has `byte_count` bytes, cannot be committed.
     pub fn check_summary_length(epoch: Epoch, byte_count: usize) -> Option<Self> {
-        (byte_count > MAX_SUMMARY_BYTES).then(|| Self {
-            reason: BlockReason::OperatorFailed,
-            operator: None,
-            channel: None,
-            epoch,
-            message: format!(
+        (byte_count > MAX_SUMMARY_BYTES).then(|| {
+            let message = format!(
                 "the summary of epoch {epoch} has {byte_count} bytes, which exceeds the limit of \
                  {MAX_SUMMARY_BYTES}; the job must list fewer rows in it"
-            ),
+            );
+            Self::new(epoch, message)
         })
     }
 
@@ -80,6 +104,7 @@ impl JobFailure {
             operator: Some(element.operator.clone()),
             channel: None,
             epoch: progress.epoch,
+            is_in_checkpoint: false,
             message: format!(
                 "loop {} does not converge: epoch {} is at iteration {:?} and has exceeded \
                  max_rounds_per_epoch {max_round_count}",
@@ -97,8 +122,27 @@ pub enum FailureState {
     Healthy,
     /// An operator failed in this epoch. One restore rules out a fault of the hardware.
     Retrying(Epoch),
-    /// The worker stays before the failure's epoch, from this time until the node restarts.
-    Stopped(JobFailure, Instant),
+    /// The worker has stopped, until the node restarts.
+    Stopped {
+        failure: JobFailure,
+        since: Instant,
+        /// The limits within which an instance still runs for queries. Without them none is restored.
+        limits: Option<InstanceLimits>,
+    },
+}
+
+/// The first epoch and the first checkpoint that an instance may not start.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct InstanceLimits {
+    pub end_epoch: Epoch,
+    pub checkpoint_end_epoch: Epoch,
+}
+
+impl InstanceLimits {
+    const UNLIMITED: Self = Self {
+        end_epoch: Epoch::MAX,
+        checkpoint_end_epoch: Epoch::MAX,
+    };
 }
 
 impl FailureState {
@@ -108,40 +152,74 @@ impl FailureState {
         now: Instant,
         failure: JobFailure,
         retired_epoch: Option<Epoch>,
+        max_epochs_in_flight: usize,
     ) {
         let is_first = match *self {
             Self::Healthy => true,
             Self::Retrying(epoch) => retired_epoch >= Some(epoch) && failure.epoch != epoch,
-            Self::Stopped(..) => false,
+            Self::Stopped { limits: None, .. } => return,
+            Self::Stopped { .. } => false,
         };
-        *self = if is_first && failure.reason == BlockReason::OperatorFailed {
-            Self::Retrying(failure.epoch)
+        if is_first && failure.reason == BlockReason::OperatorFailed {
+            *self = Self::Retrying(failure.epoch);
+            return;
+        }
+        let previous_limits = self.get_limits();
+        let mut limits = previous_limits;
+        if failure.is_in_checkpoint {
+            // A checkpoint is written after its epoch, so the epochs in flight by then may be complete.
+            let last_epoch = retired_epoch.unwrap_or(0).max(failure.epoch);
+            let end_epoch = last_epoch + 1 + max_epochs_in_flight as Epoch;
+            limits.end_epoch = limits.end_epoch.min(end_epoch);
+            limits.checkpoint_end_epoch = limits.checkpoint_end_epoch.min(failure.epoch);
         } else {
-            Self::Stopped(failure, now)
+            limits.end_epoch = limits.end_epoch.min(failure.epoch);
+        }
+        // With the same limits, the next instance would fail in the same way.
+        let can_restore =
+            limits != previous_limits && failure.reason != BlockReason::Nondeterministic;
+        *self = Self::Stopped {
+            failure,
+            since: now,
+            limits: can_restore.then_some(limits),
         };
     }
 
-    /// Returns the failure if it leaves no trustworthy state to restore.
-    pub fn get_divergence(&self) -> Option<&JobFailure> {
+    /// Stops the worker without an instance, because of a `failure` that precedes any restore.
+    pub fn stop_without_instance(&mut self, now: Instant, failure: JobFailure) {
+        *self = Self::Stopped {
+            failure,
+            since: now,
+            limits: None,
+        };
+    }
+
+    /// Returns the failure if no instance can be restored after it, or its state would be untrustworthy.
+    pub fn get_unrecoverable_failure(&self) -> Option<&JobFailure> {
         match self {
-            Self::Stopped(failure, _) if failure.reason == BlockReason::Nondeterministic => {
-                Some(failure)
-            }
+            Self::Stopped {
+                failure,
+                limits: None,
+                ..
+            } => Some(failure),
             _ => None,
         }
     }
 
-    /// Returns the first epoch that an instance may not run. It still answers queries of earlier ones.
-    pub fn get_end_epoch(&self) -> Epoch {
-        match self {
-            Self::Stopped(failure, _) => failure.epoch,
-            _ => Epoch::MAX,
+    /// Returns how far an instance may run. It answers queries of the epochs that it has run.
+    pub fn get_limits(&self) -> InstanceLimits {
+        match *self {
+            Self::Stopped {
+                limits: Some(limits),
+                ..
+            } => limits,
+            _ => InstanceLimits::UNLIMITED,
         }
     }
 
     /// Describes the failure for the status, if the worker has stopped.
     pub fn describe_wait(&self, now: Instant) -> Option<WorkerWait> {
-        let Self::Stopped(failure, since) = self else {
+        let Self::Stopped { failure, since, .. } = self else {
             return None;
         };
         Some(WorkerWait {

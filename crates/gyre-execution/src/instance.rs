@@ -531,7 +531,7 @@ impl Instance {
         }
         // Idle work waits for a poll that has no batches to send.
         let has_idle_work = if step_count == 0 && !self.flush_scheduler.is_postponed() {
-            self.worker.do_idle_work()
+            self.worker.do_idle_work()?
         } else {
             self.worker.has_idle_work()
         };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_checkpoint::StoreClient;
-use gyre_dataflow::{Epoch, Job, QueryError, Worker, WorkerConfig};
+use gyre_dataflow::{Epoch, Job, QueryError, Worker, WorkerConfig, WorkerError, catch_panic};
 use gyre_service::checkpoint::{RunInfo, StoreEvent};
 use gyre_service::control::{
     ClusterView, ControlMessage, DeploymentRole, MemoryUsage, WorkerReport, count_epochs,
@@ -82,7 +82,9 @@ impl WorkerService {
 
     /// Discards the instance. The next poll asks the store for the committed checkpoint.
     fn discard_instance(&mut self, outbox: &mut Outbox) {
-        if self.instance.take().is_some() {
+        if let Some(instance) = self.instance.take() {
+            // The destructors of the job's operators may panic, above all after another panic.
+            _ = catch_panic(|| drop(instance));
             outbox.send(Address::log(self.context.node_id), LogMessage::Unsubscribe);
         }
         let session = self.store.session().wrapping_add(1);
@@ -127,18 +129,75 @@ impl WorkerService {
         }
         tracing::error!(worker = self.index, "{}", failure.message);
         let retired_epoch = self.instance.as_ref().and_then(|it| it.get_retired_epoch());
-        self.failures.record_failure(now, failure, retired_epoch);
+        let max_epochs_in_flight = self.context.settings.max_epochs_in_flight;
+        (self.failures).record_failure(now, failure, retired_epoch, max_epochs_in_flight);
+        if self.instance.is_none() {
+            // The store serves no other node while it expects the end of a restore.
+            self.store.close_session(outbox);
+        }
         self.discard_instance(outbox);
+        Ok(())
+    }
+
+    /// Returns the first epoch that the instance has not retired, or that the next one would run.
+    fn get_next_epoch(&self) -> Epoch {
+        let instance = self.instance.as_ref();
+        count_epochs(instance.map_or(self.view.checkpoint_epoch(), |it| it.get_retired_epoch()))
+    }
+
+    /// Runs `action`. If it panics, records that as a failure of the job and returns `None`.
+    ///
+    /// Every entry point of the service is wrapped in this, because the job's code also runs outside
+    /// its operators, and a failover would repeat the panic on the next node.
+    fn run_action<T>(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        action: impl FnOnce(&mut Self, &mut Outbox) -> Result<T, Fatal>,
+    ) -> Result<Option<T>, Fatal> {
+        match catch_panic(|| action(self, outbox)) {
+            Ok(result) => result.map(Some),
+            Err(message) => {
+                let epoch = self.get_next_epoch();
+                let message = format!("the worker panicked in epoch {epoch}: {message}");
+                self.record_failure(now, JobFailure::new(epoch, message), outbox)?;
+                Ok(None)
+            }
+        }
+    }
+
+    /// Replaces `job` with the version that the view names, or stops the worker if that fails.
+    fn configure_job(&mut self, now: Instant, outbox: &mut Outbox) -> Result<(), Fatal> {
+        let Some(version) = self.view.get_current_job() else {
+            return Ok(());
+        };
+        let result = catch_panic(|| self.job.reconfigure(&version.identity, &version.job_file));
+        match result.and_then(|result| result) {
+            Ok(job) => self.job = job,
+            Err(cause) => {
+                let node = self.context.node_id;
+                let message = format!("node {node} cannot configure the job: {cause}");
+                let failure = JobFailure::new(self.get_next_epoch(), message);
+                self.record_failure(now, failure.clone(), outbox)?;
+                // `job` is still another version, which must not run.
+                self.failures.stop_without_instance(now, failure);
+            }
+        }
         Ok(())
     }
 
     /// Returns the first epoch that an instance may not run.
     fn get_end_epoch(&self) -> Epoch {
-        let end_epoch = (self.failures.get_end_epoch()).min(self.view.get_job_epochs().end);
+        let end_epoch = (self.failures.get_limits().end_epoch).min(self.view.get_job_epochs().end);
         (self.view.get_stop_epoch()).map_or(end_epoch, |it| end_epoch.min(it + 1))
     }
 
-    fn adopt_view(&mut self, view: Arc<ClusterView>, outbox: &mut Outbox) -> Result<(), Fatal> {
+    fn adopt_view(
+        &mut self,
+        now: Instant,
+        view: Arc<ClusterView>,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fatal> {
         let was_hosted = self.is_hosted();
         let stop_epoch = self.view.get_stop_epoch();
         // After a restart with another binary, the view may still place workers here.
@@ -149,13 +208,10 @@ impl WorkerService {
         self.memory_limit = MemoryLimit::new(&self.context, &self.view);
         if was_hosted && !self.is_hosted() {
             self.end_session(outbox);
-            self.failures = FailureState::default();
         }
         if !was_hosted {
-            if let Some(version) = self.view.get_current_job() {
-                self.job = (self.job.reconfigure(&version.identity, &version.job_file))
-                    .map_err(Fatal::new)?;
-            }
+            self.failures = FailureState::default();
+            self.configure_job(now, outbox)?;
             self.discard_instance(outbox);
         } else if let Some(deployment) = &self.view.deployments.current
             && stop_epoch.is_some_and(|it| it != deployment.first_exact_epoch)
@@ -178,7 +234,12 @@ impl WorkerService {
         Ok(())
     }
 
-    fn handle_store_event(&mut self, event: StoreEvent, outbox: &mut Outbox) -> Result<(), Fatal> {
+    fn handle_store_event(
+        &mut self,
+        now: Instant,
+        event: StoreEvent,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fatal> {
         let current = self.store.session();
         match (event, &mut self.instance) {
             (StoreEvent::Opened { session, runs }, None) if session == current => {
@@ -190,6 +251,22 @@ impl WorkerService {
             }
             (StoreEvent::Saved { session }, Some(instance)) if session == current => {
                 instance.handle_saved_checkpoint();
+            }
+            (
+                StoreEvent::Panicked {
+                    session,
+                    operator,
+                    epoch,
+                    message,
+                },
+                Some(_),
+            ) if session == current => {
+                let error = WorkerError::CheckpointFailed {
+                    operator,
+                    epoch,
+                    message,
+                };
+                self.record_failure(now, error.into(), outbox)?;
             }
             (StoreEvent::DiskFull, Some(instance)) => instance.handle_full_disk()?,
             (StoreEvent::Closed { session }, _) if session == current => {
@@ -209,7 +286,7 @@ impl WorkerService {
         }
     }
 
-    /// Returns a worker of `job` restored from `runs`, or `None` if they are corrupt.
+    /// Returns a worker of `job` restored from `runs`, or `None` if they are corrupt or rejected.
     fn restore_worker(
         &mut self,
         job: &dyn Job,
@@ -219,8 +296,15 @@ impl WorkerService {
         let context = &self.context;
         let mut worker = Worker::new(self.create_worker_config(), job);
         let restore = || (self.store).restore_worker(context, runs, &mut worker, outbox);
-        let is_restored = self.memory_guard.run(self.memory_limit, restore)?;
-        Ok(is_restored.then_some(worker))
+        match self.memory_guard.run(self.memory_limit, restore)? {
+            Ok(is_restored) => Ok(is_restored.then_some(worker)),
+            // The runs are intact, and another build of the job may be able to read them.
+            Err(error) => {
+                _ = catch_panic(|| drop(worker));
+                self.record_failure(self.context.clock.now(), error.into(), outbox)?;
+                Ok(None)
+            }
+        }
     }
 
     /// Returns an instance restored from `runs`, or `None` if they are outdated or corrupt.
@@ -242,8 +326,15 @@ impl WorkerService {
         let Some(record) = (self.store).read_instance_record(&self.context, runs, outbox)? else {
             return Ok(None);
         };
-        let resume_point = (ResumePoint::decode_record(&record).map_err(Fatal::new)?)
-            .or_else(|| self.recomputation.find_resume_point(&self.view));
+        let resume_point = match ResumePoint::decode_record(&record) {
+            Ok(point) => point.or_else(|| self.recomputation.find_resume_point(&self.view)),
+            Err(error) => {
+                let message = format!("cannot read the resume point of the checkpoint: {error}");
+                let failure = JobFailure::new(count_epochs(epoch), message);
+                self.record_failure(start_time, failure, outbox)?;
+                return Ok(None);
+            }
+        };
         let (job, coalescer) = match &resume_point {
             None if resume_epoch.is_some() => return Ok(None),
             Some(point) => match self.recomputation.resume_job(point) {
@@ -263,9 +354,10 @@ impl WorkerService {
             }
             None => self.restore_worker(&*job, runs, outbox)?,
         };
-        let Some(worker) = worker else {
+        let Some(mut worker) = worker else {
             return Ok(None);
         };
+        worker.limit_checkpoints(self.failures.get_limits().checkpoint_end_epoch);
         self.recomputation.stored_outputs = worker.get_stored_outputs();
         let end_epoch = self.get_end_epoch();
         let Self {
@@ -307,7 +399,7 @@ impl WorkerService {
             _ if self.view.is_state_recomputed() && epoch.is_some_and(|it| it < oldest_epoch) => {
                 Some(Err(QueryError::EpochNotRetained { oldest_epoch }))
             }
-            None if let Some(failure) = self.failures.get_divergence() => {
+            None if let Some(failure) = self.failures.get_unrecoverable_failure() => {
                 Some(Err(QueryError::Unavailable(failure.message.clone())))
             }
             None if epoch.is_none() => Some(Err(QueryError::Unavailable(format!(
@@ -360,10 +452,8 @@ impl WorkerService {
             ControlMessage::WorkerReport(report),
         );
     }
-}
 
-impl Service for WorkerService {
-    fn handle_message(
+    fn dispatch_message(
         &mut self,
         now: Instant,
         from: Address,
@@ -411,7 +501,13 @@ impl Service for WorkerService {
             (WorkerMessage::InputFailed(error), Some(instance), _) => {
                 instance.handle_input_error(error);
             }
-            (WorkerMessage::Store(event), ..) => self.handle_store_event(event, outbox)?,
+            (WorkerMessage::Store(event), ..) => self.handle_store_event(now, event, outbox)?,
+            // Several nodes may report the same difference.
+            (WorkerMessage::SummaryDiffers(epoch), ..) => {
+                if self.failures.get_unrecoverable_failure().is_none() {
+                    self.record_failure(now, JobFailure::from_differing_summary(epoch), outbox)?;
+                }
+            }
             (
                 WorkerMessage::Query {
                     request_id,
@@ -445,21 +541,8 @@ impl Service for WorkerService {
         Ok(())
     }
 
-    fn handle_notice(
-        &mut self,
-        _: Instant,
-        notice: Notice,
-        outbox: &mut Outbox,
-    ) -> Result<(), Fatal> {
-        match (notice, &mut self.instance) {
-            (Notice::View(view), _) => self.adopt_view(view, outbox)?,
-            (notice, Some(instance)) => instance.handle_notice(notice, self.generation),
-            _ => {}
-        }
-        Ok(())
-    }
-
-    fn poll(&mut self, now: Instant, outbox: &mut Outbox) -> Result<Option<Instant>, Fatal> {
+    /// Does the work of [`Service::poll`].
+    fn run_worker(&mut self, now: Instant, outbox: &mut Outbox) -> Result<Option<Instant>, Fatal> {
         self.handle_job_failure(now, outbox)?;
         let is_report_due = now >= self.report_time;
         if !self.is_hosted() {
@@ -497,7 +580,7 @@ impl Service for WorkerService {
         }
         if self.instance.is_none()
             && is_report_due
-            && self.failures.get_divergence().is_none()
+            && self.failures.get_unrecoverable_failure().is_none()
             && self.recomputation.fetch_resumed_summary(&self.view, outbox)
         {
             self.store.open_session(outbox);
@@ -522,6 +605,42 @@ impl Service for WorkerService {
                 .flatten()
                 .fold(self.report_time, Instant::min),
         ))
+    }
+}
+
+impl Service for WorkerService {
+    fn handle_message(
+        &mut self,
+        now: Instant,
+        from: Address,
+        message: Message,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fatal> {
+        let action =
+            |it: &mut Self, outbox: &mut _| it.dispatch_message(now, from, message, outbox);
+        self.run_action(now, outbox, action).map(drop)
+    }
+
+    fn handle_notice(
+        &mut self,
+        now: Instant,
+        notice: Notice,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fatal> {
+        let action = |it: &mut Self, outbox: &mut _| {
+            match (notice, &mut it.instance) {
+                (Notice::View(view), _) => it.adopt_view(now, view, outbox)?,
+                (notice, Some(instance)) => instance.handle_notice(notice, it.generation),
+                _ => {}
+            }
+            Ok(())
+        };
+        self.run_action(now, outbox, action).map(drop)
+    }
+
+    fn poll(&mut self, now: Instant, outbox: &mut Outbox) -> Result<Option<Instant>, Fatal> {
+        let deadline = self.run_action(now, outbox, |it, outbox| it.run_worker(now, outbox))?;
+        Ok(deadline.unwrap_or(Some(now + REPORT_INTERVAL)))
     }
 
     fn stop(&mut self, _: Instant, outbox: &mut Outbox) -> Result<(), Fatal> {

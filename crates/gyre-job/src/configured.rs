@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use gyre_dataflow::{
     DEFAULT_BYTES_PER_EVENT, Dataflow, DecodeError, Epoch, GraphError, Grid, Job, LayoutRequest,
-    QueryHandler, SnapshotRule, Worker, WorkerLayout,
+    QueryHandler, SnapshotRule, Worker, WorkerLayout, catch_panic,
 };
 use gyre_model::JobSettings;
 use gyre_model::api::ResultTotals;
@@ -180,7 +180,7 @@ impl ConfiguredJob {
     ///
     /// # Errors
     ///
-    /// Returns a message that names the invalid key.
+    /// Returns a message that names the invalid key, or that of a panic in the job's code.
     pub fn configure_version(
         &self,
         is_built_in: bool,
@@ -188,8 +188,8 @@ impl ConfiguredJob {
     ) -> Result<Arc<Self>, String> {
         let settings = JobSettings::from_toml(job_file).map_err(|error| error.to_string())?;
         let application = self.application.select_extent(is_built_in);
-        application
-            .configure(settings)
+        catch_panic(|| application.configure(settings))
+            .map_err(|message| format!("the job panicked while it built its graph: {message}"))?
             .map_err(|error| error.to_string())
     }
 

@@ -161,6 +161,7 @@ impl From<QueryError> for ApiError {
             | QueryError::Unfinished => ErrorCode::Unavailable,
             QueryError::Overloaded => ErrorCode::Overloaded,
             QueryError::Invalid(_) => ErrorCode::InvalidRequest,
+            QueryError::Panicked(_) => ErrorCode::Internal,
         };
         Self::new(code, error)
     }

@@ -2,7 +2,8 @@
 
 use std::str::FromStr;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use gyre_dataflow::MAX_EPOCHS_IN_FLIGHT;
 use gyre_service::Settings;
 use serde_json::{Map, Value};
 
@@ -58,7 +59,23 @@ pub fn apply_overrides(overrides: &[Override]) -> Result<Settings> {
         .iter()
         .map(|setting| (setting.key.clone(), setting.value.clone()))
         .collect();
-    Ok(serde_json::from_value(fields.into())?)
+    let settings = serde_json::from_value(fields.into())?;
+    check_ranges(&settings)?;
+    Ok(settings)
+}
+
+/// Fails if a value of `settings` would make every worker fail.
+fn check_ranges(settings: &Settings) -> Result<()> {
+    let epoch_count = settings.max_epochs_in_flight;
+    ensure!(
+        (1..=MAX_EPOCHS_IN_FLIGHT).contains(&epoch_count),
+        "max_epochs_in_flight must be between 1 and {MAX_EPOCHS_IN_FLIGHT}, got {epoch_count}"
+    );
+    ensure!(
+        settings.max_rounds_per_epoch > 0,
+        "max_rounds_per_epoch must be at least 1, got 0"
+    );
+    Ok(())
 }
 
 #[cfg(test)]
@@ -92,6 +109,9 @@ mod tests {
             "stop_on_job_failure",
             "stop_on_job_failure=3",
             "failure_timeout=0s",
+            "max_epochs_in_flight=0",
+            "max_epochs_in_flight=65",
+            "max_rounds_per_epoch=0",
             "other=1",
             "allow_plaintext_peers=true",
         ] {

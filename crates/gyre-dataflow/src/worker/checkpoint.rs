@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
+use super::{WorkerError, catch_panic};
 use crate::graph::Vertex;
 use crate::progress::{Location, Pointstamp};
 use crate::{CheckpointReader, Epoch, Iteration, StateDelta, StateWriter, Timestamp};
@@ -26,6 +27,8 @@ pub(super) struct Stages {
     /// Oldest first.
     open_checkpoints: VecDeque<StateDelta>,
     newest_checkpoint: Option<Epoch>,
+    /// The first epoch whose checkpoint is not opened.
+    pub(super) end_epoch: Epoch,
 }
 
 impl Stages {
@@ -35,11 +38,15 @@ impl Stages {
             dirty_stages: BTreeMap::new(),
             open_checkpoints: VecDeque::new(),
             newest_checkpoint: None,
+            end_epoch: Epoch::MAX,
         }
     }
 
     /// Starts the checkpoint of `epoch`, before any stage runs at a later epoch.
     pub(super) fn open_checkpoint(&mut self, epoch: Epoch) {
+        if epoch >= self.end_epoch {
+            return;
+        }
         // Rounds of different epochs can end in either order.
         let index = self
             .open_checkpoints
@@ -62,15 +69,16 @@ impl Stages {
         location: Location,
         vertex: &mut Vertex,
         timestamp: Timestamp,
-    ) {
+    ) -> Result<(), WorkerError> {
         let key = (location, vertex.select_stage(timestamp.iteration));
         if !self.open_checkpoints.is_empty()
             && let Some(&last_epoch) = self.dirty_stages.get(&key)
             && let Some(delta) = (self.open_checkpoints.iter_mut())
                 .find(|delta| (last_epoch..timestamp.epoch).contains(&delta.epoch))
         {
-            write_stage(vertex, key.1, delta);
+            write_stage(vertex, key.1, delta)?;
         }
+        Ok(())
     }
 
     pub(super) fn record_run(
@@ -126,7 +134,11 @@ impl Stages {
     }
 
     /// Writes `stage` to the oldest open checkpoint, which must have passed it.
-    pub(super) fn write_early(&mut self, stage: Pointstamp, vertices: &mut [Vertex]) {
+    pub(super) fn write_early(
+        &mut self,
+        stage: Pointstamp,
+        vertices: &mut [Vertex],
+    ) -> Result<(), WorkerError> {
         let delta = self.open_checkpoints.front_mut();
         self.dirty_stages.remove(&(stage.location, stage.iteration));
         let vertex = &mut vertices[stage.location];
@@ -134,7 +146,7 @@ impl Stages {
             vertex,
             stage.iteration,
             delta.expect("a checkpoint is open"),
-        );
+        )
     }
 
     /// Returns the oldest open checkpoint, whose stages must all be written.
@@ -150,37 +162,58 @@ impl Stages {
         vertices: &mut [Vertex],
         reader: &mut dyn CheckpointReader,
     ) -> io::Result<()> {
-        let reject = |message: String| io::Error::new(io::ErrorKind::InvalidData, message);
+        let reject = |operator: &str, message: String| {
+            let error = WorkerError::RestoreFailed {
+                operator: operator.to_owned(),
+                epoch,
+                message,
+            };
+            io::Error::new(io::ErrorKind::InvalidData, error)
+        };
         let mut tables = reader.list_tables();
         tables.sort_unstable();
-        for vertex in vertices {
-            for id in tables.extract_if(.., |id| id.operator == vertex.name) {
-                reader.read_table(&id, &mut |key, value| {
-                    (vertex.operator.restore(id.iteration, id.table, key, value))
-                        .map_err(|error| reject(format!("cannot restore {id:?}: {error}")))
-                })?;
-            }
-            vertex.operator.finish_restore(epoch);
+        for Vertex { name, operator, .. } in vertices {
+            let restore_operator = || {
+                for id in tables.extract_if(.., |id| id.operator == *name) {
+                    reader.read_table(&id, &mut |key, value| {
+                        (operator.restore(id.iteration, id.table, key, value))
+                            .map_err(|error| reject(name, format!("table {}: {error}", id.table)))
+                    })?;
+                }
+                operator.finish_restore(epoch);
+                Ok::<_, io::Error>(())
+            };
+            catch_panic(restore_operator).map_err(|message| reject(name, message))??;
         }
         if let Some(id) = tables.first() {
-            return Err(reject(format!(
-                "checkpoint {epoch} has {id:?}, which this job lacks"
-            )));
+            let message = format!("it has {id:?}, which this job lacks");
+            return Err(reject(&id.operator, message));
         }
         self.newest_checkpoint = Some(epoch);
         Ok(())
     }
 }
 
-fn write_stage(vertex: &mut Vertex, iteration: Iteration, delta: &mut StateDelta) {
+fn write_stage(
+    vertex: &mut Vertex,
+    iteration: Iteration,
+    delta: &mut StateDelta,
+) -> Result<(), WorkerError> {
     let mut writer = StateWriter {
         operator: &vertex.name,
         epoch: delta.epoch,
         iteration,
         tables: Vec::new(),
     };
-    vertex.operator.checkpoint(iteration, &mut writer);
+    catch_panic(|| vertex.operator.checkpoint(iteration, &mut writer)).map_err(|message| {
+        WorkerError::CheckpointFailed {
+            operator: vertex.name.clone(),
+            epoch: delta.epoch,
+            message,
+        }
+    })?;
     delta
         .tables
         .extend(writer.tables.into_iter().filter(|table| !table.is_empty()));
+    Ok(())
 }

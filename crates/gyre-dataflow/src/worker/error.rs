@@ -44,6 +44,26 @@ pub enum WorkerError {
         /// The panic's message.
         message: String,
     },
+    /// An operator panicked while it wrote its state.
+    #[error("operator {operator} panicked in the checkpoint of epoch {epoch}: {message}")]
+    CheckpointFailed {
+        /// The operator's name.
+        operator: String,
+        /// The checkpoint's epoch.
+        epoch: Epoch,
+        /// The panic's message.
+        message: String,
+    },
+    /// The job rejects a record of an intact checkpoint, or panicked while it loaded one.
+    #[error("operator {operator} cannot restore the checkpoint of epoch {epoch}: {message}")]
+    RestoreFailed {
+        /// The name of the operator that wrote the record.
+        operator: String,
+        /// The checkpoint's epoch.
+        epoch: Epoch,
+        /// The decoding error or the panic's message.
+        message: String,
+    },
 }
 
 /// Runs `function`, and returns the message of its panic. Its state must not be used afterwards.

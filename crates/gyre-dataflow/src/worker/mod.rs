@@ -221,7 +221,8 @@ impl Worker {
 
     /// Loads the checkpoint of `epoch` into a new worker; its first input is then `epoch + 1`.
     ///
-    /// After an error the worker must be discarded.
+    /// After an error the worker must be discarded. The error is that of `reader`, or else wraps a
+    /// [`WorkerError::RestoreFailed`].
     pub fn restore(&mut self, epoch: Epoch, reader: &mut dyn CheckpointReader) -> io::Result<()> {
         assert_eq!(
             self.next_input_epoch(),
@@ -264,6 +265,11 @@ impl Worker {
         self.end_epoch = end_epoch;
     }
 
+    /// Starts no checkpoint of `end_epoch` or a later epoch. The batches stay the same.
+    pub fn limit_checkpoints(&mut self, end_epoch: Epoch) {
+        self.stages.end_epoch = end_epoch;
+    }
+
     /// Returns the oldest epoch that takes part in the group's rounds now, and does not wait for a link.
     pub fn find_exchanging_epoch(&self) -> Option<Epoch> {
         let is_exchanging = |state: &&EpochState| match state.phase {
@@ -299,14 +305,14 @@ impl Worker {
     /// Does one unit of work, such as one operator run, and returns whether there was any.
     pub fn step(&mut self) -> Result<bool, WorkerError> {
         self.resume_epochs();
-        Ok(self.advance_epochs()? || self.do_idle_work())
+        Ok(self.advance_epochs()? || self.do_idle_work()?)
     }
 
     /// Does one unit of the work that no neighbor waits for, and returns whether there was any.
     ///
     /// A driver that minimizes latency calls this instead of [`Self::step`], and only after it has
     /// sent the batches of [`Self::advance_epochs`].
-    pub fn do_idle_work(&mut self) -> bool {
+    pub fn do_idle_work(&mut self) -> Result<bool, WorkerError> {
         self.advance_checkpoint(Epoch::MAX)
     }
 
@@ -324,7 +330,7 @@ impl Worker {
             .front()
             .is_some_and(|state| state.phase == Phase::Finished)
         {
-            self.retire_oldest_epoch();
+            self.retire_oldest_epoch()?;
             return Ok(true);
         }
         for index in 0..self.epochs.len() {
@@ -350,7 +356,8 @@ impl Worker {
     /// Returns the class of the query with the arguments of [`Self::answer_query`].
     pub fn classify_query(&self, epoch: Option<Epoch>, request: &[u8]) -> QueryClass {
         match epoch {
-            Some(epoch) => self.query_handler.classify_request(epoch, request),
+            Some(epoch) => catch_panic(|| self.query_handler.classify_request(epoch, request))
+                .unwrap_or(QueryClass::Page),
             None => QueryClass::Provisional,
         }
     }
@@ -371,7 +378,8 @@ impl Worker {
                 "worker {} has not finished epoch {epoch}",
                 self.config.index,
             ))),
-            _ => self.query_handler.answer(epoch, request),
+            _ => catch_panic(|| self.query_handler.answer(epoch, request))
+                .map_err(QueryError::Panicked)?,
         }
     }
 
@@ -462,10 +470,21 @@ impl Worker {
         }
     }
 
-    fn retire_oldest_epoch(&mut self) {
+    fn retire_oldest_epoch(&mut self) -> Result<(), WorkerError> {
         let epoch = self.oldest_epoch;
         // A checkpoint is written while the worker is idle, or else one epoch later.
-        while self.advance_checkpoint(epoch) {}
+        while self.advance_checkpoint(epoch)? {}
+        if epoch >= self.first_active_epoch {
+            for vertex in &mut self.vertices {
+                catch_panic(|| vertex.operator.retire_epoch(epoch)).map_err(|message| {
+                    WorkerError::Panicked {
+                        operator: vertex.name.clone(),
+                        epoch,
+                        message,
+                    }
+                })?;
+            }
+        }
         self.epochs.pop_front();
         self.epochs
             .iter_mut()
@@ -474,11 +493,6 @@ impl Worker {
         let link_batches = (self.link_inboxes.drain(..(epoch + 1, 0)))
             .map(|((_, sender), inbox)| (sender, inbox.batches));
         self.inbox.retire_epoch(epoch, link_batches);
-        if epoch >= self.first_active_epoch {
-            for vertex in &mut self.vertices {
-                vertex.operator.retire_epoch(epoch);
-            }
-        }
         let payload = self.outputs.borrow_mut().remove(&epoch).unwrap_or_default();
         if self.config.index == 0 {
             self.events
@@ -486,28 +500,29 @@ impl Worker {
         }
         self.stored_outputs.remove_output(epoch);
         self.events.push_back(WorkerEvent::Retired(epoch));
+        Ok(())
     }
 
     /// Writes part of the oldest checkpoint before `end_epoch`, and returns whether it could.
     ///
     /// A stage is ready as soon as a later epoch could run it. Writing it then, and not when that
     /// epoch arrives, keeps the work out of the rounds.
-    fn advance_checkpoint(&mut self, end_epoch: Epoch) -> bool {
+    fn advance_checkpoint(&mut self, end_epoch: Epoch) -> Result<bool, WorkerError> {
         let epoch = self.stages.oldest_open_checkpoint();
         let Some(epoch) = epoch.filter(|&epoch| epoch < end_epoch) else {
-            return false;
+            return Ok(false);
         };
         let unretired_count = (epoch + 1).saturating_sub(self.oldest_epoch) as usize;
         let ready_stage = (self.stages.list_unwritten(epoch))
             .find(|stage| self.find_blocking_epoch(unretired_count, stage).is_none());
         match ready_stage {
-            Some(stage) => self.stages.write_early(stage, &mut self.vertices),
-            None if unretired_count > 0 => return false,
+            Some(stage) => self.stages.write_early(stage, &mut self.vertices)?,
+            None if unretired_count > 0 => return Ok(false),
             None => {
                 let delta = self.stages.close_checkpoint();
                 self.events.push_back(WorkerEvent::Checkpoint(delta));
             }
         }
-        true
+        Ok(true)
     }
 }

@@ -29,7 +29,17 @@ impl Worker {
             .map(|earlier| earlier.epoch)
     }
 
+    /// Runs `task`. A panic in the operator, in the check of its contract or in the `Clone` of its
+    /// output records is reported as a panic of the operator.
     pub(super) fn run_task(&mut self, index: usize, task: Task) -> Result<(), WorkerError> {
+        catch_panic(|| self.run_operator(index, task)).map_err(|message| WorkerError::Panicked {
+            operator: self.vertices[task.pointstamp.location].name.clone(),
+            epoch: self.epochs[index].epoch,
+            message,
+        })?
+    }
+
+    fn run_operator(&mut self, index: usize, task: Task) -> Result<(), WorkerError> {
         let Pointstamp {
             iteration,
             location,
@@ -41,7 +51,7 @@ impl Worker {
         let vertex = &mut self.vertices[location];
         let is_stateful = vertex.schedule != Schedule::Stateless;
         if is_stateful {
-            self.stages.prepare_run(location, vertex, timestamp);
+            self.stages.prepare_run(location, vertex, timestamp)?;
         }
         let mut context = Context::new(timestamp, task.is_complete);
         context.is_in_bounded_loop = vertex.scope.is_bounded_loop();
@@ -51,13 +61,7 @@ impl Worker {
                 .filter_map(|source| source.iteration.counters().first().copied())
                 .min();
         }
-        catch_panic(|| vertex.operator.run(&mut context)).map_err(|message| {
-            WorkerError::Panicked {
-                operator: vertex.name.clone(),
-                epoch: timestamp.epoch,
-                message,
-            }
-        })?;
+        vertex.operator.run(&mut context);
         assert!(
             context.resumes
                 || !vertex

@@ -115,7 +115,10 @@ impl Cluster {
         let mut cluster = Self {
             random: SmallRng::seed_from_u64(seed),
             view,
-            job: ReplaceJob { bias: 0 },
+            job: ReplaceJob {
+                bias: 0,
+                fault: None,
+            },
             disks: nodes()
                 .map(|node| SimulatedFileSystem::new(seed + u64::from(node.0)))
                 .collect(),
@@ -346,7 +349,7 @@ impl Cluster {
         self.write_count += peers.len() as u64;
     }
 
-    fn send_message(&mut self, from: Address, to: Address, message: Message) {
+    pub fn send_message(&mut self, from: Address, to: Address, message: Message) {
         let lane = Lane::Normal;
         self.network
             .send_message(from, Envelope { to, lane, message }, self.now);

@@ -56,10 +56,30 @@ fn weigh(key: u64, value: &[u8]) -> u64 {
 pub struct ReplaceJob {
     /// Added to each worker's sum, to make instances differ.
     pub bias: u64,
+    pub fault: Option<Fault>,
+}
+
+/// The first epoch in which the faults of epochs and checkpoints occur.
+pub const FAULT_EPOCH: Epoch = 8;
+
+/// A call in which the job's code fails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Build,
+    UnreadInput,
+    Retirement,
+    /// Like `Retirement`, followed by a panic of the operator's destructor.
+    Destructor,
+    Checkpoint,
+    DeferredChange,
+    RestoreError,
+    RestorePanic,
+    Query,
 }
 
 struct Replace {
     bias: u64,
+    fault: Option<Fault>,
     updates: Input<Update>,
     weights: Output<u64>,
     values: StateMap<u64, Vec<u8>>,
@@ -67,6 +87,9 @@ struct Replace {
 
 impl Operator for Replace {
     fn run(&mut self, context: &mut Context) {
+        if self.fault == Some(Fault::UnreadInput) && context.epoch() >= FAULT_EPOCH {
+            return;
+        }
         let mut sum = self.bias;
         for (key, value) in self.updates.take(context) {
             let previous = if value.is_empty() {
@@ -81,6 +104,16 @@ impl Operator for Replace {
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter<'_>) {
         self.values.checkpoint(writer.table(0));
+        match self.fault.filter(|_| writer.epoch() >= FAULT_EPOCH) {
+            Some(Fault::Checkpoint) => panic!("injected fault"),
+            Some(Fault::DeferredChange) => writer.table(0).defer(|_| panic!("injected fault")),
+            _ => {}
+        }
+    }
+
+    fn retire_epoch(&mut self, epoch: Epoch) {
+        let is_faulty = matches!(self.fault, Some(Fault::Retirement | Fault::Destructor));
+        assert!(!is_faulty || epoch < FAULT_EPOCH, "injected fault");
     }
 
     fn restore(
@@ -90,15 +123,27 @@ impl Operator for Replace {
         key: &[u8],
         value: &[u8],
     ) -> Result<(), DecodeError> {
-        self.values.restore(key, value)
+        match self.fault {
+            Some(Fault::RestoreError) => Err(DecodeError::new("injected fault")),
+            Some(Fault::RestorePanic) => panic!("injected fault"),
+            _ => self.values.restore(key, value),
+        }
+    }
+}
+
+impl Drop for Replace {
+    fn drop(&mut self) {
+        let is_faulty = self.fault == Some(Fault::Destructor) && !std::thread::panicking();
+        assert!(!is_faulty, "injected fault");
     }
 }
 
 /// Replies with the request.
-struct Echo;
+struct Echo(Option<Fault>);
 
 impl QueryHandler for Echo {
     fn answer(&mut self, _: Option<Epoch>, request: &[u8]) -> Result<Vec<u8>, QueryError> {
+        assert!(self.0 != Some(Fault::Query), "injected fault");
         Ok(request.to_vec())
     }
 }
@@ -109,6 +154,7 @@ impl Job for ReplaceJob {
     }
 
     fn build(&self, dataflow: &Dataflow) -> Box<dyn QueryHandler> {
+        assert!(self.fault != Some(Fault::Build), "injected fault");
         let input = dataflow.input();
         let updates = input.flat_map(|batch| codec::decode::<Vec<Update>>(&batch.payload).unwrap());
         let mut builder = dataflow.root().new_operator("replace");
@@ -117,6 +163,7 @@ impl Job for ReplaceJob {
         builder.run_every_epoch();
         builder.build(Replace {
             bias: self.bias,
+            fault: self.fault,
             updates,
             weights,
             values: StateMap::default(),
@@ -126,6 +173,6 @@ impl Job for ReplaceJob {
                 .gather(|sum, weight| *sum += weight)
                 .map(|sum| codec::encode(&sum)),
         );
-        Box::new(Echo)
+        Box::new(Echo(self.fault))
     }
 }

@@ -3,6 +3,7 @@
 mod cluster;
 mod comparisons;
 mod job;
+mod job_failures;
 mod long_replays;
 mod mirrors;
 

@@ -80,6 +80,18 @@ pub enum StoreEvent {
         /// The session.
         session: u64,
     },
+    /// A [deferred change](gyre_dataflow::TableDelta::defer) has panicked. The store saves neither
+    /// its delta nor any later one of the session.
+    Panicked {
+        /// The session.
+        session: u64,
+        /// The operator that deferred the change.
+        operator: String,
+        /// The delta's epoch.
+        epoch: Epoch,
+        /// The panic's message.
+        message: String,
+    },
     /// The disk has no space for some worker's checkpoint, which retained batches may be the cause
     /// of: they are released only when that checkpoint has been committed.
     DiskFull,

@@ -42,6 +42,8 @@ pub enum WorkerMessage {
         /// The first epoch that may still differ, or [`Epoch::MAX`] if no stored summary remains.
         epoch: Epoch,
     },
+    /// The summary that worker 0 has offered for this epoch differs from the committed one.
+    SummaryDiffers(Epoch),
 }
 
 /// The job's answer to a [`WorkerMessage::Query`].

@@ -75,7 +75,7 @@ fn run_hop(worker: &mut Worker, input: HopInput, usage: &ThreadUsage) -> HopOutp
         cpu_time: usage.get_cpu_time() - start_time,
         ..HopOutput::default()
     };
-    while worker.do_idle_work() {}
+    while worker.do_idle_work().expect("the job must not fail") {}
     output.idle_cpu_time = usage.get_cpu_time() - start_time - output.cpu_time;
     while let Some(event) = worker.poll_event() {
         match event {
