@@ -5,14 +5,20 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gyre_service::control::{ClusterView, MAX_SUMMARIES_PER_REPLY, SummaryOffer, limit_summaries};
-use gyre_service::{Epoch, Fatal, Instant};
+use gyre_service::execution::WorkerMessage;
+use gyre_service::{Address, Epoch, Instant, NodeId, Outbox};
 
 use super::feed::MetadataFeed;
 
 /// Every node on the path to the leader keeps an offer, and repeats it, until it is announced.
+///
+/// It then compares the offer with the committed summary. If they differ, the job is not
+/// deterministic, and the instance that made the offer is stopped.
 pub(super) struct Offers {
     retry_interval: Duration,
     summaries: BTreeMap<Epoch, SummaryOffer>,
+    /// The offers that arrived after the one in `summaries`. They are compared, but not sent on.
+    later_offers: BTreeMap<(Epoch, NodeId), SummaryOffer>,
     first_unsent_epoch: Epoch,
     /// When to send everything again unless the oldest offer has been announced.
     retry_at: Instant,
@@ -23,23 +29,20 @@ impl Offers {
         Self {
             retry_interval,
             summaries: BTreeMap::new(),
+            later_offers: BTreeMap::new(),
             first_unsent_epoch: 0,
             retry_at: Instant::ZERO,
         }
     }
 
     /// Records `summary`, which may repeat an earlier offer or an announced epoch.
-    ///
-    /// # Errors
-    ///
-    /// Fails if the payload differs from the earlier one. The job is then not deterministic, so
-    /// recovery cannot be trusted.
     pub fn add_summary(
         &mut self,
         now: Instant,
         feed: &MetadataFeed,
         summary: SummaryOffer,
-    ) -> Result<(), Fatal> {
+        outbox: &mut Outbox,
+    ) {
         let epoch = summary.epoch;
         let get_order = |offer: &SummaryOffer| compare_with_active(offer.generation, feed.view());
         let offer = self.get_summary(epoch);
@@ -49,42 +52,35 @@ impl Offers {
                 .map_or(Ordering::Equal, get_order)
                 .max(Ordering::Equal)
         {
-            return Ok(());
+            return;
         }
-        let offer = offer.filter(|it| it.generation == summary.generation);
-        let announced_payload = feed.get_summary(epoch).map(|earlier| &earlier.payload);
-        match announced_payload.or(offer.map(|earlier| &earlier.payload)) {
-            Some(payload) if *payload != summary.payload => {
-                return Err(Fatal::new(format_args!(
-                    "the job is nondeterministic: two runs produced different summaries for epoch \
-                     {epoch}; TestJob::check_determinism names the operator"
-                )));
-            }
-            None if epoch >= feed.position().next_epoch => {
+        match offer.filter(|it| it.generation == summary.generation) {
+            _ if epoch < feed.position().next_epoch => compare_offer(&summary, feed, outbox),
+            Some(earlier) if *earlier == summary => {}
+            Some(_) => drop(self.later_offers.insert((epoch, summary.node), summary)),
+            None => {
                 if self.summaries.is_empty() {
                     self.retry_at = now + self.retry_interval;
                 }
                 self.first_unsent_epoch = self.first_unsent_epoch.min(epoch);
                 self.summaries.insert(epoch, summary);
             }
-            _ => {}
         }
-        Ok(())
     }
 
     pub fn get_summary(&self, epoch: Epoch) -> Option<&SummaryOffer> {
         self.summaries.get(&epoch)
     }
 
-    /// Drops the offers before `next_epoch`.
-    pub fn discard_announced(&mut self, now: Instant, next_epoch: Epoch) {
-        while let Some(entry) = self
-            .summaries
-            .first_entry()
-            .filter(|entry| *entry.key() < next_epoch)
-        {
-            entry.remove();
+    /// Compares and drops the offers of the epochs that `feed` has announced.
+    pub fn discard_announced(&mut self, now: Instant, feed: &MetadataFeed, outbox: &mut Outbox) {
+        let next_epoch = feed.position().next_epoch;
+        for (_, offer) in self.summaries.extract_if(..next_epoch, |_, _| true) {
+            compare_offer(&offer, feed, outbox);
             self.retry_at = now + self.retry_interval;
+        }
+        for (_, offer) in (self.later_offers).extract_if(..(next_epoch, NodeId(0)), |_, _| true) {
+            compare_offer(&offer, feed, outbox);
         }
     }
 
@@ -108,6 +104,16 @@ impl Offers {
             self.first_unsent_epoch = last.epoch + 1;
         }
         unsent
+    }
+}
+
+/// Tells the active instance that made `offer` if `feed` has another summary of its epoch.
+fn compare_offer(offer: &SummaryOffer, feed: &MetadataFeed, outbox: &mut Outbox) {
+    if offer.generation == feed.view().generation
+        && (feed.get_summary(offer.epoch)).is_some_and(|it| it.payload != offer.payload)
+    {
+        let worker = Address::worker(offer.node, offer.generation, 0);
+        outbox.send(worker, WorkerMessage::SummaryDiffers(offer.epoch));
     }
 }
 

@@ -225,6 +225,7 @@ impl Recomputation {
                 let offer = SummaryOffer {
                     epoch,
                     generation: view.generation,
+                    node: self.control.node,
                     payload,
                 };
                 outbox.send(self.control, ControlMessage::OfferSummary(offer));

@@ -376,7 +376,7 @@ impl Service for ControlService {
                 request,
             } => self.handle_client_request(now, from, request_id, request),
             ControlMessage::OfferSummary(summary) => {
-                self.offers.add_summary(now, &self.feed, summary)?
+                self.offers.add_summary(now, &self.feed, summary, outbox)
             }
             ControlMessage::Sealed {
                 epoch,
@@ -444,7 +444,7 @@ impl Service for ControlService {
         }
         (self.context.history).record_view(self.context.node_id, self.feed.view());
         let next_epoch = self.feed.position().next_epoch;
-        self.offers.discard_announced(now, next_epoch);
+        self.offers.discard_announced(now, &self.feed, outbox);
         self.seal_times.discard_announced(next_epoch);
 
         let root = self.get_root(now);

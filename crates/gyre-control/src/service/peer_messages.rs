@@ -59,7 +59,7 @@ impl ControlService {
             }
             ControlPeerMessage::Offer(summaries) => {
                 for summary in summaries {
-                    self.offers.add_summary(now, &self.feed, summary)?;
+                    self.offers.add_summary(now, &self.feed, summary, outbox);
                 }
             }
             ControlPeerMessage::Read {

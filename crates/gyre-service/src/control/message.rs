@@ -74,6 +74,8 @@ pub struct SummaryOffer {
     pub epoch: Epoch,
     /// The generation of the workers that have computed it.
     pub generation: u64,
+    /// The node whose instance of worker 0 has computed it.
+    pub node: NodeId,
     /// The job's output for the epoch.
     pub payload: Bytes,
 }

@@ -10,6 +10,7 @@ use gyre_service::control::{
     AdminCommand, ClusterView, ControlMessage, ControlReply, ControlRequest, ControlResult,
     EncodedSummary, LogReport, PartitionReport, SettingsProposal, SummaryOffer,
 };
+use gyre_service::execution::WorkerMessage;
 use gyre_service::testing::{
     BlockingMode, ManualClock, Network, ServiceHost, build_cluster, create_context,
 };
@@ -62,6 +63,8 @@ pub struct Cluster {
     pub expected_outdated_node: Option<NodeId>,
     pub config: Arc<ClusterConfig>,
     pub replies: BTreeMap<RequestId, ControlResult>,
+    /// Each node whose worker 0 has been told that its summary of an epoch differs.
+    pub differing_summaries: BTreeSet<(NodeId, Epoch)>,
     next_id: u64,
 }
 
@@ -104,6 +107,7 @@ impl Cluster {
             clock_errors: BTreeMap::new(),
             config: Arc::new(build_cluster(node_count, 0, node_count as usize)),
             replies: BTreeMap::new(),
+            differing_summaries: BTreeSet::new(),
             next_id: 0,
         };
         (0..node_count).for_each(|node| cluster.start_node(NodeId(node)));
@@ -241,6 +245,7 @@ impl Cluster {
         let EncodedSummary { epoch, payload, .. } = summary;
         let message = ControlMessage::OfferSummary(SummaryOffer {
             generation: 0,
+            node,
             epoch,
             payload,
         })
@@ -431,6 +436,11 @@ impl Cluster {
                     );
                 }
                 Output::Publish(_) => {}
+                Output::Send(Envelope {
+                    to,
+                    message: Message::Worker(WorkerMessage::SummaryDiffers(epoch)),
+                    ..
+                }) => _ = self.differing_summaries.insert((to.node, epoch)),
                 Output::Send(Envelope {
                     to,
                     message:

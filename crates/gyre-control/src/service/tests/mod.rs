@@ -374,3 +374,26 @@ fn load_and_latency_do_not_grow_with_the_cluster() {
         );
     }
 }
+
+#[test]
+fn summary_that_differs_from_the_committed_one_stops_its_worker_and_no_node() {
+    let mut cluster = Cluster::start(5);
+    let mut expected = Vec::new();
+    let node_pairs = (0..5).flat_map(|first| (0..5).map(move |second| [first, second].map(NodeId)));
+    for (nodes, epoch) in node_pairs.filter(|nodes| nodes[0] != nodes[1]).zip(1..) {
+        let summaries = [1, 1000].map(|run_length| build_summary(epoch, run_length));
+        cluster.offer_summary(nodes[0], summaries[0].clone());
+        if epoch % 3 == 0 {
+            cluster.run_until_announced(epoch);
+        }
+        cluster.offer_summary(nodes[1], summaries[1].clone());
+        cluster.run_until_announced(epoch);
+        let Ok(ControlReply::Latest(Some(committed))) = cluster.call(nodes[0], LATEST) else {
+            panic!("epoch {epoch} must be readable");
+        };
+        let is_first_committed = committed.payload == summaries[0].payload;
+        expected.push((nodes[usize::from(is_first_committed)], epoch));
+    }
+    expected.sort_unstable();
+    assert_eq!(Vec::from_iter(cluster.differing_summaries), expected);
+}
