@@ -10,12 +10,13 @@ groups:
         annotations:
           summary: No node has a complete epoch that was sealed in the last 10 seconds.
 
+      # A node that has restarted without a quorum, or cannot be scraped, exports no cluster metrics.
       - alert: GyreNoQuorum
-        expr: max by (job) (gyre_cluster_has_quorum) == 0
+        expr: max by (job) (gyre_cluster_has_quorum) == 0 or count by (job) (up{job=~"gyre.*"}) unless max by (job) (gyre_cluster_has_quorum)
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: The metadata group has no leader.
+          summary: No node reports a leader of the metadata group.
 
       - alert: GyreCompletionSlow
         expr: histogram_quantile(0.99, sum by (job, le) (rate(gyre_completion_lag_seconds_bucket[5m]))) > 1
@@ -46,7 +47,7 @@ groups:
           summary: A machine is being kept free of work because it delayed the others.
 
       - alert: GyreCheckpointOld
-        expr: min by (job) (gyre_checkpoint_age_seconds) > 120 and min by (job) (gyre_freshness_seconds) < 10
+        expr: min by (job) (gyre_freshness_seconds) < 10 unless min by (job) (gyre_checkpoint_age_seconds) <= 120
         for: 5m
         labels: { severity: warning }
         annotations:

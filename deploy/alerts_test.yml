@@ -10,6 +10,7 @@ tests:
       - { series: 'gyre_freshness_seconds{job="gyre", instance="b"}', values: 0+60x30 }
       - { series: 'gyre_cluster_has_quorum{job="gyre", instance="a"}', values: 1x30 }
       - { series: 'gyre_cluster_has_quorum{job="gyre", instance="b"}', values: 0x30 }
+      - { series: 'up{job="gyre", instance="a"}', values: 1x30 }
       - { series: 'gyre_checkpoint_age_seconds{job="gyre", instance="a"}', values: 3x30 }
     promql_expr_test:
       - { expr: count(ALERTS), eval_time: 30m, exp_samples: [] }
@@ -19,6 +20,7 @@ tests:
     input_series:
       - { series: 'gyre_freshness_seconds{job="gyre", instance="a"}', values: 0+60x30 }
       - { series: 'gyre_cluster_has_quorum{job="gyre", instance="a"}', values: 0x30 }
+      - { series: 'up{job="gyre", instance="a"}', values: 1x30 }
       - { series: 'gyre_checkpoint_age_seconds{job="gyre", instance="a"}', values: 0+60x30 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -26,6 +28,20 @@ tests:
         exp_samples:
           - { labels: '{alertname="GyreResultsStale"}', value: 1 }
           - { labels: '{alertname="GyreNoQuorum"}', value: 1 }
+
+  - name: missing series raise the alerts that their values would
+    interval: 1m
+    input_series:
+      - { series: 'up{job="gyre-restarted", instance="a"}', values: 1x30 }
+      - { series: 'up{job="gyre-stopped", instance="a"}', values: 0x30 }
+      - { series: 'gyre_freshness_seconds{job="gyre-without-checkpoint", instance="a"}', values: 0.2x30 }
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing", alertname!="GyreNodeDown"})
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="GyreNoQuorum", job="gyre-restarted"}', value: 1 }
+          - { labels: '{alertname="GyreNoQuorum", job="gyre-stopped"}', value: 1 }
+          - { labels: '{alertname="GyreCheckpointOld", job="gyre-without-checkpoint"}', value: 1 }
 
   - name: each lasting degradation raises its warning
     interval: 1m
