@@ -15,6 +15,7 @@
 pub mod api;
 mod arithmetic;
 mod batch;
+mod duration;
 mod event;
 mod json_lines;
 mod settings;
@@ -25,6 +26,7 @@ pub use arithmetic::{dither, fnv1a_64, mix, normalize_rank, weight};
 pub use batch::{
     BATCH_CONTENT_TYPE, BatchError, BatchWriter, EventBatch, GraphEvents, Message, Messages, Topics,
 };
+pub use duration::parse_duration;
 pub use event::{
     AccountId, Epoch, Event, GraphEvent, MAX_BATCH_BYTES, MAX_TOPIC_BYTES, MAX_TOPICS_PER_MESSAGE,
     TopicError,

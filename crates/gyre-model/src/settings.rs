@@ -105,7 +105,8 @@ impl Default for TrendingSettings {
 #[serde(default, deny_unknown_fields)]
 pub struct RetentionSettings {
     /// The age beyond which epochs are deleted, such as `7d`. If absent, everything is kept.
-    #[serde(with = "humantime_serde")]
+    #[serde(serialize_with = "humantime_serde::serialize")]
+    #[serde(deserialize_with = "crate::duration::deserialize_optional_duration")]
     #[schema(value_type = Option<String>)]
     pub max_age: Option<Duration>,
 }

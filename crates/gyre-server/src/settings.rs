@@ -117,7 +117,7 @@ pub fn parse_setting(key: &str, text: &str) -> Result<String, ApiError> {
                 return Ok(text.to_owned());
             }
             ClusterSettings::EPOCH_INTERVAL => job.epochs.interval_ms = text.parse()?,
-            _ => job.retention.max_age = Some(humantime::parse_duration(text)?),
+            _ => job.retention.max_age = Some(gyre_model::parse_duration(text)?),
         }
         job.validate()?;
         job.retention.check_max_age()?;

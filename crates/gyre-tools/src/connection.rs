@@ -29,7 +29,7 @@ pub struct ConnectionArgs {
     #[arg(long, value_name = "FILE", env = "GYRE_CA")]
     ca: Option<PathBuf>,
     /// How long to retry a request after transient errors
-    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = gyre_model::parse_duration)]
     retry_timeout: Duration,
     /// Use only the given URLs, not the node addresses that the cluster reports
     #[arg(long)]

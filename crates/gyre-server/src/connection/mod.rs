@@ -46,7 +46,7 @@ const MAX_REPLY_BUDGET_BYTES: u64 = 128 << 20;
 #[cfg(target_os = "linux")]
 const MAX_KERNEL_UNSENT_BYTES: u32 = 64 << 10;
 
-/// The size of a connection's read buffer, which also limits a request's header.
+/// The size of a connection's read buffer, and the limit of a request's header.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -228,6 +228,7 @@ impl HttpServer {
             .timer(TokioTimer::new())
             .header_read_timeout(HEADER_TIMEOUT)
             .max_buf_size(MAX_BUFFER_BYTES)
+            .max_header_size(MAX_BUFFER_BYTES)
             // Otherwise a chunk could be copied, and would leave the budget before it is sent.
             .writev(true)
             .serve_connection(TokioIo::new(stream), service)

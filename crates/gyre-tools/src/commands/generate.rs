@@ -29,7 +29,7 @@ pub struct GenerateArgs {
     #[arg(long, value_name = "COUNT", default_value_t = 10)]
     epochs: u32,
     /// Stream time that one epoch file covers
-    #[arg(long, value_name = "DURATION", default_value = "100ms", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "100ms", value_parser = gyre_model::parse_duration)]
     epoch_duration: Duration,
     /// Directory for edges.txt, seeds.txt and epoch-NNNNNN.jsonl; it must be empty or absent
     #[arg(long, short, value_name = "DIR")]
