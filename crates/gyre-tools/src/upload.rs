@@ -1,7 +1,7 @@
 //! Resumable, exactly-once sending of many batches through one or more producers.
 //!
-//! Each batch's cursor is a hash of its producer's batches so far. A repeated upload skips the
-//! saved batches, and the hash proves that they are the same ones.
+//! By default, each batch's cursor is a hash of its producer's batches so far. A repeated upload
+//! skips the saved batches, and the hash proves that they are the same ones.
 
 use std::collections::BTreeMap;
 
@@ -74,6 +74,8 @@ pub(crate) struct Upload {
     /// The producers, by the index that batches name.
     pub producers: BTreeMap<u64, Producer>,
     pub is_initial: bool,
+    /// Whether the batches have cursors of their own, and start after the saved ones.
+    pub has_cursors: bool,
     /// The total for the progress bar, if it is known.
     pub event_count: Option<u64>,
 }
@@ -94,6 +96,7 @@ impl Upload {
                 producer,
                 receiver,
                 self.is_initial,
+                self.has_cursors,
                 progress_bar.clone(),
             ));
         }
@@ -127,39 +130,52 @@ async fn send_batches(
     mut producer: Producer,
     mut batches: mpsc::Receiver<CountedBatch>,
     is_initial: bool,
+    has_cursors: bool,
     progress_bar: ProgressBar,
 ) -> Result<UploadTotals> {
     let mut totals = UploadTotals::default();
     let (mut batch_count, mut hash) = (0, 0);
-    let saved_batch_count = producer.next_sequence();
-    let mismatch = format!(
-        "producer {:?} has saved {saved_batch_count} batches of different input; pass another --producer to send this input from its start",
-        producer.name(),
-    );
+    let saved_batch_count = if has_cursors {
+        0
+    } else {
+        producer.next_sequence()
+    };
+    let mismatch = describe_mismatch(&producer);
     while let Some(CountedBatch {
         mut batch,
         event_count,
     }) = batches.recv().await
     {
         let event_count = u64::from(event_count);
-        hash = xxh3_64_with_seed(batch.body(), hash);
-        batch.cursor = Some(format!("{hash:016x}"));
+        if !has_cursors {
+            hash = xxh3_64_with_seed(batch.body(), hash);
+            batch.cursor = Some(format!("{hash:016x}"));
+        }
         batch.is_initial = is_initial;
         batch_count += 1;
         if batch_count > saved_batch_count {
             totals.last_epoch = Some(producer.send(&batch).await?.epoch);
             totals.saved_event_count += event_count;
+            progress_bar.inc(event_count);
         } else {
+            totals.skipped_event_count += event_count;
             if batch_count == saved_batch_count {
                 ensure!(batch.cursor.as_deref() == producer.cursor(), mismatch);
                 totals.last_epoch = Some(producer.repeat_last_batch(&batch).await?.epoch);
+                progress_bar.inc(totals.skipped_event_count);
             }
-            totals.skipped_event_count += event_count;
         }
-        progress_bar.inc(event_count);
     }
     ensure!(batch_count >= saved_batch_count, mismatch);
     Ok(totals)
+}
+
+pub(crate) fn describe_mismatch(producer: &Producer) -> String {
+    format!(
+        "producer {:?} has saved {} batches of different input; pass another --producer to send this input from its start",
+        producer.name(),
+        producer.next_sequence(),
+    )
 }
 
 pub(crate) fn encode_graph_events(events: impl IntoIterator<Item = GraphEvent>) -> BatchWriter {

@@ -268,6 +268,7 @@ impl Loader {
         let upload = Upload {
             producers: indexes.zip(producers).collect(),
             is_initial: self.is_initial,
+            has_cursors: false,
             event_count: Some(event_count),
         };
         upload

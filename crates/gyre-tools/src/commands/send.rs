@@ -2,15 +2,16 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use gyre_client::Producer;
 use gyre_model::EventFormat;
 use gyre_model::api::ErrorCode;
 
 use crate::connection::ConnectionArgs;
-use crate::input::{can_read_twice, read_batches_to_send};
+use crate::input::{EventReader, TextPosition, can_read_twice};
 use crate::output::print_report;
 use crate::parallel::run_blocking;
-use crate::upload::Upload;
+use crate::upload::{Upload, UploadTotals, describe_mismatch};
 
 /// The arguments of `gyre send`.
 #[derive(clap::Args)]
@@ -39,8 +40,8 @@ impl SendArgs {
         // A first pass finds invalid lines before anything is saved.
         let mut event_count = None;
         if can_read_twice(&self.file) {
-            let counts = read_batches_to_send(&self.file, format)?
-                .map(|batch| Ok(u64::from(batch?.event_count)));
+            let counts = (EventReader::open(&self.file, format)?.into_batches())
+                .map(|result| Ok(u64::from(result?.1.event_count)));
             event_count = Some(run_blocking(|| counts.sum::<Result<u64>>()).await?);
         }
         let client = self.connection.discover_cluster().await?.client;
@@ -48,14 +49,25 @@ impl SendArgs {
             Some(name) => client.open_producer(name).await?,
             None => client.create_temporary_producer(None).await?,
         };
-        let producers = [(0, producer)].into();
-        let batches = run_blocking(move || read_batches_to_send(&self.file, format)).await?;
+        let mut reader = run_blocking(move || EventReader::open(&self.file, format)).await?;
+        let mut totals = UploadTotals::default();
+        let saved_position = producer.cursor().and_then(TextPosition::parse);
+        if let Some(position) = saved_position {
+            (reader, totals) = skip_saved_events(reader, &producer, position).await?;
+        }
         let upload = Upload {
-            producers,
+            // A producer that 0.2.0 or an earlier release has started keeps the cursors of `Upload`.
+            has_cursors: saved_position.is_some() || producer.next_sequence() == 0,
+            producers: [(0, producer)].into(),
             is_initial: false,
-            event_count,
+            event_count: event_count.map(|it| it.saturating_sub(totals.skipped_event_count)),
         };
-        let totals = upload.run(batches.map(|batch| Ok((0, batch?)))).await?;
+        let batches = reader.into_batches().map(|result| {
+            let (position, mut counted) = result?;
+            counted.batch.cursor = Some(position.to_string());
+            Ok((0, counted))
+        });
+        totals.add(upload.run(batches).await?);
 
         if let Some(epoch) = totals.last_epoch.filter(|_| self.wait) {
             if client.get_job_settings().await?.epochs.interval().is_none() {
@@ -69,4 +81,21 @@ impl SendArgs {
         }
         Ok(print_report(self.json, &totals, totals)?)
     }
+}
+
+/// Advances `reader` past the last batch of `producer`, which has the cursor `position`.
+async fn skip_saved_events(
+    mut reader: EventReader,
+    producer: &Producer,
+    position: TextPosition,
+) -> Result<(EventReader, UploadTotals)> {
+    let (skipped, reader) = run_blocking(move || (reader.skip_through(position), reader)).await;
+    let (mut batch, skipped_event_count) = skipped?.with_context(|| describe_mismatch(producer))?;
+    batch.cursor = Some(position.to_string());
+    let totals = UploadTotals {
+        saved_event_count: 0,
+        skipped_event_count,
+        last_epoch: Some(producer.repeat_last_batch(&batch).await?.epoch),
+    };
+    Ok((reader, totals))
 }

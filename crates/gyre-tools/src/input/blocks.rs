@@ -35,7 +35,7 @@ pub(super) struct BlockReader {
     /// The file's name in messages.
     pub name: String,
     reader: Box<dyn Read + Send>,
-    framing: Framing,
+    pub framing: Framing,
     buffer: Vec<u8>,
     next_line_number: usize,
 }
@@ -160,6 +160,28 @@ impl BlockReader {
         } else {
             Some(end).filter(|&end| end > 0)
         }
+    }
+
+    /// Returns the next `byte_count` bytes, or fewer at the end. It must precede the first block.
+    pub fn read_bytes(&mut self, byte_count: u64) -> Result<Vec<u8>> {
+        let mut text = Vec::new();
+        (self.reader.by_ref().take(byte_count).read_to_end(&mut text))
+            .with_context(|| format!("cannot read {}", self.name))?;
+        self.next_line_number += memchr::memchr_iter(b'\n', &text).count();
+        Ok(text)
+    }
+
+    /// As `read_bytes`, but stops after the line that fills a block.
+    pub fn read_lines_within(&mut self, byte_count: u64) -> Result<Vec<u8>> {
+        let mut text = self.read_bytes(byte_count.min(BLOCK_BYTES as u64))?;
+        let max_length = byte_count.min((BLOCK_BYTES + MAX_BATCH_BYTES) as u64);
+        while (text.len() as u64) < max_length
+            && !text.ends_with(b"\n")
+            && let [byte] = self.read_bytes(1)?[..]
+        {
+            text.push(byte);
+        }
+        Ok(text)
     }
 
     /// Returns the first block, extended by the following ones until `is_sufficient` holds for its text.

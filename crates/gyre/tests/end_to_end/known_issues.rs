@@ -190,39 +190,6 @@ fn cluster_with_a_large_top_k_completes_its_largest_summary() {
     });
 }
 
-/// The duration parser panics when the milliseconds carry over into `u64::MAX` seconds.
-#[test]
-#[should_panic(expected = "the duration is not rejected with 400")]
-fn overflowing_max_age_is_rejected() {
-    let cluster = start_single_node();
-    let api = cluster.get_api(0);
-    let path = "/v1/settings/retention.max_age?value=";
-    (api.send_with_retries(Method::PUT, &format!("{path}1h"))).expect_json();
-    let request = api.create_request(Method::PUT, &format!("{path}{}s%201000ms", u64::MAX));
-    let status = Reply::try_receive(request).map(|reply| reply.status);
-    assert_eq!(status, Some(400), "the duration is not rejected with 400");
-}
-
-/// The limit of 64 KiB is checked only after a read that leaves the header incomplete.
-#[test]
-#[should_panic(expected = "the oversized header is accepted")]
-fn every_header_above_the_limit_is_rejected() {
-    let cluster = start_single_node();
-    let address = cluster.ports.get_address(0);
-    // The boundaries of the node's reads vary, so a single length can be rejected by chance.
-    for byte_count in (64 << 10..100 << 10).step_by(128) {
-        let padding = "x".repeat(byte_count);
-        let header =
-            format!("GET /v1/job HTTP/1.1\r\nHost: {address}\r\nPadding: {padding}\r\n\r\n");
-        let status = read_status(open_connection(&address, header.as_bytes()));
-        assert_ne!(
-            status,
-            Some(200),
-            "the oversized header is accepted: {byte_count} bytes"
-        );
-    }
-}
-
 /// Asserts that `gyre load` rejects a file of `text` with an error that contains `expected_cause`.
 fn assert_load_error(text: &str, expected_cause: &str) {
     let cluster = start_single_node();

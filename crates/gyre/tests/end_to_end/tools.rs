@@ -114,7 +114,11 @@ fn invalid_files_save_nothing_and_topics_stay_text() {
     )
     .unwrap();
     fs::write(cluster.path().join("one.jsonl"), message).unwrap();
-    fs::write(cluster.path().join("two.jsonl"), message.repeat(2)).unwrap();
+    fs::write(
+        cluster.path().join("two.jsonl"),
+        message.replace(":1", ":2"),
+    )
+    .unwrap();
     assert!(run_failing("send bad.jsonl").contains("bad.jsonl:20001: "));
     assert!(run_failing("load bad.csv").contains("bad.csv:200001: source"));
     cluster.run_client(0, "send one.jsonl --producer name --wait");
