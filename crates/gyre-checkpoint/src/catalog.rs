@@ -6,6 +6,8 @@ use gyre_dataflow::Epoch;
 use gyre_service::checkpoint::{CheckpointId, RunId, RunInfo};
 use gyre_service::control::StoredCheckpoints;
 
+use super::directory::MAX_OPEN_RUNS;
+
 /// Runs count as at least this long when a compaction is chosen, which limits their number.
 const MIN_EFFECTIVE_RUN_BYTES: u64 = 64 << 10;
 
@@ -202,7 +204,7 @@ impl Catalog {
             .map(|checkpoint| self.find_path(checkpoint))
             .find_map(|mut path| {
                 let first_index = find_compaction_start(&path)?;
-                Some(path.split_off(first_index))
+                Some(path.split_off(first_index.max(path.len().saturating_sub(MAX_OPEN_RUNS))))
             })
     }
 
@@ -280,6 +282,17 @@ mod tests {
         assert_eq!(catalog.find_path(create_id(2)), [merged, runs[2]]);
         assert_eq!(catalog.find_garbage(1, []), [runs[0].id, runs[1].id]);
         assert_eq!(catalog.find_garbage(1, [create_id(0)]), [runs[1].id]);
+    }
+
+    #[test]
+    fn long_path_is_merged_in_bounded_steps() {
+        let runs = (0..1000).map(|epoch: Epoch| create_run(epoch.checked_sub(1), epoch, 9));
+        let mut catalog = Catalog::from_iter(runs);
+        while let Some(runs) = catalog.choose_compaction(999) {
+            assert!(runs.len() <= MAX_OPEN_RUNS, "{} runs", runs.len());
+            catalog.insert(create_run(runs[0].id.parent.map(|it| it.epoch), 999, 9));
+        }
+        assert_eq!(catalog.find_path(create_id(999)).len(), 1);
     }
 
     #[test]

@@ -6,10 +6,43 @@ use std::sync::Arc;
 
 use gyre_service::checkpoint::{RunId, RunInfo};
 use gyre_service::{ServiceContext, Settings};
-use gyre_storage::FileSystem;
+use gyre_storage::{File, FileSystem};
 
 use super::generations::build_generation_path;
 use super::run::{PendingFile, RunError, RunOwner, RunReader};
+
+/// The most descriptors of one merge or restore. While merges are suspended, as on a full disk, every
+/// checkpoint adds a run.
+pub(crate) const MAX_OPEN_RUNS: usize = 256;
+
+/// A read-only file that holds a descriptor only during a call.
+#[derive(Debug)]
+struct ReopenedFile {
+    file_system: Arc<dyn FileSystem>,
+    path: PathBuf,
+}
+
+impl File for ReopenedFile {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        (self.file_system.open_file(&self.path)?).read_exact_at(buffer, offset)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        self.file_system.open_file(&self.path)?.get_length()
+    }
+
+    fn write_all_at(&self, _: &[u8], _: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn set_length(&self, _: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+}
 
 /// The directory with the runs of one worker in one generation.
 #[derive(Clone)]
@@ -100,9 +133,20 @@ impl RunDirectory {
         RunReader::open(&*self.file_system, &self.path, self.owner, id)
     }
 
-    /// Opens all of `runs`.
+    /// Opens all of `runs`. Those after the first [`MAX_OPEN_RUNS`] must not be removed while in use.
     pub fn open_runs(&self, runs: &[RunInfo]) -> Result<Vec<Arc<RunReader>>, RunError> {
-        runs.iter().map(|run| self.open_run(run.id)).collect()
+        let open_run = |(index, run): (usize, &RunInfo)| {
+            if index < MAX_OPEN_RUNS {
+                return self.open_run(run.id);
+            }
+            let path = run.id.build_path(&self.path);
+            let file = ReopenedFile {
+                file_system: self.file_system.clone(),
+                path: path.clone(),
+            };
+            RunReader::new(Arc::new(file), path, self.owner, run.id)
+        };
+        runs.iter().enumerate().map(open_run).collect()
     }
 
     /// Returns `length` bytes of the file of the run `id`, without verifying them.

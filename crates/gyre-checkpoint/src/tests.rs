@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use gyre_dataflow::CheckpointReader;
 use gyre_service::checkpoint::RunInfo;
 use gyre_storage::{FileSystem, SimulatedFileSystem};
 use proptest::collection::vec;
@@ -9,7 +10,8 @@ use proptest::option;
 use proptest::prelude::*;
 
 use super::SLICE_LENGTH;
-use super::directory::RunDirectory;
+use super::client::MergedRuns;
+use super::directory::{MAX_OPEN_RUNS, RunDirectory};
 use super::run::{MAX_FRAME_LENGTH, RunError, RunVerifier};
 use super::testing::*;
 
@@ -136,4 +138,28 @@ fn every_flipped_byte_and_truncation_is_detected() {
             );
         }
     }
+}
+
+#[test]
+fn long_path_is_read_with_a_bounded_number_of_descriptors() {
+    let directory = create_directory(SimulatedFileSystem::new(0));
+    let (mut runs, mut expected) = (Vec::new(), State::new());
+    for epoch in 0..MAX_OPEN_RUNS as u64 + 50 {
+        let (key, value) = (epoch.to_be_bytes().to_vec(), vec![epoch as u8]);
+        expected.insert((0, key.clone()), value.clone());
+        let delta = build_delta(epoch, [(0, key, Some(value))]);
+        save_delta(&directory, &mut runs, &delta, SLICE_LENGTH);
+    }
+    assert_state(&directory, &runs, &expected);
+
+    // Only a descriptor keeps a removed file readable.
+    let readers = directory.open_runs(&runs).unwrap();
+    (runs.iter()).for_each(|run| directory.remove_run(run.id).unwrap());
+    let readable_runs = readers.into_iter().filter(|run| {
+        let runs = vec![run.clone()];
+        let mut reader = MergedRuns { runs };
+        let table = reader.list_tables().remove(0);
+        reader.read_table(&table, &mut |_, _| Ok(())).is_ok()
+    });
+    assert_eq!(readable_runs.count(), MAX_OPEN_RUNS);
 }
