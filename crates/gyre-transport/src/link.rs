@@ -1,12 +1,48 @@
 //! The outgoing queue and the connection to one peer, shared by all threads of a node.
 
 use std::io;
+use std::time::{Duration, Instant};
 
 use super::frame::{FrameEncoder, RecordBuffer};
 use super::stream::PeerStream;
 
-/// The queued bytes above which a connection is closed.
+/// The queued bytes above which the queue must shrink within every [`DRAIN_TIMEOUT`].
 const MAX_QUEUED_BYTES: usize = 256 << 20;
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Detects senders that outpace their connection. A burst of any size is allowed, because its
+/// sender would repeat it on the next connection.
+#[derive(Debug, Default)]
+struct BacklogMonitor {
+    /// The time and queued bytes of the last comparison, while the queue exceeds the limit.
+    last_sample: Option<(Instant, usize)>,
+}
+
+impl BacklogMonitor {
+    /// Fails if `queued_bytes` exceeds the limit and has not fallen for [`DRAIN_TIMEOUT`].
+    fn check_backlog(
+        &mut self,
+        queued_bytes: usize,
+        get_time: impl FnOnce() -> Instant,
+    ) -> io::Result<()> {
+        if queued_bytes <= MAX_QUEUED_BYTES {
+            self.last_sample = None;
+            return Ok(());
+        }
+        let now = get_time();
+        let (sampled_at, sampled_bytes) = *self.last_sample.get_or_insert((now, queued_bytes));
+        if now - sampled_at >= DRAIN_TIMEOUT {
+            if queued_bytes >= sampled_bytes {
+                return Err(io::Error::other(format!(
+                    "{queued_bytes} queued bytes exceed the limit of {MAX_QUEUED_BYTES}, \
+                     and have not decreased in {DRAIN_TIMEOUT:?}"
+                )));
+            }
+            self.last_sample = Some((now, queued_bytes));
+        }
+        Ok(())
+    }
+}
 
 #[derive(Debug, Default)]
 enum LinkPhase {
@@ -30,6 +66,7 @@ pub enum LinkRequest {
 pub struct PeerLink {
     phase: LinkPhase,
     encoder: FrameEncoder,
+    backlog: BacklogMonitor,
 }
 
 impl PeerLink {
@@ -40,7 +77,6 @@ impl PeerLink {
 
     /// Writes as much of the queue as the socket accepts, or asks for a connection.
     pub fn send(&mut self) -> Option<LinkRequest> {
-        let queued_bytes = self.encoder.pending_byte_count();
         let result = match self.phase {
             LinkPhase::Idle => {
                 self.phase = LinkPhase::Connecting;
@@ -50,9 +86,6 @@ impl PeerLink {
                 self.encoder = FrameEncoder::default();
                 return None;
             }
-            _ if queued_bytes > MAX_QUEUED_BYTES => Err(io::Error::other(format!(
-                "{queued_bytes} queued bytes exceed the limit of {MAX_QUEUED_BYTES}"
-            ))),
             _ => self.flush(),
         };
         self.phase = LinkPhase::Failed(result.err()?);
@@ -61,10 +94,10 @@ impl PeerLink {
 
     /// Writes as much of the queue as the socket accepts.
     pub fn flush(&mut self) -> io::Result<()> {
-        match &mut self.phase {
-            LinkPhase::Established(stream) => stream.write_frames(&mut self.encoder),
-            _ => Ok(()),
+        if let LinkPhase::Established(stream) = &mut self.phase {
+            stream.write_frames(&mut self.encoder)?;
         }
+        (self.backlog).check_backlog(self.encoder.pending_byte_count(), Instant::now)
     }
 
     /// Returns the connection's stream, once it is established and until it fails.
@@ -93,5 +126,31 @@ impl PeerLink {
         if self.failure().is_none() {
             self.phase = LinkPhase::Established(stream);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the index of the first of `samples`, each seconds and queued MiB, that fails.
+    fn find_failure(samples: &[(u64, usize)]) -> Option<usize> {
+        let (mut monitor, start_time) = (BacklogMonitor::default(), Instant::now());
+        samples.iter().position(|&(seconds, mebibytes)| {
+            let get_time = || start_time + Duration::from_secs(seconds);
+            monitor.check_backlog(mebibytes << 20, get_time).is_err()
+        })
+    }
+
+    #[test]
+    fn long_queue_fails_only_if_it_does_not_shrink() {
+        let shrinking = [(0, 5000), (10, 4000), (20, 3000), (30, 300), (40, 0)];
+        assert_eq!(find_failure(&shrinking), None);
+        assert_eq!(
+            find_failure(&[(0, 300), (5, 0), (10, 400), (19, 500)]),
+            None
+        );
+        assert_eq!(find_failure(&[(0, 300), (9, 400), (10, 400)]), Some(2));
+        assert_eq!(find_failure(&[(0, 900), (10, 800), (20, 800)]), Some(2));
     }
 }

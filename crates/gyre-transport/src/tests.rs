@@ -212,6 +212,18 @@ fn normal_packet_passes_queued_bulk_packet() {
 }
 
 #[test]
+fn burst_above_the_queue_limit_is_delivered() {
+    let (packet_count, length) = (300, 1 << 20);
+    let fixture = Fixture::new();
+    let [sender, receiver] = [0, 1].map(|index| fixture.start_endpoint(index, None));
+    sender.connect_to(&receiver);
+    sender.send_packets((0..packet_count).map(|sequence| (Lane::Bulk, sequence, length)));
+    for sequence in 0..packet_count {
+        receiver.expect_event(Event::Received { sequence, length });
+    }
+}
+
+#[test]
 fn flush_of_many_packets_is_one_socket_write() {
     for authority in [None, Some(&CertificateAuthority::generate().unwrap())] {
         let fixture = Fixture::new();

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
-use gyre_service::execution::WorkerMessage;
+use gyre_service::execution::{ExchangeMessage, WorkerMessage};
 use gyre_service::{
     Address, Envelope, Fatal, Lane, Message, NodeId, Notice, Reply, RequestId, ServiceId,
 };
@@ -96,6 +96,12 @@ impl PacketHandler for PacketReceiver {
             {
                 self.return_reply(&query, reply)
             }
+            // The receiver's credit bounds these, and one round can exceed the mailbox's limit.
+            Some(
+                message @ Message::Worker(WorkerMessage::Exchange(ExchangeMessage::Batches {
+                    ..
+                })),
+            ) => (self.dispatcher).deliver_message(from, packet.to, message, 0),
             Some(message) => {
                 (self.dispatcher).deliver_message(from, packet.to, message, byte_count)
             }
@@ -133,6 +139,7 @@ mod tests {
     use gyre_transport::{Transport, TransportConfig};
 
     use super::*;
+    use crate::runtime::mailbox::MAX_REMOTE_BYTES;
 
     /// Starts the routers and network threads of three nodes without services.
     fn start_routers() -> Vec<Arc<ServiceRouter>> {
@@ -162,6 +169,31 @@ mod tests {
         let mut sender = PacketReceiver::new(Arc::clone(router));
         sender.send_message(to, message).unwrap();
         sender.finish_batch();
+    }
+
+    #[test]
+    fn only_batches_may_exceed_the_limit_of_a_mailbox() {
+        let routers = start_routers();
+        let service = ServiceId::worker(0, 0);
+        routers[0].open_mailbox(service, Vec::new());
+        let mut receiver = PacketReceiver::new(Arc::clone(&routers[0]));
+        let mut is_delivered = |message: ExchangeMessage| {
+            let packet = Packet {
+                history_id: None,
+                from: ServiceId::worker(0, 1),
+                to: service,
+                message: Some(WorkerMessage::Exchange(message).into()),
+            };
+            (receiver.handle_packet(NodeId(1), packet, MAX_REMOTE_BYTES)).is_ok()
+        };
+        let create_batches = || ExchangeMessage::Batches {
+            fragments: Vec::new(),
+            needs_credit: false,
+        };
+        assert_eq!([(); 3].map(|()| is_delivered(create_batches())), [true; 3]);
+        let outcomes = [(); 3].map(|()| is_delivered(ExchangeMessage::Started));
+        assert_eq!(outcomes, [true, true, false]);
+        routers.iter().for_each(|router| router.transport.stop());
     }
 
     #[tokio::test]
