@@ -43,16 +43,20 @@ impl ConnectionArgs {
     ///
     /// Returns an error if the certificate is unreadable or an option is invalid.
     pub fn connect(&self) -> Result<Client> {
+        Ok(Client::new(self.build_config()?)?)
+    }
+
+    fn build_config(&self) -> Result<ClientConfig> {
         let read_certificate = |path: &PathBuf| {
             std::fs::read(path).with_context(|| format!("cannot read --ca {}", path.display()))
         };
-        Ok(Client::new(ClientConfig {
+        Ok(ClientConfig {
             token: self.token.clone(),
             ca_certificate: self.ca.as_ref().map(read_certificate).transpose()?,
             retry_timeout: self.retry_timeout,
             report_rebuild: print_rebuild_progress,
             ..ClientConfig::new(&self.urls)
-        })?)
+        })
     }
 
     /// Returns a client that fails over to the nodes that the cluster lists.
@@ -62,6 +66,22 @@ impl ConnectionArgs {
 
     pub(crate) async fn discover_cluster(&self) -> Result<ClusterClients> {
         self.discover_cluster_through(self.connect()?).await
+    }
+
+    /// Like [`Self::discover_cluster`], but waits up to `--retry-timeout` for a node to start.
+    pub(crate) async fn wait_for_cluster(&self) -> Result<ClusterClients> {
+        match self.discover_cluster().await {
+            Err(error) if matches!(error.downcast_ref(), Some(ClientError::Unreachable { .. })) => {
+                let timeout = humantime::format_duration(self.retry_timeout);
+                print_diagnostic(format_args!("Retrying for {timeout}: {error}"));
+                let client = Client::new(ClientConfig {
+                    waits_for_startup: true,
+                    ..self.build_config()?
+                })?;
+                self.discover_cluster_through(client).await
+            }
+            result => result,
+        }
     }
 
     /// Like [`Self::discover_cluster`], but asks the nodes of `client` instead of the given URLs.

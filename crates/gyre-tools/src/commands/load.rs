@@ -70,7 +70,7 @@ impl LoadArgs {
         );
         let is_initial = self.initial || self.finish;
         let loader = Loader {
-            cluster: self.connection.discover_cluster().await?,
+            cluster: self.connection.wait_for_cluster().await?,
             name_prefix: (self.producer).or_else(|| is_initial.then(|| "initial".to_owned())),
             is_initial,
             shard: self.shard,

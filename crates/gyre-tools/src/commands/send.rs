@@ -44,7 +44,7 @@ impl SendArgs {
                 .map(|result| Ok(u64::from(result?.1.event_count)));
             event_count = Some(run_blocking(|| counts.sum::<Result<u64>>()).await?);
         }
-        let client = self.connection.discover_cluster().await?.client;
+        let client = self.connection.wait_for_cluster().await?.client;
         let producer = match &self.producer {
             Some(name) => client.open_producer(name).await?,
             None => client.create_temporary_producer(None).await?,

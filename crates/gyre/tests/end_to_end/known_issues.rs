@@ -121,24 +121,6 @@ fn plain_http_subscription_does_not_resume_across_a_restore() {
     );
 }
 
-/// A refused first connection counts as a permanent error, although the cluster may be starting.
-#[test]
-#[should_panic(expected = "the load has failed before its retry timeout")]
-fn load_retries_a_refused_connection() {
-    const RETRY_TIMEOUT_SECONDS: u64 = 60;
-    let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
-    std::fs::write(directory.path().join("edges"), "1 2\n").unwrap();
-    let address = ports.get_address(0);
-    let arguments = format!("load edges --url {address} --retry-timeout {RETRY_TIMEOUT_SECONDS}s");
-    let start_time = Instant::now();
-    let error = run_gyre(directory.path(), &arguments).unwrap_err();
-    assert!(error.contains(&address), "{error}");
-    assert!(
-        start_time.elapsed().as_secs() >= RETRY_TIMEOUT_SECONDS,
-        "the load has failed before its retry timeout: {error}"
-    );
-}
-
 /// The parser of server-sent events skips one byte of the three that the mark has.
 #[tokio::test]
 #[should_panic(expected = "is not a char boundary")]

@@ -1,4 +1,4 @@
-//! `gyre send` with a pipe, and with a producer that has saved a part of the input.
+//! `gyre send` with a pipe, a starting cluster, and a producer that has saved a part of the input.
 
 use std::fs;
 use std::io::Write;
@@ -88,4 +88,24 @@ fn producer_with_a_cursor_of_an_earlier_release_resumes() {
         output.contains("0 events; 1 were already saved"),
         "{output}"
     );
+}
+
+#[test]
+fn send_and_load_wait_for_a_starting_cluster() {
+    let mut cluster = start_single_node();
+    cluster.stop();
+    fs::write(cluster.path().join("events"), encode_follows(0..1)).unwrap();
+    fs::write(cluster.path().join("edges"), "1 2\n").unwrap();
+    let address = cluster.ports.get_address(0);
+    let commands = ["send events", "load edges"].map(|command| {
+        let mut process = Process::spawn(cluster.path(), &format!("{command} --url {address}"));
+        process.wait_for_output("Retrying for 1m: cannot connect");
+        process
+    });
+    cluster.restart();
+    for mut process in commands {
+        let (status, output) = process.wait_for_exit();
+        assert!(status.success(), "{output}");
+    }
+    assert_saved_follows(&cluster, 2);
 }
