@@ -38,6 +38,7 @@ mod iterate;
 mod join;
 mod keyed;
 mod reduce;
+mod state_codec;
 pub mod testing;
 mod time;
 mod update;

@@ -4,6 +4,7 @@ use gyre_dataflow::{
     Context, DecodeError, Epoch, EpochMap, Input, Iteration, Operator, Output, StateWriter,
 };
 
+use crate::state_codec::{decode_state, encode_state};
 use crate::{Collection, Data, Diff, consolidate};
 
 impl<T: Data> Collection<T> {
@@ -59,7 +60,7 @@ impl<T: Data> Operator for Window<T> {
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter<'_>) {
-        self.epochs.checkpoint(writer.table(0));
+        self.epochs.checkpoint_with(writer.table(0), encode_state);
     }
 
     fn restore(
@@ -69,6 +70,6 @@ impl<T: Data> Operator for Window<T> {
         key: &[u8],
         value: &[u8],
     ) -> Result<(), DecodeError> {
-        self.epochs.restore(key, value)
+        self.epochs.restore_with(key, |_| decode_state(value))
     }
 }

@@ -14,7 +14,7 @@ const MAX_CHUNK_LENGTH: usize = 256;
 const MAX_INSERTION_COUNT: usize = 4;
 
 /// The sum of all epochs' updates of one value at one iteration. `diff` is never 0.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Entry<V, L> {
     value: V,
     time: L,

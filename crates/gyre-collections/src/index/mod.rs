@@ -10,12 +10,12 @@ use buckets::Buckets;
 pub(crate) use entries::Cursor;
 use entries::{EntryList, Run};
 pub(crate) use grouping::Grouper;
-use gyre_dataflow::codec::decode;
 use gyre_dataflow::prefetch::prefetch;
 use gyre_dataflow::{DecodeError, TableDelta};
 use hashbrown::DefaultHashBuilder;
 use smallvec::SmallVec;
 
+use crate::state_codec::{decode_state, encode_state};
 use crate::{Data, Diff, Time};
 
 /// How many slots ahead [`Index::prefetch_ahead`] loads entries. It loads slots twice as far ahead.
@@ -145,6 +145,7 @@ impl<K: Data, V: Data, L: Time> Index<K, V, L> {
     /// Writes the changed chunks, one record each, and frees the slots without entries.
     pub(crate) fn checkpoint(&mut self, table: &mut TableDelta) {
         let dirty_slots = std::mem::take(&mut self.dirty_slots);
+        let mut buffer = Vec::new();
         for (position, &slot) in dirty_slots.iter().enumerate() {
             self.prefetch_ahead(&dirty_slots, position);
             let Slot {
@@ -153,7 +154,16 @@ impl<K: Data, V: Data, L: Time> Index<K, V, L> {
                 is_dirty,
             } = &mut self.slots[slot as usize];
             *is_dirty = false;
-            entries.checkpoint(|chunk_id, run| table.set_encoded(&(&*key, chunk_id), run));
+            entries.checkpoint(|chunk_id, run| {
+                buffer.clear();
+                encode_state(&(key.clone(), chunk_id), &mut buffer);
+                let Some(run) = run else {
+                    return table.delete(&buffer);
+                };
+                let key_length = buffer.len();
+                encode_state(run, &mut buffer);
+                table.put(&buffer[..key_length], &buffer[key_length..]);
+            });
             if entries.is_empty() {
                 *entries = EntryList::new();
                 self.buckets.remove(hash_key(&self.hasher, key), slot);
@@ -164,8 +174,8 @@ impl<K: Data, V: Data, L: Time> Index<K, V, L> {
 
     /// Loads one record that [`Self::checkpoint`] wrote, and returns its key.
     pub(crate) fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<K, DecodeError> {
-        let (key, chunk_id): (K, u32) = decode(key)?;
-        let entries: Run<V, L> = decode(value)?;
+        let (key, chunk_id): (K, u32) = decode_state(key)?;
+        let entries: Run<V, L> = decode_state(value)?;
         if entries.is_empty() {
             return Err(DecodeError::new(format!("chunk {chunk_id} has no entries")));
         }

@@ -4,4 +4,5 @@ mod fixture;
 mod interpreter;
 mod loops;
 mod random_programs;
+mod serde_attributes;
 mod state;

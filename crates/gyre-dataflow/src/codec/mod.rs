@@ -33,6 +33,12 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
     postcard::to_extend(value, buffer).expect("records must be serializable by postcard");
 }
 
+/// Like [`encode_into`], but returns whether `value` has an encoding. If not, `buffer` may hold a part.
+#[inline]
+pub fn try_encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) -> bool {
+    postcard::to_extend(value, buffer).is_ok()
+}
+
 /// Returns the encoding of `value`; see [`encode_into`].
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     let mut buffer = Vec::new();
