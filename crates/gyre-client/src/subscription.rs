@@ -3,9 +3,10 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use bytes::Bytes;
 use eventsource_stream::{Event, Eventsource};
-use futures::StreamExt;
 use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt};
 use gyre_model::api::{
     ChangeSelection, CompleteEvent, EpochLabel, ErrorReply, Provisional, ProvisionalResult,
 };
@@ -210,8 +211,53 @@ fn stream_events(
             let chunk =
                 client.wait_for_reply(node_index, 0, client.attempt_timeout(), response.chunk());
             let chunk = chunk.await.ok()?.ok()??;
-            Some((Ok::<_, Infallible>(chunk), (client, response)))
+            Some((chunk, (client, response)))
         },
     );
+    parse_events(chunks)
+}
+
+/// Parses `chunks`, which may start with a byte order mark.
+///
+/// The parser of `eventsource-stream` 0.2.3 panics if its first character is one. It therefore gets
+/// an empty line, which has no effect, instead of the mark or before the other bytes.
+fn parse_events(
+    chunks: impl Stream<Item = Bytes> + Send + 'static,
+) -> BoxStream<'static, Option<Event>> {
+    const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+    let mut first_bytes = Some(Vec::new());
+    let replace_mark = move |chunk: Bytes| {
+        let Some(mut bytes) = first_bytes.take() else {
+            return chunk;
+        };
+        bytes.extend_from_slice(&chunk);
+        if BYTE_ORDER_MARK.starts_with(&bytes) {
+            first_bytes = Some(bytes);
+            return Bytes::new();
+        }
+        let text = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&bytes);
+        [b"\n", text].concat().into()
+    };
+    let chunks = chunks.map(replace_mark).map(Ok::<_, Infallible>);
     chunks.eventsource().map(Result::ok).boxed()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn byte_order_mark_is_skipped_wherever_the_chunks_end() {
+        for mark in ["", "\u{feff}", "\u{feff}\u{feff}\n"] {
+            let body = Bytes::from(format!("{mark}event: complete\ndata: 7\n\n"));
+            for chunk_length in 1..=body.len() {
+                let chunks = Vec::from_iter(body.chunks(chunk_length).map(Bytes::copy_from_slice));
+                let events = parse_events(stream::iter(chunks));
+                let events = events.map(|event| event.map(|it| [it.event, it.data]));
+                let expected = [Some(["complete", "7"].map(str::to_owned))];
+                assert_eq!(events.collect::<Vec<_>>().await, expected);
+            }
+        }
+    }
 }

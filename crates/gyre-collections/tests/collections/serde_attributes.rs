@@ -38,7 +38,9 @@ fn compute_results<T: Data>(wrap: fn(u8) -> T, unwrap: fn(T) -> u8) -> Vec<Vec<M
         let least = recent.reduce(move |_, mut values, output| {
             output.extend(values.next().map(|(&value, _)| (wrap(value), 1)))
         });
-        least.into_collection().map(move |(key, value)| (key, unwrap(value)))
+        least
+            .into_collection()
+            .map(move |(key, value)| (key, unwrap(value)))
     });
     let create_updates = |epoch: u8| (0..4).map(|key| ((key, (epoch + key) % 5), 1)).collect();
     let epochs = Vec::from_iter((0..12).map(create_updates));

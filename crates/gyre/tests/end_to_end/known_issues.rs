@@ -2,7 +2,6 @@
 
 use std::time::{Duration, Instant};
 
-use gyre_client::{Client, ClientConfig, SubscriptionEvent, SubscriptionOptions};
 use gyre_cluster::config_file::encode_json;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -119,23 +118,6 @@ fn plain_http_subscription_does_not_resume_across_a_restore() {
         status, 200,
         "the subscription has resumed in another history"
     );
-}
-
-/// The parser of server-sent events skips one byte of the three that the mark has.
-#[tokio::test]
-#[should_panic(expected = "is not a char boundary")]
-async fn client_skips_the_byte_order_mark_of_a_subscription() {
-    let body = "\u{feff}event: complete\nid: 0\ndata: {\"epoch\":0}\n\n";
-    let handler = move || async move { ([("content-type", "text/event-stream")], body) };
-    let router = axum::Router::new().fallback(handler);
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    tokio::spawn(axum::serve(listener, router).into_future());
-
-    let client = Client::new(ClientConfig::new([address])).unwrap();
-    let mut subscription = client.subscribe(SubscriptionOptions::default());
-    let event = subscription.read_next_as::<Value, Value>().await.unwrap();
-    assert!(matches!(event, SubscriptionEvent::Complete(summary) if summary["epoch"] == 0));
 }
 
 /// A summary must fit in one message, but 500 communities with 500 topics of 256 bytes exceed it.
