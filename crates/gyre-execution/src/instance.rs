@@ -297,6 +297,7 @@ impl Instance {
                     .publisher
                     .subscribe(from, session, position, skips_large_batches));
             }
+            ExchangeMessage::Digests(page) => _ = self.expected_digests.add_page(from, page),
             ExchangeMessage::Started => {
                 self.subscriber.renew_subscriptions(|source| source == from)
             }
@@ -465,8 +466,7 @@ impl Instance {
                     self.subscriber.set_substitute(sender, true);
                 }
             }
-            self.subscriber
-                .renew_subscriptions(|(worker, _)| waiting.senders().contains(&worker));
+            self.subscriber.repeat_subscriptions(waiting.senders());
         }
     }
 

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use gyre_dataflow::{BatchDigest, DecodeError, Epoch, SortedMap, Worker, WorkerError};
 use gyre_service::control::ClusterView;
-use gyre_service::execution::{ExchangeMessage, RoundPosition, WorkerMessage};
+use gyre_service::execution::{DigestPage, ExchangeMessage, RoundPosition, WorkerMessage};
 use gyre_service::{Address, Fatal, Outbox};
 
 use super::batch_log::BatchLog;
@@ -82,6 +82,8 @@ pub struct ExpectedDigests {
     comparisons: BTreeMap<(Epoch, usize), Comparison>,
     /// The session of each subscriber whose digests have been added.
     sessions: BTreeMap<InstanceId, u64>,
+    /// The pages so far of each subscriber's incomplete list.
+    partial_lists: BTreeMap<InstanceId, Vec<(Epoch, BatchDigest)>>,
 }
 
 struct Comparison {
@@ -99,6 +101,7 @@ impl ExpectedDigests {
             first_unfinished_epoch: first_epoch,
             comparisons: BTreeMap::new(),
             sessions: BTreeMap::new(),
+            partial_lists: BTreeMap::new(),
         }
     }
 
@@ -126,6 +129,19 @@ impl ExpectedDigests {
         (self.get_first_unchecked_epoch().saturating_add(1)).max(self.first_unfinished_epoch)
     }
 
+    /// Appends `page` to the list of `subscriber`, and returns whether no earlier page is missing.
+    pub fn add_page(&mut self, subscriber: InstanceId, page: DigestPage) -> bool {
+        let list = self.partial_lists.entry(subscriber).or_default();
+        if page.offset == 0 {
+            list.clear();
+        }
+        let is_consecutive = list.len() == page.offset;
+        if is_consecutive {
+            list.extend(page.digests);
+        }
+        is_consecutive
+    }
+
     /// Records what `subscriber` had received when it first subscribed in `session`, at
     /// `oldest_epoch`. It compares later batches itself, if it gets them from two instances.
     pub fn add_digests(
@@ -133,9 +149,11 @@ impl ExpectedDigests {
         subscriber: InstanceId,
         session: u64,
         oldest_epoch: Epoch,
-        digests: Vec<(Epoch, BatchDigest)>,
+        last_page: DigestPage,
     ) {
-        if self.sessions.insert(subscriber, session) == Some(session) {
+        let is_complete = self.add_page(subscriber, last_page);
+        let digests = self.partial_lists.remove(&subscriber).unwrap_or_default();
+        if !is_complete || self.sessions.insert(subscriber, session) == Some(session) {
             return;
         }
         self.missing_receivers.remove(&subscriber.0);

@@ -3,11 +3,17 @@
 use std::collections::BTreeMap;
 
 use bytes::{Bytes, BytesMut};
-use gyre_service::execution::{ExchangeMessage, Fragment, RoundPosition};
+use gyre_dataflow::{BatchDigest, Epoch};
+use gyre_service::execution::{
+    DigestPage, ExchangeMessage, Fragment, RoundPosition, WorkerMessage,
+};
 use gyre_service::{Address, Outbox};
 
 use super::publisher::{InstanceId, list_instances};
 use super::replay_check::ReceivedDigests;
+
+/// The most digests in one message.
+const DIGEST_PAGE_LENGTH: usize = 1024;
 
 /// The state of the subscription to one instance.
 #[derive(Default)]
@@ -15,6 +21,8 @@ struct SenderSubscription {
     /// The position in the last `Subscribe`, or `None` if one has to be sent.
     subscribed_position: Option<RoundPosition>,
     needs_credit: bool,
+    /// Whether the sender has got the digests, as far as the subscriber knows.
+    has_digests: bool,
     /// Whether the sender's other instance should provide the large batches.
     is_secondary: bool,
     /// Whether it has failed to, so that this one has to send them.
@@ -79,14 +87,23 @@ impl Subscriber {
         }
     }
 
-    /// Repeats the subscription to each source for which `may_be_lost` returns `true`.
+    /// Repeats the subscription to each instance of `senders`, for which the subscriber has long waited.
+    ///
+    /// That recurs during a stall, so it omits a long list of digests. A sender that lacks them asks.
+    pub fn repeat_subscriptions(&mut self, senders: &[usize]) {
+        for (_, source) in (self.sources.iter_mut()).filter(|(it, _)| senders.contains(&it.0)) {
+            source.subscribed_position = None;
+        }
+    }
+
+    /// Repeats the subscription and digests for each source for which `may_be_lost` returns `true`.
     pub fn renew_subscriptions(&mut self, may_be_lost: impl Fn(InstanceId) -> bool) {
         for (_, source) in self
             .sources
             .iter_mut()
             .filter(|(instance, _)| may_be_lost(**instance))
         {
-            source.subscribed_position = None;
+            (source.subscribed_position, source.has_digests) = (None, false);
         }
     }
 
@@ -139,17 +156,23 @@ impl Subscriber {
                 .subscribed_position
                 .is_none_or(|last| last < position)
             {
-                let message = ExchangeMessage::Subscribe {
+                let digests = (source.subscribed_position.is_none())
+                    .then(|| received.list_digests(worker))
+                    .filter(|it| !source.has_digests || it.len() <= DIGEST_PAGE_LENGTH);
+                let mut pages = digests.map(split_into_pages).unwrap_or_default();
+                let subscription = ExchangeMessage::Subscribe {
                     session: self.session,
                     position,
                     skips_large_batches: source.is_secondary && !source.is_substitute,
-                    digests: (source.subscribed_position.is_none())
-                        .then(|| received.list_digests(worker)),
+                    digests: pages.pop(),
                 };
-                outbox.send(
-                    Address::worker(node, self.generation, worker),
-                    gyre_service::execution::WorkerMessage::Exchange(message),
-                );
+                let to = Address::worker(node, self.generation, worker);
+                for message in
+                    (pages.into_iter().map(ExchangeMessage::Digests)).chain([subscription])
+                {
+                    outbox.send(to, WorkerMessage::Exchange(message));
+                }
+                source.has_digests = true;
                 source.subscribed_position = Some(position);
                 source.needs_credit = false;
             }
@@ -157,11 +180,75 @@ impl Subscriber {
     }
 }
 
+/// Returns at least one page.
+fn split_into_pages(digests: Vec<(Epoch, BatchDigest)>) -> Vec<DigestPage> {
+    let offsets = (0..digests.len().max(1)).step_by(DIGEST_PAGE_LENGTH);
+    let mut digests = digests.into_iter();
+    let create_page = |offset| DigestPage {
+        offset,
+        digests: digests.by_ref().take(DIGEST_PAGE_LENGTH).collect(),
+    };
+    offsets.map(create_page).collect()
+}
+
 #[cfg(test)]
 mod tests {
-    use gyre_service::NodeId;
+    use gyre_service::{Message, NodeId, Output};
 
     use super::*;
+    use crate::replay_check::ExpectedDigests;
+
+    /// Returns the pages that `subscriber` sends, and whether each is the last.
+    fn send_pages(
+        subscriber: &mut Subscriber,
+        received: &ReceivedDigests,
+    ) -> Vec<(DigestPage, bool)> {
+        let mut outbox = Outbox::default();
+        subscriber.send_subscriptions(|_| RoundPosition::start_of(0), received, &mut outbox);
+        let get_page = |output| match output {
+            Output::Send(envelope) => match envelope.message {
+                Message::Worker(WorkerMessage::Exchange(message)) => match message {
+                    ExchangeMessage::Digests(page) => Some((page, false)),
+                    ExchangeMessage::Subscribe { digests, .. } => Some((digests?, true)),
+                    _ => None,
+                },
+                _ => None,
+            },
+            _ => None,
+        };
+        outbox.drain().filter_map(get_page).collect()
+    }
+
+    #[test]
+    fn long_list_of_digests_is_sent_in_pages_and_only_when_needed() {
+        let (sender, receiver) = ((1, NodeId(1)), (0, NodeId(0)));
+        let mut received = ReceivedDigests::default();
+        // The format version, and an empty frontier.
+        let payload = Bytes::from_static(&[2, 0]);
+        for epoch in 5..2505 {
+            (received.add_batch(sender.0, RoundPosition::start_of(epoch), &payload)).unwrap();
+        }
+        let mut subscriber = Subscriber::new(0, 0);
+        subscriber.set_sources([(sender, false)].into_iter());
+        let mut expected = ExpectedDigests::new(0, vec![receiver.0]);
+        // The first attempt loses a page, and must not count as complete.
+        for (lost_index, unchecked_epoch) in [(Some(1), 0), (None, 5)] {
+            let mut pages = send_pages(&mut subscriber, &received);
+            let lengths = pages.iter().map(|(page, _)| page.digests.len());
+            assert_eq!(Vec::from_iter(lengths), [1024, 1024, 452]);
+            lost_index.map(|index| pages.remove(index));
+            for (page, is_last) in pages {
+                match is_last {
+                    true => expected.add_digests(receiver, 0, 0, page),
+                    false => _ = expected.add_page(receiver, page),
+                }
+            }
+            assert_eq!(expected.get_first_unchecked_epoch(), unchecked_epoch);
+            subscriber.repeat_subscriptions(&[sender.0]);
+            assert!(send_pages(&mut subscriber, &received).is_empty());
+            subscriber.renew_subscriptions(|_| true);
+        }
+    }
 
     #[test]
     fn fragments_of_a_former_source_are_assembled() {

@@ -80,6 +80,15 @@ pub struct Fragment {
     pub data: Bytes,
 }
 
+/// Consecutive entries of a subscriber's digests. The list grows while no checkpoint is committed.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DigestPage {
+    /// The number of entries in earlier pages.
+    pub offset: usize,
+    /// The digest of each epoch.
+    pub digests: Vec<(Epoch, BatchDigest)>,
+}
+
 /// The protocol by which one worker instance receives the batches of another.
 ///
 /// Batches are deterministic, so any batch from any instance of the same generation is valid, and the
@@ -96,10 +105,12 @@ pub enum ExchangeMessage {
         position: RoundPosition,
         /// Whether the subscriber gets large batches from the other instance, and needs only small ones.
         skips_large_batches: bool,
-        /// What the subscriber has received of each epoch that can be replayed, from any instance.
-        /// It is absent if the message only grants credit.
-        digests: Option<Vec<(Epoch, BatchDigest)>>,
+        /// The last page of what the subscriber has received of each epoch that can be replayed,
+        /// from any instance. It is absent if the message only grants credit, or repeats a long list.
+        digests: Option<DigestPage>,
     },
+    /// An earlier page of the digests of the `Subscribe` that follows.
+    Digests(DigestPage),
     /// Delivers batches.
     Batches {
         /// The batches. The fragments of one batch are consecutive.

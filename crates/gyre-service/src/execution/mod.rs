@@ -2,4 +2,6 @@
 
 mod message;
 
-pub use message::{ExchangeMessage, Fragment, RoundPosition, WorkerMessage, WorkerReply};
+pub use message::{
+    DigestPage, ExchangeMessage, Fragment, RoundPosition, WorkerMessage, WorkerReply,
+};
