@@ -44,6 +44,8 @@ pub struct Settings {
     /// The resident memory at 80% of which input is refused. The node's share of what the machine
     /// and its control group have available is a limit too, and the only one if this is 0.
     pub memory_limit_bytes: u64,
+    /// Whether input is refused before the workers of one node would no longer fit on the others.
+    pub reserve_failover_memory: bool,
     /// Whether workers are moved off a node that the others keep waiting for.
     pub move_stragglers: bool,
     /// Whether the batches of younger epochs wait to share a write with the oldest epoch's.
@@ -138,6 +140,7 @@ impl Default for Settings {
             archive_url: String::new(),
             archive_object_bytes: 8 << 20,
             memory_limit_bytes: 0,
+            reserve_failover_memory: true,
             move_stragglers: true,
             shared_tick: true,
             realtime_workers: true,

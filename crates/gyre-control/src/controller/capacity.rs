@@ -144,7 +144,8 @@ pub(super) fn estimate_memory_fit(draft: &Draft, worker: usize) -> impl Fn(NodeI
 }
 
 /// Returns whether `target` could run `worker_count` workers of the size of those on `source`
-/// without pausing them.
+/// without pausing them. A smaller `target` must also stay well below the threshold for refusing
+/// input, or the [memory rebalancer](super::memory_rebalancer) would undo the move.
 pub(super) fn can_fit_workers_of(
     draft: &Draft,
     source: NodeId,
@@ -154,7 +155,11 @@ pub(super) fn can_fit_workers_of(
     let get_usage = |node| draft.observations.get_last_report(node)?.memory;
     (get_usage(source).zip(get_usage(target))).is_none_or(|(source_usage, target_usage)| {
         let source_count = draft.get_load(source).instance_count() as u64;
-        target_usage.can_grow_to(source_usage.resident_bytes / source_count * worker_count as u64)
+        let needed_bytes = source_usage.resident_bytes / source_count * worker_count as u64;
+        let has_larger_share = target_usage.limit_bytes / worker_count as u64
+            >= source_usage.limit_bytes / source_count;
+        let max_bytes = target_usage.threshold_bytes() / 100 * WARNING_PERCENT;
+        target_usage.can_grow_to(needed_bytes) && (has_larger_share || needed_bytes < max_bytes)
     })
 }
 

@@ -9,12 +9,13 @@ use gyre_service::control::{InstanceReport, MemoryShortage};
 use gyre_service::{Instant, NodeId};
 
 use super::draft::Draft;
+use super::failover_reserve::FailoverReserve;
 
 /// How long the reports of a node may still include the memory of a deployment that has left it.
 const RELEASE_DELAY: Duration = Duration::from_secs(3);
 
 /// Input resumes only below this fraction of the threshold, so that it does not flap.
-const RESUME_PERCENT: u64 = 95;
+pub(super) const RESUME_PERCENT: u64 = 95;
 
 /// The peak memory per byte of input in the worst known case: edges between new accounts, which form
 /// pairs or one long chain, take up to 3,000 bytes each.
@@ -31,14 +32,20 @@ const GATHERED_DIVISOR: u64 = 5;
 
 /// `shared_at` holds when each node last ran two deployments. The inactive one leaves before the
 /// node's memory is short, so its usage must not stop the input.
-pub(super) fn plan_input_limits(draft: &mut Draft, shared_at: &mut BTreeMap<NodeId, Instant>) {
+pub(super) fn plan_input_limits(
+    draft: &mut Draft,
+    shared_at: &mut BTreeMap<NodeId, Instant>,
+    reserve: &mut FailoverReserve,
+) {
     let (now, view) = (draft.state.now, &draft.view);
     shared_at
         .extend((view.nodes.keys().filter(|&&node| view.is_shared(node))).map(|&node| (node, now)));
     shared_at.retain(|_, time| now - *time < RELEASE_DELAY);
-    update_shortage(draft, shared_at);
+    let pending_bytes_per_worker = estimate_pending_bytes_per_worker(draft);
+    update_shortage(draft, shared_at, pending_bytes_per_worker);
     update_max_pending_bytes(draft);
     update_job_refusal(draft);
+    reserve.plan_refusal(draft, !shared_at.is_empty(), pending_bytes_per_worker);
     if is_recovering(draft) {
         keep_stricter_limits(draft);
     }
@@ -46,6 +53,11 @@ pub(super) fn plan_input_limits(draft: &mut Draft, shared_at: &mut BTreeMap<Node
         && draft.state.view.memory_shortage != Some(shortage)
     {
         tracing::warn!("refusing input: {shortage}");
+    }
+    if let Some(reason) = &draft.view.job_refusal_reason
+        && draft.state.view.job_refusal_reason.is_none()
+    {
+        tracing::warn!("refusing input: {reason}");
     }
 }
 
@@ -126,19 +138,27 @@ fn update_max_pending_bytes(draft: &mut Draft) {
     }
 }
 
-/// Sets the view's shortage while some node's memory, plus its share of the input that is saved but
-/// not yet processed, exceeds its threshold. The initial load consists entirely of such input.
-fn update_shortage(draft: &mut Draft, shared_at: &BTreeMap<NodeId, Instant>) {
-    let now = draft.state.now;
+/// Returns a worker's memory for the input that is saved but not yet processed. The initial load
+/// consists entirely of such input.
+fn estimate_pending_bytes_per_worker(draft: &Draft) -> u64 {
     let reports = draft
         .observations
-        .list_reports(now)
+        .list_reports(draft.state.now)
         .filter(|report| draft.view.is_live(report.node));
     let pending_event_count: u64 = reports.map(|report| report.pending_event_count).sum();
     let estimates = list_instance_reports(draft).map(|instance| instance.base_bytes_per_event);
     let bytes_per_event = estimates.max().unwrap_or(0);
-    let pending_bytes_per_worker =
-        pending_event_count * bytes_per_event / count_input_shares(draft);
+    pending_event_count * bytes_per_event / count_input_shares(draft)
+}
+
+/// Sets the view's shortage while some node's memory, plus `pending_bytes_per_worker` for each of
+/// its workers, exceeds its threshold.
+fn update_shortage(
+    draft: &mut Draft,
+    shared_at: &BTreeMap<NodeId, Instant>,
+    pending_bytes_per_worker: u64,
+) {
+    let now = draft.state.now;
     let find_shortage = |node, threshold_percent: u64| {
         let usage = draft.observations.get_report(now, node)?.memory?;
         let instance_count = draft.view.hosted_workers(node).count() as u64;

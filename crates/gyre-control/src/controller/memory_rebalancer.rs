@@ -1,8 +1,9 @@
-//! Moves workers off the nodes on which they wait for memory.
+//! Moves workers off the nodes on which they wait for memory, or for which input is refused.
 //!
 //! A worker moves only to a node where the limit per unit of worker size is larger. Workers therefore stay put
-//! while all nodes are equally full, and a sequence of moves cannot cycle. The move is that of a
-//! failover, because a copy could not catch up while its neighbors wait for memory.
+//! while all nodes are equally full, and a sequence of moves cannot cycle. The move off an exhausted
+//! node is that of a failover, because a copy could not catch up while its neighbors wait for memory.
+//! Any other keeps an instance running.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use gyre_service::{Instant, NodeId};
 
 use super::capacity::WorkerSizes;
 use super::draft::Draft;
+use super::workers::has_discarded_batches;
 
 /// A shorter wait can end by itself, when a checkpoint is saved or free pages are returned.
 const MIN_EXHAUSTED_TIME: Duration = Duration::from_secs(5);
@@ -21,7 +23,7 @@ const MIN_SHARE_GAIN: f64 = 1.1;
 
 #[derive(Default)]
 pub(super) struct MemoryRebalancer {
-    /// When each exhausted node became so, or last lost a worker.
+    /// When each source became one, or last lost a worker.
     exhausted_since: BTreeMap<NodeId, Instant>,
 }
 
@@ -36,11 +38,29 @@ pub(super) fn list_exhausted_nodes(draft: &Draft) -> Vec<(NodeId, MemoryUsage)> 
         .collect()
 }
 
+/// Returns the node for which input is refused, if a copy of one of its workers could start now.
+fn find_refusing_node(draft: &Draft) -> Option<(NodeId, MemoryUsage)> {
+    let node = draft.view.memory_shortage?.node;
+    let usage = (draft.observations.get_report(draft.state.now, node)?).memory?;
+    let is_healthy = |worker: usize| {
+        let placement = &draft.view.workers[worker];
+        placement.instances().count() == draft.layout.copy_count
+            && (placement.instances()).all(|host| draft.is_healthy(host, worker))
+    };
+    let may_start_copy = (0..draft.view.workers.len()).all(is_healthy)
+        && !has_discarded_batches(draft)
+        && draft.view.get_other_computation().is_none();
+    may_start_copy.then_some((node, usage))
+}
+
 impl MemoryRebalancer {
     pub fn plan_moves(&mut self, draft: &mut Draft) {
         let now = draft.state.now;
         let previous_times = std::mem::take(&mut self.exhausted_since);
         let mut sources = list_exhausted_nodes(draft);
+        if sources.is_empty() {
+            sources.extend(find_refusing_node(draft));
+        }
         sources.retain(|&(node, _)| {
             let since = previous_times.get(&node).copied().unwrap_or(now);
             self.exhausted_since.insert(node, since);
@@ -52,7 +72,7 @@ impl MemoryRebalancer {
                 let has_moved = move_worker(draft, node, usage).is_some();
                 self.exhausted_since
                     .extend(has_moved.then_some((node, now)));
-                has_moved
+                has_moved && usage.is_exhausted()
             });
         }
     }
@@ -63,7 +83,8 @@ impl MemoryRebalancer {
 fn move_worker(draft: &mut Draft, source: NodeId, usage: MemoryUsage) -> Option<()> {
     let sizes = WorkerSizes::estimate(draft);
     let node_sizes = sizes.sum_by_node(draft);
-    let min_share = usage.limit_bytes as f64 / node_sizes[&source] * MIN_SHARE_GAIN;
+    let (source_limit, is_exhausted) = (usage.limit_bytes as f64, usage.is_exhausted());
+    let min_share = source_limit / node_sizes[&source] * MIN_SHARE_GAIN;
     let find_move = |worker: usize| {
         let twin =
             (draft.view.workers[worker].find_twin(source)).filter(|_| draft.has_permanent_copies());
@@ -73,6 +94,11 @@ fn move_worker(draft: &mut Draft, source: NodeId, usage: MemoryUsage) -> Option<
                 && draft.view.can_run_workers(node)
                 && Some(node) != twin
                 && usage.projected_bytes() < usage.threshold_bytes();
+            // A spare is the memory for a failover, so only a pause or a smaller source may take it.
+            let is_larger = usage.limit_bytes as f64 >= source_limit * MIN_SHARE_GAIN;
+            let is_preferable = (is_larger || !draft.is_spare(node))
+                && !draft.has_zone_conflict(node, twin.as_slice());
+            let is_eligible = is_eligible && (is_exhausted || is_preferable);
             let size = node_sizes.get(&node)? + sizes.get_size(worker);
             is_eligible.then_some(((usage.limit_bytes as f64 / size) as u64, node))
         });
@@ -83,7 +109,10 @@ fn move_worker(draft: &mut Draft, source: NodeId, usage: MemoryUsage) -> Option<
         .filter(|&worker| is_movable(draft, source, worker))
         .filter_map(find_move)
         .max_by(|left, right| sizes.get_size(left.0).total_cmp(&sizes.get_size(right.0)))?;
-    draft.place_worker(worker, twin.unwrap_or(target), twin.map(|_| target));
+    match twin.or((!is_exhausted).then_some(source)) {
+        Some(primary) => draft.place_worker(worker, primary, Some(target)),
+        None => draft.place_worker(worker, target, None),
+    }
     Some(())
 }
 

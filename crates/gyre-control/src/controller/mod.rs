@@ -18,7 +18,8 @@
 //! | [`slow_disks`] | which nodes should lead no log partition |
 //! | [`replicas`] | the members and leaders of the Raft groups |
 //! | [`memory`] | whether input must stop for lack of memory |
-//! | [`memory_rebalancer`] | which workers leave a node that has run out of memory |
+//! | [`failover_reserve`] | whether a failover fits in memory, and input must stop so that it does |
+//! | [`memory_rebalancer`] | which workers leave a node that is short of memory |
 //! | [`rebuilds`] | which old epoch is rebuilt next, on which [`rebuild_hosts`], and which replicas stay |
 //! | [`rollouts`] | where a new deployment runs, and whether it takes over |
 
@@ -30,6 +31,7 @@ mod copies;
 mod crash_loops;
 mod departures;
 mod draft;
+mod failover_reserve;
 mod group_health;
 mod liveness;
 mod memory;
@@ -59,6 +61,7 @@ use std::sync::Arc;
 use self::checkpoints::CheckpointPlanner;
 pub(super) use self::departures::create_data_loss_error;
 use self::draft::Draft;
+use self::failover_reserve::FailoverReserve;
 use self::liveness::LivenessPlanner;
 use self::memory_rebalancer::MemoryRebalancer;
 use self::observations::Observations;
@@ -112,6 +115,7 @@ pub(super) struct Controller {
     stragglers: StragglerPlanner,
     workers: WorkerPlanner,
     memory_rebalancer: MemoryRebalancer,
+    failover_reserve: FailoverReserve,
     checkpoints: CheckpointPlanner,
     rebuilds: RebuildPlanner,
     rollouts: RolloutPlanner,
@@ -143,6 +147,7 @@ impl Controller {
             stragglers: StragglerPlanner::new(now),
             workers: WorkerPlanner::new(now),
             memory_rebalancer: MemoryRebalancer::default(),
+            failover_reserve: FailoverReserve::default(),
             checkpoints: CheckpointPlanner::default(),
             rebuilds: RebuildPlanner::default(),
             rollouts: RolloutPlanner::new(now, 0),
@@ -200,7 +205,7 @@ impl Controller {
         self.checkpoints.plan_checkpoints(&mut draft);
         self.slow_disks.update_nodes(&draft);
         replicas::place_groups(&mut draft, &self.liveness, &self.slow_disks);
-        memory::plan_input_limits(&mut draft, &mut self.shared_at);
+        memory::plan_input_limits(&mut draft, &mut self.shared_at, &mut self.failover_reserve);
         if self.liveness.has_started() {
             self.rebuilds.plan_rebuilds(&mut draft, &self.liveness);
             self.rollouts.plan_rollout(&mut draft, &self.liveness);

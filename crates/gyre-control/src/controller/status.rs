@@ -225,6 +225,7 @@ impl Controller {
                 "{host_count} of at least 2 live nodes run the active job's binary"
             ));
         }
+        issues.extend(self.failover_reserve.describe_issue());
         if view.is_state_recomputed() && view.committed_checkpoint.is_none() {
             issues.push("the recomputed state has no checkpoint yet".to_owned());
         }

@@ -65,7 +65,22 @@ impl MemoryUsage {
 
     /// Returns whether the node could grow to `resident_bytes` without pausing its workers.
     pub fn can_grow_to(self, resident_bytes: u64) -> bool {
-        resident_bytes < self.max_limit_bytes / 100 * PAUSE_PERCENT
+        resident_bytes < self.get_max_running_bytes()
+    }
+
+    /// Returns the usage at which the workers pause, if the other nodes on the host do not grow.
+    pub fn get_max_running_bytes(self) -> u64 {
+        self.max_limit_bytes / 100 * PAUSE_PERCENT
+    }
+
+    /// Returns the usage at which input stops, if the other nodes on the host do not grow.
+    pub fn get_max_threshold_bytes(self) -> u64 {
+        let limit_bytes = self.max_limit_bytes;
+        Self {
+            limit_bytes,
+            ..self
+        }
+        .threshold_bytes()
     }
 
     /// Returns the usage by the time that a refusal would take effect.

@@ -8,7 +8,7 @@ use gyre_model::Event;
 use gyre_testing::{pause_process, send_signal, wait_until};
 use gyre_workload::HostileEpisode;
 
-use crate::memory::{LIMIT_BYTES, assert_within_limit};
+use crate::memory::{LIMIT_BYTES, NO_RESERVE_OPTION, assert_within_limit};
 use crate::support::{Api, Cluster, run_gyre};
 
 const EPISODE_SIZE: u64 = 40_000;
@@ -53,7 +53,8 @@ fn hostile_traffic_completes_within_the_memory_limit() {
     let (first_seed, end_seed) = seeds
         .split_once("..")
         .expect("GYRE_HOSTILE_SEEDS is a range");
-    let options = format!("--job job.toml --set memory_limit_bytes={LIMIT_BYTES}");
+    let options =
+        format!("--job job.toml --set memory_limit_bytes={LIMIT_BYTES} {NO_RESERVE_OPTION}");
     let job = ("job.toml", "[trending]\nwindow_epochs = 40\n");
     let cluster = Cluster::start_with_files(3, &[job], &options);
     let (api, pids) = (

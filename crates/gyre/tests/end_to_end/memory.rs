@@ -17,8 +17,11 @@ pub const LIMIT_BYTES: u64 = 256 << 20;
 const EDGES_PER_BATCH: u64 = 5_000;
 const CLUSTER_SIZE: usize = 3;
 
+/// Lets the workers fill their nodes.
+pub const NO_RESERVE_OPTION: &str = "--set reserve_failover_memory=false";
+
 fn start_cluster() -> Cluster {
-    let options = format!("--set memory_limit_bytes={LIMIT_BYTES}");
+    let options = format!("--set memory_limit_bytes={LIMIT_BYTES} {NO_RESERVE_OPTION}");
     Cluster::start_with_files(CLUSTER_SIZE, &[], &options)
 }
 
@@ -162,7 +165,9 @@ fn failover_onto_full_nodes_stays_within_the_limit() {
 
 #[cfg(target_os = "linux")]
 fn overload_limited_node(resource: Resource, limit_bytes: u64) {
-    let cluster = Cluster::start("");
+    // If the other nodes had no limit, the workers would move there and end the refusal.
+    let cluster = start_cluster();
+    cluster.get_api(0).wait_until_healthy(CLUSTER_SIZE);
     let _node = RestartedNode::start_with_limit(&cluster, 2, resource, limit_bytes);
     let api = cluster.get_api(2);
     api.wait_until_healthy(CLUSTER_SIZE);

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use gyre_service::control::Deployment;
+use gyre_service::control::{AdminCommand, Deployment, Redundancy};
 use gyre_service::testing::build_cluster;
 use gyre_service::{NodeId, Settings};
 
@@ -119,7 +119,9 @@ fn worker_that_fits_nowhere_waits_for_its_node() {
         "{explanation}"
     );
     model.stopped_nodes.clear();
-    model.run_until_healed();
+    model.run_for_seconds(3);
+    let expected_issues = ["the other nodes lack the memory for the workers of node 0"];
+    model.run_until(|model| model.get_status().redundancy_issues == expected_issues);
     assert_eq!(model.started_instances, [(NodeId(3), 3)]);
 }
 
@@ -249,6 +251,137 @@ fn failover_expects_the_size_of_the_worker_s_own_region() {
             primary != NodeId(failed_node),
             is_replaced,
             "node {failed_node}"
+        );
+    }
+}
+
+/// Lets every node with a worker use `mebibytes`, and returns the redundancy and whether the reserve
+/// for a failover stops the input.
+fn grow_workers(model: &mut Model, mebibytes: u64) -> (Redundancy, bool) {
+    let hosts = model.view.workers.iter().map(|it| it.primary);
+    model.resident_bytes = hosts.map(|node| (node, mebibytes << 20)).collect();
+    model.run_for_seconds(2);
+    let reason = model.view.job_refusal_reason.as_deref();
+    let is_refused = reason.is_some_and(|it| it.contains("reserve_failover_memory"));
+    (model.get_status().redundancy, is_refused)
+}
+
+fn join_node(model: &mut Model, join_token: u64, limit_mebibytes: u64) -> NodeId {
+    let command = AdminCommand::Join {
+        join_token,
+        peer_address: format!("new-{join_token}:7500"),
+        http_address: String::new(),
+        is_spare: false,
+        zone: None,
+    };
+    let node = model.administer(command).unwrap().unwrap();
+    model.limit_bytes.insert(node, limit_mebibytes << 20);
+    node
+}
+
+#[test]
+fn input_stops_while_a_failover_still_fits() {
+    // A survivor takes one worker, which has half or a third of its node's memory beyond 48 MiB.
+    for (worker_count, levels) in [(4, [420, 430, 410, 400]), (12, [610, 615, 590, 580])] {
+        let mut model = Model::start(4, 0, worker_count);
+        let outcomes = levels.map(|mebibytes| grow_workers(&mut model, mebibytes));
+        let expected = [false, true, true, false].map(|it| (Redundancy::Full, it));
+        assert_eq!(outcomes, expected, "worker_count {worker_count}");
+    }
+}
+
+#[test]
+fn refusal_for_a_failover_outlasts_an_election_and_ends_with_a_new_node() {
+    let mut model = Model::start(4, 0, 4);
+    assert_eq!(grow_workers(&mut model, 600), (Redundancy::Degraded, true));
+    let issues = model.get_status().redundancy_issues;
+    assert!(issues[0].contains("lack the memory"), "{issues:?}");
+    model.elect_leader(NodeId(1), true);
+    assert_eq!(grow_workers(&mut model, 600), (Redundancy::Degraded, true));
+    join_node(&mut model, 1, 1000);
+    model.run_until_healed();
+    assert_eq!(grow_workers(&mut model, 600), (Redundancy::Full, false));
+}
+
+#[test]
+fn cluster_that_has_used_its_spare_is_degraded_and_takes_input() {
+    let mut model = Model::start(4, 1, 4);
+    assert_eq!(grow_workers(&mut model, 700), (Redundancy::Full, false));
+    model.resident_bytes.insert(NodeId(4), 700 << 20);
+    model.stopped_nodes.insert(NodeId(3));
+    model.run_for_seconds(60);
+    assert_eq!(grow_workers(&mut model, 700), (Redundancy::Degraded, false));
+    model.administer(AdminCommand::Remove(NodeId(3))).unwrap();
+    model.run_for_seconds(60);
+    assert_eq!(grow_workers(&mut model, 700), (Redundancy::Degraded, false));
+}
+
+#[test]
+fn reserve_is_optional_and_needless_with_two_copies() {
+    for (copy_count, reserve_failover_memory, expected) in [
+        (1, false, Redundancy::Degraded),
+        (2, true, Redundancy::Full),
+    ] {
+        let mut cluster = build_cluster(4, 0, 4);
+        cluster.copy_count = copy_count;
+        let settings = Settings {
+            reserve_failover_memory,
+            ..Settings::default()
+        };
+        let mut model = Model::from_cluster(&cluster, settings);
+        model.run_until_healed();
+        assert_eq!(grow_workers(&mut model, 700), (expected, false));
+    }
+}
+
+#[test]
+fn larger_nodes_end_a_refusal_without_a_pause_of_any_worker() {
+    for copy_count in [1, 2] {
+        let mut cluster = build_cluster(3, 0, 3);
+        cluster.copy_count = copy_count;
+        let mut model = Model::from_cluster(&cluster, Settings::default());
+        model.run_until_healed();
+        let worker_bytes = (820 << 20) / copy_count as u64;
+        let run_for_seconds = |model: &mut Model, seconds| {
+            for _ in 0..10 * seconds {
+                let view = model.view.clone();
+                let get_bytes = |node| view.hosted_workers(node).count() as u64 * worker_bytes;
+                model.resident_bytes = view.nodes.keys().map(|&it| (it, get_bytes(it))).collect();
+                model.run_step();
+                for (previous, placement) in view.workers.iter().zip(&model.view.workers) {
+                    assert!(previous.is_hosted_on(placement.primary));
+                }
+            }
+        };
+        run_for_seconds(&mut model, 30);
+        assert!(model.view.memory_shortage.is_some());
+        assert_eq!(model.started_instances, []);
+        for join_token in 1..=2 {
+            join_node(&mut model, join_token, 16_000);
+        }
+        run_for_seconds(&mut model, 120);
+        assert_eq!(model.view.memory_shortage, None, "copy_count {copy_count}");
+        assert_eq!(model.view.job_refusal_reason, None);
+        // Rebalancing does not fill the small nodes again.
+        model.started_instances.clear();
+        run_for_seconds(&mut model, 120);
+        assert_eq!(model.started_instances, [], "copy_count {copy_count}");
+    }
+}
+
+#[test]
+fn refusal_takes_a_spare_only_for_a_smaller_node() {
+    for (limit_mebibytes, expected_count) in [(1000, 0), (500, 1)] {
+        let mut model = Model::start(3, 1, 6);
+        let limit_bytes = limit_mebibytes << 20;
+        model.limit_bytes.insert(NodeId(2), limit_bytes);
+        model.resident_bytes = (0..2).map(|id| (NodeId(id), 790 << 20)).collect();
+        (model.resident_bytes).insert(NodeId(2), limit_bytes / 100 * 82);
+        model.run_for_seconds(9);
+        let started_nodes = model.started_instances.iter().map(|it| it.0);
+        assert_eq!(
+            Vec::from_iter(started_nodes),
+            [NodeId(3)].repeat(expected_count)
         );
     }
 }

@@ -60,8 +60,10 @@ pub struct Model {
     pub backlog_epoch_count: u64,
     /// Why the job refuses input, by worker.
     pub refusal_reasons: BTreeMap<usize, String>,
-    /// The memory by node, out of a limit of 1,000 MiB.
+    /// The memory by node.
     pub resident_bytes: BTreeMap<NodeId, u64>,
+    /// The memory limits that differ from 1,000 MiB, by node.
+    pub limit_bytes: BTreeMap<NodeId, u64>,
     /// The allocations that wait for memory, by node.
     pub awaited_bytes: BTreeMap<NodeId, u64>,
     /// The unprocessed events on each node.
@@ -154,6 +156,7 @@ impl Model {
             region_checkpoint_bytes: None,
             backlog_epoch_count: 4,
             resident_bytes: BTreeMap::new(),
+            limit_bytes: BTreeMap::new(),
             refusal_reasons: BTreeMap::new(),
             awaited_bytes: BTreeMap::new(),
             pending_event_count: 0,
@@ -490,6 +493,7 @@ impl Model {
     }
 
     pub fn build_report(&mut self, node: NodeId) -> NodeReport {
+        let limit_bytes = self.limit_bytes.get(&node).copied().unwrap_or(1000 << 20);
         self.sequence += 1;
         let view = &self.view;
         let get_byte_count = |worker| {
@@ -534,8 +538,8 @@ impl Model {
                 resident_bytes: self.resident_bytes.get(&node).copied().unwrap_or(0),
                 growth_bytes: 0,
                 awaited_bytes: self.awaited_bytes.get(&node).copied().unwrap_or(0),
-                limit_bytes: 1000 << 20,
-                max_limit_bytes: 1000 << 20,
+                limit_bytes,
+                max_limit_bytes: limit_bytes,
             }),
             reference_time: self.reference_times.get(&node).copied(),
             instances: view

@@ -1,0 +1,157 @@
+//! Keeps enough memory free for the workers of any one node to restart on the others.
+//!
+//! Input stops when a failover would take a survivor to the threshold for refusing input. The
+//! redundancy is degraded when it would take one to the pause. A cluster that has lost the reserve
+//! together with a member refuses nothing, because that would not bring it back.
+
+use std::collections::{BTreeMap, BinaryHeap};
+
+use gyre_service::NodeId;
+use gyre_service::control::{MemoryUsage, NodeState, REPLICA_COUNT};
+
+use super::capacity::WorkerSizes;
+use super::draft::Draft;
+use super::memory::RESUME_PERCENT;
+
+/// The memory of a node without workers. It does not move in a failover.
+const FIXED_NODE_BYTES: u64 = 50_000_000;
+
+/// The start of the view's reason for a refusal, by which a new leader recognizes it.
+const REFUSAL_PREFIX: &str = "the cluster is near its memory limit for a failover";
+
+#[derive(Default)]
+pub(super) struct FailoverReserve {
+    /// A node whose workers would not fit on the others.
+    unprotected_node: Option<NodeId>,
+    /// The nodes that could take workers when every failover last fit.
+    protected_hosts: Vec<NodeId>,
+}
+
+impl FailoverReserve {
+    /// Describes a failover that would not fit.
+    pub fn describe_issue(&self) -> Option<String> {
+        let node = self.unprotected_node?;
+        Some(format!(
+            "the other nodes lack the memory for the workers of node {node}"
+        ))
+    }
+
+    /// Refuses input that would use up the reserve. While `is_shared`, the usage includes a second
+    /// deployment, so a refusal or an issue can only end. Each worker will grow by `pending_bytes`.
+    pub fn plan_refusal(&mut self, draft: &mut Draft, is_shared: bool, pending_bytes: u64) {
+        let mut reason = (draft.state.view.job_refusal_reason.clone())
+            .filter(|reason| reason.starts_with(REFUSAL_PREFIX));
+        // A worker that restores or moves does not have its final size or node.
+        if let Some(usages) = list_usages(draft).filter(|_| draft.is_steady()) {
+            let may_refuse = self.update_room(draft, &usages, is_shared, reason.is_some());
+            let percent = reason.as_ref().map_or(100, |_| RESUME_PERCENT);
+            let get_bytes = |instance_count, usage: MemoryUsage| {
+                let needed_bytes = usage.projected_bytes() + instance_count * pending_bytes;
+                (
+                    needed_bytes,
+                    usage.get_max_threshold_bytes() / 100 * percent,
+                )
+            };
+            let node = may_refuse.then(|| find_unprotected_node(draft, &usages, get_bytes));
+            // The text stays as first recorded, so that a refusal costs one view.
+            reason = (node.flatten()).map(|node| reason.unwrap_or_else(|| describe_refusal(node)));
+        }
+        if draft.settings.reserve_failover_memory && draft.view.job_refusal_reason.is_none() {
+            draft.view.job_refusal_reason = reason;
+        }
+    }
+
+    /// Records whether every failover fits, and returns whether input may be refused to keep it so.
+    fn update_room(
+        &mut self,
+        draft: &Draft,
+        usages: &[(NodeId, MemoryUsage)],
+        is_shared: bool,
+        is_refusing: bool,
+    ) -> bool {
+        let hosts = Vec::from_iter(usages.iter().map(|&(node, _)| node));
+        // With two copies, a failover starts no instance.
+        if draft.has_permanent_copies() || hosts.len() < REPLICA_COUNT {
+            *self = Self::default();
+            return false;
+        }
+        let get_bytes = |_, it: MemoryUsage| (it.resident_bytes, it.get_max_running_bytes());
+        let node = find_unprotected_node(draft, usages, get_bytes);
+        let is_inherited = is_refusing && self.protected_hosts.is_empty();
+        if node.is_none() || is_inherited {
+            self.protected_hosts.clone_from(&hosts);
+        }
+        self.unprotected_node = node.filter(|_| !is_shared || self.unprotected_node.is_some());
+        // The reserve is in use while a member is away.
+        let is_member_away = draft.view.nodes.iter().any(|(&node, info)| {
+            info.state == NodeState::Draining || !info.state.is_live() && !draft.is_gone(node)
+        });
+        self.protected_hosts == hosts && !is_member_away && (is_refusing || !is_shared)
+    }
+}
+
+fn describe_refusal(node: NodeId) -> String {
+    format!(
+        "{REFUSAL_PREFIX}: with more data, the workers of node {node} would not fit on the other \
+         nodes; add a node or memory, or set reserve_failover_memory=false"
+    )
+}
+
+/// Returns the usage of every node that could take a worker, unless one has not reported it.
+fn list_usages(draft: &Draft) -> Option<Vec<(NodeId, MemoryUsage)>> {
+    (draft.view.nodes.keys())
+        .filter(|&&node| draft.is_usable_host(node))
+        .map(|&node| Some((node, draft.observations.get_last_report(node)?.memory?)))
+        .collect()
+}
+
+/// Returns a node of `usages` whose workers do not fit on the others. `get_bytes` maps a node's
+/// instance count and usage to the bytes that it uses and may use.
+fn find_unprotected_node(
+    draft: &Draft,
+    usages: &[(NodeId, MemoryUsage)],
+    get_bytes: impl Fn(u64, MemoryUsage) -> (u64, u64),
+) -> Option<NodeId> {
+    let sizes = WorkerSizes::estimate(draft);
+    let node_sizes = sizes.sum_by_node(draft);
+    let mut worker_bytes_by_node = BTreeMap::new();
+    let mut free_bytes = Vec::new();
+    for &(node, usage) in usages {
+        let instance_count = draft.get_load(node).instance_count() as u64;
+        let (used_bytes, max_bytes) = get_bytes(instance_count, usage);
+        // The workers of a rebuild leave when memory is short. On a node without any worker, the
+        // first one reuses the memory that a former one has left.
+        let rebuild_count = match draft.view.rebuilds.is_empty() {
+            true => 0,
+            false => (draft.view.list_worker_services(node).iter())
+                .filter(|id| id.is_rebuild())
+                .count() as u64,
+        };
+        let fixed_bytes = used_bytes.min(FIXED_NODE_BYTES);
+        let worker_bytes = ((used_bytes - fixed_bytes) * instance_count)
+            .checked_div(instance_count + rebuild_count)
+            .unwrap_or(0);
+        free_bytes.push((max_bytes.saturating_sub(fixed_bytes + worker_bytes), node));
+        worker_bytes_by_node.insert(node, worker_bytes);
+    }
+    let mut failovers: BTreeMap<NodeId, Vec<u64>> = BTreeMap::new();
+    for (worker, placement) in draft.view.workers.iter().enumerate() {
+        let node = placement.primary;
+        if let Some(&node_bytes) = worker_bytes_by_node.get(&node) {
+            let share = sizes.get_size(worker) / node_sizes[&node];
+            (failovers.entry(node).or_default()).push((node_bytes as f64 * share) as u64);
+        }
+    }
+    free_bytes.sort_unstable_by(|left, right| right.cmp(left));
+    failovers.into_iter().find_map(|(node, mut worker_bytes)| {
+        let survivors = free_bytes.iter().filter(|it| it.1 != node);
+        let mut heap = BinaryHeap::from_iter(survivors.take(worker_bytes.len()).map(|it| it.0));
+        worker_bytes.sort_unstable();
+        let fits = worker_bytes.into_iter().rev().all(|byte_count| {
+            let remainder = heap.pop().and_then(|free| free.checked_sub(byte_count));
+            heap.extend(remainder);
+            remainder.is_some()
+        });
+        (!fits).then_some(node)
+    })
+}
