@@ -27,3 +27,12 @@ still showed the previous epoch's seed. The label is now the last iteration thro
 
 **Cost:** each query scans the changes in flight, where it used to read each change once. That was not measured; provisional queries keep their share of 1/20 of a
 worker's time. With several rank groups, estimates start later and have lower labels. A large iteration counts as reported from its start, so a label can be one iteration ahead.
+
+## Empty top ranks after most seeds were removed
+
+An independent model tester of that fix found it. An estimate listed only sampled accounts at or above the previous epoch's candidate threshold, and in such an epoch all ranks fall below it.
+
+A worker whose sample yields fewer than `top_k` accounts now sums the changes in flight for all of its accounts, as the finished top list does in the same case. Listing the sample's accounts below the threshold
+was rejected, because an account outside it can precede them. The test is `last_estimate_lists_the_top_accounts_after_their_ranks_fall`, which had been expected to fail.
+
+**Cost:** such a query takes one more pass over the changes in flight, and one over the worker's accounts per epoch, with 8 bytes for each. That was not measured.

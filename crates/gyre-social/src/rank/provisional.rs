@@ -3,6 +3,7 @@
 //! The estimate after an iteration takes the masses up to that iteration from the epoch in flight,
 //! and the later ones from the newest epoch that has computed them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gyre_dataflow::Epoch;
@@ -10,7 +11,7 @@ use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
 use super::changes::{Change, ChangeList};
-use super::results::FinishedRanks;
+use super::results::{FinishedRanks, PendingEpoch};
 use super::top::TopCandidates;
 use super::{RankResults, RankSummary, RankedAccount};
 use crate::graph::Graph;
@@ -105,22 +106,54 @@ impl SampledRanks {
             }
         });
     }
+}
 
-    /// Returns the first accounts that reach the threshold of `candidates`. Below it, an account
-    /// outside the sample could precede them.
-    fn list_top_accounts(&self, candidates: &TopCandidates, graph: &Graph) -> Vec<RankedAccount> {
-        let mut top = TopCandidates::new(candidates.top_k());
-        for (&index, &rank_units) in &self.rank_units {
-            if rank_units >= candidates.threshold_units().max(top.threshold_units()) as i64 {
-                let ranked = RankedAccount {
-                    rank_units: rank_units as u64,
-                    account: graph.account_id(index),
-                };
-                top.update(index, 0, ranked);
+/// The ranks of all of a worker's accounts, for when the sample has too few at the threshold.
+struct AllRanks {
+    /// By local index, with the changes of the epochs before `next_epoch`.
+    rank_units: Vec<i64>,
+    next_epoch: Epoch,
+}
+
+impl AllRanks {
+    fn new(finished: &FinishedRanks, graph: &Graph) -> Self {
+        let indexes = 0..graph.index_count() as u32;
+        Self {
+            rank_units: indexes.map(|index| finished.get(index) as i64).collect(),
+            next_epoch: 0,
+        }
+    }
+
+    /// Applies the changes of `pending_epochs` through `epoch`, which must rise from call to call.
+    fn advance_to(&mut self, epoch: Epoch, pending_epochs: &BTreeMap<Epoch, PendingEpoch>) {
+        let first_epoch = std::mem::replace(&mut self.next_epoch, epoch + 1);
+        let lists = (pending_epochs.range(first_epoch..=epoch)).flat_map(|(_, it)| &it.changes);
+        for Change { index, difference } in lists.flat_map(|list| list.iter()) {
+            if let Some(sum) = self.rank_units.get_mut(index as usize) {
+                *sum = sum.wrapping_add(difference);
             }
         }
-        top.list_top_candidates()
     }
+}
+
+/// Returns the `top_k` first of `ranks`, each with its local index, that have at least `min_units`.
+fn list_top_accounts(
+    ranks: impl Iterator<Item = (u32, i64)>,
+    min_units: u64,
+    top_k: usize,
+    graph: &Graph,
+) -> Vec<RankedAccount> {
+    let mut top = TopCandidates::new(top_k);
+    for (index, rank_units) in ranks {
+        if rank_units >= min_units.max(top.threshold_units()) as i64 {
+            let ranked = RankedAccount {
+                rank_units: rank_units as u64,
+                account: graph.account_id(index),
+            };
+            top.update(index, 0, ranked);
+        }
+    }
+    top.list_top_candidates()
 }
 
 impl RankResults {
@@ -157,7 +190,7 @@ impl RankResults {
     }
 
     /// Estimates this worker's total and top ranks, among the accounts that were near the top or
-    /// have gained much. The digests are 0.
+    /// have gained much, or among all if too few of those remain there. The digests are 0.
     pub fn estimate_summary(&mut self, graph: &Graph) -> Estimates<RankSummary> {
         let end_epoch = self.find_promoting_epoch();
         let Self {
@@ -169,8 +202,7 @@ impl RankResults {
         for (_, pending) in pending_epochs.range_mut(..end_epoch) {
             (pending.sample).read_new_changes(&pending.changes, candidates);
         }
-        let pending_epochs = pending_epochs.range(..end_epoch);
-        let indexes = (pending_epochs.clone())
+        let indexes = (pending_epochs.range(..end_epoch))
             .flat_map(|(_, pending)| pending.sample.gaining_indexes.iter().copied())
             .chain(candidates.iterate_indexes())
             // A report can precede its epoch on a worker that is catching up.
@@ -185,15 +217,29 @@ impl RankResults {
             top_k: candidates.top_k(),
             top_ranks,
         };
-        let pending = pending_epochs.filter_map(|(&epoch, pending)| {
-            total = total.wrapping_add_signed(pending.sample.total_difference);
-            ranks.apply_changes(&pending.changes);
-            Some(Estimate {
-                epoch,
-                iteration: pending.get_reported_iteration()?,
-                value: summarize(total, ranks.list_top_accounts(candidates, graph)),
-            })
-        });
+        let (top_k, mut all_ranks) = (candidates.top_k(), None);
+        let pending = pending_epochs
+            .range(..end_epoch)
+            .filter_map(|(&epoch, pending)| {
+                total = total.wrapping_add_signed(pending.sample.total_difference);
+                ranks.apply_changes(&pending.changes);
+                let iteration = pending.get_reported_iteration()?;
+                // Below the threshold, an account outside the sample could precede those in it.
+                let sample = ranks.rank_units.iter().map(|(&index, &sum)| (index, sum));
+                let mut top_ranks =
+                    list_top_accounts(sample, candidates.threshold_units(), top_k, graph);
+                if top_ranks.len() < top_k && !candidates.is_exhaustive() {
+                    let all_ranks = all_ranks.get_or_insert_with(|| AllRanks::new(finished, graph));
+                    all_ranks.advance_to(epoch, pending_epochs);
+                    let sums = (0..).zip(all_ranks.rank_units.iter().copied());
+                    top_ranks = list_top_accounts(sums, 0, top_k, graph);
+                }
+                Some(Estimate {
+                    epoch,
+                    iteration,
+                    value: summarize(total, top_ranks),
+                })
+            });
         Estimates {
             pending: pending.collect(),
             finished: summarize(finished.total_rank_units, candidates.list_top_candidates()),

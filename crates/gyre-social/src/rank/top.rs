@@ -92,6 +92,11 @@ impl TopCandidates {
         self.threshold.rank_units
     }
 
+    /// Returns whether every account with a nonzero rank is a candidate.
+    pub fn is_exhaustive(&self) -> bool {
+        self.threshold == RankedAccount::LAST
+    }
+
     /// Returns the `top_k` first candidates.
     pub fn list_top_candidates(&self) -> Vec<RankedAccount> {
         let mut top = self.candidates.values().copied().collect();
@@ -107,7 +112,7 @@ impl TopCandidates {
         &mut self,
         all_accounts: impl Iterator<Item = (u32, RankedAccount)>,
     ) -> Vec<RankedAccount> {
-        if self.candidates.len() < self.top_k && self.threshold != RankedAccount::LAST {
+        if self.candidates.len() < self.top_k && !self.is_exhaustive() {
             *self = Self::new(self.top_k);
             all_accounts.for_each(|(index, ranked)| self.update(index, 0, ranked));
         }

@@ -128,9 +128,8 @@ fn estimates_hold_only_the_seed_of_their_epoch() {
     }
 }
 
-/// An open bug: an estimate omits the accounts below the threshold of the previous epoch.
+/// All ranks fall below the threshold of the previous epoch's candidates.
 #[test]
-#[should_panic(expected = "the last estimate omits top accounts")]
 fn last_estimate_lists_the_top_accounts_after_their_ranks_fall() {
     let mut settings = JobSettings::default();
     settings.rank.units_per_seed = Some(1 << 22);
@@ -152,9 +151,12 @@ fn last_estimate_lists_the_top_accounts_after_their_ranks_fall() {
             }
         }
     }
+    fixture.complete_and_assert_summaries();
+    let mut accounts = fixture.get_accounts(1, &Vec::from_iter(0..2000));
+    accounts.sort_by_key(|row| (std::cmp::Reverse(row.rank_units), row.account));
     assert_eq!(
         last_accounts.unwrap(),
-        Vec::from_iter(0..10),
+        Vec::from_iter(accounts[..10].iter().map(|row| row.account)),
         "the last estimate omits top accounts"
     );
 }
