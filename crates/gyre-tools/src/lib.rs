@@ -19,7 +19,7 @@ mod upload;
 mod workload_args;
 
 pub use commands::load::load_initial;
-pub use commands::{JobCommand, SocialCommand};
+pub use commands::{ExtensionFactory, ExtensionReplay, JobCommand, SocialCommand};
 pub use connection::ConnectionArgs;
 pub use demo::{load_demo_graph, run_demo_load};
 pub use input::{EdgeListArgs, read_job_settings, read_text};

@@ -6,6 +6,7 @@
 use std::process::ExitCode;
 
 use crate::Application;
+use crate::extension_replay::create_extension_factory;
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use gyre_model::EventFormat;
@@ -87,7 +88,9 @@ enum Command<Tool: Subcommand> {
 pub fn run(application: Application) -> ExitCode {
     process::raise_open_file_limit();
     let result = match application.event_format() {
-        EventFormat::Social => run_command(&application, SocialCommand::run),
+        EventFormat::Social => run_command(&application, |tool: SocialCommand| {
+            tool.run(create_extension_factory(&application))
+        }),
         EventFormat::Json(events) => run_command(&application, |tool: JobCommand| tool.run(events)),
     };
     let exit_code = match result {

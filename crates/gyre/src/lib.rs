@@ -59,6 +59,7 @@ mod bundle;
 mod certificate;
 mod command_line;
 mod deploy;
+mod extension_replay;
 mod files;
 mod group_options;
 mod hosts;

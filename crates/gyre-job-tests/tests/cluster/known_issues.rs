@@ -6,24 +6,7 @@ use std::net::TcpStream;
 use gyre_testing::{Cluster, MANUAL_SEAL_JOB, TIMEOUT, wait_for};
 use serde_json::json;
 
-use crate::{FAULTY_JOB, MUTUAL_FOLLOWS, set_value};
-
-/// The reference implementation computes only the built-in results.
-#[test]
-#[should_panic(expected = "a result is unchecked")]
-fn verify_checks_the_results_of_an_extension() {
-    let cluster = Cluster::start_program(MUTUAL_FOLLOWS, 1, MANUAL_SEAL_JOB);
-    let api = cluster.get_api(0);
-    let events = [(1, 2), (2, 1)]
-        .map(|(source, target)| json!({"type": "follow", "source": source, "target": target}));
-    let epoch = api.send_epoch(events);
-    api.wait_for_summary(epoch);
-    let output = cluster.run_client(0, &format!("verify --epoch {epoch}"));
-    assert!(
-        !output.contains("NOT CHECKED"),
-        "a result is unchecked: {output}"
-    );
-}
+use crate::{FAULTY_JOB, set_value};
 
 /// A replay compares records and summaries, but not the state of operators.
 #[test]

@@ -13,6 +13,7 @@ mod results;
 mod snapshots;
 mod stored_clusters;
 mod upgrades;
+mod verification;
 
 use serde_json::{Value, json};
 

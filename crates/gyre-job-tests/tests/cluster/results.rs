@@ -224,10 +224,7 @@ fn assert_mutual_follows_are_served(options: &str) {
         "1\n3\n"
     );
     let output = cluster.run_client(0, "verify --epoch 2");
-    assert!(
-        output.contains("NOT CHECKED") && output.ends_with("mutual\n"),
-        "{output}"
-    );
+    assert!(output.starts_with("epoch 2 matches"), "{output}");
 }
 
 #[test]

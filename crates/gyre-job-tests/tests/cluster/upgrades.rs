@@ -288,9 +288,15 @@ fn built_in_job_gains_a_result_and_keeps_its_history() {
         "{summary}"
     );
     assert_eq!(api.wait_for_summary(old_epoch), old_summary);
-    for epoch in [old_epoch, epoch] {
-        run_client(&cluster, BUILT_IN_JOB, &format!("verify --epoch {epoch}")).unwrap();
-    }
+    let verify_epoch = |program, arguments: String| {
+        run_client(&cluster, program, &format!("verify --epoch {arguments}"))
+    };
+    verify_epoch(BUILT_IN_JOB, old_epoch.to_string()).unwrap();
+    verify_epoch(MUTUAL_FOLLOWS, format!("{old_epoch},{epoch},latest")).unwrap();
+    let error = verify_epoch(BUILT_IN_JOB, epoch.to_string()).unwrap_err();
+    assert!(error.contains("--built-in-only"), "{error}");
+    let output = verify_epoch(BUILT_IN_JOB, format!("{epoch} --built-in-only")).unwrap();
+    assert!(output.contains("NOT CHECKED"), "{output}");
 }
 
 #[test]

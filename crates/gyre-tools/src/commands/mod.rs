@@ -17,6 +17,7 @@ use std::io;
 use anyhow::Result;
 use gyre_model::{EventFormat, JsonEvents};
 
+pub use self::verify::{ExtensionFactory, ExtensionReplay};
 use crate::bench::BenchArgs;
 use crate::parallel::run_blocking;
 
@@ -55,12 +56,12 @@ pub enum SocialCommand {
 }
 
 impl SocialCommand {
-    /// Runs the command on the current Tokio runtime.
+    /// Runs the command on the current Tokio runtime. Only `verify` calls `start_extension`.
     ///
     /// # Errors
     ///
     /// Returns an error for the user. A closed standard output, as under `head`, is not one.
-    pub async fn run(self) -> Result<()> {
+    pub async fn run(self, start_extension: ExtensionFactory) -> Result<()> {
         let result = match self {
             Self::Send(args) => args.run(EventFormat::Social).await,
             Self::Load(args) => args.run().await,
@@ -76,7 +77,7 @@ impl SocialCommand {
             Self::Generate(args) => run_blocking(move || args.run()).await,
             Self::Bench(args) => args.run().await,
             Self::Reference(args) => run_blocking(move || args.run()).await,
-            Self::Verify(args) => args.run().await,
+            Self::Verify(args) => args.run(start_extension).await,
         };
         result.or_else(ignore_closed_output)
     }

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use gyre_model::api::ResultSummary;
 use gyre_model::{Epoch, JobSettings, Summary};
 use gyre_reference::{EventChunk, Reference};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use serde_json::Value;
 
+use super::{ExtensionFactory, ExtensionReplay};
 use crate::output::{
     create_progress_bar, escape_text, format_counts, ignore_closed_pipe, print_json, print_line,
 };
@@ -17,6 +19,8 @@ use crate::output::{
 /// event count differs.
 pub(super) struct EpochVerifier {
     reference: Reference,
+    /// Present if the summaries have named results that are to be checked.
+    extension: Option<Box<dyn ExtensionReplay>>,
     summaries: BTreeMap<Epoch, Summary>,
     /// The cluster's event counts, which reveal lost and repeated events that change no result.
     event_counts: BTreeMap<Epoch, u64>,
@@ -33,7 +37,7 @@ struct EpochComparison {
     epoch: Epoch,
     matches: bool,
     differences: Vec<Difference>,
-    /// The named results of an extended job, which the reference does not compute.
+    /// The named results of an extended job, under `--built-in-only`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     unchecked_results: Vec<String>,
 }
@@ -47,14 +51,29 @@ struct Difference {
 
 impl EpochVerifier {
     /// Creates a checker for the cluster's `summaries`, of which there is at least one.
+    ///
+    /// Without `start_extension`, their named results are not checked.
     pub fn new(
         settings: &JobSettings,
         summaries: BTreeMap<Epoch, Summary>,
+        start_extension: Option<&ExtensionFactory>,
         prints_json: bool,
-    ) -> Self {
+    ) -> Result<Self> {
+        let last_summary = summaries.values().rfind(|it| !it.results.is_empty());
+        let extension = start_extension.zip(last_summary).map(|(start_extension, summary)| {
+            let names = Vec::from_iter(summary.results.keys().map(String::as_str));
+            start_extension(settings, &names).with_context(|| {
+                format!(
+                    "cannot recompute the results {names:?} of epoch {}; run `verify` with the binary \
+                     that computed them, or pass --built-in-only",
+                    summary.epoch
+                )
+            })
+        });
         let progress_bar = create_progress_bar(None);
-        Self {
+        Ok(Self {
             reference: Reference::new(settings),
+            extension: extension.transpose()?,
             summaries,
             event_counts: BTreeMap::new(),
             open_event_count: 0,
@@ -62,7 +81,7 @@ impl EpochVerifier {
             reported_epoch_count: 0,
             mismatch_count: 0,
             progress_bar,
-        }
+        })
     }
 
     /// Adds `event_counts` of the cluster. Those up to [`Self::last_epoch`] are checked.
@@ -101,6 +120,17 @@ impl EpochVerifier {
         Ok(())
     }
 
+    pub fn has_extension(&self) -> bool {
+        self.extension.is_some()
+    }
+
+    /// Passes the events of the last chunk to the extension, as the `payload` of a batch.
+    pub fn apply_payload(&mut self, event_count: u32, payload: Vec<u8>) {
+        if let Some(extension) = &mut self.extension {
+            extension.push_batch(event_count, payload);
+        }
+    }
+
     /// Checks the remaining epochs, and returns an error if any epoch differed.
     pub fn finish(mut self) -> Result<()> {
         self.advance_to(self.last_epoch() + 1)?;
@@ -115,12 +145,21 @@ impl EpochVerifier {
     /// Compares the summary of the just finished `epoch`, or else its event count.
     fn compare_epoch(&mut self, epoch: Epoch) -> Result<EpochComparison> {
         let (mut differences, mut unchecked_results) = (Vec::new(), Vec::new());
+        let expected_results = (self
+            .extension
+            .as_mut()
+            .map(|it| it.finish_epoch())
+            .transpose())
+        .with_context(|| format!("cannot recompute the named results of epoch {epoch}"))?;
         if let Some(summary) = self.summaries.get(&epoch) {
             let expected_content = self.reference.compute_summary().content;
             let [cluster, reference] =
                 [&summary.content, &expected_content].map(serde_json::to_value);
             collect_differences("", &cluster?, &reference?, &mut differences);
-            unchecked_results.extend(summary.results.keys().cloned());
+            match expected_results {
+                Some(results) => compare_results(&summary.results, &results, &mut differences)?,
+                None => unchecked_results.extend(summary.results.keys().cloned()),
+            }
         } else if let Some(&event_count) = self.event_counts.get(&epoch) {
             let [cluster, reference] = [event_count, self.open_event_count].map(Value::from);
             collect_differences("event_count", &cluster, &reference, &mut differences);
@@ -158,6 +197,23 @@ impl EpochVerifier {
     }
 }
 
+fn compare_results(
+    cluster: &BTreeMap<String, ResultSummary>,
+    reference: &BTreeMap<String, ResultSummary>,
+    differences: &mut Vec<Difference>,
+) -> Result<()> {
+    for (name, result) in cluster {
+        let [cluster, reference] = [Some(result), reference.get(name)].map(serde_json::to_value);
+        collect_differences(
+            &format!("results.{name}"),
+            &cluster?,
+            &reference?,
+            differences,
+        );
+    }
+    Ok(())
+}
+
 fn collect_differences(
     field: &str,
     cluster: &Value,
@@ -191,7 +247,7 @@ fn format_comparison(comparison: &EpochComparison, summary: Option<&Summary>) ->
         let names = escape_text(&comparison.unchecked_results.join(", "));
         return format!(
             "the built-in results of epoch {epoch} match the reference: {counts}\n  \
-             NOT CHECKED, because the reference does not compute them: {names}"
+             NOT CHECKED, because of --built-in-only: {names}"
         );
     }
     let mut text = format!("epoch {} DIFFERS from the reference", comparison.epoch);
@@ -206,4 +262,41 @@ fn format_comparison(comparison: &EpochComparison, summary: Option<&Summary>) ->
         text += &format!("\n  {field}: cluster {cluster}, reference {reference}");
     }
     text
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    fn create_results(digest: u64) -> BTreeMap<String, ResultSummary> {
+        let row_count = 1;
+        [("mutual".to_owned(), ResultSummary { row_count, digest })].into()
+    }
+
+    struct ConstantReplay;
+
+    impl ExtensionReplay for ConstantReplay {
+        fn push_batch(&mut self, _: u32, _: Vec<u8>) {}
+
+        fn finish_epoch(&mut self) -> Result<BTreeMap<String, ResultSummary>> {
+            Ok(create_results(7))
+        }
+    }
+
+    #[test]
+    fn named_result_that_differs_fails_the_check() {
+        let settings = JobSettings::default();
+        let factory: ExtensionFactory = Arc::new(|_, _| Ok(Box::new(ConstantReplay)));
+        for digest in [7, 8] {
+            let mut reference = Reference::new(&settings);
+            reference.finish_epoch();
+            let mut summary = reference.compute_summary();
+            summary.results = create_results(digest);
+            let verifier =
+                EpochVerifier::new(&settings, [(0, summary)].into(), Some(&factory), true);
+            assert_eq!(verifier.unwrap().finish().is_ok(), digest == 7);
+        }
+    }
 }

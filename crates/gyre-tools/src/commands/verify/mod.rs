@@ -1,6 +1,7 @@
 //! `gyre verify`.
 
 mod checker;
+mod extension;
 mod offline;
 
 use std::collections::BTreeMap;
@@ -9,10 +10,11 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use gyre_client::{Client, EpochSelector, Method};
 use gyre_model::api::Deployments;
-use gyre_model::{Epoch, EventBatch};
+use gyre_model::{Epoch, EventBatch, JobSettings, Summary};
 use tokio::sync::mpsc;
 
 use self::checker::EpochVerifier;
+pub use self::extension::{ExtensionFactory, ExtensionReplay};
 use crate::connection::ConnectionArgs;
 use crate::parallel::run_blocking;
 
@@ -40,6 +42,9 @@ pub struct VerifyArgs {
     /// Check every epoch that has a saved summary, in an offline check
     #[arg(long, requires = "receipts", conflicts_with = "epochs")]
     all: bool,
+    /// Skip the named results of an extended job, which only that job's binary can recompute
+    #[arg(long)]
+    built_in_only: bool,
     /// Print one JSON object per epoch
     #[arg(long)]
     json: bool,
@@ -48,15 +53,16 @@ pub struct VerifyArgs {
 }
 
 impl VerifyArgs {
-    pub(super) async fn run(self) -> Result<()> {
+    pub(super) async fn run(self, start_extension: ExtensionFactory) -> Result<()> {
+        let start_extension = (!self.built_in_only).then_some(start_extension);
         if self.receipts.is_empty() {
-            self.verify_log().await
+            self.verify_log(start_extension).await
         } else {
-            run_blocking(move || self.verify_receipts()).await
+            run_blocking(move || self.verify_receipts(start_extension.as_ref())).await
         }
     }
 
-    async fn verify_log(self) -> Result<()> {
+    async fn verify_log(self, start_extension: Option<ExtensionFactory>) -> Result<()> {
         let client = self.connection.connect()?.pin_history();
         let mut summaries = BTreeMap::new();
         for &epoch in &self.epochs {
@@ -71,15 +77,22 @@ impl VerifyArgs {
                 let settings = client
                     .request(Method::GET, &format!("/v1/job?epoch={epoch}"))
                     .await?;
-                Self::check_log(&client, EpochVerifier::new(&settings, summaries, self.json))
+                self.check_log(&client, settings, summaries, start_extension.clone())
                     .await?;
             }
         }
         Ok(())
     }
 
-    async fn check_log(client: &Client, mut checker: EpochVerifier) -> Result<()> {
-        let mut log = client.read_saved_batches(0..=checker.last_epoch());
+    async fn check_log(
+        &self,
+        client: &Client,
+        settings: JobSettings,
+        summaries: BTreeMap<Epoch, Summary>,
+        start_extension: Option<ExtensionFactory>,
+    ) -> Result<()> {
+        let last_epoch = summaries.keys().next_back().copied().unwrap_or_default();
+        let mut log = client.read_saved_batches(0..=last_epoch);
 
         // `None` marks the end of the log; a closed channel means that reading it failed.
         let (sender, mut receiver) = mpsc::channel::<Option<(Epoch, Vec<u8>)>>(64);
@@ -97,7 +110,10 @@ impl VerifyArgs {
                 }
             }
         };
+        let prints_json = self.json;
         let check_log = run_blocking(move || {
+            let mut checker =
+                EpochVerifier::new(&settings, summaries, start_extension.as_ref(), prints_json)?;
             while let Some((epoch, payload)) = receiver
                 .blocking_recv()
                 .context("the input log ended early")?
@@ -106,7 +122,9 @@ impl VerifyArgs {
                     epoch >= checker.open_epoch(),
                     "the input log has a batch of epoch {epoch} out of order"
                 );
-                checker.apply_chunk(epoch, EventBatch::validate(&payload)?.events().collect())?;
+                let batch = EventBatch::validate(&payload)?;
+                checker.apply_chunk(epoch, batch.events().collect())?;
+                checker.apply_payload(batch.event_count().try_into()?, payload);
             }
             checker.finish()
         });

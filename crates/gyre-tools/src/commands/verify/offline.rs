@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use gyre_client::EpochSelector;
-use gyre_model::{Epoch, Event, Summary};
+use gyre_model::{BatchWriter, Epoch, Event, Summary};
 use gyre_reference::EventChunk;
 use gyre_workload::{ProducerStream, Workload};
 use rayon::prelude::*;
 
-use super::VerifyArgs;
 use super::checker::EpochVerifier;
+use super::{ExtensionFactory, VerifyArgs};
 use crate::parallel::split_range;
 use crate::receipts::Receipts;
 
@@ -19,7 +19,7 @@ const CHUNK_SIZE: u64 = EventChunk::PREFERRED_EVENT_COUNT;
 const GROUP_SIZE: usize = 512;
 
 impl VerifyArgs {
-    pub(super) fn verify_receipts(self) -> Result<()> {
+    pub(super) fn verify_receipts(self, start_extension: Option<&ExtensionFactory>) -> Result<()> {
         let mut files = self
             .receipts
             .iter()
@@ -37,8 +37,9 @@ impl VerifyArgs {
         let mut checker = EpochVerifier::new(
             &files[0].settings,
             self.select_summaries(&files)?,
+            start_extension,
             self.json,
-        );
+        )?;
         for file in &files {
             let summaries = file.summaries.iter();
             checker.add_event_counts(summaries.map(|it| (it.epoch, it.content.event_count)))?;
@@ -67,7 +68,8 @@ impl VerifyArgs {
                 .entry(summary.epoch)
                 .or_insert_with(|| summary.clone());
             ensure!(
-                first_summary.content == summary.content,
+                (&first_summary.content, &first_summary.results)
+                    == (&summary.content, &summary.results),
                 "epoch {} has two different summaries",
                 summary.epoch
             );
@@ -106,10 +108,11 @@ fn apply_initial_graph(checker: &mut EpochVerifier, file: &Receipts) -> Result<(
             .clone()
             .map(|index| workload.get_initial_edge(index));
         let follows = edges.map(|(source, target)| Event::Follow { source, target });
-        (0, follows.collect())
+        (0, follows)
     })?;
-    let seeds = workload.seeds().map(|source| Event::AddSeed { source });
-    checker.apply_chunk(0, seeds.collect())
+    apply_parts(checker, &[()], |()| {
+        (0, workload.seeds().map(|source| Event::AddSeed { source }))
+    })
 }
 
 /// Applies the events that `files` record, up to the last epoch of `checker`.
@@ -143,27 +146,36 @@ fn apply_streams(checker: &mut EpochVerifier, files: &[Receipts]) -> Result<()> 
     }
     parts.sort_by_key(|(epoch, ..)| *epoch);
     apply_parts(checker, &parts, |(epoch, stream_index, indexes)| {
-        let events = indexes
-            .clone()
-            .map(|index| streams[*stream_index].get_event(index));
-        (*epoch, events.map(Event::from).collect())
+        let stream = &streams[*stream_index];
+        let events = indexes.clone().map(|index| stream.get_event(index));
+        (*epoch, events.map(Event::from))
     })
 }
 
 /// Generates the epoch and the events of each of `parts` on all cores, and applies them in order.
-fn apply_parts<T: Sync>(
+fn apply_parts<T: Sync, Events: Iterator<Item = Event>>(
     checker: &mut EpochVerifier,
     parts: &[T],
-    generate_chunk: impl Fn(&T) -> (Epoch, EventChunk) + Sync,
+    generate_events: impl Fn(&T) -> (Epoch, Events) + Sync,
 ) -> Result<()> {
+    let has_extension = checker.has_extension();
+    let generate_chunk = |part| {
+        let (epoch, events) = generate_events(part);
+        let mut writer = BatchWriter::new();
+        if has_extension {
+            (generate_events(part).1).try_for_each(|event| writer.push_event(&event))?;
+        }
+        anyhow::Ok((epoch, events.collect::<EventChunk>(), writer))
+    };
     for group in parts.chunks(GROUP_SIZE) {
         let chunks: Vec<_> = group
             .par_iter()
             .with_max_len(1)
             .map(&generate_chunk)
-            .collect();
-        for (epoch, chunk) in chunks {
+            .collect::<Result<_>>()?;
+        for (epoch, chunk, writer) in chunks {
             checker.apply_chunk(epoch, chunk)?;
+            checker.apply_payload(writer.event_count(), writer.finish());
         }
     }
     Ok(())
