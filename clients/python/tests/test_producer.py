@@ -98,7 +98,6 @@ def test_invalid_calls_queue_nothing(client: gyre.Client) -> None:
     assert seal_events(client) == []
 
 
-@pytest.mark.xfail(reason="a known issue: a retry is recognized by its events alone", strict=True)
 def test_second_writer_with_equal_events_fails(client: gyre.Client) -> None:
     second = client.create_producer("equal")
     with client.create_producer("equal") as first:

@@ -1,5 +1,8 @@
 //! Exactly-once sending of event batches.
 
+use std::hash::{BuildHasher, RandomState};
+use std::num::NonZeroU32;
+
 use bytes::Bytes;
 use gyre_model::api::{
     ErrorCode, InvalidLine, NamedProducer, ProducerList, ProducerReply, Receipt, ValidationReply,
@@ -70,10 +73,18 @@ impl From<BatchWriter> for EventBatch {
 ///
 /// If a send fails with a transient error or is cancelled, the batch may have been saved. Send
 /// the same batch again, or open the producer again and continue from its cursor.
+///
+/// If another `Producer` of this name has taken a batch's sequence, the code is `sequence_conflict`,
+/// even if its events are equal. Open the producer again then.
 pub struct Producer {
     client: Client,
     name: String,
     position: ProducerReply,
+    writer_id: Option<NonZeroU32>,
+}
+
+fn draw_writer_id() -> NonZeroU32 {
+    NonZeroU32::new(RandomState::new().hash_one(()) as u32).unwrap_or(NonZeroU32::MIN)
 }
 
 impl Client {
@@ -101,6 +112,7 @@ impl Client {
             client: self.clone(),
             name: name.to_owned(),
             position: self.request(method, &path).await?,
+            writer_id: Some(draw_writer_id()),
         })
     }
 
@@ -121,6 +133,7 @@ impl Client {
             client: self.clone(),
             name,
             position,
+            writer_id: Some(draw_writer_id()),
         })
     }
 
@@ -165,6 +178,12 @@ impl Producer {
         &self.client
     }
 
+    /// Accepts the receipt of another writer's batch with the same sequence and events. This suits
+    /// writers that cut the same input into the same batches, such as two runs over one file.
+    pub fn accept_equal_batches(&mut self) {
+        self.writer_id = None;
+    }
+
     /// Returns the name.
     pub fn name(&self) -> &str {
         &self.name
@@ -201,7 +220,8 @@ impl Producer {
     pub async fn repeat_last_batch(&self, batch: &EventBatch) -> Result<Receipt, ClientError> {
         let sequence =
             (self.next_sequence().checked_sub(1)).expect("next_sequence must be positive");
-        (self.create_request(batch, sequence, None, OverloadPolicy::Wait)).await
+        // The batch may be from any writer.
+        (self.create_request(batch, sequence, None, None, OverloadPolicy::Wait)).await
     }
 
     /// Saves `batch`, or returns `None` if the cluster is overloaded and certainly did not save it.
@@ -233,6 +253,7 @@ impl Producer {
         let request = self.create_request(
             batch,
             self.next_sequence(),
+            self.writer_id,
             Some(epoch),
             OverloadPolicy::Wait,
         );
@@ -246,7 +267,7 @@ impl Producer {
         policy: OverloadPolicy,
     ) -> Result<Receipt, ClientError> {
         let receipt = self
-            .create_request(batch, self.next_sequence(), None, policy)
+            .create_request(batch, self.next_sequence(), self.writer_id, None, policy)
             .await?;
         self.advance_position(batch);
         Ok(receipt)
@@ -264,6 +285,7 @@ impl Producer {
         &self,
         batch: &EventBatch,
         sequence: u64,
+        writer_id: Option<NonZeroU32>,
         seal_epoch: Option<Epoch>,
         policy: OverloadPolicy,
     ) -> impl Future<Output = Result<Receipt, ClientError>> + Send + use<> {
@@ -273,6 +295,7 @@ impl Producer {
                 .query(&[("producer", Some(&name)), ("cursor", batch.cursor.as_ref())])
                 .query(&[("sequence", Some(sequence)), ("seal_epoch", seal_epoch)])
                 .query(&[("initial", batch.is_initial.then_some(true))])
+                .query(&[("writer_id", writer_id)])
                 .header(CONTENT_TYPE, batch.content_type)
                 .body(batch.body.clone())
         };

@@ -117,8 +117,11 @@ async fn producer_repeats_its_sequence_on_the_next_node() {
         (producer.next_sequence(), producer.cursor()),
         (2, Some("line=7"))
     );
+    let log = log.lock().unwrap();
+    let suffix = &log[1][log[1].find("&writer_id=").unwrap()..];
+    assert!(log[1..].iter().all(|it| it.ends_with(suffix)), "{log:?}");
     assert_eq!(
-        *log.lock().unwrap(),
+        Vec::from_iter(log.iter().map(|it| it.trim_end_matches(suffix))),
         [
             "0 /v1/producers/a%2Fb%20c",
             "0 /v1/events?producer=a%2Fb+c&sequence=0",

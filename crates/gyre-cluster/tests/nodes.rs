@@ -195,6 +195,7 @@ impl Cluster {
         self.next_sequence += 1;
         self.expected_sum += payload.iter().copied().map(u64::from).sum::<u64>();
         let request = AppendRequest {
+            writer_id: None,
             fence: None,
             is_removal: false,
             producer: Some(ProducerSequence {

@@ -171,6 +171,7 @@ fn prepare_batch(
         .input
         .add_batch(batch.payload.clone(), predecessor);
     let request = AppendRequest {
+        writer_id: None,
         fence: None,
         producer,
         is_initial: false,

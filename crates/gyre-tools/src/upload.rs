@@ -135,6 +135,8 @@ async fn send_batches(
 ) -> Result<UploadTotals> {
     let mut totals = UploadTotals::default();
     let (mut batch_count, mut hash) = (0, 0);
+    // The last batch of an interrupted run over the same input may still be in flight.
+    producer.accept_equal_batches();
     let saved_batch_count = if has_cursors {
         0
     } else {

@@ -1,5 +1,6 @@
 """The idempotent batching producer."""
 
+import secrets
 from collections.abc import Iterable
 from typing import Self
 
@@ -56,6 +57,8 @@ class Producer:
         self._transport = transport.create_copy()
         self._batch_bytes = batch_bytes
         self._next_sequence = position.next_sequence
+        # Unlike `random`, this differs between processes that have set the same seed.
+        self._writer_id = 1 + secrets.randbelow(2**32 - 1)
         self._receipt: Receipt | None = None
         self._sender = Sender(name, batch_bytes, self._save_batch, self._transport.close)
 
@@ -116,7 +119,12 @@ class Producer:
         receipt = self._transport.request(
             "events",
             Receipt,
-            {"producer": self.name, "sequence": self._next_sequence, "cursor": cursor},
+            {
+                "producer": self.name,
+                "sequence": self._next_sequence,
+                "cursor": cursor,
+                "writer_id": self._writer_id,
+            },
             body=body,
             content_type="application/x-ndjson",
         )

@@ -13,6 +13,7 @@ use crate::cluster::Cluster;
 pub fn create_batch(producer: Option<(&str, u64)>, payload: impl Into<Bytes>) -> AppendRequest {
     AppendRequest {
         is_removal: false,
+        writer_id: None,
         fence: None,
         producer: producer.map(|(name, sequence)| ProducerSequence {
             name: name.to_owned(),

@@ -291,7 +291,7 @@ impl<Ticket> Leader<Ticket> {
     ) -> Result<Receipt, LogError> {
         let source = identify_batch(origin, &request);
         let state = &self.projected_state;
-        if let Some(position) = state.find_batch(&source)? {
+        if let Some(position) = state.find_batch(&source, request.writer_id.is_some())? {
             return Ok(position.into_receipt(self.partition));
         }
         if let (Some(producer), Some(fence)) = (&request.producer, request.fence) {
@@ -516,7 +516,8 @@ fn identify_batch(origin: RequestOrigin, request: &AppendRequest) -> BatchIdenti
     match &request.producer {
         Some(producer) => BatchIdentity::Producer {
             producer: producer.clone(),
-            payload_hash: xxhash_rust::xxh3::xxh3_64(&request.payload),
+            payload_hash: xxhash_rust::xxh3::xxh3_64(&request.payload)
+                ^ request.writer_id.map_or(0, |id| u64::from(id.get())),
             reserved: 0,
         },
         None => BatchIdentity::Anonymous(origin),

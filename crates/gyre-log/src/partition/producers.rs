@@ -93,10 +93,14 @@ impl ProducerTable {
     }
 
     /// Returns the position of `batch` if it is saved, and `None` if it is the next one.
+    ///
+    /// A batch without a `writer_id` matches that of any writer, which changes only the lower half
+    /// of `payload_hash`.
     pub fn find_batch(
         &self,
         batch: &ProducerSequence,
         payload_hash: u64,
+        has_writer_id: bool,
     ) -> Result<Option<BatchPosition>, LogError> {
         let (producer, sequence) = (self.producers.get(&batch.name), batch.sequence);
         if producer.is_none() && is_temporary(&batch.name) {
@@ -114,8 +118,11 @@ impl ProducerTable {
             });
         };
         let age = (next_sequence - 1 - sequence) as usize;
+        let ignored_bit_count = if has_writer_id { 0 } else { u32::BITS };
         match producer.batches.iter().nth_back(age) {
-            Some(&(position, hash)) if hash == payload_hash => Ok(Some(position)),
+            Some(&(position, hash)) if (hash ^ payload_hash) >> ignored_bit_count == 0 => {
+                Ok(Some(position))
+            }
             Some(_) => Err(LogError::SequenceReused {
                 sequence,
                 next_sequence,

@@ -51,6 +51,7 @@ pub(super) struct BatchHeader {
 pub(super) enum BatchIdentity {
     Producer {
         producer: ProducerSequence,
+        /// The hash of the payload, XOR the `writer_id` if the batch has one.
         payload_hash: u64,
         /// Release 0.1.0 stored a time here. It is written as 0.
         reserved: u32,

@@ -107,13 +107,16 @@ impl PartitionState {
     pub(super) fn find_batch(
         &self,
         source: &BatchIdentity,
+        has_writer_id: bool,
     ) -> Result<Option<BatchPosition>, LogError> {
         match source {
             BatchIdentity::Producer {
                 producer,
                 payload_hash,
                 ..
-            } => self.producers.find_batch(producer, *payload_hash),
+            } => self
+                .producers
+                .find_batch(producer, *payload_hash, has_writer_id),
             BatchIdentity::Anonymous(origin) => self.find_anonymous_batch(origin),
         }
     }

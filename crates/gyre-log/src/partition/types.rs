@@ -1,5 +1,6 @@
 //! The values that clients of a partition send and receive.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,6 +26,9 @@ pub const MAX_PAYLOAD_LENGTH: usize = 24 << 20;
 pub struct AppendRequest {
     /// The batch's position in its producer's stream, or `None` for an anonymous batch.
     pub producer: Option<ProducerSequence>,
+    /// Distinguishes the writers of one producer. If present, only a batch that was saved with the
+    /// same value counts as an earlier attempt.
+    pub writer_id: Option<NonZeroU32>,
     /// Rejects the batch if its producer may have been deleted since this fence was read.
     pub fence: Option<DeletionFence>,
     /// Whether the batch belongs to epoch 0.
@@ -125,9 +129,9 @@ pub enum LogError {
         /// The sequence that the log expects.
         next_sequence: u64,
     },
-    /// The sequence was saved with different events.
+    /// The sequence was saved with different events, or by another writer.
     #[error(
-        "sequence {sequence} was already saved with a different body; the producer's next_sequence is {next_sequence}"
+        "sequence {sequence} was already saved with a different body or writer_id; the producer's next_sequence is {next_sequence}"
     )]
     SequenceReused {
         /// The batch's sequence.

@@ -1,5 +1,6 @@
 //! Appending to the input log and sealing its epochs.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -35,6 +36,10 @@ pub(super) struct AppendParameters {
     sequence: Option<u64>,
     /// Opaque text that is saved atomically with the batch. It requires `producer`.
     cursor: Option<String>,
+    /// A random number from 1 to 2^32 - 1 that a writer keeps for all its attempts. Another writer's
+    /// batch is then a conflict even if it has the same events. It requires `producer`.
+    #[param(value_type = Option<u32>)]
+    writer_id: Option<NonZeroU32>,
     /// Add the batch to epoch 0, which must still be open. It needs the admin token.
     #[serde(default)]
     initial: bool,
@@ -45,6 +50,7 @@ pub(super) struct AppendParameters {
 impl AppendParameters {
     fn into_producer(self) -> Result<Option<ProducerSequence>, ApiError> {
         let message = match (self.producer, self.sequence, self.cursor) {
+            (None, ..) if self.writer_id.is_some() => "writer_id requires producer and sequence",
             (None, None, None) => return Ok(None),
             (Some(name), ..) if name.is_empty() => "producer must not be empty",
             (Some(name), Some(sequence), cursor) => {
@@ -101,6 +107,7 @@ pub(super) async fn append_events(
         let message = "seal_epoch must be at least 1, and excludes initial; POST /v1/epochs/seal?epoch=0 ends the initial load";
         return Err(ApiError::invalid_request(message));
     }
+    let writer_id = parameters.writer_id;
     let producer = parameters.into_producer()?;
     let media_type = get_media_type(&headers)?;
 
@@ -121,6 +128,7 @@ pub(super) async fn append_events(
     };
     let request = AppendRequest {
         producer,
+        writer_id,
         fence: None,
         is_initial,
         is_removal,

@@ -50,6 +50,7 @@ impl SocialApi {
                 return;
             }
             let request = AppendRequest {
+                writer_id: None,
                 fence: None,
                 producer: None,
                 is_initial: false,

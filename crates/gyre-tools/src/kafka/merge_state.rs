@@ -202,7 +202,7 @@ async fn update_state(
     destination: &Destination,
     update: impl Fn(Option<MergeState>) -> Option<MergeState>,
 ) -> Result<Option<MergeState>> {
-    // Another bridge's empty batch gets the same receipt, so only reading back proves the save.
+    // Another bridge can take the sequence, so the loop ends only at a state that it has read.
     loop {
         let (mut producer, saved) = load_state(destination).await?;
         let state = update(saved);

@@ -4,7 +4,8 @@ use std::io::Write;
 use std::net::TcpStream;
 
 use futures::{StreamExt, stream};
-use gyre_client::{Client, ClientConfig};
+use gyre_client::{Client, ClientConfig, EventBatch};
+use gyre_model::api::ErrorCode;
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -140,4 +141,36 @@ fn late_copy_of_a_first_batch_is_not_saved_after_the_deletion() {
     cluster.run_client(1, "producers delete source");
     finish_delayed_request(late_copy);
     assert_eq!(get_next_sequence(&api), 0, "the late copy was saved");
+}
+
+#[test]
+fn second_writer_with_equal_events_gets_a_conflict() {
+    let cluster = Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], "--job job.toml");
+    let api = cluster.get_api(0);
+    let client = Client::new(ClientConfig::new([cluster.ports.get_address(0)])).unwrap();
+    let batch = EventBatch::from_json_lines(r#"{"type":"follow","source":1,"target":2}"#);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let mut first = client.open_producer("a").await.unwrap();
+        let mut second = client.open_producer("a").await.unwrap();
+        let mut third = client.open_producer("a").await.unwrap();
+        let receipt = first.send(&batch).await.unwrap();
+        let error = second.send(&batch).await.unwrap_err();
+        assert_eq!(error.code(), Some(ErrorCode::SequenceConflict), "{error}");
+        third.accept_equal_batches();
+        assert_eq!(third.send(&batch).await.unwrap(), receipt);
+
+        let resumed = client.open_producer("a").await.unwrap();
+        assert_eq!(resumed.repeat_last_batch(&batch).await.unwrap(), receipt);
+        let empty_batch = EventBatch::from_json_lines("");
+        assert!(resumed.repeat_last_batch(&empty_batch).await.is_err());
+    });
+    let post_batch = |query| api.send_with_retries(Method::POST, &format!("/v1/events?{query}"));
+    let receipt = post_batch("producer=b&sequence=0&writer_id=7").expect_json();
+    assert_eq!(
+        post_batch("producer=b&sequence=0&writer_id=7").expect_json(),
+        receipt
+    );
+    for query in ["writer_id=7", "producer=b&sequence=1&writer_id=0"] {
+        assert_eq!(post_batch(query).status, 400, "{query}");
+    }
 }

@@ -70,7 +70,10 @@ impl<Ticket> Leader<Ticket> {
     ) {
         // The retry of a saved batch must never expire as refused.
         let source = identify_batch(origin, &request);
-        if let Ok(Some(_)) = self.projected_state.find_batch(&source) {
+        if let Ok(Some(_)) = self
+            .projected_state
+            .find_batch(&source, request.writer_id.is_some())
+        {
             return self.handle_append(ticket, origin, request, context);
         }
         let batch = EarlyBatch {
