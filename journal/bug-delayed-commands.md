@@ -49,7 +49,18 @@ On real processes, unpins that a client had sent to a paused node and then aband
 A command takes one more round trip and one quorum read; a status takes one quorum read. If the leader changes between the ticket and the reply, the
 client gets 503 where the node used to repeat the command. Messages changed, stored formats did not.
 
+## A request that a proxy delivers late
+
+A node cannot see that a client has given up if a proxy keeps the connection open, so such a request ran after its retry or its reversal.
+
+The commands now read a fence before each attempt, and the leader rejects a command if another with the same subject, such as one pin or one setting, has followed its fence
+(`service/commands/history.rs`). Refused commands and those without effect count too. The rejected precondition above was global; subjects let 1,000 joins proceed at once. A fence per attempt,
+instead of one per command, makes a stale fence an ordinary transient error, so a command still survives a change of leader.
+
+The tests are in `gyre/tests/end_to_end/delayed_commands.rs`. **Cost:** one more HTTP request and quorum read per attempt, and a status request for a join.
+
 ## Limit
 
-A client that gives up without any reply has no guarantee if the node cannot see the closed connection, for example behind a proxy that keeps it open.
-The node then cannot tell the request from a new one.
+- A request without `fence` has the same bytes as a new one. `late_copy_of_a_command_does_not_undo_a_later_command` shows that, and is expected to fail.
+- A removal or a join without a quorum has no fence, because no leader can issue one. Ids are never reused, so a late removal cannot hit another node.
+- A retry that a node refuses without asking the leader, such as an invalid deployment, does not end the fence of an earlier attempt.

@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::{Either, select};
-use gyre_model::api::{ErrorCode, RebuildProgress};
-use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
+use gyre_model::api::{ErrorCode, FenceReply, RebuildProgress};
+use reqwest::{Method, Request, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -71,6 +71,7 @@ pub struct Client {
     report_rebuild: fn(RebuildProgress),
     history_pin: Option<HistoryPin>,
     allow_stale: bool,
+    is_fenced: bool,
 }
 
 /// What [`Client::execute`] does with a 429 reply.
@@ -112,6 +113,7 @@ impl Client {
             report_rebuild: config.report_rebuild,
             history_pin: None,
             allow_stale: false,
+            is_fenced: false,
         })
     }
 
@@ -166,6 +168,33 @@ impl Client {
             allow_stale,
             ..self.clone()
         }
+    }
+
+    /// Returns a client for administrative requests, which reads a fence before each attempt. An
+    /// attempt that the network delays can then not follow its retry, or a command that reverses it.
+    ///
+    /// Reading a fence needs a metadata quorum.
+    pub fn with_command_fences(&self) -> Self {
+        Self {
+            is_fenced: true,
+            ..self.clone()
+        }
+    }
+
+    /// Adds a fence from the node at `url` to `request`. The outer error is a transport error.
+    async fn add_fence(
+        &self,
+        url: &str,
+        request: &mut Request,
+    ) -> reqwest::Result<Result<(), ClientError>> {
+        let response = (self.http.get(format!("{url}/v1/command-fence")).send()).await?;
+        self.retries_unreachable.store(true, Relaxed);
+        if !response.status().is_success() {
+            return read_error(response).await.map(Err);
+        }
+        Ok(read_json(response).await?.map(|FenceReply { fence }| {
+            (request.url_mut().query_pairs_mut()).append_pair("fence", &fence);
+        }))
     }
 
     /// Returns the suffix that adds `allow_stale` to `path`, or an empty string if it does not apply.
@@ -325,7 +354,14 @@ impl Client {
             let body_bytes = body.map_or(0, <[u8]>::len);
             let mut retry_after = None;
             let attempt = async {
-                let response = self.http.execute(request?).await?;
+                let mut request = request?;
+                if self.is_fenced
+                    && method != Method::GET
+                    && let Err(error) = self.add_fence(url, &mut request).await?
+                {
+                    return Ok(Err(error));
+                }
+                let response = self.http.execute(request).await?;
                 self.retries_unreachable.store(true, Relaxed);
                 if let Some(history_pin) = &self.history_pin
                     && let Err(error) = history_pin.check_response(&response)

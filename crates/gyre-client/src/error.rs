@@ -64,7 +64,10 @@ impl ClientError {
     /// Returns whether the same request may succeed later or on another node.
     pub fn is_transient(&self) -> bool {
         match self {
-            Self::Api { status, .. } => matches!(status, 408 | 429 | 502..=504),
+            // The next attempt has another fence.
+            Self::Api { status, code, .. } => {
+                matches!(status, 408 | 429 | 502..=504) || *code == ErrorCode::StaleFence
+            }
             Self::Unreachable { .. } | Self::Interrupted { .. } => true,
             Self::InvalidConfig(_) | Self::InvalidReply(_) | Self::HistoryChanged { .. } => false,
         }

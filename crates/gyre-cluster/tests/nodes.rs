@@ -316,7 +316,9 @@ async fn job_continues_without_a_node_and_heals_when_it_joins_wiped() {
     let config = retry(async || {
         cluster
             .get_handle(1)
-            .admit_node::<gyre_service::control::ControlError>(request.clone(), async { Ok(()) })
+            .admit_node::<gyre_service::control::ControlError>(request.clone(), None, async {
+                Ok(())
+            })
             .await
     })
     .await;

@@ -83,6 +83,7 @@ impl DeployCommand {
         if self.cancel {
             let number = last_number.context("no deployment is in progress")?;
             let _: Deployments = client
+                .with_command_fences()
                 .request(Method::DELETE, &format!("/v1/deployments/{number}"))
                 .await?;
             return Ok(print_outcome(format_args!(
@@ -181,6 +182,7 @@ pub async fn run_deployment(
     loop {
         let body = serde_json::to_value(&deployment)?;
         match client
+            .with_command_fences()
             .request_with_body::<Deployments>(Method::PUT, &path, &body)
             .await
         {

@@ -37,6 +37,7 @@ impl DrainCommand {
             Method::POST
         };
         let _: MembershipReply = client
+            .with_command_fences()
             .request(method, &format!("/v1/nodes/{id}/drain"))
             .await?;
         if self.cancel {
@@ -99,8 +100,13 @@ pub struct RemoveCommand {
 
 impl RemoveCommand {
     pub async fn run(self) -> Result<()> {
-        let client = self.connection.connect()?;
-        let id = find_node(&client.get_status().await?, &self.node)?.id;
+        let mut client = self.connection.connect()?;
+        let status = client.get_status().await?;
+        let id = find_node(&status, &self.node)?.id;
+        // The removal may be what restores the quorum, which a fence needs.
+        if status.has_quorum {
+            client = client.with_command_fences();
+        }
         let path = format!("/v1/nodes/{id}?accept_data_loss={}", self.accept_data_loss);
         let _: MembershipReply = client.request(Method::DELETE, &path).await?;
         print_outcome(format_args!("Node {id} is removed."))?;

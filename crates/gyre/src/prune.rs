@@ -34,7 +34,10 @@ impl PruneCommand {
             oldest_epoch,
             mut pins,
             ..
-        } = client.request(Method::POST, &path).await?;
+        } = client
+            .with_command_fences()
+            .request(Method::POST, &path)
+            .await?;
         print_outcome(format_args!("The epochs before {oldest_epoch} are pruned."))?;
         pins.retain(|&epoch| epoch < oldest_epoch);
         if let Some(first_pin) = pins.first() {

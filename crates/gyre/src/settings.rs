@@ -57,7 +57,12 @@ impl SettingsCommand {
             }
             Some(SettingChange::Unset { key }) => (Method::DELETE, encode_path(PATH, &[&key], [])),
         };
-        let list: SettingList = self.connection.connect()?.request(method, &path).await?;
+        let list: SettingList = self
+            .connection
+            .connect()?
+            .with_command_fences()
+            .request(method, &path)
+            .await?;
         if self.json {
             return print_json(&list);
         }
@@ -128,7 +133,10 @@ impl TokenCommand {
                     scope.name(),
                     hash_token(&token)
                 );
-                client.request::<TokenList>(Method::POST, &path).await?;
+                client
+                    .with_command_fences()
+                    .request::<TokenList>(Method::POST, &path)
+                    .await?;
                 writeln!(stdout(), "{token}")?;
             }
             TokenAction::Revoke { mut id } => {
@@ -136,7 +144,10 @@ impl TokenCommand {
                     id = hash_token(&id)[..TOKEN_ID_LENGTH].to_owned();
                 }
                 let path = encode_path(PATH, &[&id], []);
-                client.request::<TokenList>(Method::DELETE, &path).await?;
+                client
+                    .with_command_fences()
+                    .request::<TokenList>(Method::DELETE, &path)
+                    .await?;
                 writeln!(stdout(), "Token {id} is revoked.")?;
             }
         }

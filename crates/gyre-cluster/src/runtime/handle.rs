@@ -7,8 +7,9 @@ use std::time::Duration;
 use gyre_dataflow::Epoch;
 use gyre_log::partition::{CapturedState, RecordPage};
 use gyre_service::control::{
-    AdminCommand, ClusterStatus, ClusterView, ControlError, ControlMessage, ControlReply,
-    ControlRequest, ControlResult, EncodedSummary, MemoryUsage, RebuildReport,
+    AdminCommand, ClusterStatus, ClusterView, CommandFence, CommandTicket, ControlError,
+    ControlMessage, ControlReply, ControlRequest, ControlResult, EncodedSummary, MemoryUsage,
+    RebuildReport,
 };
 use gyre_service::input::{
     AppendRequest, DeletionFence, LogError, LogMessage, LogReply, LogRequest, LogResponse,
@@ -280,25 +281,47 @@ impl NodeHandle {
         &self,
         command: AdminCommand,
     ) -> Result<Arc<ClusterView>, ControlError> {
-        self.administer_if(command, async { Ok(()) }).await
+        self.administer_if(command, None, async { Ok(()) }).await
     }
 
-    /// Like [`Self::administer`], unless `precondition` fails. That runs once a leader has received
-    /// the command.
+    /// Like [`Self::administer`], unless a related command has followed `fence`.
+    pub async fn administer_after(
+        &self,
+        command: AdminCommand,
+        fence: Option<CommandFence>,
+    ) -> Result<Arc<ClusterView>, ControlError> {
+        self.administer_if(command, fence, async { Ok(()) }).await
+    }
+
+    /// Returns the current position in the sequence of commands.
+    pub async fn get_command_fence(&self) -> Result<CommandFence, ControlError> {
+        match self
+            .request_control(ControlRequest::GetCommandFence)
+            .await?
+        {
+            ControlReply::Fence(fence) => Ok(fence),
+            reply => unreachable!("a request for a fence was answered with {reply:?}"),
+        }
+    }
+
+    /// Like [`Self::administer_after`], unless `precondition` fails. That runs once a leader has
+    /// received the command.
     pub async fn administer_if<Error: From<ControlError>>(
         &self,
         command: AdminCommand,
+        fence: Option<CommandFence>,
         precondition: impl Future<Output = Result<(), Error>>,
     ) -> Result<Arc<ClusterView>, Error> {
-        Ok(self.apply_command(command, precondition).await?.1)
+        Ok(self.apply_command(command, fence, precondition).await?.1)
     }
 
     /// Adds a node to the cluster, and returns the configuration of its data directory.
     ///
-    /// `precondition` is as for [`Self::administer_if`].
+    /// `fence` and `precondition` are as for [`Self::administer_if`].
     pub async fn admit_node<Error: From<ControlError>>(
         &self,
         request: JoinRequest,
+        fence: Option<CommandFence>,
         precondition: impl Future<Output = Result<(), Error>>,
     ) -> Result<NodeConfig, Error> {
         let JoinRequest {
@@ -315,7 +338,7 @@ impl NodeHandle {
             is_spare,
             zone: zone.clone(),
         };
-        let (id, view) = self.apply_command(command, precondition).await?;
+        let (id, view) = self.apply_command(command, fence, precondition).await?;
         let id = id.expect("a join assigns a node id");
         Ok(NodeConfig {
             node: NodeDescriptor {
@@ -333,12 +356,15 @@ impl NodeHandle {
     async fn apply_command<Error: From<ControlError>>(
         &self,
         command: AdminCommand,
+        fence: Option<CommandFence>,
         precondition: impl Future<Output = Result<(), Error>>,
     ) -> Result<(Option<NodeId>, Arc<ClusterView>), Error> {
         let request = ControlRequest::Administer(command);
         // A caller that is dropped meanwhile, because its client has disconnected, changes nothing.
         let request = match self.request_control(request).await? {
-            ControlReply::Ticket(ticket) => ControlRequest::RedeemTicket(ticket),
+            ControlReply::Ticket(ticket) => {
+                ControlRequest::RedeemTicket(CommandTicket { fence, ..ticket })
+            }
             reply => unreachable!("a command was answered with {reply:?}"),
         };
         precondition.await?;

@@ -10,11 +10,15 @@
 //! A delayed copy of the first request yields a ticket that nobody redeems. A ticket is void once
 //! the leadership ends, and expires before the second request can time out.
 
+mod history;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use gyre_service::control::{AdminCommand, CommandTicket, ControlError};
+use gyre_service::control::{AdminCommand, CommandFence, CommandTicket, ControlError};
 use gyre_service::{Instant, NodeId};
+
+use self::history::CommandHistory;
 
 /// The node that a command concerned, or why it was refused.
 type CommandOutcome = Result<Option<NodeId>, ControlError>;
@@ -23,6 +27,7 @@ struct TicketState {
     expires_at: Instant,
     command: AdminCommand,
     is_redeemed: bool,
+    fence: Option<CommandFence>,
     outcome: Option<CommandOutcome>,
 }
 
@@ -34,6 +39,7 @@ pub(super) struct CommandTable {
     queue: VecDeque<u64>,
     /// The command whose view is being committed, and the node that it concerns.
     proposal: Option<(u64, Option<NodeId>)>,
+    history: CommandHistory,
 }
 
 impl CommandTable {
@@ -43,7 +49,12 @@ impl CommandTable {
             tickets: BTreeMap::new(),
             queue: VecDeque::new(),
             proposal: None,
+            history: CommandHistory::new(term),
         }
+    }
+
+    pub fn get_fence(&self) -> CommandFence {
+        self.history.fence()
     }
 
     /// Stores `command` for `lifetime`. No other ticket of this process may have `number`.
@@ -59,6 +70,7 @@ impl CommandTable {
             expires_at: now + lifetime,
             command,
             is_redeemed: false,
+            fence: None,
             outcome: None,
         };
         self.tickets.insert(number, state);
@@ -66,6 +78,7 @@ impl CommandTable {
             term: self.term,
             number,
             lifetime,
+            fence: None,
         }
     }
 
@@ -83,6 +96,7 @@ impl CommandTable {
             ))));
         };
         if !std::mem::replace(&mut state.is_redeemed, true) {
+            state.fence = ticket.fence;
             self.queue.push_back(ticket.number);
         }
         state.outcome.clone()
@@ -92,12 +106,19 @@ impl CommandTable {
         !self.queue.is_empty()
     }
 
-    /// Removes the oldest queued command whose ticket is valid, and returns it with its number.
+    /// Removes the oldest queued command whose ticket and fence are valid, and returns it with its number.
     pub fn pop_command(&mut self, now: Instant) -> Option<(u64, AdminCommand)> {
         std::iter::from_fn(|| self.queue.pop_front()).find_map(|number| {
-            let state = self.tickets.get(&number)?;
-            let is_valid = now < state.expires_at && state.outcome.is_none();
-            is_valid.then(|| (number, state.command.clone()))
+            let state = self.tickets.get_mut(&number)?;
+            if now >= state.expires_at || state.outcome.is_some() {
+                return None;
+            }
+            if (state.fence).is_some_and(|fence| !self.history.is_current(fence, &state.command)) {
+                state.outcome = Some(Err(ControlError::StaleFence));
+                return None;
+            }
+            self.history.record_command(&state.command);
+            Some((number, state.command.clone()))
         })
     }
 

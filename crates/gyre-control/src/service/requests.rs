@@ -276,6 +276,7 @@ impl ControlService {
             pending.request,
             ControlRequest::GetRebuildReport(_)
                 | ControlRequest::GetStatus
+                | ControlRequest::GetCommandFence
                 | ControlRequest::Administer(_)
         ) && self.confirm_leadership(now, id, &mut pending.read_state);
         match pending.request {
@@ -324,6 +325,10 @@ impl ControlService {
                 let ticket = commands.issue_ticket(now, id, command.clone(), lifetime);
                 Some(Ok(ControlReply::Ticket(ticket)))
             }
+            ControlRequest::GetCommandFence if is_confirmed_leader => {
+                let fence = self.leadership.as_ref()?.commands.get_fence();
+                Some(Ok(ControlReply::Fence(fence)))
+            }
             ControlRequest::RedeemTicket(ticket) => {
                 let outcome = self.leadership.as_mut()?.commands.redeem_ticket(ticket)?;
                 let view = Arc::clone(self.feed.view());
@@ -344,7 +349,9 @@ impl ControlService {
                 }
                 None
             }
-            ControlRequest::GetRebuildReport(_) | ControlRequest::Administer(_) => None,
+            ControlRequest::GetRebuildReport(_)
+            | ControlRequest::GetCommandFence
+            | ControlRequest::Administer(_) => None,
         }
     }
 

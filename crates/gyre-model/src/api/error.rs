@@ -41,7 +41,7 @@ pub enum ErrorCode {
     RequestTimeout,
     /// 409: the sequence is beyond the producer's next one. Nothing was saved.
     SequenceGap,
-    /// 409: the sequence was used with a different body. Nothing was saved.
+    /// 409: the sequence was used with a different body or `writer_id`. Nothing was saved.
     SequenceConflict,
     /// 409: the receipt of this sequence is no longer stored. Nothing was saved.
     SequenceExpired,
@@ -51,6 +51,8 @@ pub enum ErrorCode {
     TooManyProducers,
     /// 409: the request contradicts the state of the cluster.
     Conflict,
+    /// 409: a related command has followed the request's `fence`. Nothing was changed.
+    StaleFence,
     /// No node runs the binary of the job that computed the epoch.
     JobVersionUnavailable,
     /// The deployment would make epochs unavailable, and the request does not accept that.
@@ -93,6 +95,7 @@ impl ErrorCode {
             | Self::TooManyProducers
             | Self::JobVersionUnavailable
             | Self::ConfirmationRequired
+            | Self::StaleFence
             | Self::Conflict => 409,
             Self::EpochPruned => 410,
             Self::PayloadTooLarge => 413,

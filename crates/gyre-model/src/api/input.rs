@@ -62,7 +62,7 @@ pub struct ProducerList {
     pub next_after: Option<String>,
 }
 
-/// The reply to `GET /v1/producer-fence`.
+/// The reply to `GET /v1/producer-fence` and `GET /v1/command-fence`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct FenceReply {
     /// The opaque `fence` parameter of a deletion. Every deletion changes it.

@@ -20,10 +20,11 @@ use gyre_service::control::{
 use gyre_service::check_same_job;
 
 use super::Server;
+use super::command_fences::FenceQuery;
 use super::deployment_history::{check_automatic_units, check_whole_input, check_window_units};
 use crate::ApiError;
 use crate::access::AccessGrant;
-use crate::extract::Path;
+use crate::extract::{Path, Query};
 use crate::job_catalog::{JobDescription, JobRequest};
 use crate::settings::{wait_for_condition, wait_for_view};
 
@@ -155,11 +156,12 @@ pub(super) async fn get_deployments(
 /// Start to replace the active deployment. A retry with the same body changes nothing.
 #[utoipa::path(
     put, path = "/v1/deployments/{number}", tag = "operations", request_body = NewDeployment,
-    params(("number" = u64, Path, description = "The number of the latest deployment plus 1, or else 1.")),
+    params(("number" = u64, Path, description = "The number of the latest deployment plus 1, or else 1."), FenceQuery),
     responses((status = 200, description = "The deployment has started.", body = Deployments)),
 )]
 pub(super) async fn start_deployment(
     State(server): State<Arc<Server>>,
+    Query(FenceQuery { fence }): Query<FenceQuery>,
     Extension(grant): Extension<AccessGrant>,
     Path(number): Path<u64>,
     body: Body,
@@ -173,7 +175,11 @@ pub(super) async fn start_deployment(
     let request = build_request(&server, &view, complete_epoch, number, deployment).await?;
     let view = server
         .node
-        .administer_if(AdminCommand::Deploy(request), grant.confirm_validity())
+        .administer_if(
+            AdminCommand::Deploy(request),
+            fence,
+            grant.confirm_validity(),
+        )
         .await?;
     // The first snapshot may have been committed since the request was checked.
     if let Err(error) = check_whole_input(&view)
@@ -190,16 +196,17 @@ pub(super) async fn start_deployment(
 /// Abort a deployment that has not taken over yet.
 #[utoipa::path(
     delete, path = "/v1/deployments/{number}", tag = "operations",
-    params(("number" = u64, Path, description = "The number of the latest deployment.")),
+    params(("number" = u64, Path, description = "The number of the latest deployment."), FenceQuery),
     responses((status = 200, description = "The deployment is aborted.", body = Deployments)),
 )]
 pub(super) async fn cancel_deployment(
     State(server): State<Arc<Server>>,
+    Query(FenceQuery { fence }): Query<FenceQuery>,
     Path(number): Path<u64>,
 ) -> Result<Json<Deployments>, ApiError> {
     let view = server
         .node
-        .administer(AdminCommand::CancelDeployment(number))
+        .administer_after(AdminCommand::CancelDeployment(number), fence)
         .await?;
     Ok(describe_deployments(&server, &view, None))
 }

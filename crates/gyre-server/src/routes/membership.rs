@@ -7,12 +7,13 @@ use axum::extract::State;
 use axum::{Extension, Json};
 use gyre_cluster::{JoinRequest, NodeConfig};
 use gyre_model::api::MembershipReply;
-use gyre_service::control::AdminCommand;
+use gyre_service::control::{AdminCommand, CommandFence};
 use gyre_service::{ClusterConfig, NodeId};
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
 use super::Server;
+use super::command_fences::FenceQuery;
 use crate::access::AccessGrant;
 use crate::extract::{Path, Query};
 use crate::{AccessConfig, ApiError};
@@ -77,18 +78,20 @@ pub(super) async fn describe_cluster(
         ("peer_address" = String, Query, description = "The `host:port` for other nodes."),
         ("is_spare" = bool, Query, description = "Keep the node free of workers until another fails."),
         ("zone" = Option<String>, Query, description = "The node's failure domain."),
+        FenceQuery,
     ),
     responses((status = 200, description = "The new node's identity, in an internal format.", body = Object)),
 )]
 pub(super) async fn admit_node(
     State(server): State<Arc<Server>>,
+    Query(FenceQuery { fence }): Query<FenceQuery>,
     Extension(grant): Extension<AccessGrant>,
     Query(request): Query<JoinRequest>,
 ) -> Result<Json<NodeConfig>, ApiError> {
     Ok(Json(
         server
             .node
-            .admit_node(request, grant.confirm_validity())
+            .admit_node(request, fence, grant.confirm_validity())
             .await?,
     ))
 }
@@ -97,26 +100,28 @@ pub(super) async fn admit_node(
 ///
 /// The node's state in the status becomes `drained` once it can be stopped.
 #[utoipa::path(
-    post, path = "/v1/nodes/{id}/drain", tag = "membership", params(NodePath),
+    post, path = "/v1/nodes/{id}/drain", tag = "membership", params(NodePath, FenceQuery),
     responses((status = 200, description = "The drain has started.", body = MembershipReply)),
 )]
 pub(super) async fn start_drain(
     State(server): State<Arc<Server>>,
+    Query(FenceQuery { fence }): Query<FenceQuery>,
     Path(path): Path<NodePath>,
 ) -> Result<Json<MembershipReply>, ApiError> {
-    change_member(&server, path.id, AdminCommand::Drain).await
+    change_member(&server, path.id, AdminCommand::Drain, fence).await
 }
 
 /// Let a draining or drained node take work again.
 #[utoipa::path(
-    delete, path = "/v1/nodes/{id}/drain", tag = "membership", params(NodePath),
+    delete, path = "/v1/nodes/{id}/drain", tag = "membership", params(NodePath, FenceQuery),
     responses((status = 200, description = "The drain is canceled.", body = MembershipReply)),
 )]
 pub(super) async fn cancel_drain(
     State(server): State<Arc<Server>>,
+    Query(FenceQuery { fence }): Query<FenceQuery>,
     Path(path): Path<NodePath>,
 ) -> Result<Json<MembershipReply>, ApiError> {
-    change_member(&server, path.id, AdminCommand::Undrain).await
+    change_member(&server, path.id, AdminCommand::Undrain, fence).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -131,11 +136,12 @@ pub(super) struct RemovalParameters {
 ///
 /// The removal is refused until the other nodes are known to hold the node's data.
 #[utoipa::path(
-    delete, path = "/v1/nodes/{id}", tag = "membership", params(NodePath, RemovalParameters),
+    delete, path = "/v1/nodes/{id}", tag = "membership", params(NodePath, RemovalParameters, FenceQuery),
     responses((status = 200, description = "The node is removed.", body = MembershipReply)),
 )]
 pub(super) async fn remove_node(
     State(server): State<Arc<Server>>,
+    Query(FenceQuery { fence }): Query<FenceQuery>,
     Extension(grant): Extension<AccessGrant>,
     Path(path): Path<NodePath>,
     Query(parameters): Query<RemovalParameters>,
@@ -145,7 +151,10 @@ pub(super) async fn remove_node(
         false => AdminCommand::Remove,
     };
     let command = create_command(NodeId(path.id));
-    (server.node.administer_if(command, grant.confirm_validity())).await?;
+    (server
+        .node
+        .administer_if(command, fence, grant.confirm_validity()))
+    .await?;
     Ok(Json(MembershipReply { node: path.id }))
 }
 
@@ -153,7 +162,11 @@ async fn change_member(
     server: &Server,
     node: u32,
     create_command: fn(NodeId) -> AdminCommand,
+    fence: Option<CommandFence>,
 ) -> Result<Json<MembershipReply>, ApiError> {
-    server.node.administer(create_command(NodeId(node))).await?;
+    server
+        .node
+        .administer_after(create_command(NodeId(node)), fence)
+        .await?;
     Ok(Json(MembershipReply { node }))
 }

@@ -2,6 +2,7 @@
 
 mod backup;
 mod changes;
+mod command_fences;
 mod deployment_history;
 mod deployments;
 mod input;
@@ -161,6 +162,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
             .routes(routes!(producer_fences::get_producer_fence))
             .routes(routes!(input::get_log_epochs))
             .routes(routes!(input::seal_epoch))
+            .routes(routes!(command_fences::get_command_fence))
             .routes(routes!(retention::list_pins))
             .routes(routes!(retention::add_pin, retention::delete_pin))
             .routes(routes!(

@@ -6,11 +6,12 @@ use axum::extract::State;
 use axum::{Extension, Json};
 use gyre_model::Epoch;
 use gyre_model::api::{ErrorCode, PruneProgress, Retention};
-use gyre_service::control::{AdminCommand, ClusterView};
+use gyre_service::control::{AdminCommand, ClusterView, CommandFence};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::Server;
+use super::command_fences::FenceQuery;
 use crate::access::AccessGrant;
 use crate::epoch_request::{EpochPath, WaitParameters};
 use crate::extract::{Path, Query};
@@ -41,30 +42,32 @@ pub(super) async fn list_pins(
 
 /// Keep a complete epoch ready for queries and exempt from pruning.
 #[utoipa::path(
-    put, path = "/v1/pins/{epoch}", tag = "history", params(EpochPath, WaitParameters),
+    put, path = "/v1/pins/{epoch}", tag = "history", params(EpochPath, WaitParameters, FenceQuery),
     responses((status = 200, description = "The pin is saved.", body = Retention)),
 )]
 pub(super) async fn add_pin(
     State(server): State<Arc<Server>>,
+    Query(FenceQuery { fence }): Query<FenceQuery>,
     Extension(grant): Extension<AccessGrant>,
     CompleteEpoch(summary): CompleteEpoch,
 ) -> Result<Json<Retention>, ApiError> {
     // The token may have been revoked during the wait for the epoch.
     grant.confirm_validity().await?;
-    change_retention(&server, AdminCommand::Pin(summary.epoch)).await
+    change_retention(&server, AdminCommand::Pin(summary.epoch), fence).await
 }
 
 /// Delete a pin. An epoch before `oldest_epoch` is then pruned.
 #[utoipa::path(
     delete, path = "/v1/pins/{epoch}", tag = "history",
-    params(("epoch" = u64, Path, description = "An epoch number.")),
+    params(("epoch" = u64, Path, description = "An epoch number."), FenceQuery),
     responses((status = 200, description = "The epoch is not pinned.", body = Retention)),
 )]
 pub(super) async fn delete_pin(
     State(server): State<Arc<Server>>,
+    Query(FenceQuery { fence }): Query<FenceQuery>,
     Path(epoch): Path<Epoch>,
 ) -> Result<Json<Retention>, ApiError> {
-    change_retention(&server, AdminCommand::Unpin(epoch)).await
+    change_retention(&server, AdminCommand::Unpin(epoch), fence).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -76,15 +79,16 @@ pub(super) struct PruneParameters {
 
 /// Delete the unpinned epochs before an epoch.
 #[utoipa::path(
-    post, path = "/v1/prune", tag = "history", params(PruneParameters),
+    post, path = "/v1/prune", tag = "history", params(PruneParameters, FenceQuery),
     responses((status = 200, description = "The epochs are pruned. Disk space is freed later.", body = Retention)),
 )]
 pub(super) async fn prune_epochs(
     State(server): State<Arc<Server>>,
+    Query(FenceQuery { fence }): Query<FenceQuery>,
     Query(parameters): Query<PruneParameters>,
 ) -> Result<Json<Retention>, ApiError> {
     let command = AdminCommand::PruneBefore(parameters.before_epoch);
-    change_retention(&server, command).await
+    change_retention(&server, command, fence).await
 }
 
 /// Show whether the input of the pruned epochs has been replaced, so that its disk space is freed.
@@ -101,7 +105,8 @@ pub(super) async fn get_prune_progress(
 async fn change_retention(
     server: &Server,
     command: AdminCommand,
+    fence: Option<CommandFence>,
 ) -> Result<Json<Retention>, ApiError> {
-    let view = server.node.administer(command).await?;
+    let view = server.node.administer_after(command, fence).await?;
     Ok(describe_retention(&view))
 }

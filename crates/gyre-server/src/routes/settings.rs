@@ -5,10 +5,11 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::{Extension, Json};
 use gyre_model::api::{ErrorCode, SettingList, TokenDescription, TokenList};
-use gyre_service::control::{AdminCommand, ClusterSettings};
+use gyre_service::control::{AdminCommand, ClusterSettings, CommandFence};
 use serde::Deserialize;
 
 use super::Server;
+use super::command_fences::FenceQuery;
 use crate::access::AccessGrant;
 use crate::extract::{Path, Query};
 use crate::settings::{CHANGEABLE_KEYS, check_key, parse_setting};
@@ -49,17 +50,19 @@ pub(super) async fn list_settings(
     params(
         ("name" = String, Path, description = "The key, such as `retention.max_age`."),
         ("value" = String, Query, description = "The new value, such as `7d`."),
+        FenceQuery,
     ),
     responses((status = 200, description = "The settings after the change.", body = SettingList)),
 )]
 pub(super) async fn set_setting(
     State(server): State<Arc<Server>>,
+    Query(FenceQuery { fence }): Query<FenceQuery>,
     Extension(grant): Extension<AccessGrant>,
     Path(key): Path<String>,
     Query(query): Query<ValueQuery>,
 ) -> Result<Json<SettingList>, ApiError> {
     let change = |_: &_| Ok((key.clone(), parse_setting(&key, &query.value)?));
-    let settings = commit_change(&server, &grant, change).await?;
+    let settings = commit_change(&server, &grant, fence, change).await?;
     if key == ClusterSettings::EPOCH_INTERVAL && settings.get_epoch_interval().is_zero() {
         finish_timed_seals(&server).await.map_err(|error| {
             let message = format!("{key} is 0, but one more epoch may be sealed: {error}; retry");
@@ -81,17 +84,18 @@ async fn finish_timed_seals(server: &Server) -> Result<(), gyre_service::input::
 /// Restore the default of a setting on all nodes.
 #[utoipa::path(
     delete, path = "/v1/settings/{name}", tag = "operations",
-    params(("name" = String, Path, description = "The key.")),
+    params(("name" = String, Path, description = "The key."), FenceQuery),
     responses((status = 200, description = "The settings after the change.", body = SettingList)),
 )]
 pub(super) async fn unset_setting(
     State(server): State<Arc<Server>>,
+    Query(FenceQuery { fence }): Query<FenceQuery>,
     Extension(grant): Extension<AccessGrant>,
     Path(key): Path<String>,
 ) -> Result<Json<SettingList>, ApiError> {
     let change = |_: &_| check_key(&key).map(|()| (key, String::new()));
     Ok(describe_settings(
-        &*commit_change(&server, &grant, change).await?,
+        &*commit_change(&server, &grant, fence, change).await?,
     ))
 }
 
@@ -116,11 +120,13 @@ pub(super) async fn list_tokens(
     params(
         ("scope" = String, Query, description = "`read`, `write` or `admin`."),
         ("sha256" = String, Query, description = "The token's SHA-256 hash, as 64 hexadecimal digits."),
+        FenceQuery,
     ),
     responses((status = 200, description = "The tokens after the change.", body = TokenList)),
 )]
 pub(super) async fn add_token(
     State(server): State<Arc<Server>>,
+    Query(FenceQuery { fence }): Query<FenceQuery>,
     Extension(grant): Extension<AccessGrant>,
     Query(token): Query<TokenQuery>,
 ) -> Result<Json<TokenList>, ApiError> {
@@ -142,18 +148,19 @@ pub(super) async fn add_token(
         Err(ApiError::new(ErrorCode::Conflict, message))
     };
     Ok(describe_tokens(
-        &*commit_change(&server, &grant, change).await?,
+        &*commit_change(&server, &grant, fence, change).await?,
     ))
 }
 
 /// Make all nodes reject a token, and end its subscriptions, downloads and waiting queries.
 #[utoipa::path(
     delete, path = "/v1/tokens/{id}", tag = "operations",
-    params(("id" = String, Path, description = "The token's id, as in the list of tokens.")),
+    params(("id" = String, Path, description = "The token's id, as in the list of tokens."), FenceQuery),
     responses((status = 200, description = "The tokens after the change.", body = TokenList)),
 )]
 pub(super) async fn revoke_token(
     State(server): State<Arc<Server>>,
+    Query(FenceQuery { fence }): Query<FenceQuery>,
     Extension(grant): Extension<AccessGrant>,
     Path(id): Path<String>,
 ) -> Result<Json<TokenList>, ApiError> {
@@ -171,7 +178,7 @@ pub(super) async fn revoke_token(
         Ok((format_token_key(hash), String::new()))
     };
     Ok(describe_tokens(
-        &*commit_change(&server, &grant, change).await?,
+        &*commit_change(&server, &grant, fence, change).await?,
     ))
 }
 
@@ -180,6 +187,7 @@ pub(super) async fn revoke_token(
 async fn commit_change(
     server: &Server,
     grant: &AccessGrant,
+    fence: Option<CommandFence>,
     plan_change: impl FnOnce(&ClusterSettings) -> Result<(String, String), ApiError>,
 ) -> Result<Arc<ClusterSettings>, ApiError> {
     let settings = server.node.read_cluster_settings().await?;
@@ -192,7 +200,7 @@ async fn commit_change(
         value,
         settings_version: settings.version,
     };
-    let view = server.node.administer(command).await?;
+    let view = server.node.administer_after(command, fence).await?;
     Ok(view.settings.clone().unwrap_or(settings))
 }
 

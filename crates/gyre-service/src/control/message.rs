@@ -132,6 +132,17 @@ pub enum ControlRequest {
     /// Runs the command of a ticket, at most once. Returns [`ControlReply::Applied`] once the
     /// change is committed.
     RedeemTicket(CommandTicket),
+    /// Returns [`ControlReply::Fence`].
+    GetCommandFence,
+}
+
+/// A position in the sequence of the commands that the leaders have run or refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommandFence {
+    /// The leader's term.
+    pub term: u64,
+    /// The operators' commands of that term so far.
+    pub command_count: u64,
 }
 
 /// Identifies an [`AdminCommand`] that one leader is ready to run.
@@ -143,6 +154,8 @@ pub struct CommandTicket {
     pub number: u64,
     /// The time from the ticket's issue within which the command may start.
     pub lifetime: Duration,
+    /// Set by the client. It rejects the command if one with the same subject may have followed it.
+    pub fence: Option<CommandFence>,
 }
 
 /// A change that an operator requests.
@@ -221,6 +234,8 @@ pub enum ControlReply {
     Rebuild(Option<RebuildReport>),
     /// The argument of [`ControlRequest::RedeemTicket`].
     Ticket(CommandTicket),
+    /// The current fence, for [`CommandTicket::fence`].
+    Fence(CommandFence),
     /// An [`AdminCommand`] has been committed.
     Applied {
         /// The node that the command concerned; for a join, the assigned id.
@@ -254,4 +269,10 @@ pub enum ControlError {
     /// The request is invalid and changed nothing.
     #[error("{0}")]
     Invalid(String),
+    /// The command changed nothing, because its fence is not current.
+    #[error(
+        "fence is stale: a related command has run or the metadata leader has changed since it was read; \
+         get another from /v1/command-fence"
+    )]
+    StaleFence,
 }

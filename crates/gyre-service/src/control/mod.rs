@@ -29,8 +29,8 @@ pub use layout::{
 };
 pub use memory_usage::MemoryUsage;
 pub use message::{
-    AdminCommand, CommandTicket, ControlError, ControlMessage, ControlReply, ControlRequest,
-    ControlResult, EncodedSummary, MAX_SUMMARIES_PER_REPLY, MAX_SUMMARY_BYTES,
+    AdminCommand, CommandFence, CommandTicket, ControlError, ControlMessage, ControlReply,
+    ControlRequest, ControlResult, EncodedSummary, MAX_SUMMARIES_PER_REPLY, MAX_SUMMARY_BYTES,
     MAX_SUMMARY_LIST_BYTES, SummaryOffer, limit_summaries,
 };
 pub use protocol::{

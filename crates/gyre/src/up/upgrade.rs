@@ -146,7 +146,11 @@ impl Upgrade<'_> {
         {
             // It may wait for a binary that no longer runs. The request fails if it has taken over.
             let path = format!("/v1/deployments/{last_number}");
-            _ = (self.client.request::<Deployments>(Method::DELETE, &path)).await;
+            _ = (self
+                .client
+                .with_command_fences()
+                .request::<Deployments>(Method::DELETE, &path))
+            .await;
             deployments = self.get_deployments().await?;
         }
         if (deployments.job_builds.iter()).any(|it| it == self.build.name()) {

@@ -8,6 +8,7 @@ mod changes;
 mod closed_output;
 mod command_line;
 mod command_outcomes;
+mod delayed_commands;
 mod deploy;
 mod environment;
 mod exports;

@@ -1,0 +1,88 @@
+//! Administrative requests that a proxy delivers after their client has given up.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::mpsc;
+
+use reqwest::Method;
+use serde_json::json;
+
+use crate::producers::{finish_delayed_request, start_delayed_request};
+use crate::support::*;
+
+fn start_single_node() -> Cluster {
+    Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], "--job job.toml")
+}
+
+/// Runs a command through a proxy that withholds its first write and closes that connection. Returns
+/// the method and the target of that request.
+fn run_with_withheld_attempt(cluster: &Cluster, arguments: &str) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (proxy_address, node_address) =
+        (listener.local_addr().unwrap(), cluster.ports.get_address(0));
+    let (sender, receiver) = mpsc::channel();
+    std::thread::spawn(move || {
+        let mut sender = Some(sender);
+        for mut stream in listener.incoming().flatten() {
+            let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+            let lines = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+            let Some((request_line, _)) = lines.first().and_then(|it| it.rsplit_once(' ')) else {
+                continue;
+            };
+            if let Some(sender) = sender.take_if(|_| !request_line.starts_with("GET")) {
+                sender.send(request_line.to_owned()).unwrap();
+                continue;
+            }
+            let mut node = TcpStream::connect(&node_address).unwrap();
+            write!(node, "{}\r\nConnection: close\r\n\r\n", lines.join("\r\n")).unwrap();
+            std::thread::spawn(move || std::io::copy(&mut node, &mut stream));
+        }
+    });
+    let arguments = format!("{arguments} --no-discovery --url {proxy_address}");
+    run_gyre(cluster.path(), &arguments).unwrap();
+    receiver.recv().unwrap()
+}
+
+#[test]
+fn late_attempt_of_a_shipped_command_does_not_undo_its_reversal() {
+    let cluster = start_single_node();
+    for (command, reversal) in [
+        (
+            "settings set retention.max_age 1h",
+            "settings unset retention.max_age",
+        ),
+        (
+            "settings unset retention.max_age",
+            "settings set retention.max_age 2h",
+        ),
+    ] {
+        let request_line = run_with_withheld_attempt(&cluster, command);
+        cluster.run_client(0, reversal);
+        let expected_settings = cluster.run_client(0, "settings");
+        let reply = finish_delayed_request(start_delayed_request(&cluster, &request_line));
+        assert!(reply.contains("stale_fence"), "{command}: {reply}");
+        assert_eq!(cluster.run_client(0, "settings"), expected_settings);
+    }
+}
+
+#[test]
+fn fence_ends_with_a_command_on_the_same_subject() {
+    let cluster = start_single_node();
+    let api = cluster.get_api(0);
+    api.complete_epochs(2);
+    let send_request = |method, path: &str| api.send_with_retries(method, path);
+    let reply = api.get_with_retries("/v1/command-fence").expect_json();
+    let fence = reply["fence"].as_str().unwrap();
+    send_request(Method::PUT, "/v1/pins/1").expect_json();
+    send_request(Method::DELETE, &format!("/v1/pins/1?fence={fence}"))
+        .expect_error(409, "stale_fence");
+    let reply = send_request(Method::PUT, &format!("/v1/pins/2?fence={fence}")).expect_json();
+    assert_eq!(reply["pins"], json!([1, 2]));
+    send_request(Method::DELETE, "/v1/pins/1?fence=1").expect_error(400, "invalid_request");
+
+    // A refusal ends the fence too, so the command cannot run once it has become valid.
+    let path = format!("/v1/prune?before_epoch=4&fence={fence}");
+    send_request(Method::POST, &path).expect_error(400, "invalid_request");
+    api.complete_epochs(3);
+    send_request(Method::POST, &path).expect_error(409, "stale_fence");
+}
