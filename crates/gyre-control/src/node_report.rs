@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gyre_service::control::{
-    ClusterView, InstanceReport, LogReport, MemoryUsage, NodeReport, RebuildReport, StoreReport,
-    StoredCheckpoints, WaitCause, WorkerLoad, WorkerReport, count_epochs,
+    ClusterView, DiskFault, DiskSpeed, InstanceReport, LogReport, MemoryUsage, NodeReport,
+    RebuildReport, StoreReport, StoredCheckpoints, WaitCause, WatchdogReport, WorkerLoad,
+    WorkerReport, WorkerWait, count_epochs,
 };
 use gyre_service::{Epoch, Instant, NodeId, ServiceContext, WorkerId};
 
@@ -24,11 +25,51 @@ const MIN_REPORTED_WAIT: Duration = Duration::from_millis(500);
 /// A change of the pending events by about this many is reported without waiting for the timer.
 const PENDING_EVENT_STEP: u64 = 1 << 15;
 
+/// A worker that has sent no report during this many reports of the watchdog is named in the status.
+const MAX_SILENT_SAMPLE_COUNT: u32 = 3;
+
+const LONG_STEP_EXPLANATION: &str = "one step of the worker's thread has not returned; \
+    if no bulk change explains that, check the job's operators for an infinite loop";
+
 struct TrackedInstance {
     report: InstanceReport,
     window_start: (Instant, WorkerReport),
     /// Whether the instance does anything but wait for epoch 0.
     has_input: bool,
+    /// The reports of the watchdog since `report`. Unlike time, they exclude a pause of the process.
+    silent_sample_count: u32,
+}
+
+impl TrackedInstance {
+    /// Returns the last report, corrected for the silence of an instance whose step does not return.
+    fn build_report(
+        &self,
+        complete_epoch: Option<Epoch>,
+        sample_interval: Duration,
+    ) -> InstanceReport {
+        let mut report = self.report.clone();
+        let previous_wait = self.report.wait.as_ref();
+        if self.silent_sample_count < MAX_SILENT_SAMPLE_COUNT
+            || report.is_restoring
+            || previous_wait.is_some_and(|it| matches!(it.cause, WaitCause::Failure { .. }))
+        {
+            return report;
+        }
+        let epoch = count_epochs(report.retired_epoch);
+        report.lag = count_epochs(complete_epoch).saturating_sub(epoch);
+        report.is_caught_up &= report.lag <= MAX_COPY_LAG;
+        let computation = previous_wait.filter(|it| it.cause == WaitCause::Computation);
+        let explanation = computation.and_then(|it| it.explanation.clone());
+        report.wait = Some(WorkerWait {
+            epoch,
+            iteration: computation.and_then(|it| it.iteration),
+            operator: computation.and_then(|it| it.operator.clone()),
+            explanation: explanation.or_else(|| Some(LONG_STEP_EXPLANATION.to_owned())),
+            cause: WaitCause::Computation,
+            duration: sample_interval * self.silent_sample_count,
+        });
+        report
+    }
 }
 
 /// Collects the reports of the local services.
@@ -41,7 +82,8 @@ pub(super) struct Reporter {
     instances: BTreeMap<WorkerId, TrackedInstance>,
     rebuilds: BTreeMap<u64, RebuildReport>,
     max_rebuild_bytes: u64,
-    stuck_workers: Vec<usize>,
+    failure_timeout: Duration,
+    watchdog: WatchdogReport,
     is_disk_full: bool,
     checkpoints: Option<Vec<StoredCheckpoints>>,
     log: LogReport,
@@ -62,7 +104,8 @@ impl Reporter {
             instances: BTreeMap::new(),
             rebuilds: BTreeMap::new(),
             max_rebuild_bytes: context.settings.max_rebuild_bytes,
-            stuck_workers: Vec::new(),
+            failure_timeout: context.settings.failure_timeout,
+            watchdog: WatchdogReport::default(),
             is_disk_full: false,
             checkpoints: None,
             log: LogReport::default(),
@@ -100,8 +143,10 @@ impl Reporter {
                 report: InstanceReport::default(),
                 window_start: (now, report.clone()),
                 has_input: false,
+                silent_sample_count: 0,
             }
         });
+        instance.silent_sample_count = 0;
         instance.has_input = complete_epoch.is_some()
             || (report.wait.as_ref()).is_some_and(|wait| wait.cause != WaitCause::Input);
         let previous = std::mem::take(&mut instance.report);
@@ -166,9 +211,10 @@ impl Reporter {
         self.has_significant_change |= std::mem::discriminant(&previous) != kind;
     }
 
-    pub fn record_stuck_workers(&mut self, workers: Vec<usize>) {
-        self.has_significant_change |= workers != self.stuck_workers;
-        self.stuck_workers = workers;
+    pub fn record_watchdog(&mut self, report: WatchdogReport) {
+        self.has_significant_change |= report != self.watchdog;
+        self.watchdog = report;
+        (self.instances.values_mut()).for_each(|instance| instance.silent_sample_count += 1);
     }
 
     pub fn record_store(&mut self, report: StoreReport) {
@@ -222,6 +268,15 @@ impl Reporter {
         complete_epoch: Option<Epoch>,
         unreachable_nodes: Vec<NodeId>,
     ) -> NodeReport {
+        // A stuck Log service cannot report that it has lost its leaderships.
+        let log = match self.watchdog.disk_fault {
+            Some(DiskFault::LogStuck) => LogReport {
+                disk: self.log.disk,
+                disk_speed: DiskSpeed::Slow,
+                ..LogReport::default()
+            },
+            _ => self.log.clone(),
+        };
         NodeReport {
             node: self.node,
             incarnation: self.incarnation,
@@ -231,30 +286,103 @@ impl Reporter {
             software_version: env!("CARGO_PKG_VERSION").to_owned(),
             job_build: self.job_build.clone(),
             committed_checkpoints: view.list_committed_checkpoints(),
-            open_epoch: self.log.open_epoch,
-            backlog_epoch_count: self
-                .log
+            open_epoch: log.open_epoch,
+            backlog_epoch_count: log
                 .open_epoch
                 .unwrap_or(0)
                 .saturating_sub(count_epochs(complete_epoch)),
             instances: self
                 .instances
                 .values()
-                .map(|instance| instance.report.clone())
+                .map(|instance| instance.build_report(complete_epoch, self.failure_timeout))
                 .collect(),
-            pending_event_count: self.log.pending_event_count,
-            disk: self.log.disk,
-            disk_speed: self.log.disk_speed,
+            pending_event_count: log.pending_event_count,
+            disk: log.disk,
+            disk_speed: log.disk_speed,
             rebuilds: self.rebuilds.clone(),
             max_rebuild_bytes: self.max_rebuild_bytes,
-            stuck_workers: self.stuck_workers.clone(),
+            stuck_workers: self.watchdog.stuck_workers.clone(),
+            disk_fault: self.watchdog.disk_fault,
             is_disk_full: self.is_disk_full,
             memory: self.memory,
             reference_time: self.reference_time,
             checkpoints: self.checkpoints.clone(),
-            led_partitions: self.log.led_partitions.clone(),
-            leaderless_replicas: self.log.leaderless_replicas.clone(),
+            led_partitions: log.led_partitions,
+            leaderless_replicas: log.leaderless_replicas,
             unreachable_nodes,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use gyre_service::control::{PartitionReport, build_initial_view};
+    use gyre_service::testing::{build_cluster, create_context};
+    use gyre_storage::SimulatedFileSystem;
+
+    use super::*;
+
+    fn create_reporter() -> (Reporter, ClusterView) {
+        let (cluster, disk) = (
+            Arc::new(build_cluster(1, 0, 1)),
+            SimulatedFileSystem::new(0),
+        );
+        let context = create_context(NodeId(0), &cluster, &Arc::default(), &disk);
+        (Reporter::new(&context), build_initial_view(&cluster))
+    }
+
+    #[test]
+    fn silent_worker_is_reported_as_computing_and_falls_behind() {
+        let (mut reporter, view) = create_reporter();
+        let worker_report = WorkerReport {
+            retired_epoch: Some(10),
+            ..WorkerReport::default()
+        };
+        for _ in 0..2 {
+            reporter.record_worker(Instant::ZERO, worker_report.clone(), Some(10));
+            let instances = [(); 3].map(|()| {
+                reporter.record_watchdog(WatchdogReport::default());
+                reporter
+                    .describe_node(&view, Some(50), Vec::new())
+                    .instances
+                    .remove(0)
+            });
+            assert_eq!(
+                instances.each_ref().map(|it| it.is_caught_up),
+                [true, true, false]
+            );
+            let explanations = instances.map(|it| it.wait?.explanation);
+            assert_eq!(
+                explanations,
+                [None, None, Some(LONG_STEP_EXPLANATION.to_owned())]
+            );
+        }
+    }
+
+    #[test]
+    fn stuck_log_service_leads_no_partition() {
+        let (mut reporter, view) = create_reporter();
+        reporter.record_log(LogReport {
+            led_partitions: vec![PartitionReport {
+                partition: 0,
+                term: 1,
+                members: vec![NodeId(0)],
+                quorum_size: 1,
+                healthy_voters: [(NodeId(0), 0)].into(),
+                has_lost_records: false,
+            }],
+            ..LogReport::default()
+        });
+        for (disk_fault, expected_count) in [(Some(DiskFault::LogStuck), 0), (None, 1)] {
+            reporter.record_watchdog(WatchdogReport {
+                disk_fault,
+                ..WatchdogReport::default()
+            });
+            let report = reporter.build_report(&view, None, Vec::new());
+            assert_eq!(report.disk_fault, disk_fault);
+            assert_eq!(report.led_partitions.len(), expected_count);
         }
     }
 }

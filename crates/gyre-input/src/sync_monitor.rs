@@ -1,9 +1,12 @@
-//! Classifies the node's disk by the duration of the log's syncs.
+//! Classifies the node's disk by the duration of the log's syncs, and derives the checkpoint interval
+//! that such disks can sustain.
 
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use gyre_service::Instant;
-use gyre_service::control::DiskSpeed;
+use gyre_service::control::{ClusterView, DiskSpeed};
 
 /// A disk is fast once no sync has exceeded this duration for [`RECOVERY_TIME`].
 const MAX_FAST_SYNC_TIME: Duration = Duration::from_millis(40);
@@ -13,17 +16,30 @@ const RECOVERY_TIME: Duration = Duration::from_secs(2);
 const MIN_SLOW_SYNC_TIME: Duration = Duration::from_millis(80);
 const MIN_STREAK_TIME: Duration = Duration::from_millis(750);
 
+/// The recent syncs whose median is the disk's typical sync time.
+const SAMPLE_COUNT: usize = 9;
+
+/// The time that a store needs per worker and checkpoint, in syncs. Two save the run. The rest is for
+/// merges, and lets a new copy save checkpoints faster than they are requested.
+const SYNCS_PER_CHECKPOINT: u32 = 5;
+
+/// The longest checkpoint interval that slow disks cause.
+const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(120);
+
 /// Disks that slow down together all cease to be fast before the first of them counts as slow.
 #[derive(Default)]
 pub(super) struct SyncMonitor {
     fast_from: Instant,
     /// The total duration of the current streak of slow syncs.
     streak_time: Duration,
+    recent_durations: VecDeque<Duration>,
 }
 
 impl SyncMonitor {
     pub fn record_sync(&mut self, started_at: Instant, ended_at: Instant) {
         let duration = ended_at - started_at;
+        self.recent_durations.push_front(duration);
+        self.recent_durations.truncate(SAMPLE_COUNT);
         if duration <= MAX_FAST_SYNC_TIME || started_at >= self.fast_from {
             self.streak_time = Duration::ZERO;
         }
@@ -34,6 +50,29 @@ impl SyncMonitor {
         if duration > MAX_FAST_SYNC_TIME {
             self.fast_from = ended_at + RECOVERY_TIME;
         }
+    }
+
+    /// Returns the shortest interval at which a store with this disk keeps up with the checkpoints of
+    /// the busiest holder in `view`, or zero if the disk is not slow.
+    ///
+    /// Only partition 0's leader requests checkpoints, and it hands over if its disk is slower than
+    /// its peers'. So its disk represents the others.
+    pub fn compute_min_checkpoint_interval(&self, view: &ClusterView) -> Duration {
+        let mut durations = Vec::from_iter(self.recent_durations.iter().copied());
+        durations.sort_unstable_by_key(|&duration| Reverse(duration));
+        let median = durations.get(SAMPLE_COUNT / 2);
+        let Some(&sync_time) = median.filter(|&&it| it >= MIN_SLOW_SYNC_TIME) else {
+            return Duration::ZERO;
+        };
+        let mut checkpoint_counts = BTreeMap::<_, u32>::new();
+        for holder in view
+            .iterate_placements()
+            .flat_map(|it| &it.checkpoint_holders)
+        {
+            *checkpoint_counts.entry(holder).or_default() += 1;
+        }
+        let max_count = checkpoint_counts.into_values().max().unwrap_or(0);
+        MAX_CHECKPOINT_INTERVAL.min(sync_time * SYNCS_PER_CHECKPOINT * max_count)
     }
 
     pub fn get_speed(&self, now: Instant) -> DiskSpeed {
@@ -49,7 +88,32 @@ impl SyncMonitor {
 
 #[cfg(test)]
 mod tests {
+    use gyre_service::control::build_initial_view;
+    use gyre_service::testing::build_cluster;
+
     use super::*;
+
+    #[test]
+    fn checkpoint_interval_grows_with_the_median_sync_time_and_the_checkpoints_per_node() {
+        for (sync_millis, worker_count, expected_millis) in [
+            (&[250; 9][..], 4, 2500),
+            // The busiest node holds 9 of the 32 checkpoints.
+            (&[250; 9], 16, 11_250),
+            (&[60; 9], 16, 0),
+            (&[5000; 4], 16, 0),
+            (&[5, 5000, 5, 5000, 5, 5000, 5, 5000, 5], 16, 0),
+            (&[250, 250, 250, 250, 250, 5, 5, 5, 5, 5], 16, 0),
+            (&[60_000; 9], 16, 120_000),
+        ] {
+            let mut monitor = SyncMonitor::default();
+            for &millis in sync_millis {
+                monitor.record_sync(Instant::ZERO, Instant::ZERO + Duration::from_millis(millis));
+            }
+            let view = build_initial_view(&build_cluster(4, 0, worker_count));
+            let interval = monitor.compute_min_checkpoint_interval(&view);
+            assert_eq!(interval.as_millis(), expected_millis, "{sync_millis:?}");
+        }
+    }
 
     #[test]
     fn only_a_streak_of_slow_syncs_makes_a_disk_slow() {

@@ -4,6 +4,7 @@ mod calls;
 mod clock;
 mod cluster_settings;
 mod deferred_writes;
+mod disk_probe;
 mod gateway;
 mod handle;
 mod hedging;
@@ -160,6 +161,7 @@ impl Node {
             node.supervisor.spawn_service(service, mailbox)?;
         }
         node.supervisor.spawn_watchdog()?;
+        node.supervisor.spawn_disk_probe()?;
         Ok(node)
     }
 

@@ -3,16 +3,18 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use gyre_dataflow::{Epoch, Job};
-use gyre_service::control::{ClusterView, ControlMessage};
+use gyre_service::control::{ClusterView, ControlMessage, DiskFault, WatchdogReport};
 use gyre_service::memory::{is_any_thread_blocked, set_block_handler};
 use gyre_service::{Address, Delivery, Fatal, Notice, Outbox, Output, ServiceContext, ServiceId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use super::disk_probe::DiskProbe;
 use super::mailbox::{Closure, Mailbox};
 use super::router::{Dispatcher, ServiceRouter};
 use super::watchdog::Watchdog;
@@ -26,6 +28,8 @@ const PACKET_SEND_TIME: Duration = Duration::from_micros(200);
 /// Fewer writes than this are usually replies and subscriptions, not the batches of a hop.
 const MIN_HOP_WRITE_COUNT: usize = 5;
 
+const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+
 /// Starts and stops services, and keeps the latest notices for those that start later.
 pub struct Supervisor {
     pub router: Arc<ServiceRouter>,
@@ -33,6 +37,8 @@ pub struct Supervisor {
     pub view: watch::Sender<Option<Arc<ClusterView>>>,
     pub complete_epoch: watch::Sender<Option<Epoch>>,
     pub watchdog: Watchdog,
+    /// The last result of the [`DiskProbe`].
+    is_disk_defective: AtomicBool,
     job: Arc<dyn Job>,
     /// The most recent thread of each service.
     threads: Mutex<HashMap<ServiceId, JoinHandle<()>>>,
@@ -46,6 +52,7 @@ impl Supervisor {
             view: watch::Sender::new(None),
             complete_epoch: watch::Sender::new(None),
             watchdog: Watchdog::default(),
+            is_disk_defective: AtomicBool::new(false),
             job,
             threads: Mutex::default(),
         }
@@ -87,12 +94,12 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Starts a thread that reports the stuck workers to the Control service once per
+    /// Starts a thread that sends a [`WatchdogReport`] to the Control service once per
     /// `failure_timeout`, for as long as the supervisor exists.
     pub fn spawn_watchdog(self: &Arc<Self>) -> io::Result<()> {
         let (supervisor, interval) = (Arc::downgrade(self), self.context.settings.failure_timeout);
         let run = move || {
-            while (supervisor.upgrade()).is_some_and(|it| it.report_stuck_workers().is_ok()) {
+            while (supervisor.upgrade()).is_some_and(|it| it.send_watchdog_report().is_ok()) {
                 std::thread::sleep(interval);
             }
         };
@@ -100,15 +107,43 @@ impl Supervisor {
         builder.spawn(run).map(drop)
     }
 
-    fn report_stuck_workers(self: &Arc<Self>) -> Result<(), Fatal> {
+    /// Starts a thread that tests the disk for as long as the supervisor exists. It is not the
+    /// watchdog's thread, because a hung disk blocks it.
+    pub fn spawn_disk_probe(self: &Arc<Self>) -> io::Result<()> {
+        let (supervisor, file_system) = (Arc::downgrade(self), self.context.file_system.clone());
+        let mut probe = DiskProbe::default();
+        // Returns `None` once the supervisor has been dropped.
+        let mut run_probe = move || {
+            std::thread::sleep(DISK_PROBE_INTERVAL);
+            supervisor.upgrade()?;
+            let is_defective = probe.test_disk(&*file_system);
+            (supervisor.upgrade()?.is_disk_defective).store(is_defective, Ordering::Relaxed);
+            Some(())
+        };
+        let builder = std::thread::Builder::new().name("disk-probe".to_owned());
+        (builder.spawn(move || while run_probe().is_some() {})).map(drop)
+    }
+
+    fn send_watchdog_report(self: &Arc<Self>) -> Result<(), Fatal> {
         self.watchdog.sample_threads();
         let services = self.watchdog.list_stuck_services();
-        let workers = services.into_iter().filter_map(|service| match service {
+        let workers = services.iter().filter_map(|service| match service {
             ServiceId::Worker(id) => Some(id.index),
             _ => None,
         });
+        let disk_fault = if services.contains(&ServiceId::Log) {
+            Some(DiskFault::LogStuck)
+        } else if services.contains(&ServiceId::Store) {
+            Some(DiskFault::StoreStuck)
+        } else {
+            (self.is_disk_defective.load(Ordering::Relaxed))
+                .then_some(DiskFault::VerificationFailed)
+        };
         let mut outbox = Outbox::default();
-        let message = ControlMessage::StuckWorkers(workers.collect());
+        let message = ControlMessage::WatchdogReport(WatchdogReport {
+            stuck_workers: workers.collect(),
+            disk_fault,
+        });
         outbox.send(Address::control(self.context.node_id), message);
         let mut dispatcher = Dispatcher::new(Arc::clone(&self.router));
         self.dispatch_outbox(ServiceId::Control, &mut outbox, &mut dispatcher)?;

@@ -2,9 +2,10 @@
 //!
 //! A step of a load or a restore can take minutes, so elapsed time proves nothing. A thread is stuck
 //! if it has work and uses no processor time at all. Computing, reading a file and polling for
-//! memory all use some. See `journal/environment-limits.md`.
+//! memory all use some. A thread that waits for a core is starved, not stuck. See `journal/environment-limits.md`.
 
 use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +21,8 @@ const STUCK_SAMPLE_COUNT: u32 = 10;
 struct MonitoredThread {
     mailbox: Arc<Mailbox>,
     clock: ThreadClock,
+    /// The thread's `stat` file, if the system has one.
+    stat_path: Option<PathBuf>,
     cpu_time: Option<Duration>,
     stalled_sample_count: u32,
 }
@@ -41,6 +44,7 @@ impl Watchdog {
         let thread = MonitoredThread {
             mailbox: Arc::clone(mailbox),
             clock: ThreadClock::for_current_thread(),
+            stat_path: std::fs::canonicalize("/proc/thread-self/stat").ok(),
             cpu_time: None,
             stalled_sample_count: 0,
         };
@@ -54,7 +58,11 @@ impl Watchdog {
     pub fn sample_threads(&self) {
         for (service, thread) in self.threads.lock().iter_mut() {
             let cpu_time = thread.clock.read_cpu_time();
-            if cpu_time.is_some() && cpu_time == thread.cpu_time && thread.mailbox.is_busy() {
+            if cpu_time.is_some()
+                && cpu_time == thread.cpu_time
+                && thread.mailbox.is_busy()
+                && !thread.stat_path.as_deref().is_some_and(is_runnable)
+            {
                 thread.stalled_sample_count += 1;
             } else {
                 (thread.cpu_time, thread.stalled_sample_count) = (cpu_time, 0);
@@ -72,6 +80,13 @@ impl Watchdog {
             .map(|(&service, _)| service)
             .collect()
     }
+}
+
+/// Returns whether the thread with the `stat` file at `path` is running or waits for a core.
+fn is_runnable(path: &Path) -> bool {
+    let stat = std::fs::read_to_string(path).unwrap_or_default();
+    // The state follows the thread's name, which is in parentheses and may contain them.
+    (stat.rsplit_once(") ")).is_some_and(|(_, fields)| fields.starts_with('R'))
 }
 
 /// The processor clock of one thread, if the system has such clocks.
@@ -140,6 +155,26 @@ mod tests {
             });
         });
         assert_eq!(watchdog.list_stuck_services(), []);
+    }
+
+    #[test]
+    fn runnable_thread_without_processor_time_is_not_stuck() {
+        let (watchdog, (sender, receiver)) = (&Watchdog::default(), channel::<()>());
+        std::thread::scope(|scope| {
+            let (_sender, mailbox) = (sender, create_mailbox(true));
+            let wait = move || receiver.recv();
+            scope.spawn(move || watchdog.monitor_service(ServiceId::Store, &mailbox, wait));
+            wait_until("a stuck thread", || {
+                watchdog.sample_threads();
+                !watchdog.list_stuck_services().is_empty()
+            });
+            // The sampling thread is runnable, while the monitored clock stands still.
+            for thread in watchdog.threads.lock().values_mut() {
+                thread.stat_path = Some("/proc/thread-self/stat".into());
+            }
+            (0..STUCK_SAMPLE_COUNT).for_each(|_| watchdog.sample_threads());
+            assert_eq!(watchdog.list_stuck_services(), []);
+        });
     }
 
     /// A known issue: the watchdog counts any processor time as progress.

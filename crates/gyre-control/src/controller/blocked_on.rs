@@ -89,6 +89,16 @@ fn explain_memory_wait(memory: Option<MemoryUsage>) -> Option<String> {
     ))
 }
 
+/// Describes the fault of the disk of `node`, if it reports one.
+pub(super) fn explain_disk_fault(
+    now: Instant,
+    observations: &Observations,
+    node: NodeId,
+) -> Option<String> {
+    let fault = observations.get_report(now, node)?.disk_fault?;
+    Some(format!("node {node} {}", fault.get_description()))
+}
+
 /// Explains why a worker is still placed on a node that is down.
 fn explain_missing_replacement(
     now: Instant,
@@ -128,6 +138,9 @@ pub(super) fn list_blocking_workers(
                 !view.is_live(node),
                 !instance.is_some_and(|it| it.is_caught_up),
                 is_suspect(node) || observations.is_stuck(now, node, worker),
+                observations
+                    .get_report(now, node)
+                    .is_some_and(|it| it.disk_fault.is_some()),
                 Reverse(instance.and_then(|it| it.retired_epoch)),
             )
         });
@@ -173,6 +186,10 @@ pub(super) fn list_blocking_workers(
             .get_report(now, node)
             .and_then(|report| report.memory);
         let is_stuck = observations.is_stuck(now, node, worker);
+        let disk_fault = explain_disk_fault(now, observations, node);
+        let is_disk_full = observations
+            .get_report(now, node)
+            .is_some_and(|it| it.is_disk_full);
         let own_wait = instance.and_then(|instance| instance.wait.as_ref());
         let is_awaited = waits_for[worker].is_some();
         // If all workers stop taking input at the same epoch, none of them waits for another.
@@ -195,6 +212,7 @@ pub(super) fn list_blocking_workers(
             }
             _ if lacks_binary => BlockReason::JobVersionUnavailable,
             (_, Some(WaitCause::Failure { .. })) => continue,
+            _ if disk_fault.is_some() => BlockReason::SlowMachine,
             _ if is_stuck => BlockReason::BatchesMissing,
             // A new leader has no reports yet.
             (None, _) if !is_awaited && observations.get_report(now, node).is_none() => continue,
@@ -231,7 +249,19 @@ pub(super) fn list_blocking_workers(
                 {
                     Some(MISSING_BINARY_EXPLANATION.to_owned())
                 }
+                true if disk_fault.is_some() => disk_fault,
                 true if is_stuck => Some(STUCK_EXPLANATION.to_owned()),
+                true if is_disk_full && reason == BlockReason::Restoring => Some(format!(
+                    "the disk of node {node} has no space for the checkpoint"
+                )),
+                true if reason == BlockReason::Restoring
+                    && let Some(explanation) = (view.committed_holders(worker).iter())
+                        .find_map(|&holder| explain_disk_fault(now, observations, holder)) =>
+                {
+                    Some(format!(
+                        "a holder of its checkpoint has failed: {explanation}"
+                    ))
+                }
                 true => explain_memory_wait(memory),
                 false => explain_missing_replacement(now, view, observations),
             }

@@ -20,7 +20,7 @@ const HOLDER_RETURN_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub(super) struct CheckpointPlanner {
-    /// Since when some worker's committed checkpoint has had no live holder.
+    /// Since when some worker's committed checkpoint has had no live holder with a working disk.
     unavailable_since: Option<Instant>,
 }
 
@@ -55,8 +55,11 @@ impl CheckpointPlanner {
             .committed_checkpoint
             .iter()
             .flat_map(|checkpoint| &checkpoint.holders);
+        let is_available = |&node: &NodeId| {
+            draft.view.is_live(node) && draft.get_confirmed_disk_fault(node).is_none()
+        };
         let timeouts = holder_lists
-            .filter(|holders| !holders.iter().any(|&node| draft.view.is_live(node)))
+            .filter(|holders| !holders.iter().any(is_available))
             .map(
                 |holders| match holders.iter().all(|&node| draft.is_gone(node)) {
                     true => draft.settings.failure_timeout * 2,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use gyre_service::control::{
-    ClusterView, InitialPlacement, InstanceReport, NodeState, REPLICA_COUNT,
+    ClusterView, DiskFault, InitialPlacement, InstanceReport, NodeReport, NodeState, REPLICA_COUNT,
 };
 use gyre_service::{Epoch, NodeId, Settings};
 
@@ -184,10 +184,36 @@ impl<'a> Draft<'a> {
         self.get_slowdown(node) >= MIN_NOTABLE_SLOWDOWN
     }
 
-    /// Returns whether `node` reports a full disk or a stuck worker.
+    /// Returns the last report of `node` unless it is stale.
+    pub fn get_report(&self, node: NodeId) -> Option<&'a NodeReport> {
+        self.observations.get_report(self.state.now, node)
+    }
+
+    /// Returns whether `node` reports a failed or full disk, or a stuck worker.
     pub fn is_impaired(&self, node: NodeId) -> bool {
-        (self.observations.get_report(self.state.now, node))
-            .is_some_and(|report| report.is_disk_full || !report.stuck_workers.is_empty())
+        self.has_unusable_disk(node)
+            || self
+                .get_report(node)
+                .is_some_and(|report| !report.stuck_workers.is_empty())
+    }
+
+    /// Returns whether `node` reports a failed or full disk.
+    pub fn has_unusable_disk(&self, node: NodeId) -> bool {
+        (self.get_report(node)).is_some_and(|it| it.is_disk_full || it.disk_fault.is_some())
+    }
+
+    /// Returns the disk fault that `node` reports, once the node is slow or draining. A brief or
+    /// shared fault leaves the node up.
+    pub fn get_confirmed_disk_fault(&self, node: NodeId) -> Option<DiskFault> {
+        self.get_report(node)?
+            .disk_fault
+            .filter(|_| !self.view.is_up(node))
+    }
+
+    /// Returns whether `node` has at most `min_free_disk_bytes` left, so that a log replica on it
+    /// would refuse input.
+    pub fn is_short_of_disk_space(&self, node: NodeId) -> bool {
+        (self.get_report(node).and_then(|it| it.disk)).is_some_and(|it| it.usable_bytes == 0)
     }
 
     /// Returns whether the job is far behind its input, so that optional copying should wait.
@@ -415,10 +441,10 @@ impl<'a> Draft<'a> {
     }
 
     /// Returns the node with the smallest `get_cost` among those that are up and not `excluded`. It
-    /// falls back to a slow and then to a draining node.
+    /// falls back to a slow node, then to a draining one, and then to one with an unusable disk.
     ///
-    /// A node that the leader is probing without an answer, or that is short of memory, comes last
-    /// within its class.
+    /// A node that the leader is probing without an answer, or that is short of memory or disk
+    /// space, comes last within its class.
     pub fn choose_live_node<Cost: Ord>(
         &self,
         excluded: &[NodeId],
@@ -428,6 +454,7 @@ impl<'a> Draft<'a> {
             .filter(|(node, info)| info.state.is_live() && !excluded.contains(node))
             .min_by_key(|&(&node, info)| {
                 let class = (
+                    self.has_unusable_disk(node),
                     info.state == NodeState::Draining,
                     info.state == NodeState::Slow,
                 );
@@ -438,7 +465,13 @@ impl<'a> Draft<'a> {
                     .and_then(|report| report.memory);
                 let is_full =
                     memory.is_some_and(|usage| usage.resident_bytes >= usage.threshold_bytes());
-                (class, is_suspect, is_full, get_cost(node))
+                (
+                    class,
+                    is_suspect,
+                    is_full,
+                    self.is_short_of_disk_space(node),
+                    get_cost(node),
+                )
             })
             .map(|(&node, _)| node)
     }

@@ -7,7 +7,7 @@
 //! | Module | Decides |
 //! |---|---|
 //! | [`liveness`] | which nodes are down, and when they return |
-//! | [`stragglers`] | which nodes are slow, according to their [`scores`] |
+//! | [`stragglers`] | which nodes are slow, according to their [`scores`], [`holder_delays`] and reports |
 //! | [`crash_loops`] | which workers seem to crash their nodes, and get no further ones |
 //! | [`workers`] | failover, moves and rebalancing |
 //! | [`copies`] | which of a worker's two copies is evicted, and where it is replaced |
@@ -33,6 +33,7 @@ mod departures;
 mod draft;
 mod failover_reserve;
 mod group_health;
+mod holder_delays;
 mod liveness;
 mod memory;
 mod memory_rebalancer;

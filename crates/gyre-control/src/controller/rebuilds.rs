@@ -286,6 +286,16 @@ fn merge_reports(
         let error = RebuildError::Interrupted(format!("node {host} is down"));
         return Some(RebuildReport::Failed(error));
     }
+    for &host in attempt.hosts.iter().filter(|&&host| !view.is_up(host)) {
+        if let Some(fault) = observations
+            .get_report(now, host)
+            .and_then(|it| it.disk_fault)
+        {
+            let error =
+                RebuildError::Interrupted(format!("node {host} {}", fault.get_description()));
+            return Some(RebuildReport::Failed(error));
+        }
+    }
     let get_report = |&host| match observations.get_report(now, host) {
         Some(report) => Some(
             report

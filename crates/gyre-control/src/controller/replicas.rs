@@ -9,7 +9,7 @@ use gyre_service::control::{NodeState, PartitionReport, REPLICA_COUNT};
 
 use super::draft::Draft;
 use super::liveness::LivenessPlanner;
-use super::slow_disks::{SlowDiskTracker, has_fast_disk};
+use super::slow_disks::{SlowDiskTracker, has_fast_disk, has_outlier_disk};
 
 /// A replica is replaced after its node has been down for this many failure timeouts. A restart
 /// then copies no log, and the copy does not compete with the recovery of the workers.
@@ -100,6 +100,13 @@ fn repair_group(
             && (draft.is_gone(node)
                 || liveness.get_stable_time(draft.state.now, node) >= replacement_delay)
     };
+    // A full or slow disk keeps its replicas for as long as they keep up.
+    let has_bad_disk = |node| {
+        let is_full_or_slow = draft.has_unusable_disk(node) || has_outlier_disk(draft, node);
+        draft.get_state(node) == NodeState::Slow
+            && (draft.get_confirmed_disk_fault(node).is_some()
+                || (is_full_or_slow && !report.healthy_voters.contains_key(&node)))
+    };
     let are_others_healthy = |node| {
         replicas
             .iter()
@@ -109,9 +116,10 @@ fn repair_group(
     let is_intact = replicas.iter().all(|&node| draft.view.is_live(node))
         && report.members.len() == replicas.len();
     let is_draining = |node| draft.get_state(node) == NodeState::Draining;
-    let may_drain = is_intact && replicas.len() >= REPLICA_COUNT;
+    let may_move = is_intact && replicas.len() >= REPLICA_COUNT;
     let leaving = (replicas.iter().copied()).find(|&node| {
-        (has_failed(node) || (may_drain && is_draining(node))) && are_others_healthy(node)
+        (has_failed(node) || (may_move && (is_draining(node) || has_bad_disk(node))))
+            && are_others_healthy(node)
     });
     if leaving.is_none() && !is_settled(replicas, report) {
         return None;
@@ -122,7 +130,13 @@ fn repair_group(
     // A slow node is a usable follower, because the other two replicas form a quorum.
     // A draining node takes only a replica that would otherwise be missing permanently.
     let is_replica_lost = leaving.is_none_or(|node| draft.is_gone(node));
-    let joining = choose_replica(replicas).filter(|&node| is_replica_lost || !is_draining(node));
+    let needs_good_disk = leaving.is_some_and(has_bad_disk);
+    let joining = choose_replica(replicas)
+        .filter(|&node| is_replica_lost || !is_draining(node))
+        .filter(|&node| !draft.has_unusable_disk(node))
+        .filter(|&node| {
+            !needs_good_disk || (draft.view.is_up(node) && !draft.is_short_of_disk_space(node))
+        });
     // A group shrinks only on an operator's word, since the member may otherwise return.
     if joining.is_none() && leaving.is_none_or(|node| draft.get_state(node) != NodeState::Removed) {
         return None;

@@ -15,6 +15,7 @@ use gyre_service::control::{BlockReason, WorkerLoad};
 
 use super::blocked_on::list_failed_instances;
 use super::draft::Draft;
+use super::slow_disks::{has_outlier_disk, shares_slow_disks};
 
 /// While fewer sealed epochs are incomplete, results are fresh and nothing is a straggler.
 const MIN_BACKLOG_EPOCH_COUNT: u64 = 2;
@@ -136,7 +137,8 @@ pub(super) fn score_nodes(draft: &Draft) -> BTreeMap<NodeId, NodeScore> {
         };
         for (node, worker, load) in loads {
             // A node that has adopted workers is overloaded, which rebalancing cures if anything does.
-            if count_instances(node) <= nominal_count {
+            // That does not explain a slow disk.
+            if count_instances(node) <= nominal_count || has_outlier_disk(draft, node) {
                 let baseline = Baseline {
                     typical: TypicalLoad {
                         busy_fraction: typical.busy_fraction.max(group_busy_fractions[worker]),
@@ -181,8 +183,10 @@ fn score_instance(
     let is_busier = |min_fraction: f32, min_ratio: f32| {
         load.busy_fraction >= min_fraction && busy_ratio >= min_ratio * factor
     };
+    // If all disks are slow, the others wait for whichever node syncs last.
     let is_bottleneck = is_busier(MIN_BUSY_FRACTION, MIN_BUSY_RATIO)
-        || baseline.waited_fraction - own_wait_fraction >= MIN_NET_WAIT_FRACTION * factor;
+        || (baseline.waited_fraction - own_wait_fraction >= MIN_NET_WAIT_FRACTION * factor
+            && !shares_slow_disks(draft, node));
     let min_contention = MIN_CONTENTION.max(typical.contention * MIN_CONTENTION_RATIO * factor);
     let is_starved = !has_temporary_load
         && load.run_queue_fraction >= MIN_RUN_QUEUE_FRACTION

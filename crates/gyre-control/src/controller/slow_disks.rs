@@ -31,14 +31,12 @@ impl SlowDiskTracker {
         if draft.view.committed_checkpoint.is_none() {
             return;
         }
-        let slow_reports = (draft.observations.list_reports(now))
-            .filter(|report| report.disk_speed == DiskSpeed::Slow);
-        for node in slow_reports.map(|report| report.node) {
-            let is_outlier = draft.view.partitions.iter().any(|placement| {
-                let mut peers = placement.replicas.iter().filter(|&&peer| peer != node);
-                placement.replicas.contains(&node) && peers.all(|&peer| has_fast_disk(draft, peer))
-            });
-            if is_outlier && self.last_slow_times.insert(node, now).is_none() {
+        for node in draft
+            .observations
+            .list_reports(now)
+            .map(|report| report.node)
+        {
+            if has_outlier_disk(draft, node) && self.last_slow_times.insert(node, now).is_none() {
                 tracing::info!(%node, "avoiding a node with a slow disk as a log leader");
             }
         }
@@ -48,6 +46,26 @@ impl SlowDiskTracker {
     pub fn get_last_slow_time(&self, node: NodeId) -> Option<Instant> {
         self.last_slow_times.get(&node).copied()
     }
+}
+
+/// Returns whether the disk of `node` is slow, while the other replicas of some partition are fast.
+pub(super) fn has_outlier_disk(draft: &Draft, node: NodeId) -> bool {
+    get_disk_speed(draft, node) == Some(DiskSpeed::Slow)
+        && draft.view.partitions.iter().any(|placement| {
+            let mut peers = placement.replicas.iter().filter(|&&peer| peer != node);
+            placement.replicas.contains(&node) && peers.all(|&peer| has_fast_disk(draft, peer))
+        })
+}
+
+/// Returns whether `node` and most other nodes have slow disks.
+pub(super) fn shares_slow_disks(draft: &Draft, node: NodeId) -> bool {
+    let reports = || draft.observations.list_reports(draft.state.now);
+    get_disk_speed(draft, node) == Some(DiskSpeed::Slow)
+        && reports()
+            .filter(|it| it.disk_speed == DiskSpeed::Slow)
+            .count()
+            * 2
+            > reports().count()
 }
 
 pub(super) fn has_fast_disk(draft: &Draft, node: NodeId) -> bool {

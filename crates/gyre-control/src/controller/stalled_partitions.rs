@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use gyre_service::control::{BlockReason, BlockedOn};
+use gyre_service::control::{BlockReason, BlockedOn, DiskFault};
 
 use super::blocked_on::describe_block;
 use super::group_health::GroupHealth;
@@ -25,6 +25,10 @@ impl Controller {
             let describe_replica = |&node| {
                 let (problem, duration) = if !state.view.is_live(node) {
                     ("is down", self.observations.get_silence(state.now, node))
+                } else if let Some(report) = self.observations.get_report(state.now, node)
+                    && report.disk_fault == Some(DiskFault::LogStuck)
+                {
+                    ("is stuck, because its disk hangs", Duration::ZERO)
                 } else if group.has_unverified_replica(node) {
                     (
                         "has started on a disk that may be old or empty",

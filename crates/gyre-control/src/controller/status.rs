@@ -10,7 +10,9 @@ use gyre_service::control::{
 };
 use gyre_service::{Epoch, Instant, NodeId, Settings};
 
-use super::blocked_on::{describe_block, list_blocking_workers, list_failed_instances};
+use super::blocked_on::{
+    describe_block, explain_disk_fault, list_blocking_workers, list_failed_instances,
+};
 use super::liveness::EXTENDED_TIMEOUT_FACTOR;
 use super::observations::Observations;
 use super::replicas::is_settled;
@@ -120,6 +122,18 @@ impl Controller {
         for (source, target) in links {
             if view.is_live(source) && view.is_live(target) {
                 issues.push(format!("node {source} cannot reach node {target}"));
+            }
+        }
+        for node in self
+            .observations
+            .list_reports(now)
+            .map(|report| report.node)
+        {
+            if let Some(issue) = explain_disk_fault(now, &self.observations, node)
+                && view.is_live(node)
+                && view.has_placement_on(node)
+            {
+                issues.push(issue);
             }
         }
         let get_incarnation = |node| self.get_live_incarnation(state, node);

@@ -1,7 +1,7 @@
 //! Marks the nodes that keep delaying the others as slow, and ends their quarantine.
 //!
 //! A straggler is inferred from timings, which can mislead, so few are marked at a time. A node that
-//! reports a full disk or a stuck worker is impaired, and is marked regardless of that limit.
+//! reports a failed or full disk or a stuck worker is impaired, and is marked regardless of that limit.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,7 +9,9 @@ use std::time::Duration;
 use gyre_service::control::{BlockReason, CHECKPOINT_COPY_COUNT, NodeState};
 use gyre_service::{Epoch, Instant, NodeId};
 
+use super::blocked_on::list_failed_instances;
 use super::draft::Draft;
+use super::holder_delays::HolderDelayTracker;
 use super::memory_rebalancer::list_exhausted_nodes;
 use super::scores::{NodeScore, score_nodes};
 
@@ -24,13 +26,19 @@ const SETTLING_TIME: Duration = Duration::from_secs(3);
 const INITIAL_QUARANTINE: Duration = Duration::from_secs(120);
 const MAX_QUARANTINE: Duration = Duration::from_secs(3600);
 
+/// The same for an impaired machine, from the end of its fault.
+const INITIAL_IMPAIRMENT_QUARANTINE: Duration = Duration::from_secs(10);
+
+/// A disk fault is acted on after this many failure timeouts, in which other nodes report it too if
+/// they share it.
+const DISK_FAULT_DELAY_IN_TIMEOUTS: u32 = 2;
+
+/// The same before the first checkpoint. The load saturates healthy disks, and a move repeats it.
+const LOAD_DISK_FAULT_DELAY_IN_TIMEOUTS: u32 = 50;
+
 /// A worker that straggles again within this time of a move is itself the cause, unless its new
 /// node is known to be slow.
 const MOVE_MEMORY: Duration = Duration::from_secs(300);
-
-/// A node is slow if it alone holds a checkpoint back for this long, plus its transfer time.
-/// Completion continues meanwhile, but the senders' logs and the next recovery keep growing.
-const MAX_CHECKPOINT_DELAY: Duration = Duration::from_secs(20);
 
 /// At most one node in this many is marked slow at a time, and at least one may be.
 const NODES_PER_SLOW_NODE: usize = 10;
@@ -44,8 +52,20 @@ pub(super) struct Straggler {
 }
 
 struct Quarantine {
+    /// For an impaired node, the last time at which it was.
     started_at: Instant,
-    duration: Duration,
+    is_for_impairment: bool,
+    relapse_count: u32,
+}
+
+impl Quarantine {
+    fn get_duration(&self) -> Duration {
+        let initial_duration = match self.is_for_impairment {
+            true => INITIAL_IMPAIRMENT_QUARANTINE,
+            false => INITIAL_QUARANTINE,
+        };
+        MAX_QUARANTINE.min(initial_duration * 2_u32.saturating_pow(self.relapse_count))
+    }
 }
 
 pub(super) struct StragglerPlanner {
@@ -54,8 +74,9 @@ pub(super) struct StragglerPlanner {
     quarantines: BTreeMap<NodeId, Quarantine>,
     /// For each worker that was moved for being slow: when it last straggled, and its former node.
     moves: BTreeMap<usize, (Instant, NodeId)>,
-    /// The committed checkpoint and the only node that keeps it from advancing, and since when.
-    lagging_holder: Option<(Option<Epoch>, NodeId, Instant)>,
+    holder_delays: HolderDelayTracker,
+    /// Since when each node has reported a disk fault that most nodes do not share.
+    disk_fault_times: BTreeMap<NodeId, Instant>,
     /// The complete epoch, and the workers that have been replaced for being stuck since then.
     replaced_workers: (Option<Epoch>, BTreeSet<usize>),
 }
@@ -67,7 +88,8 @@ impl StragglerPlanner {
             stragglers: BTreeMap::new(),
             quarantines: BTreeMap::new(),
             moves: BTreeMap::new(),
-            lagging_holder: None,
+            holder_delays: HolderDelayTracker::default(),
+            disk_fault_times: BTreeMap::new(),
             replaced_workers: Default::default(),
         }
     }
@@ -93,15 +115,14 @@ impl StragglerPlanner {
         // The others also wait for a node that is out of memory, which says nothing about its speed.
         if !list_exhausted_nodes(draft).is_empty() {
             self.stragglers.clear();
-            self.lagging_holder = None;
+            self.holder_delays = HolderDelayTracker::default();
             return;
         }
+        self.quarantine_overdue_holder(draft);
         // Replay looks like a heavy key, and a move distorts the load of both of its nodes.
         if draft.steady_time < SETTLING_TIME {
-            self.lagging_holder = None;
             return;
         }
-        self.quarantine_lagging_holder(draft);
         // Saving the load distorts the timings, and a moved worker would have to repeat the load.
         if draft.view.committed_checkpoint.is_none() {
             return;
@@ -142,6 +163,7 @@ impl StragglerPlanner {
         if self.replaced_workers.0 != draft.state.complete_epoch {
             self.replaced_workers = (draft.state.complete_epoch, BTreeSet::new());
         }
+        self.update_disk_fault_times(draft);
         let (impaired_reports, healthy_reports): (Vec<_>, Vec<_>) =
             (draft.observations.list_reports(draft.state.now))
                 .filter(|report| {
@@ -156,19 +178,22 @@ impl StragglerPlanner {
         }
         for report in impaired_reports {
             // A worker that is stuck on a second node too is blocked by the job's own code.
+            let has_lasting_fault = self.has_lasting_disk_fault(draft, report.node);
             let replaced_workers = &mut self.replaced_workers.1;
             let reason = if !draft.view.is_up(report.node) {
                 continue;
             } else if report.is_disk_full {
-                "its disk is full"
+                "its disk is full".to_owned()
+            } else if let Some(fault) = report.disk_fault.filter(|_| has_lasting_fault) {
+                format!("it {}", fault.get_description())
             } else if (report.stuck_workers.iter()).any(|worker| !replaced_workers.contains(worker))
             {
                 replaced_workers.extend(&report.stuck_workers);
-                "a worker is stuck"
+                "a worker is stuck".to_owned()
             } else {
                 continue;
             };
-            self.start_quarantine(draft, report.node, reason);
+            self.start_quarantine(draft, report.node, &reason);
         }
         // A node that was only slow, or has recovered, is a better host than an impaired one.
         let (up_reports, slow_reports): (Vec<_>, Vec<_>) =
@@ -179,20 +204,47 @@ impl StragglerPlanner {
         }
     }
 
-    fn quarantine_lagging_holder(&mut self, draft: &mut Draft) {
-        let (now, epoch) = (draft.state.now, draft.view.checkpoint_epoch());
-        let previous = self.lagging_holder.take();
-        let Some((node, worker)) = find_lagging_holder(draft) else {
+    fn update_disk_fault_times(&mut self, draft: &Draft) {
+        let now = draft.state.now;
+        let reports = draft.observations.list_reports(now);
+        let (faulty_reports, other_reports): (Vec<_>, Vec<_>) = reports
+            .filter(|report| draft.view.is_live(report.node))
+            .partition(|report| report.disk_fault.is_some());
+        let is_shared = faulty_reports.len() > other_reports.len();
+        let get_start_time = |node| self.disk_fault_times.get(&node).copied().unwrap_or(now);
+        self.disk_fault_times = (faulty_reports.iter().filter(|_| !is_shared))
+            .map(|report| (report.node, get_start_time(report.node)))
+            .collect();
+    }
+
+    fn has_lasting_disk_fault(&self, draft: &Draft, node: NodeId) -> bool {
+        let timeout_count = match draft.view.committed_checkpoint {
+            Some(_) => DISK_FAULT_DELAY_IN_TIMEOUTS,
+            None => LOAD_DISK_FAULT_DELAY_IN_TIMEOUTS,
+        };
+        let delay = draft.settings.failure_timeout * timeout_count;
+        (self.disk_fault_times.get(&node)).is_some_and(|&since| draft.state.now - since >= delay)
+    }
+
+    fn quarantine_overdue_holder(&mut self, draft: &mut Draft) {
+        // A worker that the job has stopped would stop on any other machine too.
+        if !list_failed_instances(draft.state.now, &draft.view, draft.observations).is_empty() {
+            self.holder_delays = HolderDelayTracker::default();
+            return;
+        }
+        let Some(holder) = self.holder_delays.find_overdue_holder(draft) else {
             return;
         };
-        let previous = previous.filter(|&(previous_epoch, previous_node, _)| {
-            (previous_epoch, previous_node) == (epoch, node)
-        });
-        let (_, _, since) = *self
-            .lagging_holder
-            .insert(previous.unwrap_or((epoch, node, now)));
-        if now - since >= MAX_CHECKPOINT_DELAY + draft.get_max_transfer_time(worker) {
-            self.quarantine_node(draft, node, "it does not keep up with the checkpoints");
+        if !holder.blocks_completion {
+            self.quarantine_node(
+                draft,
+                holder.node,
+                "it does not keep up with the checkpoints",
+            );
+        // The limit on slow nodes would stop the job until another quarantine ends.
+        } else if can_move_work(draft, holder.node) {
+            self.holder_delays.record_abandoned_restore(holder.worker);
+            self.start_quarantine(draft, holder.node, "its restore does not finish");
         }
     }
 
@@ -203,11 +255,7 @@ impl StragglerPlanner {
             .iter()
             .filter(|&(&node, info)| info.state == NodeState::Slow && !draft.is_impaired(node))
             .count();
-        if !draft.settings.move_stragglers
-            || !draft.view.is_up(node)
-            || slow_count >= (nodes.len() / NODES_PER_SLOW_NODE).max(1)
-            || draft.choose_up_host(&[node], |_| ()).is_none()
-        {
+        if !can_move_work(draft, node) || slow_count >= (nodes.len() / NODES_PER_SLOW_NODE).max(1) {
             return false;
         }
         self.start_quarantine(draft, node, reason);
@@ -215,18 +263,13 @@ impl StragglerPlanner {
     }
 
     fn start_quarantine(&mut self, draft: &mut Draft, node: NodeId, reason: &str) {
-        let started_at = draft.state.now;
         let previous = self.quarantines.get(&node);
-        let duration = previous.map_or(INITIAL_QUARANTINE, |previous| {
-            MAX_QUARANTINE.min(previous.duration * 2)
-        });
-        self.quarantines.insert(
-            node,
-            Quarantine {
-                started_at,
-                duration,
-            },
-        );
+        let quarantine = Quarantine {
+            started_at: draft.state.now,
+            is_for_impairment: draft.is_impaired(node),
+            relapse_count: previous.map_or(0, |previous| previous.relapse_count + 1),
+        };
+        self.quarantines.insert(node, quarantine);
         draft.set_state(node, NodeState::Slow, reason);
     }
 
@@ -234,6 +277,8 @@ impl StragglerPlanner {
         let now = draft.state.now;
         self.quarantines
             .retain(|node, _| draft.view.nodes.contains_key(node));
+        // Then each node abandons a restore at most once, although a new leader forgets the timeouts.
+        let has_blocking_restore = self.holder_delays.has_blocking_restore(draft);
         let slow_nodes = draft
             .state
             .view
@@ -241,48 +286,32 @@ impl StragglerPlanner {
             .keys()
             .filter(|&&node| draft.get_state(node) == NodeState::Slow);
         for node in slow_nodes.copied().collect::<Vec<_>>() {
-            let initial = Quarantine {
+            // A new leader cannot tell why a node is slow before its first report.
+            if draft.get_report(node).is_none() {
+                continue;
+            }
+            let is_impaired = draft.is_impaired(node);
+            let quarantine = self.quarantines.entry(node).or_insert(Quarantine {
                 started_at: now,
-                duration: INITIAL_QUARANTINE,
-            };
-            let quarantine = self.quarantines.entry(node).or_insert(initial);
-            if now - quarantine.started_at >= quarantine.duration && !draft.is_impaired(node) {
+                is_for_impairment: is_impaired,
+                relapse_count: 0,
+            });
+            if is_impaired && quarantine.is_for_impairment {
+                quarantine.started_at = now;
+            }
+            if now - quarantine.started_at >= quarantine.get_duration()
+                && !is_impaired
+                && (quarantine.is_for_impairment || !has_blocking_restore)
+            {
                 draft.set_state(node, NodeState::Up, "its quarantine is over");
             }
         }
     }
 }
 
-/// Returns the only node that stores no newer checkpoint than the committed one for some worker.
-fn find_lagging_holder(draft: &Draft) -> Option<(NodeId, usize)> {
-    let is_lagging = |node, worker| {
-        let stored = draft
-            .observations
-            .get_checkpoints(&draft.view, node, worker);
-        stored.and_then(|stored| stored.epochs.last().copied()) <= draft.view.checkpoint_epoch()
-    };
-    // A backup cannot be ahead of its primary, so it is blamed only if the primary is not.
-    let mut lagging = draft
-        .view
-        .workers
-        .iter()
-        .enumerate()
-        .filter_map(|(worker, placement)| {
-            let backups = placement
-                .checkpoint_holders
-                .iter()
-                .copied()
-                .filter(|&node| draft.view.is_up(node));
-            let mut holders = placement.instances().chain(backups);
-            holders
-                .find(|&node| is_lagging(node, worker))
-                .map(|node| (node, worker))
-        });
-    let (node, worker) = lagging.next()?;
-    let has_other_host = draft
-        .view
-        .workers
-        .iter()
-        .any(|placement| placement.primary != node);
-    (has_other_host && lagging.all(|(other, _)| other == node)).then_some((node, worker))
+/// Returns whether `node` is up, and the settings and another host allow its work to move.
+fn can_move_work(draft: &Draft, node: NodeId) -> bool {
+    draft.settings.move_stragglers
+        && draft.view.is_up(node)
+        && draft.choose_up_host(&[node], |_| ()).is_some()
 }

@@ -25,6 +25,9 @@ const MAX_FAILOVER_FETCH_BYTES: u64 = 32 << 20;
 /// It must end, because senders retain all of their batches while a copy lags.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Each abandoned move doubles that time until one succeeds, at most this often.
+const MAX_MOVE_TIMEOUT_DOUBLINGS: u32 = 4;
+
 /// Rebalancing gives work only to a node that has been up for this many failure timeouts.
 const MIN_UPTIME_IN_TIMEOUTS: u32 = 5;
 
@@ -33,6 +36,8 @@ pub(super) struct WorkerPlanner {
     lagging_since: BTreeMap<usize, Instant>,
     /// No copy starts before this time, so that senders can release batches after an abandoned move.
     next_move_at: Instant,
+    /// The abandoned moves of each worker since its last successful one.
+    abandoned_move_counts: BTreeMap<usize, u32>,
     copies: CopyPlanner,
     returns: ReturnPlanner,
 }
@@ -42,6 +47,7 @@ impl WorkerPlanner {
         Self {
             lagging_since: BTreeMap::new(),
             next_move_at: now,
+            abandoned_move_counts: BTreeMap::new(),
             copies: CopyPlanner::default(),
             returns: ReturnPlanner::default(),
         }
@@ -97,26 +103,41 @@ impl WorkerPlanner {
             return;
         };
         if !draft.view.is_up(copy) {
-            let may_return_first =
-                draft.get_state(copy) == NodeState::Down && !draft.is_caught_up(primary, worker);
+            // A primary that has to move needs the copy's slot.
+            let may_return_first = draft.get_state(copy) == NodeState::Down
+                && !draft.is_caught_up(primary, worker)
+                && (draft.view.is_up(primary)
+                    || draft.choose_up_host(&[primary], |_| ()).is_none());
             if !may_return_first {
                 draft.place_worker(worker, primary, None);
             }
-        } else if !draft.view.is_up(primary) && draft.observations.is_stuck(now, primary, worker) {
-            // Copies read from primaries, so those of two stuck neighbors would never catch up.
+        } else if !draft.view.is_up(primary) && is_stalled(draft, primary, worker) {
+            // Copies read from primaries, so those of two stalled neighbors would never catch up.
             draft.place_worker(worker, copy, None);
         } else if !draft.is_caught_up(copy, worker) {
-            if now - lagging_since < MOVE_TIMEOUT + draft.get_max_transfer_time(worker) {
+            let abandoned_count = self.abandoned_move_counts.entry(worker).or_default();
+            let timeout = MOVE_TIMEOUT * (1 << MAX_MOVE_TIMEOUT_DOUBLINGS.min(*abandoned_count));
+            if now - lagging_since < timeout + draft.get_max_transfer_time(worker) {
                 self.lagging_since.insert(worker, lagging_since);
             } else if draft.is_caught_up(primary, worker) {
                 tracing::warn!(worker, %copy, "abandoning a copy that does not catch up");
                 draft.place_worker(worker, primary, None);
+                *abandoned_count += 1;
                 self.next_move_at = now + MOVE_TIMEOUT / 2;
             }
         } else {
+            self.abandoned_move_counts.remove(&worker);
             draft.place_worker(worker, copy, None);
         }
     }
+}
+
+/// Returns whether the instance of `worker` on `node` may never produce the batches of the complete
+/// epochs, which the copies of its neighbors need.
+fn is_stalled(draft: &Draft, node: NodeId, worker: usize) -> bool {
+    draft.observations.is_stuck(draft.state.now, node, worker)
+        || (draft.has_unusable_disk(node) && !draft.is_caught_up(node, worker))
+        || (draft.get_instance(node, worker)).is_some_and(|instance| instance.is_restoring)
 }
 
 /// Returns whether some instance would have to restart in order to serve a new copy of a neighbor.
@@ -235,6 +256,7 @@ fn rebalance_workers(draft: &mut Draft, liveness: &LivenessPlanner) {
     let max_count = counts.values().copied().max().unwrap_or(0);
     let mut targets: Vec<_> = (counts.keys().copied())
         .filter(|node| counts[node] + 2 <= max_count)
+        .filter(|&node| !draft.has_unusable_disk(node) && !draft.is_short_of_disk_space(node))
         .filter(|&node| liveness.get_stable_time(draft.state.now, node) >= min_uptime)
         .filter(|&node| !draft.is_spare(node) || max_count > nominal_count)
         .collect();

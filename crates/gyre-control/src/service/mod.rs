@@ -386,7 +386,7 @@ impl Service for ControlService {
             ControlMessage::RebuildReport(generation, report) => {
                 self.reporter.record_rebuild(generation, report)
             }
-            ControlMessage::StuckWorkers(workers) => self.reporter.record_stuck_workers(workers),
+            ControlMessage::WatchdogReport(report) => self.reporter.record_watchdog(report),
             ControlMessage::StoreReport(report) => self.reporter.record_store(report),
             ControlMessage::LogReport(report) => self.reporter.record_log(report),
             ControlMessage::Peer(message) => {

@@ -241,6 +241,10 @@ impl LogService {
         self.disk_shortage = DiskShortage::from_space(space.available_bytes, min_free_bytes);
         self.record_disk_state(self.context.node_id, self.disk_shortage);
 
+        let min_interval = (self.health.sync_monitor).compute_min_checkpoint_interval(&self.view);
+        self.partitions.config_mut().checkpoint_interval =
+            min_interval.max(self.context.settings.checkpoint_interval);
+
         for key in self.reservations.expire_requests(now) {
             self.perform_client_action(now, key, Action::Reply(Err(create_rejection())), outbox);
         }

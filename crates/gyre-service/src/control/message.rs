@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ClusterStatus, ControlPeerMessage, DeploymentRequest, InputSnapshot, LogReport, RebuildGoal,
-    RebuildReport, StoreReport, WorkerReport,
+    RebuildReport, StoreReport, WatchdogReport, WorkerReport,
 };
 use crate::{Epoch, NodeId, RequestId, Zone};
 
@@ -57,8 +57,8 @@ pub enum ControlMessage {
     WorkerReport(WorkerReport),
     /// The state of this node's worker of the rebuild with this generation.
     RebuildReport(u64, RebuildReport),
-    /// The workers whose threads are stuck, including those that the view has since moved.
-    StuckWorkers(Vec<usize>),
+    /// The state of this node's threads and disk.
+    WatchdogReport(WatchdogReport),
     /// The state of this node's checkpoint store.
     StoreReport(StoreReport),
     /// The state of this node's log replicas.

@@ -43,8 +43,9 @@ pub use rebuild::{
     RebuildStage,
 };
 pub use report::{
-    DiskSpeed, InstanceReport, LogReport, NeighborWait, NodeReport, PartitionReport, ReplicaReport,
-    StoreReport, StoredCheckpoints, WaitCause, WorkerLoad, WorkerReport, WorkerWait, count_epochs,
+    DiskFault, DiskSpeed, InstanceReport, LogReport, NeighborWait, NodeReport, PartitionReport,
+    ReplicaReport, StoreReport, StoredCheckpoints, WaitCause, WatchdogReport, WorkerLoad,
+    WorkerReport, WorkerWait, count_epochs,
 };
 pub use retention::{InputSnapshot, MAX_PIN_COUNT, SnapshotStart};
 pub use rollout::{DeploymentRequest, NewJob, Rollout, RolloutPhase};

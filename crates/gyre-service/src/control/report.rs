@@ -163,6 +163,37 @@ pub enum DiskSpeed {
     Slow,
 }
 
+/// What a node finds by monitoring its own threads and disk. Sent once per `failure_timeout`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WatchdogReport {
+    /// The workers whose threads are stuck, including those that the view has since moved.
+    pub stuck_workers: Vec<usize>,
+    /// The sign that the node's disk has failed, if there is one.
+    pub disk_fault: Option<DiskFault>,
+}
+
+/// The sign that the disk of a running node has failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskFault {
+    /// The thread of the Log service has work, but does not run.
+    LogStuck,
+    /// The same for the Store service.
+    StoreStuck,
+    /// Data that was just written cannot be read, or differs.
+    VerificationFailed,
+}
+
+impl DiskFault {
+    /// Returns the fault as a predicate about its node.
+    pub fn get_description(self) -> &'static str {
+        match self {
+            Self::LogStuck => "has a hung disk: the thread of its input log is stuck",
+            Self::StoreStuck => "has a hung disk: the thread of its checkpoint store is stuck",
+            Self::VerificationFailed => "has a disk that does not return what is written to it",
+        }
+    }
+}
+
 /// The health of one partition, according to its leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartitionReport {
@@ -257,6 +288,7 @@ pub struct NodeReport {
     pub stuck_workers: Vec<usize>,
     /// See [`StoreReport::is_disk_full`].
     pub is_disk_full: bool,
+    pub disk_fault: Option<DiskFault>,
     /// `None` until the Store has read its disk.
     pub checkpoints: Option<Vec<StoredCheckpoints>>,
     pub led_partitions: Vec<PartitionReport>,

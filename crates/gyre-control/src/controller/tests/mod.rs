@@ -1,5 +1,6 @@
 //! Scenarios for the controller, in virtual time.
 
+mod bad_disks;
 mod copies;
 mod departures;
 mod failures;

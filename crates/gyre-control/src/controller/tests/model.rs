@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_service::control::{
-    AdminCommand, ClusterStatus, ClusterView, ControlError, DiskSpeed, InitialPlacement,
+    AdminCommand, ClusterStatus, ClusterView, ControlError, DiskFault, DiskSpeed, InitialPlacement,
     InstanceReport, MemoryUsage, NodeReport, PartitionReport, RebuildReport, Redundancy,
     StoredCheckpoints, ViewDelta, WaitCause, WorkerLoad, WorkerWait, build_initial_view,
 };
 use gyre_service::testing::build_cluster;
-use gyre_service::{ClusterConfig, Epoch, Instant, NodeId, Settings};
+use gyre_service::{ClusterConfig, DiskForecast, Epoch, Instant, NodeId, Settings};
 
 use crate::controller::{Controller, LeaderState};
 use crate::peer_monitor::PeerMonitor;
@@ -52,6 +52,17 @@ pub struct Model {
     pub full_disk_nodes: BTreeSet<NodeId>,
     /// Whether those nodes have been full for long enough to report it.
     pub reports_full_disks: bool,
+    pub disk_faults: BTreeMap<NodeId, DiskFault>,
+    /// Nodes with less than `min_free_disk_bytes` of free space.
+    pub short_disk_nodes: BTreeSet<NodeId>,
+    /// Running nodes whose replicas cannot write.
+    pub unhealthy_replica_nodes: BTreeSet<NodeId>,
+    /// Nodes that store at most one more checkpoint of each worker per this many steps.
+    pub store_step_counts: BTreeMap<NodeId, u64>,
+    /// The time from the start of an instance until it runs.
+    pub restore_time: Duration,
+    /// How far the reports of running instances trail the complete epoch.
+    pub retired_epoch_lag: u64,
     /// The instances whose threads are stuck.
     pub stuck_threads: BTreeSet<(NodeId, usize)>,
     pub checkpoint_bytes: u64,
@@ -151,6 +162,12 @@ impl Model {
             stalled_store: None,
             full_disk_nodes: BTreeSet::new(),
             reports_full_disks: false,
+            disk_faults: BTreeMap::new(),
+            short_disk_nodes: BTreeSet::new(),
+            unhealthy_replica_nodes: BTreeSet::new(),
+            store_step_counts: BTreeMap::new(),
+            restore_time: RESTORE_TIME,
+            retired_epoch_lag: 0,
             stuck_threads: BTreeSet::new(),
             checkpoint_bytes: 1 << 20,
             region_checkpoint_bytes: None,
@@ -385,6 +402,7 @@ impl Model {
     fn describe_group(&self, partition: usize, replicas: &[NodeId]) -> PartitionReport {
         let healthy_voters = (replicas.iter())
             .filter(|&&node| self.is_node_running(node))
+            .filter(|node| !self.unhealthy_replica_nodes.contains(node))
             .map(|&node| (node, self.get_incarnation(node)))
             .collect();
         PartitionReport {
@@ -478,15 +496,24 @@ impl Model {
                     && Some(node) != self.stalled_store
                     && !self.lagging_nodes.contains_key(&node)
             });
-            self.stored
-                .extend(writers.map(|node| ((node, worker), epochs.clone())));
+            for node in writers.collect::<Vec<_>>() {
+                let stored = self.stored.entry((node, worker)).or_default();
+                let step_index = (self.now - Instant::ZERO).div_duration_f64(STEP).round() as u64;
+                match self.store_step_counts.get(&node) {
+                    None => stored.clone_from(&epochs),
+                    Some(&count) if step_index.is_multiple_of(count) => {
+                        stored.extend(epochs.iter().find(|&it| Some(it) > stored.last()));
+                    }
+                    Some(_) => {}
+                }
+            }
             for node in placement
                 .instances()
                 .filter(|node| can_restore && !stopped.contains(node))
             {
                 self.running_from.entry((node, worker)).or_insert_with(|| {
                     self.started_instances.push((node, worker));
-                    self.now + RESTORE_TIME
+                    self.now + self.restore_time
                 });
             }
         }
@@ -532,7 +559,14 @@ impl Model {
                 .or(self.awaits_load.then_some(0)),
             backlog_epoch_count: self.backlog_epoch_count,
             pending_event_count: self.pending_event_count,
-            disk: None,
+            disk: self
+                .short_disk_nodes
+                .contains(&node)
+                .then_some(DiskForecast {
+                    usable_bytes: 0,
+                    remaining_seconds: None,
+                }),
+            disk_fault: self.disk_faults.get(&node).copied(),
             disk_speed: self.disk_speeds.get(&node).copied().unwrap_or_default(),
             memory: Some(MemoryUsage {
                 resident_bytes: self.resident_bytes.get(&node).copied().unwrap_or(0),
@@ -621,7 +655,9 @@ impl Model {
             lag: 0,
             has_discarded_batches: false,
             refusal_reason: self.refusal_reasons.get(&worker).cloned(),
-            retired_epoch: self.complete_epoch.filter(|_| is_running).or(lagging_epoch),
+            retired_epoch: (self.complete_epoch.filter(|_| is_running))
+                .map(|it| it - self.retired_epoch_lag)
+                .or(lagging_epoch),
             base_bytes_per_event: self.base_bytes_per_event,
             first_uncompared_epoch: None,
             restored_byte_count: 0,
