@@ -4,10 +4,12 @@
 //! `#[serde(with = "postcard::fixint::le")]`, which is shorter and faster for such values.
 
 mod bits;
+mod stack_limit;
 mod varint;
 
 pub use bits::{BitReader, BitWriter};
 use serde::{Deserialize, Serialize};
+pub use stack_limit::decode_within_stack;
 pub use varint::{Decoder, write_ascending, write_signed, write_varint};
 
 /// Bytes that do not hold the expected value.
@@ -44,6 +46,11 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     let mut buffer = Vec::new();
     encode_into(value, &mut buffer);
     buffer
+}
+
+/// Returns the length of the encoding of `value`; see [`encode_into`].
+pub fn measure_encoding<T: Serialize>(value: &T) -> usize {
+    postcard::serialized_size(value).expect("records must be serializable by postcard")
 }
 
 /// Decodes a value that fills all of `bytes`.

@@ -8,10 +8,10 @@ use gyre_model::api::ResultRow;
 use serde::Serialize;
 use serde_json::value::RawValue;
 
-use super::handler::ResultRequest;
+use super::ResultReader;
+use super::handler::{PreviousRow, ResultRequest};
 use super::reader::{convert_row, describe_bad_reply};
 use super::table::ChangePage;
-use super::{PageRequest, ResultReader};
 
 /// The number of workers that are read at a time.
 const WORKER_CONCURRENCY: usize = 64;
@@ -58,17 +58,18 @@ impl ResultReader {
         transport: &'a (impl QueryTransport + Sync),
         epoch: Epoch,
     ) -> BoxStream<'a, Result<Vec<ResultChange<'a>>, QueryError>> {
-        let read_page = move |cursor: Option<Option<String>>| async move {
+        let read_page = move |cursor: Option<Option<PreviousRow>>| async move {
             let Some(after) = cursor else {
                 return Ok(None);
             };
-            let request = PageRequest {
-                after: after.as_deref(),
-                limit: INITIAL_PAGE_LENGTH,
-            };
-            let page = self.list_rows(transport, epoch, request).await?;
+            let page = self
+                .read_page(transport, epoch, after, INITIAL_PAGE_LENGTH)
+                .await?;
             let rows = self.describe_rows(page.rows.into_iter().map(|row| (row, true)));
-            Ok(Some((rows, page.next_after.map(Some))))
+            let last_row = page
+                .last_row
+                .map(|row| PreviousRow::FromWorker(row.encoded));
+            Ok(Some((rows, last_row.map(Some))))
         };
         stream::try_unfold(Some(None), read_page).boxed()
     }

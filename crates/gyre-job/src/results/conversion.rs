@@ -5,13 +5,13 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use gyre_collections::Data;
 use gyre_dataflow::{Partitioner, QueryError};
-use gyre_model::api::{ResultPage, ResultRow};
+use gyre_model::api::ResultRow;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::changes::decode_changes;
 use super::handler::Estimate;
-use super::reader::{Json, Key, decode_estimate, merge_pages, parse_key};
+use super::reader::{Json, Key, MergedPage, decode_estimate, merge_pages, parse_key};
 use super::table::ChangePage;
 
 /// One such step, as the argument of [`ResultReader::convert`](super::ResultReader::convert).
@@ -23,14 +23,14 @@ enum Step {
     ParseKey(String, Partitioner),
     MergePages {
         replies: Vec<Vec<u8>>,
-        worker_limit: usize,
+        partitioner: Partitioner,
         limit: usize,
     },
     DecodeEstimate(Vec<u8>),
     DecodeChanges(Vec<u8>),
 }
 
-type MergePages = fn(&[Vec<u8>], usize, usize) -> Result<ResultPage, QueryError>;
+type MergePages = fn(&[Vec<u8>], Partitioner, usize) -> Result<MergedPage, QueryError>;
 type RemoteFunction =
     dyn Fn(Conversion) -> BoxFuture<'static, Result<String, QueryError>> + Send + Sync;
 
@@ -70,17 +70,17 @@ impl Converter {
     pub async fn merge_pages(
         &self,
         replies: Vec<Vec<u8>>,
-        worker_limit: usize,
+        partitioner: Partitioner,
         limit: usize,
-    ) -> Result<ResultPage, QueryError> {
+    ) -> Result<MergedPage, QueryError> {
         match self {
-            Self::Local(functions) => (functions.merge_pages)(&replies, worker_limit, limit),
+            Self::Local(functions) => (functions.merge_pages)(&replies, partitioner, limit),
             Self::Remote(call) => {
                 call_remote(
                     &**call,
                     Step::MergePages {
                         replies,
-                        worker_limit,
+                        partitioner,
                         limit,
                     },
                 )
@@ -119,9 +119,9 @@ impl Converter {
             }
             Step::MergePages {
                 replies,
-                worker_limit,
+                partitioner,
                 limit,
-            } => serde_json::to_string(&(functions.merge_pages)(&replies, worker_limit, limit)?),
+            } => serde_json::to_string(&(functions.merge_pages)(&replies, partitioner, limit)?),
             Step::DecodeEstimate(reply) => {
                 serde_json::to_string(&(functions.decode_estimate)(&reply)?)
             }

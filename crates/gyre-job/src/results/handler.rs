@@ -4,6 +4,7 @@ use gyre_dataflow::{Epoch, QueryClass, QueryError, QueryHandler, codec};
 use serde::{Deserialize, Serialize};
 
 use super::PublishedResult;
+use super::cursor::RowReference;
 
 /// The last byte of a request for a named result. No request of the base job ends with it.
 const RESULT_REQUEST_TAG: u8 = u8::MAX;
@@ -16,17 +17,39 @@ pub(super) enum ResultRequest {
     ListChanges {
         start: usize,
     },
+    /// Replies with the [`RowReference`] of this encoded local row.
+    CreateReference(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// Replies with a [`RowSearch`].
+    FindRow(RowReference),
 }
 
-/// A request for rows of one result. The reply is a `Vec<(K, V)>`, or an [`Estimate`] if the
-/// request is provisional.
+/// The outcome of a search that starts at the `index` of a [`RowReference`].
+#[derive(Serialize, Deserialize)]
+pub(super) enum RowSearch {
+    /// The encoded row.
+    Found(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// The index at which the search can continue.
+    Unfinished(usize),
+    Absent,
+}
+
+/// An encoded row that the listed rows must follow.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum PreviousRow {
+    FromClient(#[serde(with = "serde_bytes")] Vec<u8>),
+    FromWorker(#[serde(with = "serde_bytes")] Vec<u8>),
+}
+
+/// A request for rows of one result. The reply is a `Vec<(K, V)>` and whether more rows follow, or
+/// an [`Estimate`] if the request is provisional.
 #[derive(Serialize, Deserialize)]
 pub(super) struct TableRequest {
     /// The encoded key that the rows must have.
     pub key: Option<Vec<u8>>,
-    /// The encoded row that the rows must follow.
-    pub after: Option<Vec<u8>>,
+    pub after: Option<PreviousRow>,
     pub limit: usize,
+    /// The most encoded bytes of a reply with more than one row.
+    pub max_bytes: usize,
 }
 
 impl ResultRequest {

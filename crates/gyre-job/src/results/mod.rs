@@ -8,9 +8,11 @@
 
 mod changes;
 mod conversion;
+mod cursor;
 mod handler;
 mod key_text;
 mod operator;
+mod page;
 mod reader;
 mod summary;
 mod table;

@@ -3,13 +3,16 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use gyre_collections::Data;
+use gyre_collections::{Data, hash_key};
 use gyre_dataflow::{
-    Context, DecodeError, Epoch, Input, Iteration, Operator, Output, QueryError, QueryHandler,
-    StateWriter, Stream, codec,
+    Context, DecodeError, Epoch, Input, Iteration, Operator, Output, Partitioner, QueryError,
+    QueryHandler, StateWriter, Stream, codec,
 };
+use xxhash_rust::xxh3::xxh3_128;
 
-use super::handler::{Estimate, ResultRequest, TableRequest};
+use super::cursor::{RowReference, decode_cursor_part, fits_in_cursor};
+use super::handler::{Estimate, PreviousRow, ResultRequest, RowSearch, TableRequest};
+use super::page::{MAX_PAGE_BYTES, take_page};
 use super::summary::Totals;
 use super::table::Table;
 use super::{ResultReader, exchange_by_key};
@@ -32,6 +35,7 @@ impl PublishedResult {
         let updates = exchange_by_key(updates, |((key, _), _)| key);
         let state = SharedState(Rc::new(RefCell::new(State {
             table: Table::new(),
+            partitioner: updates.scope().partitioner(),
             newest_epoch: 0,
             pending_iteration: None,
         })));
@@ -54,6 +58,7 @@ impl PublishedResult {
 
 struct State<K, V> {
     table: Table<K, V>,
+    partitioner: Partitioner,
     /// The newest epoch that the table reflects, in whole or in part.
     newest_epoch: Epoch,
     /// The loop iteration that the table's pending changes have reached.
@@ -110,28 +115,88 @@ impl<K: Data, V: Data> Operator for Publish<K, V> {
 impl<K: Data, V: Data> QueryHandler for SharedState<K, V> {
     fn answer(&mut self, epoch: Option<Epoch>, request: &[u8]) -> Result<Vec<u8>, QueryError> {
         let state = self.0.borrow();
-        let TableRequest { key, after, limit } = match codec::decode(request)? {
-            ResultRequest::ListRows(request) => request,
+        let get_epoch = || epoch.ok_or(QueryError::Invalid("the query needs an epoch".to_owned()));
+        Ok(match codec::decode(request)? {
+            ResultRequest::ListRows(request) => state.list_rows(epoch, request)?,
             ResultRequest::ListChanges { start } => {
-                let epoch = epoch.ok_or(QueryError::Invalid("changes need an epoch".to_owned()))?;
-                return Ok(codec::encode(&state.table.list_changes(epoch, start)));
+                codec::encode(&state.table.list_changes(get_epoch()?, start)?)
             }
-        };
+            ResultRequest::CreateReference(row) => {
+                codec::encode(&state.create_reference(get_epoch()?, &row)?)
+            }
+            ResultRequest::FindRow(reference) => {
+                codec::encode(&state.find_row(get_epoch()?, &reference)?)
+            }
+        })
+    }
+}
+
+impl<K: Data, V: Data> State<K, V> {
+    fn list_rows(
+        &self,
+        epoch: Option<Epoch>,
+        request: TableRequest,
+    ) -> Result<Vec<u8>, QueryError> {
+        let TableRequest {
+            key,
+            after,
+            limit,
+            max_bytes,
+        } = request;
         let key: Option<K> = key.as_deref().map(codec::decode).transpose()?;
         match (epoch, key) {
             (Some(epoch), key) => {
-                let after = after.as_deref().map(codec::decode).transpose()?;
-                let rows = state.table.list_rows(epoch, key.as_ref(), after, limit);
-                Ok(codec::encode(&rows))
+                let after = match after {
+                    Some(PreviousRow::FromClient(row)) => Some(decode_cursor_part(&row)?),
+                    Some(PreviousRow::FromWorker(row)) => Some(codec::decode(&row)?),
+                    None => None,
+                };
+                let rows = self.table.iterate_rows(epoch, key.as_ref(), after);
+                Ok(codec::encode(&take_page(rows, limit, max_bytes)?))
             }
             (None, Some(key)) => Ok(codec::encode(&Estimate {
-                epoch: state.newest_epoch,
-                iteration: state.pending_iteration,
-                values: state.table.estimate_values(&key, limit),
+                epoch: self.newest_epoch,
+                iteration: self.pending_iteration,
+                values: take_page(self.table.estimate_values(&key), limit, max_bytes)?.0,
             })),
             (None, None) => Err(QueryError::Invalid(
                 "a provisional query requires a key".to_owned(),
             )),
         }
+    }
+
+    fn create_reference(&self, epoch: Epoch, row: &[u8]) -> Result<RowReference, QueryError> {
+        let (key, value): (K, V) = codec::decode(row)?;
+        let encoded_key = Some(codec::encode(&key)).filter(|bytes| fits_in_cursor::<K>(bytes));
+        let rows = (self.table).iterate_rows(epoch, encoded_key.is_some().then_some(&key), None);
+        Ok(RowReference {
+            index: rows.take_while(|&it| it < (&key, &value)).count(),
+            key: encoded_key,
+            key_hash: hash_key(&self.partitioner, &key),
+            worker_count: self.partitioner.worker_count(),
+            row_hash: xxh3_128(row),
+        })
+    }
+
+    /// Searches up to a page of rows from `reference.index` on.
+    fn find_row(&self, epoch: Epoch, reference: &RowReference) -> Result<RowSearch, QueryError> {
+        let key: Option<K> = reference
+            .key
+            .as_deref()
+            .map(decode_cursor_part)
+            .transpose()?;
+        let rows = (self.table.iterate_rows(epoch, key.as_ref(), None)).enumerate();
+        let mut byte_count = 0;
+        for (index, row) in rows.skip(reference.index) {
+            if byte_count >= MAX_PAGE_BYTES {
+                return Ok(RowSearch::Unfinished(index));
+            }
+            let row = codec::encode(&row);
+            if xxh3_128(&row) == reference.row_hash {
+                return Ok(RowSearch::Found(row));
+            }
+            byte_count += row.len().max(1);
+        }
+        Ok(RowSearch::Absent)
     }
 }

@@ -10,11 +10,17 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use super::conversion::{Conversion, Converter};
-use super::handler::{Estimate, ResultRequest, TableRequest};
+use super::cursor::{Cursor, RowReference, fits_in_cursor, reject_cursor};
+use super::handler::{Estimate, PreviousRow, ResultRequest, RowSearch, TableRequest};
 use super::key_text::parse_key_text;
+use super::page::MAX_PAGE_BYTES;
 
 /// Each worker is asked for this many rows beyond twice its even share of a page.
 const EXTRA_ROWS_PER_WORKER: usize = 16;
+
+/// The bounds of a worker's share of the encoded bytes of a page of all rows.
+const MIN_BYTES_PER_WORKER: usize = 64 << 10;
+const MAX_BYTES_PER_WORKER: usize = 1 << 20;
 
 /// The part of a list that a reply should hold.
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +46,21 @@ pub(super) struct Key {
     encoded: Vec<u8>,
     json: Json,
     worker: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct MergedPage {
+    pub rows: Vec<ResultRow>,
+    /// Present if another page follows.
+    pub last_row: Option<LastRow>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct LastRow {
+    #[serde(with = "hex")]
+    pub encoded: Vec<u8>,
+    key_hash: u64,
+    fits_in_cursor: bool,
 }
 
 impl ResultReader {
@@ -89,7 +110,8 @@ impl ResultReader {
         }
     }
 
-    /// Returns the values of `key` in `epoch`, in ascending order.
+    /// Returns values of `key` in `epoch`, in ascending order. A page that is not the last can have
+    /// fewer than `page.limit` values.
     pub async fn get_values(
         &self,
         transport: &impl QueryTransport,
@@ -101,13 +123,13 @@ impl ResultReader {
             .converter
             .parse_key(key, transport.partitioner())
             .await?;
-        // The surplus row shows whether another page follows.
-        let request = self.encode_request(Some(&key), page.after, page.limit + 1)?;
+        let after = self.resolve_cursor(transport, epoch, page.after).await?;
+        let request = self.encode_request(Some(&key), after, page.limit, MAX_PAGE_BYTES);
         let reply = transport.query(key.worker, Some(epoch), request).await?;
-        let ResultPage { rows, next_after } = self
-            .converter
-            .merge_pages(vec![reply], page.limit + 1, page.limit)
+        let MergedPage { rows, last_row } = (self.converter)
+            .merge_pages(vec![reply], transport.partitioner(), page.limit)
             .await?;
+        let next_after = self.create_cursor(transport, epoch, last_row).await?;
         Ok(ResultValues {
             result: self.name.clone(),
             key: key.json,
@@ -124,18 +146,87 @@ impl ResultReader {
         epoch: Epoch,
         page: PageRequest<'_>,
     ) -> Result<ResultPage, QueryError> {
-        let worker_count = transport.partitioner().worker_count();
-        let worker_limit =
-            (2 * page.limit / worker_count + EXTRA_ROWS_PER_WORKER).min(page.limit + 1);
-        let request = self.encode_request(None, page.after, worker_limit)?;
+        let after = self.resolve_cursor(transport, epoch, page.after).await?;
+        let MergedPage { rows, last_row } =
+            self.read_page(transport, epoch, after, page.limit).await?;
+        let next_after = self.create_cursor(transport, epoch, last_row).await?;
+        Ok(ResultPage { rows, next_after })
+    }
+
+    pub(super) async fn read_page(
+        &self,
+        transport: &impl QueryTransport,
+        epoch: Epoch,
+        after: Option<PreviousRow>,
+        limit: usize,
+    ) -> Result<MergedPage, QueryError> {
+        let partitioner = transport.partitioner();
+        let worker_count = partitioner.worker_count();
+        let worker_limit = (2 * limit / worker_count + EXTRA_ROWS_PER_WORKER).min(limit);
+        let max_bytes =
+            (MAX_PAGE_BYTES / worker_count).clamp(MIN_BYTES_PER_WORKER, MAX_BYTES_PER_WORKER);
+        let request = self.encode_request(None, after, worker_limit, max_bytes);
         let query_worker = |worker| transport.query(worker, Some(epoch), request.clone());
         let replies = try_join_all((0..worker_count).map(query_worker)).await?;
         self.converter
-            .merge_pages(replies, worker_limit, page.limit)
+            .merge_pages(replies, partitioner, limit)
             .await
     }
 
-    /// Returns up to `limit` values of `key`, as far as the epochs in flight have computed them.
+    /// Returns the `next_after` of a page of `epoch` that ends with `last_row`.
+    async fn create_cursor(
+        &self,
+        transport: &impl QueryTransport,
+        epoch: Epoch,
+        last_row: Option<LastRow>,
+    ) -> Result<Option<String>, QueryError> {
+        let cursor = match last_row {
+            None => return Ok(None),
+            Some(row) if row.fits_in_cursor => Cursor::Inline(row.encoded),
+            Some(row) => {
+                let worker = transport.partitioner().worker_for(row.key_hash);
+                let request =
+                    ResultRequest::CreateReference(row.encoded).encode_for_result(self.index);
+                let reply = transport.query(worker, Some(epoch), request).await?;
+                Cursor::Reference(codec::decode(&reply).map_err(describe_bad_reply)?)
+            }
+        };
+        Ok(Some(cursor.format_text()))
+    }
+
+    /// Returns the row for which [`Self::create_cursor`] has returned `after`.
+    async fn resolve_cursor(
+        &self,
+        transport: &impl QueryTransport,
+        epoch: Epoch,
+        after: Option<&str>,
+    ) -> Result<Option<PreviousRow>, QueryError> {
+        let mut reference: RowReference = match after.map(Cursor::parse_text).transpose()? {
+            None => return Ok(None),
+            Some(Cursor::Inline(row)) => return Ok(Some(PreviousRow::FromClient(row))),
+            Some(Cursor::Reference(reference)) => reference,
+        };
+        let partitioner = transport.partitioner();
+        let worker = partitioner.worker_for(reference.key_hash);
+        // The rebuild that answers an old epoch can have other workers than the job had.
+        let is_index_valid =
+            reference.key.is_some() || reference.worker_count == partitioner.worker_count();
+        if !is_index_valid {
+            reference.index = 0;
+        }
+        loop {
+            let request = ResultRequest::FindRow(reference.clone()).encode_for_result(self.index);
+            let reply = transport.query(worker, Some(epoch), request).await?;
+            match codec::decode(&reply).map_err(describe_bad_reply)? {
+                RowSearch::Found(row) => return Ok(Some(PreviousRow::FromWorker(row))),
+                RowSearch::Unfinished(index) if !is_index_valid => reference.index = index,
+                _ => return Err(reject_cursor(format!("epoch {epoch} lacks its row"))),
+            }
+        }
+    }
+
+    /// Returns up to `limit` values of `key`, and at most a page of bytes, as far as the epochs in
+    /// flight have computed them.
     pub async fn get_provisional(
         &self,
         transport: &impl QueryTransport,
@@ -146,7 +237,7 @@ impl ResultReader {
             .converter
             .parse_key(key, transport.partitioner())
             .await?;
-        let request = self.encode_request(Some(&key), None, limit)?;
+        let request = self.encode_request(Some(&key), None, limit, MAX_PAGE_BYTES);
         let reply = transport.query(key.worker, None, request).await?;
         let estimate = self.converter.decode_estimate(reply).await?;
         Ok(ProvisionalValues {
@@ -162,15 +253,18 @@ impl ResultReader {
     fn encode_request(
         &self,
         key: Option<&Key>,
-        after: Option<&str>,
+        after: Option<PreviousRow>,
         limit: usize,
-    ) -> Result<Vec<u8>, QueryError> {
-        let after = after.map(hex::decode).transpose().map_err(|error| {
-            QueryError::Invalid(format!("after must be the next_after of a page: {error}"))
-        })?;
+        max_bytes: usize,
+    ) -> Vec<u8> {
         let key = key.map(|key| key.encoded.clone());
-        Ok(ResultRequest::ListRows(TableRequest { key, after, limit })
-            .encode_for_result(self.index))
+        ResultRequest::ListRows(TableRequest {
+            key,
+            after,
+            limit,
+            max_bytes,
+        })
+        .encode_for_result(self.index)
     }
 }
 
@@ -190,16 +284,17 @@ pub(super) fn parse_key<K: Data>(text: &str, partitioner: Partitioner) -> Result
 
 /// Merges the sorted rows of `replies` into a page of up to `limit` rows.
 ///
-/// A reply with `worker_limit` rows may be truncated, so the page ends at or before its last row.
+/// The page ends at or before the last row of each truncated reply.
 pub(super) fn merge_pages<K: Data, V: Data>(
     replies: &[Vec<u8>],
-    worker_limit: usize,
+    partitioner: Partitioner,
     limit: usize,
-) -> Result<ResultPage, QueryError> {
+) -> Result<MergedPage, QueryError> {
     let (mut rows, mut last_known_row) = (Vec::new(), None);
     for reply in replies {
-        let worker_rows: Vec<(K, V)> = codec::decode(reply).map_err(describe_bad_reply)?;
-        let last_row = worker_rows.get(worker_limit - 1).cloned();
+        let (worker_rows, has_more): (Vec<(K, V)>, bool) =
+            codec::decode(reply).map_err(describe_bad_reply)?;
+        let last_row = worker_rows.last().filter(|_| has_more).cloned();
         last_known_row = last_known_row.into_iter().chain(last_row).min();
         rows.extend(worker_rows);
     }
@@ -211,12 +306,20 @@ pub(super) fn merge_pages<K: Data, V: Data>(
             .is_none_or(|last_row| row <= last_row)
     });
     rows.truncate(limit);
-    Ok(ResultPage {
+    let describe_last_row = |row: &(K, V)| {
+        let encoded = codec::encode(row);
+        LastRow {
+            key_hash: hash_key(&partitioner, &row.0),
+            fits_in_cursor: fits_in_cursor::<(K, V)>(&encoded),
+            encoded,
+        }
+    };
+    Ok(MergedPage {
         rows: rows
             .iter()
             .map(convert_row)
             .collect::<Result<_, QueryError>>()?,
-        next_after: (rows.last().filter(|_| has_more)).map(|row| hex::encode(codec::encode(row))),
+        last_row: rows.last().filter(|_| has_more).map(describe_last_row),
     })
 }
 

@@ -5,9 +5,10 @@ use std::collections::btree_map::Entry;
 use std::ops::Bound;
 
 use gyre_collections::{Data, consolidate};
-use gyre_dataflow::{DecodeError, Epoch, History, StateWriter, codec};
+use gyre_dataflow::{DecodeError, Epoch, History, QueryError, StateWriter, codec};
 use itertools::{EitherOrBoth, Itertools};
 
+use super::page::take_page;
 use super::summary::Totals;
 
 const ROW_TABLE: u8 = 0;
@@ -18,6 +19,9 @@ const MIN_CONSOLIDATED_COUNT: usize = 1 << 12;
 
 /// The most entries of the undo log that one page of changes visits.
 const CHANGE_PAGE_LENGTH: usize = 4096;
+
+/// The most encoded bytes of a page of changes with more than one row.
+const CHANGE_PAGE_BYTES: usize = 256 << 10;
 
 /// Rows with whether each was added, and the start of the next page.
 pub(super) type ChangePage<Row> = (Vec<(Row, bool)>, Option<usize>);
@@ -96,32 +100,31 @@ impl<K: Data, V: Data> Table<K, V> {
         }
     }
 
-    /// Returns the first `limit` rows of `epoch` that follow `after` and, if given, have `key`.
-    pub fn list_rows(
-        &self,
+    /// Iterates over the rows of `epoch` that follow `after` and, if given, have `key`.
+    pub fn iterate_rows<'a>(
+        &'a self,
         epoch: Epoch,
-        key: Option<&K>,
+        key: Option<&'a K>,
         after: Option<(K, V)>,
-        limit: usize,
-    ) -> Vec<(K, V)> {
+    ) -> impl Iterator<Item = (&'a K, &'a V)> {
         let after = after.map(|(key, value)| (key, Some(value)));
         let start = after.max(key.map(|key| (key.clone(), None)));
-        let has_key = |row_key: &K| key.is_none_or(|key| key == row_key);
+        let has_key = move |row_key: &K| key.is_none_or(|key| key == row_key);
 
         let lower_bound = start.as_ref().map_or(Bound::Unbounded, Bound::Excluded);
         let current_rows = (self.multiplicities.range((lower_bound, Bound::Unbounded)))
-            .take_while(|((row_key, _), _)| has_key(row_key))
+            .take_while(move |((row_key, _), _)| has_key(row_key))
             .filter(|&(_, &count)| count > 0)
             .filter_map(|((key, value), _)| Some((key, value.as_ref()?)));
         // A row's oldest later change tells whether it was present at `epoch`.
         let changed_rows = (self.history.iterate_after(epoch).enumerate())
-            .map(|(epoch_index, changes)| {
+            .map(move |(epoch_index, changes)| {
                 let first_index = start.as_ref().map_or(0, |(start_key, start_value)| {
                     let start = (start_key, start_value.as_ref());
                     changes.partition_point(|((key, value), _)| (key, Some(value)) <= start)
                 });
                 (changes[first_index..].iter())
-                    .take_while(|(row, _)| has_key(&row.0))
+                    .take_while(move |(row, _)| has_key(&row.0))
                     .map(move |((key, value), was_present)| {
                         ((key, value), epoch_index, *was_present)
                     })
@@ -135,26 +138,30 @@ impl<K: Data, V: Data> Table<K, V> {
                 EitherOrBoth::Right((row, _, was_present))
                 | EitherOrBoth::Both(_, (row, _, was_present)) => was_present.then_some(row),
             })
-            .take(limit)
-            .map(|(key, value)| (key.clone(), value.clone()))
-            .collect()
     }
 
     /// Returns a page of the rows that `epoch`, which must be above 0, removed and then of those that
     /// it added.
-    pub fn list_changes(&self, epoch: Epoch, start: usize) -> ChangePage<&(K, V)> {
+    pub fn list_changes(
+        &self,
+        epoch: Epoch,
+        start: usize,
+    ) -> Result<ChangePage<&(K, V)>, QueryError> {
         let changes = self.history.get_changes(epoch);
         let end = (start + CHANGE_PAGE_LENGTH).min(2 * changes.len());
         let select_row = |position: usize| {
             let (row, was_present) = &changes[position % changes.len()];
             (*was_present == (position < changes.len())).then_some((row, !was_present))
         };
-        let rows = (start..end).filter_map(select_row).collect();
-        (rows, (end < 2 * changes.len()).then_some(end))
+        let rows = (start..end).filter_map(select_row);
+        let (rows, _) = take_page(rows, CHANGE_PAGE_LENGTH, CHANGE_PAGE_BYTES)?;
+        let mut positions = (start..end).filter(|&position| select_row(position).is_some());
+        let next_start = positions.nth(rows.len()).unwrap_or(end);
+        Ok((rows, (next_start < 2 * changes.len()).then_some(next_start)))
     }
 
-    /// Returns up to `limit` values that `key` would have if the epoch in flight ended now.
-    pub fn estimate_values(&self, key: &K, limit: usize) -> Vec<V> {
+    /// Iterates over the values that `key` would have if the epoch in flight ended now.
+    pub fn estimate_values(&self, key: &K) -> impl Iterator<Item = &V> {
         // Each value's committed multiplicity and pending change.
         let mut counts: BTreeMap<&V, (i64, i64)> = (self.multiplicities)
             .range((key.clone(), None)..)
@@ -168,10 +175,10 @@ impl<K: Data, V: Data> Table<K, V> {
         // The committed values descend from that value, so only the new ones are estimates.
         let is_superseded = counts.values().any(|(count, change)| count + change < 0);
         (counts.into_iter())
-            .filter(|(_, (count, change))| count + change > 0 && (*change > 0 || !is_superseded))
-            .map(|(value, _)| value.clone())
-            .take(limit)
-            .collect()
+            .filter(move |(_, (count, change))| {
+                count + change > 0 && (*change > 0 || !is_superseded)
+            })
+            .map(|(value, _)| value)
     }
 
     pub fn checkpoint(&mut self, writer: &mut StateWriter) {
