@@ -4,6 +4,9 @@
 //! the core for all of its 2 MiB. Every round waits for the slowest worker, so while epochs flow a
 //! node keeps its free memory and grows in small pages. See `journal/memory.md`.
 
+#[cfg(all(target_os = "linux", target_pointer_width = "64"))]
+mod sparse_arena;
+
 use std::time::{Duration, Instant};
 
 use gyre_cluster::NodeHandle;
@@ -36,28 +39,27 @@ const DEFAULT_REMAP_KIBIBYTES: usize = 32 << 10;
 #[unsafe(link_section = ".init_array.00100")]
 static CONSTRUCTOR: extern "C" fn() = conserve_address_space;
 
-/// Returns whether a resource limit counts mapped memory, whether or not it is resident.
-fn is_address_space_limited() -> bool {
-    [Resource::DATA, Resource::AS].into_iter().any(|resource| {
-        resource
-            .get_soft()
-            .is_ok_and(|limit| limit != rlimit::INFINITY)
-    })
+/// Returns the least resource limit that counts mapped memory, whether or not it is resident.
+fn get_mapping_limit() -> Option<u64> {
+    let limits = [Resource::DATA, Resource::AS].map(|resource| resource.get_soft().ok());
+    (limits.into_iter().flatten().min()).filter(|&limit| limit != rlimit::INFINITY)
 }
 
-/// Under such a limit, makes the allocators map little more than is in use, and unmap large blocks
-/// when they are freed. The mapped bytes then show how much the node can still allocate.
+/// Under such a limit, makes the allocators map little more than is in use, and unmap what is
+/// freed. The mapped bytes then show how much the node can still allocate.
 #[cfg(target_os = "linux")]
 extern "C" fn conserve_address_space() {
     use mimalloc::sys::{mi_option_arena_max_object_size, mi_option_arena_reserve};
 
-    if !is_address_space_limited() {
+    let Some(limit_bytes) = get_mapping_limit() else {
         return;
-    }
+    };
     // The sizes are in KiB.
     mimalloc::option_set(mi_option_arena_reserve, 32 << 10);
     mimalloc::option_set(mi_option_arena_max_object_size, 1 << 10);
     mimalloc::option_set(mi_option_remap_threshold, 0);
+    #[cfg(target_pointer_width = "64")]
+    sparse_arena::register_arena(limit_bytes);
     // By default glibc reserves 64 MiB for each thread.
     #[cfg(target_env = "gnu")]
     // SAFETY: `mallopt` takes no pointers, and no other thread runs yet.
@@ -155,7 +157,7 @@ pub async fn manage_pages(node: NodeHandle) {
         mi_option_purge_delay,
         ALLOCATOR_PURGE_DELAY.as_millis() as _,
     );
-    if !is_address_space_limited() {
+    if get_mapping_limit().is_none() {
         set_reallocation_hook(remap_array);
         gyre_service::set_release_hook(|| mimalloc::collect(true));
     }
