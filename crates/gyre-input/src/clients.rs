@@ -21,6 +21,9 @@ use super::router::PartitionResult;
 /// The payload bytes that a node holds for batches that are on their way to a leader.
 const MAX_FORWARDED_BYTES: usize = 128 << 20;
 
+/// The partitions that one listing of producers reads at a time. Each replies with up to 1.3 MB.
+const MAX_CONCURRENT_LISTING_COUNT: usize = 8;
+
 /// What to do next for a client request.
 pub(super) enum Action {
     /// Submit these requests, each to its partition, and report every result.
@@ -36,6 +39,8 @@ struct PendingClient {
     deadline: Instant,
     payload_bytes: usize,
     missing_result_count: usize,
+    /// Each is submitted when the result of another has arrived.
+    queued_requests: Vec<(usize, PartitionRequest)>,
     /// Present for a seal, and for a batch with a `seal_epoch`.
     seal_phase: Option<SealPhase>,
     /// The combined responses so far, for a request to all partitions that is not a seal.
@@ -104,7 +109,11 @@ impl Clients {
             LogRequest::DeleteProducers { .. } => Some(LogResponse::Deleted),
             _ => None,
         };
-        let requests = match self.translate_request(request) {
+        let max_submitted_count = match request {
+            LogRequest::ListProducers(_) => MAX_CONCURRENT_LISTING_COUNT,
+            _ => usize::MAX,
+        };
+        let mut requests = match self.translate_request(request) {
             Ok(requests) => requests,
             Err(error) => return Action::Reply(Err(error)),
         };
@@ -113,6 +122,7 @@ impl Clients {
             deadline,
             payload_bytes,
             missing_result_count: requests.len(),
+            queued_requests: requests.split_off(max_submitted_count.min(requests.len())),
             seal_phase,
             combined_response,
         };
@@ -291,6 +301,10 @@ impl PendingClient {
             (combined, response) => unreachable!("cannot add {response:?} to {combined:?}"),
         }
         self.missing_result_count -= 1;
+        if let Some(request) = self.queued_requests.pop() {
+            let (requests, deadline) = (vec![request], self.deadline);
+            return Action::Submit { requests, deadline };
+        }
         let response = (self.combined_response).take_if(|_| self.missing_result_count == 0);
         response.map_or(Action::Wait, |response| Action::Reply(Ok(response)))
     }

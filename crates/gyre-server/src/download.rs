@@ -1,13 +1,15 @@
 //! What streamed replies share.
 
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use gyre_model::api::{ErrorCode, ExportLine};
 use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -24,7 +26,41 @@ const PAGES_PER_DOWNLOAD: usize = 32;
 /// The time after which the header is sent without a first chunk, as during a long search.
 const FIRST_CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The longest that a canceled download keeps its permit for the chunk that it was reading.
+const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(1);
+
 type Chunks = BoxStream<'static, Result<Vec<u8>, ApiError>>;
+
+/// Chunks with their permit. The workers answer the queries of a canceled download too, so its
+/// permit is dropped only after the chunk that it was reading.
+struct Download {
+    state: Option<(Chunks, Box<dyn Send>)>,
+    is_reading: bool,
+}
+
+impl Stream for Download {
+    type Item = Result<Vec<u8>, ApiError>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
+        let (chunks, _) = self.state.as_mut().expect("only `drop` takes the state");
+        let chunk = chunks.poll_next_unpin(context);
+        self.is_reading = chunk.is_pending();
+        chunk
+    }
+}
+
+impl Drop for Download {
+    fn drop(&mut self) {
+        if let Some((mut chunks, permit)) = self.state.take().filter(|_| self.is_reading)
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            runtime.spawn(async move {
+                _ = timeout(CANCELLATION_TIMEOUT, chunks.next()).await;
+                drop((chunks, permit));
+            });
+        }
+    }
+}
 
 /// Takes the permits of `limit` for a download that buffers `page_count` pages, or returns a 429 error.
 pub(crate) fn reserve_download(
@@ -48,11 +84,14 @@ pub(crate) async fn stream_chunks(
     permit: impl Send + 'static,
     budget: ReplyBudget,
 ) -> Result<Response, ApiError> {
-    let mut chunks = chunks.fuse();
+    let download = Download {
+        state: Some((chunks, Box::new(permit))),
+        is_reading: false,
+    };
+    let mut chunks = download.fuse();
     let first_chunk = timeout(FIRST_CHUNK_TIMEOUT, chunks.try_next()).await;
     let first_chunk = first_chunk.unwrap_or(Ok(None))?.map(Ok);
     let chunks = stream::iter(first_chunk).chain(chunks).then(move |chunk| {
-        _ = &permit;
         let budget = budget.clone();
         async move {
             budget.wait_for_capacity().await;
@@ -79,4 +118,26 @@ pub(crate) fn format_json_lines(rows: impl IntoIterator<Item = impl Serialize>) 
         chunk.push(b'\n');
     }
     chunk
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn canceled_download_keeps_its_permit_until_its_read_has_ended() {
+        let limit = Arc::new(Semaphore::new(1));
+        let chunks = stream::repeat(())
+            .then(|()| sleep(Duration::from_millis(100)).map(|()| Ok(Vec::new())));
+        let permit = reserve_download(&limit, 0).unwrap();
+        let reply = stream_chunks("text/plain", chunks.boxed(), permit, ReplyBudget::new(1));
+        assert!(timeout(Duration::from_millis(10), reply).await.is_err());
+        for expected_count in [0, 1] {
+            sleep(Duration::from_millis(60)).await;
+            assert_eq!(limit.available_permits(), expected_count);
+        }
+    }
 }

@@ -4,15 +4,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use gyre_cluster::NodeHandle;
 use gyre_model::Epoch;
 use gyre_model::api::ErrorCode;
 use gyre_service::control::{ControlError, EncodedSummary, limit_summaries};
 use jiff::Timestamp;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::ApiError;
+use crate::limited_work::run_within_limit;
 use crate::metrics::ServerMetrics;
 
 /// The number of recent summaries that are served without a request to the control service.
@@ -20,6 +22,9 @@ const CACHE_CAPACITY: usize = 128;
 
 /// How long a request waits for the announcement of an epoch that is known to be complete.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The most requests for summaries outside the cache that wait in the control service.
+const MAX_CONCURRENT_READS: usize = 16;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -29,6 +34,7 @@ pub struct EpochTracker {
     node: NodeHandle,
     /// The summaries of consecutive epochs, ending at the last announced one.
     recent_summaries: watch::Receiver<VecDeque<EncodedSummary>>,
+    read_limit: Arc<Semaphore>,
 }
 
 impl EpochTracker {
@@ -39,7 +45,28 @@ impl EpochTracker {
         Self {
             node,
             recent_summaries,
+            read_limit: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
         }
+    }
+
+    /// Runs `read`, a request to the control service, within [`MAX_CONCURRENT_READS`].
+    async fn limit_read<T: Send + 'static, Read: Future<Output = T> + Send + 'static>(
+        &self,
+        read: impl FnOnce(NodeHandle) -> Read,
+    ) -> Result<T, ApiError> {
+        run_within_limit(
+            &self.read_limit,
+            "old summaries",
+            read(self.node.clone()).map(Ok),
+        )
+        .await
+    }
+
+    async fn read_summary_at(
+        &self,
+        time: u64,
+    ) -> Result<Result<Option<EncodedSummary>, ControlError>, ApiError> {
+        (self.limit_read(|node| async move { node.get_summary_at(time).await })).await
     }
 
     /// Returns the summary of the last epoch announced to this node. Other nodes may be ahead.
@@ -107,7 +134,10 @@ impl EpochTracker {
             .map_err(|_| create_error())?;
         let summaries = match self.get_cached_summaries(from, to, step) {
             Some(summaries) => summaries,
-            None => self.node.get_summaries(from, to, step).await?,
+            None => {
+                (self.limit_read(|node| async move { node.get_summaries(from, to, step).await }))
+                    .await??
+            }
         };
         if summaries.is_empty() {
             Err(create_error())
@@ -140,7 +170,7 @@ impl EpochTracker {
         }
         // The node searches only the summaries that it has received.
         self.get_summary(latest.epoch).await?;
-        Ok(self.node.get_summary_at(time).await?)
+        Ok(self.read_summary_at(time).await??)
     }
 
     /// Returns the first epoch sealed at or after `time`, which may be the successor of `latest`, or
@@ -157,7 +187,7 @@ impl EpochTracker {
         if latest.sealed_at <= previous_time {
             return Ok(latest.epoch + 1);
         }
-        match self.node.get_summary_at(previous_time).await {
+        match self.read_summary_at(previous_time).await? {
             Ok(summary) => Ok(summary.map_or(0, |summary| summary.epoch + 1)),
             Err(error @ ControlError::Pruned { epoch, .. }) => {
                 // The times of the epochs before the first stored one are unknown.

@@ -18,6 +18,7 @@ mod extract;
 mod history;
 mod job;
 mod job_catalog;
+mod limited_work;
 mod log_scan;
 mod metrics;
 mod openapi;

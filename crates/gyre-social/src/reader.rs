@@ -93,7 +93,15 @@ impl<T: QueryTransport> Reader<T> {
 
     /// Returns the seeds in ascending order.
     pub async fn list_seeds(&self, epoch: Epoch) -> Result<Vec<AccountId>, QueryError> {
-        accounts::list_seeds(&self.route(Part::Accounts), epoch).await
+        accounts::list_seeds(&self.route(Part::Accounts), epoch, false).await
+    }
+
+    /// Returns the seeds without edges in ascending order.
+    pub(crate) async fn list_isolated_seeds(
+        &self,
+        epoch: Epoch,
+    ) -> Result<Vec<AccountId>, QueryError> {
+        accounts::list_seeds(&self.route(Part::Accounts), epoch, true).await
     }
 
     /// Returns the community of `member`, with its trending topics.

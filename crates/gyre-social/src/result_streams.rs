@@ -10,7 +10,9 @@ use gyre_dataflow::{Context, Epoch, Stream};
 use gyre_model::AccountId;
 
 use crate::accounts::Chunk;
-use crate::communities::{CommunityIndex, CommunitySummary, Transition};
+use crate::communities::{
+    CommunityIndex, CommunitySummary, MAX_SEARCHED_TRANSITION_COUNT, Transition,
+};
 use crate::graph::{Direction, Graph, GraphChanges, SharedGraph};
 use crate::rank::{RankResults, RankSummary};
 
@@ -126,8 +128,8 @@ impl ResultStreams {
             }
             let clusters = communities.list_renamed_clusters(epoch);
             let renames: BTreeSet<_> = clusters.into_iter().map(|(names, _)| names).collect();
-            if !renames.is_empty() {
-                let search = |start| communities.search_accounts(epoch, &renames, start);
+            for renames in Vec::from_iter(renames).chunks(MAX_SEARCHED_TRANSITION_COUNT) {
+                let search = |start| communities.search_accounts(epoch, renames, start);
                 for (account, names) in iterate_pages(search).flatten() {
                     push(account, names, true, true);
                 }

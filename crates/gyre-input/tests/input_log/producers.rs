@@ -42,6 +42,15 @@ fn list_names(cluster: &mut Cluster, prefix: &str) -> Vec<String> {
 }
 
 #[test]
+fn listing_covers_more_partitions_than_it_reads_at_a_time() {
+    let mut cluster = Cluster::start(1, 3, 20, create_manual_settings());
+    register_producers(&mut cluster, "name@", 10..50);
+    cluster.run_for(500);
+    let expected = Vec::from_iter((10..50).map(|index| format!("name@{index}")));
+    assert_eq!(list_names(&mut cluster, ""), expected);
+}
+
+#[test]
 fn full_partition_keeps_every_permanent_producer_until_one_is_deleted() {
     let mut cluster = Cluster::start(1, 3, 1, create_manual_settings());
     let receipt = append_batch(&mut cluster, "idle", 0).unwrap();

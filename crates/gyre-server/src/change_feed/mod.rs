@@ -19,15 +19,22 @@ use tokio::sync::Semaphore;
 use utoipa::IntoParams;
 
 use self::sharing::ChangeCache;
+use crate::connection::{DownloadMemory, Reservation};
 use crate::download::format_json_lines;
 use crate::history::ReplayPolicy;
 use crate::social::decode_summary;
 use crate::{ApiError, JobContext};
 
+/// Bounds the shared reads that run or wait, whether or not their readers are still connected.
+const MAX_SHARED_READ_COUNT: usize = 32;
+
 /// Bounds the memory of the events that are being collected.
 const MAX_COLLECTED_EVENT_COUNT: usize = 16;
 
-/// Bounds the memory of the changes that are being streamed.
+/// Bounds the memory of the moves of those events.
+const MAX_COLLECTED_MOVE_BYTES: usize = 16 << 20;
+
+/// Bounds the memory of the pages of changes that are being streamed.
 const MAX_DOWNLOAD_COUNT: usize = 32;
 
 /// A smaller reply is sent at once, so that the failure of a worker has a status instead of cutting it.
@@ -51,7 +58,10 @@ pub(crate) struct SelectionParameters {
 pub(crate) struct ChangeFeed {
     context: JobContext,
     cache: Mutex<ChangeCache>,
+    read_limit: Arc<Semaphore>,
     collection_limit: Semaphore,
+    /// It is not that of the downloads, so that a slow one delays no subscriber.
+    collection_memory: DownloadMemory,
     pub download_limit: Arc<Semaphore>,
 }
 
@@ -61,7 +71,9 @@ impl ChangeFeed {
         let feed = Arc::new(Self {
             context,
             cache: Mutex::default(),
+            read_limit: Arc::new(Semaphore::new(MAX_SHARED_READ_COUNT)),
             collection_limit: Semaphore::new(MAX_COLLECTED_EVENT_COUNT),
+            collection_memory: DownloadMemory::new(MAX_COLLECTED_MOVE_BYTES),
             download_limit: Arc::new(Semaphore::new(MAX_DOWNLOAD_COUNT)),
         });
         feed.serve_requests();
@@ -115,6 +127,7 @@ impl ChangeFeed {
         summary: &EncodedSummary,
         selection: ChangeSelection,
         policy: ReplayPolicy,
+        memory: DownloadMemory,
     ) -> Result<Lines, ApiError> {
         let (epoch, is_social) = (summary.epoch, self.is_social());
         let previous_epoch = self.context.history.find_previous_epoch(epoch).await?;
@@ -139,7 +152,10 @@ impl ChangeFeed {
             if is_social {
                 let rows = match is_initial {
                     true => gyre_social::stream_initial_changes(source.clone(), epoch, &selection).boxed(),
-                    false => gyre_social::stream_changes(&source, epoch, &selection).boxed(),
+                    false => {
+                        let hold_bytes = move |byte_count| memory.hold_bytes(byte_count);
+                        gyre_social::stream_changes(&source, epoch, &selection, hold_bytes).boxed()
+                    }
                 };
                 parts.push(rows.map_ok(format_json_lines).boxed());
             }
@@ -163,17 +179,23 @@ impl ChangeFeed {
         Ok(lines.boxed())
     }
 
-    /// Returns the JSON member that adds the changes of `epoch` to its `complete` event.
-    pub async fn get_event_field(
+    /// Adds the changes of `epoch` to `data`, the JSON object of its `complete` event.
+    pub async fn extend_event(
         self: &Arc<Self>,
+        data: &mut String,
         epoch: Epoch,
         selection: &ChangeSelection,
-    ) -> Result<String, ApiError> {
+        reservation: &Reservation,
+    ) -> Result<(), ApiError> {
+        assert_eq!(data.pop(), Some('}'), "data must be a JSON object");
         let Some(lines) = self.get_shared_lines(epoch, selection).await? else {
-            return Ok(r#""changes_omitted":true"#.to_owned());
+            data.push_str(r#","changes_omitted":true}"#);
+            return Ok(());
         };
+        reservation.charge_json(lines.len())?;
         let rows = str::from_utf8(&lines).expect("JSON is UTF-8").trim_end();
-        Ok(format!(r#""changes":[{}]"#, rows.replace('\n', ",")))
+        data.extend([r#","changes":["#, &rows.replace('\n', ","), "]}"]);
+        Ok(())
     }
 }
 

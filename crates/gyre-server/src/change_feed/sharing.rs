@@ -16,6 +16,7 @@ use gyre_model::api::{ChangeSelection, ErrorCode};
 use gyre_service::NodeId;
 use gyre_service::control::ClusterView;
 use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
 use super::ChangeFeed;
@@ -72,6 +73,11 @@ impl ChangeCache {
     fn insert_outcome(&mut self, request: ChangeRequest, outcome: SharedOutcome) {
         self.0.push_front((request, outcome));
         self.0.truncate(MAX_CACHE_ENTRY_COUNT);
+        self.limit_bytes();
+    }
+
+    /// Drops the oldest outcomes beyond [`MAX_CACHE_BYTES`].
+    fn limit_bytes(&mut self) {
         let mut byte_count = 0;
         self.0.retain(|(_, outcome)| {
             if let Some(Ok(Some(lines))) = outcome.peek() {
@@ -109,8 +115,18 @@ impl ChangeFeed {
     pub(super) fn serve_requests(self: &Arc<Self>) {
         let feed = Arc::clone(self);
         self.context.calls.add_handler(move |request| {
-            let outcome = feed.find_or_start_read(request, Origin::OtherNode);
-            outcome.map(|outcome| encode(&outcome))
+            let feed = Arc::clone(&feed);
+            async move {
+                let outcome = timeout(
+                    COLLECTOR_TIMEOUT,
+                    feed.get_outcome(request, Origin::OtherNode),
+                );
+                let describe_timeout = |_| {
+                    let message = format!("the collector needs more than {COLLECTOR_TIMEOUT:?}");
+                    Err(ApiError::new(ErrorCode::Unavailable, message))
+                };
+                encode(&outcome.await.unwrap_or_else(describe_timeout))
+            }
         });
     }
 
@@ -130,11 +146,17 @@ impl ChangeFeed {
             read_ahead_count =
                 (self.cache.lock()).get_read_ahead_count(&create_request(previous_epoch));
         }
-        let outcome = self.find_or_start_read(create_request(epoch), Origin::Client);
+        let outcome = self.get_outcome(create_request(epoch), Origin::Client);
         let read_ahead = async {
             for later_epoch in (epoch + 1..).take(read_ahead_count) {
                 self.context.epochs.wait_until_announced(later_epoch).await;
-                drop(self.find_or_start_read(create_request(later_epoch), Origin::ReadAhead));
+                // The last free permit is left for `epoch` itself.
+                if self.read_limit.available_permits() > 1
+                    && let Ok(permit) = Arc::clone(&self.read_limit).try_acquire_owned()
+                {
+                    let request = create_request(later_epoch);
+                    drop(self.find_or_start_read(request, Origin::ReadAhead, permit));
+                }
             }
             std::future::pending().await
         };
@@ -145,10 +167,22 @@ impl ChangeFeed {
         }
     }
 
+    async fn get_outcome(self: &Arc<Self>, request: ChangeRequest, origin: Origin) -> Outcome {
+        let outcome = self.cache.lock().find_outcome(&request).cloned();
+        if let Some(outcome) = outcome {
+            return outcome.await;
+        }
+        let permit = Arc::clone(&self.read_limit).acquire_owned().await;
+        (self.find_or_start_read(request, origin, permit.expect("read_limit is never closed")))
+            .await
+    }
+
+    /// A new read holds `permit` until it ends, also if no reader waits for it any more.
     fn find_or_start_read(
         self: &Arc<Self>,
         request: ChangeRequest,
         origin: Origin,
+        permit: OwnedSemaphorePermit,
     ) -> SharedOutcome {
         let mut cache = self.cache.lock();
         if let Some(outcome) = cache.find_outcome(&request) {
@@ -159,7 +193,11 @@ impl ChangeFeed {
             task.map(|it| it.map_err(|error| ApiError::new(ErrorCode::Internal, error))?);
         let outcome = outcome.boxed().shared();
         // The cache sees the outcome only once it has been polled, which no reader may do.
-        tokio::spawn(outcome.clone());
+        let feed = Arc::clone(self);
+        tokio::spawn(outcome.clone().map(move |_| {
+            feed.cache.lock().limit_bytes();
+            drop(permit);
+        }));
         cache.insert_outcome(request, outcome.clone());
         outcome
     }
@@ -180,7 +218,10 @@ impl ChangeFeed {
             Origin::ReadAhead | Origin::OtherNode => ReplayPolicy::UseExisting,
         };
         let summary = self.context.epochs.get_summary(request.epoch).await?;
-        let mut chunks = self.open_lines(&summary, request.selection, policy).await?;
+        let memory = self.collection_memory.clone();
+        let mut chunks = self
+            .open_lines(&summary, request.selection, policy, memory)
+            .await?;
         let _permit = self.collection_limit.acquire().await;
         let mut lines = Vec::new();
         while let Some(chunk) = chunks.try_next().await? {

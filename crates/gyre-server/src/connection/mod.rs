@@ -1,8 +1,10 @@
 //! Accepting connections, with TLS and with limits on their number, memory and idle time.
 
 mod client_socket;
+mod download_memory;
 mod read_limit;
 mod reply_budget;
+mod reservation;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -30,9 +32,11 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 pub(crate) use self::client_socket::ClientSocket;
+pub(crate) use self::download_memory::{DownloadMemory, HeldBytes};
 pub(crate) use self::read_limit::{ReadLimit, limit_reads};
 pub(crate) use self::reply_budget::BYTES_PER_ROW;
 pub use self::reply_budget::ReplyBudget;
+pub(crate) use self::reservation::Reservation;
 use self::table::{Connection, ConnectionTable, MonitoredBody, MonitoredWriter};
 
 const MAX_CONNECTIONS: usize = 6144;
@@ -205,7 +209,9 @@ impl HttpServer {
     ) -> hyper::Result<()> {
         let service = service_fn(|mut request: hyper::Request<Incoming>| {
             let (budget, connection) = (self.budget.clone(), Arc::clone(connection));
-            request.extensions_mut().insert(budget.clone());
+            request
+                .extensions_mut()
+                .insert(budget.bind_connection(&connection));
             request.extensions_mut().insert(client_socket);
             let active_request = connection.begin_request();
             let request = request.map(|body| MonitoredBody::new(body, Arc::clone(&connection)));

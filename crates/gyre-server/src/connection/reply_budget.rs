@@ -1,7 +1,8 @@
 //! The memory that all replies of a node share.
 //!
 //! A large reply reserves an estimate before it is built. Every reply then counts with its real
-//! length until the socket has taken it. Each of the two sums has the same limit.
+//! length until the socket has taken it. Each of the two sums has the same limit, and so has the
+//! [`DownloadMemory`].
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -11,9 +12,10 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use bytes::Bytes;
 use gyre_model::api::ErrorCode;
-use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
+use super::DownloadMemory;
 use super::table::{Connection, ConnectionTable};
 use crate::ApiError;
 
@@ -21,31 +23,56 @@ use crate::ApiError;
 pub(crate) const BYTES_PER_ROW: usize = 256;
 
 /// A smaller estimate never waits, so that bulk readers do not delay other queries and subscribers.
-const MIN_RESERVED_BYTES: usize = 64 << 10;
+pub(super) const MIN_RESERVED_BYTES: usize = 64 << 10;
 
 /// The wait for memory after which a request is answered with 429.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A page of the log is usually 1 MiB, but has at least one batch. A node reads one page at a time
+/// per this many bytes of its limit, and at least the minimum.
+const BYTES_PER_LOG_READ: usize = 8 << 20;
+const MIN_LOG_READ_COUNT: usize = 2;
 
 const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Limits the memory of a node's replies. Handlers extract it from the request.
 #[derive(Clone)]
-pub struct ReplyBudget(Arc<BudgetCounters>);
+pub struct ReplyBudget(Arc<BudgetCounters>, DownloadMemory);
 
 struct BudgetCounters {
     limit_bytes: usize,
-    unreserved_bytes: Semaphore,
+    unreserved_bytes: Arc<Semaphore>,
+    log_reads: Arc<Semaphore>,
     /// Its receivers are notified only when it crosses `limit_bytes`.
     unsent_bytes: watch::Sender<usize>,
 }
 
 impl ReplyBudget {
-    pub(super) fn new(limit_bytes: usize) -> Self {
-        Self(Arc::new(BudgetCounters {
+    pub(crate) fn new(limit_bytes: usize) -> Self {
+        let log_read_count = MIN_LOG_READ_COUNT.max(limit_bytes / BYTES_PER_LOG_READ);
+        let counters = BudgetCounters {
             limit_bytes,
-            unreserved_bytes: Semaphore::new(limit_bytes),
+            unreserved_bytes: Arc::new(Semaphore::new(limit_bytes)),
+            log_reads: Arc::new(Semaphore::new(log_read_count)),
             unsent_bytes: watch::Sender::new(0),
-        }))
+        };
+        Self(Arc::new(counters), DownloadMemory::new(limit_bytes))
+    }
+
+    /// Returns this budget for a request on `connection`.
+    pub(super) fn bind_connection(&self, connection: &Arc<Connection>) -> Self {
+        let mut budget = self.clone();
+        budget.1.connection = Some(Arc::clone(connection));
+        budget
+    }
+
+    pub(crate) fn get_download_memory(&self) -> DownloadMemory {
+        self.1.clone()
+    }
+
+    /// Returns what limits the concurrent reads of pages from the input log.
+    pub(crate) fn get_log_read_limit(&self) -> &Arc<Semaphore> {
+        &self.0.log_reads
     }
 
     /// Waits, in order of arrival, until a reply that needs `estimated_bytes` may be built.
@@ -54,30 +81,62 @@ impl ReplyBudget {
     pub(crate) async fn reserve_bytes(
         &self,
         estimated_bytes: usize,
-    ) -> Result<Option<SemaphorePermit<'_>>, ApiError> {
+    ) -> Result<Option<OwnedSemaphorePermit>, ApiError> {
         if estimated_bytes < MIN_RESERVED_BYTES {
             return Ok(None);
         }
         let limit_bytes = self.0.limit_bytes;
         let reserve = async {
             let permit_count = estimated_bytes.min(limit_bytes) as u32;
-            let permit = self.0.unreserved_bytes.acquire_many(permit_count).await;
+            let permit = Arc::clone(&self.0.unreserved_bytes)
+                .acquire_many_owned(permit_count)
+                .await;
             self.wait_for_capacity().await;
             permit.ok()
         };
-        timeout(RESERVATION_TIMEOUT, reserve).await.map_err(|_| {
-            let message = format!(
-                "this node already buffers {limit_bytes} bytes of replies; retry, or request fewer rows"
-            );
-            ApiError::new(ErrorCode::Overloaded, message)
-        })
+        (timeout(RESERVATION_TIMEOUT, reserve).await).map_err(|_| self.create_overload_error())
+    }
+
+    /// Makes `permit` cover `byte_count` bytes. Returns `false` if that would have to wait.
+    pub(super) fn try_grow_permit(
+        &self,
+        permit: &mut Option<OwnedSemaphorePermit>,
+        byte_count: usize,
+    ) -> bool {
+        let reserved_bytes = permit.as_ref().map_or(0, OwnedSemaphorePermit::num_permits);
+        let missing_bytes = byte_count
+            .min(self.0.limit_bytes)
+            .saturating_sub(reserved_bytes);
+        if missing_bytes == 0 {
+            return true;
+        }
+        let has_capacity = *self.0.unsent_bytes.borrow() <= self.0.limit_bytes;
+        match Arc::clone(&self.0.unreserved_bytes).try_acquire_many_owned(missing_bytes as u32) {
+            Ok(mut grown_permit) if has_capacity => {
+                permit
+                    .take()
+                    .into_iter()
+                    .for_each(|it| grown_permit.merge(it));
+                *permit = Some(grown_permit);
+                true
+            }
+            _ => false,
+        }
+    }
+
+    pub(super) fn create_overload_error(&self) -> ApiError {
+        let message = format!(
+            "this node already buffers {} bytes of replies; retry, or request fewer rows",
+            self.0.limit_bytes
+        );
+        ApiError::new(ErrorCode::Overloaded, message)
     }
 
     /// Like [`Self::reserve_bytes`], for a reply of `row_count` rows.
     pub(crate) async fn reserve_rows(
         &self,
         row_count: usize,
-    ) -> Result<Option<SemaphorePermit<'_>>, ApiError> {
+    ) -> Result<Option<OwnedSemaphorePermit>, ApiError> {
         self.reserve_bytes(row_count * BYTES_PER_ROW).await
     }
 

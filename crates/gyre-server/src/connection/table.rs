@@ -31,6 +31,12 @@ struct Activity {
     unsent_bytes: usize,
 }
 
+impl Activity {
+    fn is_stalled(&self, now: Instant) -> bool {
+        self.is_write_blocked && now - self.progress_time >= STALL_TIMEOUT
+    }
+}
+
 /// The state of one connection.
 pub(super) struct Connection {
     activity: Mutex<Activity>,
@@ -59,6 +65,13 @@ impl Connection {
 
     pub fn has_unfinished_unframed_reply(&self) -> bool {
         self.activity.lock().has_unfinished_unframed_reply
+    }
+
+    /// Closes the connection if its client has stopped reading.
+    pub fn evict_if_stalled(&self) {
+        if self.activity.lock().is_stalled(Instant::now()) {
+            self.eviction.notify_one();
+        }
     }
 
     /// Waits until the connection must be closed.
@@ -268,7 +281,8 @@ impl ConnectionTable {
         let mut stalled_connections: Vec<_> = (connections.values())
             .filter_map(|connection| {
                 let activity = connection.activity.lock();
-                (activity.is_write_blocked && now - activity.progress_time >= STALL_TIMEOUT)
+                activity
+                    .is_stalled(now)
                     .then_some((activity.unsent_bytes, connection))
             })
             .collect();

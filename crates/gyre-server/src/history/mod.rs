@@ -12,7 +12,7 @@ use gyre_dataflow::HISTORY_EPOCHS;
 use gyre_model::Epoch;
 use gyre_service::control::{EncodedSummary, RECENT_EPOCH_COUNT, RebuildGoal};
 
-pub(crate) use self::replay::ReplayPolicy;
+pub(crate) use self::replay::{ReplayPolicy, SequentialReader};
 use self::retention::PruneState;
 use crate::calls::CallRouter;
 use crate::job_catalog::JobCatalog;

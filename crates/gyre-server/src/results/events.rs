@@ -54,9 +54,9 @@ pub(super) async fn read_events(
         range.allow_stale,
     )
     .await?;
-    let partitions = Vec::from_iter(0..node.cluster().partition_count());
-    let permit = reserve_download(&results.context.download_limit, partitions.len())?;
-    let mut scan = LogScan::open(node.clone(), partitions, epochs).await?;
+    let partition_count = node.cluster().partition_count();
+    let permit = reserve_download(&results.context.download_limit, partition_count)?;
+    let mut scan = LogScan::open(node.clone(), partition_count, epochs, budget.clone()).await?;
     let chunks = async_stream::try_stream! {
         let mut chunk = Vec::new();
         while let Some((partition, batch)) = scan.read_batch().await? {

@@ -9,13 +9,23 @@ use gyre_model::Epoch;
 use gyre_model::api::{Complete, ProvisionalValues, ResultPage, ResultValues};
 use gyre_service::control::EncodedSummary;
 use serde::Deserialize;
+use serde_json::value::RawValue;
 use utoipa::IntoParams;
 
 use super::JobApi;
+use crate::connection::{BYTES_PER_ROW, Reservation};
 use crate::epoch_request::{EpochPath, WaitParameters};
 use crate::extract::{Path, Query};
 use crate::page_limit::{DEFAULT_LIMIT, resolve_limit};
 use crate::{ApiError, CompleteEpoch, ReplyBudget};
+
+/// A page of all rows waits for the slowest worker while it holds the replies of the others.
+const MIN_LISTING_BYTES: usize = 1 << 20;
+
+/// Returns the length of the JSON of `values`.
+pub(super) fn measure_values(values: &[Box<RawValue>]) -> usize {
+    values.iter().map(|value| value.get().len() + 1).sum()
+}
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
@@ -115,8 +125,18 @@ pub(super) async fn list_rows(
         page.create_request()?,
     );
     let source = results.select_source(&summary).await?;
-    let _permit = budget.reserve_rows(page.limit).await?;
-    let rows = result.list_rows(&source, summary.epoch, page).await?;
+    let (result, source, epoch) = (&result, &source, summary.epoch);
+    let read_page = |reservation: Reservation| async move {
+        let page = result.list_rows(source, epoch, page).await?;
+        let lengths = page
+            .rows
+            .iter()
+            .map(|row| row.key.get().len() + row.value.get().len());
+        reservation.charge_json(lengths.sum())?;
+        Ok(page)
+    };
+    let estimated_bytes = MIN_LISTING_BYTES.max(page.limit * BYTES_PER_ROW);
+    let rows = budget.build_reply(estimated_bytes, read_page).await?;
     Ok(Json(Complete::new(summary.epoch, rows)))
 }
 
@@ -135,8 +155,14 @@ pub(super) async fn get_values(
     budget: ReplyBudget,
 ) -> Result<Json<Complete<ResultValues>>, ApiError> {
     let path = parameters.replace_key(path);
-    let _permit = budget.reserve_rows(page.create_request()?.limit).await?;
-    let values = results.get_values(&summary, &path, &page).await?;
+    let estimated_bytes = page.create_request()?.limit * BYTES_PER_ROW;
+    let (results, summary, path, page) = (&results, &summary, &path, &page);
+    let read_page = |reservation: Reservation| async move {
+        let values = results.get_values(summary, path, page).await?;
+        reservation.charge_json(measure_values(&values.values))?;
+        Ok(values)
+    };
+    let values = budget.build_reply(estimated_bytes, read_page).await?;
     Ok(Json(Complete::new(summary.epoch, values)))
 }
 
@@ -151,17 +177,23 @@ pub(super) async fn get_provisional_values(
     Query(parameters): Query<KeyParameters>,
     budget: ReplyBudget,
 ) -> Result<Json<ProvisionalValues>, ApiError> {
-    let path = parameters.replace_key(path);
-    let _permit = budget.reserve_rows(DEFAULT_LIMIT).await?;
-    let mut estimate = results.get_provisional_values(&path).await?;
-    // A restored worker replays complete epochs.
-    if let Some(latest) = results.context.node.get_latest(false).await?
-        && (estimate.epoch < latest.epoch
-            || estimate.epoch == latest.epoch && estimate.iteration.is_some())
-    {
-        let page = ResultPageParameters::default();
-        estimate.values = results.get_values(&latest, &path, &page).await?.values;
-        (estimate.epoch, estimate.iteration) = (latest.epoch, None);
-    }
-    Ok(Json(estimate))
+    let (results, path) = (&results, &parameters.replace_key(path));
+    let read_estimate = |reservation: Reservation| async move {
+        let mut estimate = results.get_provisional_values(path).await?;
+        reservation.charge_json(measure_values(&estimate.values))?;
+        // A restored worker replays complete epochs.
+        if let Some(latest) = results.context.node.get_latest(false).await?
+            && (estimate.epoch < latest.epoch
+                || estimate.epoch == latest.epoch && estimate.iteration.is_some())
+        {
+            let page = ResultPageParameters::default();
+            estimate.values = results.get_values(&latest, path, &page).await?.values;
+            reservation.charge_json(measure_values(&estimate.values))?;
+            (estimate.epoch, estimate.iteration) = (latest.epoch, None);
+        }
+        Ok(Json(estimate))
+    };
+    budget
+        .build_reply(DEFAULT_LIMIT * BYTES_PER_ROW, read_estimate)
+        .await
 }

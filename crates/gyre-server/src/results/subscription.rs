@@ -12,9 +12,10 @@ use gyre_model::Epoch;
 use gyre_service::control::EncodedSummary;
 use tokio::time::Instant;
 
-use super::queries::KeyPath;
+use super::queries::{KeyPath, measure_values};
 use super::{JobApi, append_field, format_json};
-use crate::history::ReplayPolicy;
+use crate::connection::{BYTES_PER_ROW, Reservation};
+use crate::history::SequentialReader;
 use crate::job::{pause_after_sample, sample_rows};
 use crate::page_limit::DEFAULT_LIMIT;
 use crate::social::SocialSubscription;
@@ -27,6 +28,7 @@ pub(crate) struct SubscriptionEncoder {
     results: Arc<JobApi>,
     social: Option<SocialSubscription>,
     keys: Vec<KeyPath>,
+    reader: SequentialReader,
 }
 
 impl SubscriptionEncoder {
@@ -53,6 +55,7 @@ impl SubscriptionEncoder {
             )));
         }
         Ok(Self {
+            reader: SequentialReader::new(Arc::clone(&results.context.history)),
             results,
             social,
             keys,
@@ -60,17 +63,21 @@ impl SubscriptionEncoder {
     }
 
     /// Returns the data of the `complete` event for `summary`.
-    pub async fn render_complete(&self, summary: &EncodedSummary) -> Result<String, ApiError> {
-        let social = (self.social.as_ref()).map(|social| social.create_complete_event(summary));
+    pub async fn render_complete(
+        &self,
+        summary: &EncodedSummary,
+        reservation: &Reservation,
+    ) -> Result<String, ApiError> {
+        let social = (self.social.as_ref())
+            .map(|social| social.create_complete_event(summary, &self.reader, reservation));
         let social_event = OptionFuture::from(social).await.transpose()?;
         let json = self.results.extend_summary(summary, social_event)?;
+        reservation.charge_json(json.len())?;
         if self.keys.is_empty() {
             return Ok(json);
         }
-        let (epoch, history) = (summary.epoch, &self.results.context.history);
-        let source = history
-            .select_sequential_source(epoch, ReplayPolicy::Start)
-            .await?;
+        let epoch = summary.epoch;
+        let source = &self.reader.select_source(epoch).await?;
         let page = PageRequest {
             after: None,
             limit: DEFAULT_LIMIT,
@@ -80,7 +87,11 @@ impl SubscriptionEncoder {
         for KeyPath { name, key } in &self.keys {
             // Another version of the job may lack the result.
             let result = results.iter().find(|it| it.name() == name);
-            lookups.extend(result.map(|it| it.get_values(&source, epoch, key, page)));
+            lookups.extend(result.map(|result| async move {
+                let values = result.get_values(source, epoch, key, page).await?;
+                reservation.charge_json(measure_values(&values.values))?;
+                Ok::<_, ApiError>(values)
+            }));
         }
         Ok(append_field(&json, "keys", &try_join_all(lookups).await?))
     }
@@ -108,7 +119,8 @@ impl SubscriptionEncoder {
                 let Some(lookups) = lookups.await else {
                     continue;
                 };
-                row_count = lookups.iter().flatten().map(|estimate| estimate.values.len()).sum();
+                let byte_counts = lookups.iter().flatten().map(|estimate| measure_values(&estimate.values));
+                row_count = 4 * byte_counts.sum::<usize>() / BYTES_PER_ROW;
                 for (lookup, previous_event) in lookups.into_iter().zip(&mut previous_events) {
                     // An estimate may be skipped, so a failed look-up sends nothing.
                     let Some(estimate) = lookup.ok().filter(|estimate| estimate.iteration.is_some()) else {

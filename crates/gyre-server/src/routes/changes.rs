@@ -48,7 +48,10 @@ pub(super) async fn list_changes(
         .unwrap_or(Ok(None))?
     {
         Some(lines) => stream::iter([Ok(lines.into())]).boxed(),
-        None => (feed.open_lines(&summary, selection, ReplayPolicy::Start)).await?,
+        None => {
+            let memory = budget.get_download_memory();
+            (feed.open_lines(&summary, selection, ReplayPolicy::Start, memory)).await?
+        }
     };
     let lines = lines.chain(stream::iter([Ok(format!("{END_OF_CHANGES}\n").into())]));
     let body = stream_chunks(JSON_LINES_CONTENT_TYPE, lines.boxed(), permit, budget).await?;

@@ -14,8 +14,9 @@ use utoipa::IntoParams;
 
 use super::Server;
 use super::producer_fences::read_fences;
-use crate::connection::ClientSocket;
+use crate::connection::{ClientSocket, Reservation};
 use crate::extract::{Path, Query};
+use crate::limited_work::run_within_limit;
 use crate::{ApiError, ReplyBudget};
 
 fn convert_status(status: ProducerStatus) -> ProducerReply {
@@ -108,12 +109,24 @@ pub(super) async fn list_producers(
     Query(parameters): Query<ListParameters>,
     budget: ReplyBudget,
 ) -> Result<Json<ProducerList>, ApiError> {
-    let _permit = budget.reserve_rows(PRODUCER_PAGE_LENGTH).await?;
     let range = ProducerRange {
         prefix: parameters.prefix.unwrap_or_default(),
         after: parameters.after.unwrap_or_default(),
     };
-    let page = (server.node.list_producers(range).await).map_err(ApiError::from_log_read)?;
+    let read_page = |reservation: Reservation| {
+        let (node, range) = (server.node.clone(), range.clone());
+        let listing =
+            async move { (node.list_producers(range).await).map_err(ApiError::from_log_read) };
+        let page = run_within_limit(budget.get_log_read_limit(), "pages of the log", listing);
+        async move {
+            let page = page.await?;
+            let lengths = (page.iter())
+                .map(|(name, it)| name.len() + it.cursor.as_ref().map_or(0, String::len));
+            reservation.charge_json(lengths.sum())?;
+            Ok(page)
+        }
+    };
+    let page = budget.build_reply(0, read_page).await?;
     let next_after = page.keys().nth(PRODUCER_PAGE_LENGTH - 1).cloned();
     let producers = page.into_iter().map(|(name, status)| NamedProducer {
         name,

@@ -231,13 +231,15 @@ impl Subscriber {
         let summary = &self.pending_summaries.as_slice()[0];
         assert_eq!(summary.epoch, epoch, "summaries must be consecutive");
         let estimated_bytes = estimate_render_bytes(summary).max(self.row_bytes);
-        let _permit = self.budget.reserve_bytes(estimated_bytes).await?;
-        let mut data = self.subscription.render_complete(summary).await?;
-        if let Some((feed, selection)) = &self.changes {
-            let field = feed.get_event_field(epoch, selection).await?;
-            assert_eq!(data.pop(), Some('}'), "data must be a JSON object");
-            data.extend([",", &field, "}"]);
-        }
+        let (subscription, changes) = (&self.subscription, &self.changes);
+        let build_data = |reservation| async move {
+            let mut data = subscription.render_complete(summary, &reservation).await?;
+            if let Some((feed, selection)) = changes {
+                (feed.extend_event(&mut data, epoch, selection, &reservation)).await?;
+            }
+            Ok(data)
+        };
+        let data = self.budget.build_reply(estimated_bytes, build_data).await?;
         self.row_bytes = 2 * data.len();
         self.read_ahead_count =
             MAX_READ_AHEAD_COUNT.min(READ_AHEAD_BYTES / summary.payload.len().max(1));

@@ -1,6 +1,7 @@
 //! Summaries by epoch, by time and in series.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::State;
@@ -24,6 +25,9 @@ const MAX_SERIES_LENGTH: usize = 4 * MAX_SUMMARIES_PER_REPLY;
 
 /// A series ends with the summary that takes its JSON to this length.
 const MAX_SERIES_BYTES: usize = 8 << 20;
+
+/// The time after which a series with a `step` ends, since each of its summaries can take a search.
+const MAX_SEARCH_DURATION: Duration = Duration::from_secs(5);
 
 /// Get the summary of a complete epoch.
 #[utoipa::path(
@@ -118,7 +122,7 @@ pub(super) async fn find_summaries(
         .reserve_bytes(estimated_bytes.min(2 * MAX_SERIES_BYTES))
         .await?;
     let page_span = step.saturating_mul((MAX_SERIES_BYTES / summary_bytes) as u64);
-    let mut series_bytes = 0;
+    let (mut series_bytes, start_time) = (0, Instant::now());
     'pages: while let (Some(from), Some(to)) = (series.next_from, to)
         && series.summaries.len() < MAX_SERIES_LENGTH
     {
@@ -131,6 +135,9 @@ pub(super) async fn find_summaries(
             if series_bytes >= MAX_SERIES_BYTES {
                 break 'pages;
             }
+        }
+        if step > 1 && start_time.elapsed() >= MAX_SEARCH_DURATION {
+            break;
         }
     }
     Ok(Json(series).into_response())

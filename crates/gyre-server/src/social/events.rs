@@ -12,11 +12,11 @@ use gyre_service::input::SavedBatch;
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
-use super::account_events::search_log;
+use super::account_events::AccountSearch;
 use super::{SocialApi, decode_batch};
 use crate::download::{append_end_line, format_json_lines, reserve_download, stream_chunks};
 use crate::extract::Query;
-use crate::log_scan::{LogScan, resolve_epochs};
+use crate::log_scan::{LogScan, PageSource, resolve_epochs};
 use crate::{ApiError, ReplyBudget};
 
 /// The number of saved events that are converted to JSON in one step.
@@ -80,8 +80,17 @@ pub(super) async fn read_events(
     }
     let node = &social.context.node;
     let epochs = resolve_epochs(&social.context, from_epoch, to_epoch, allow_stale).await?;
+    let partition_count = node.cluster().partition_count();
+    let permit = reserve_download(&social.context.download_limit, partition_count)?;
     if let Some(account) = account {
-        let chunks = search_log(node.clone(), epochs, account).map_ok(|(partition, matches)| {
+        // The first match can take long, so the header does not wait for it.
+        let search = AccountSearch {
+            node: node.clone(),
+            account,
+        };
+        let scan = LogScan::open(search, partition_count, epochs, budget.clone());
+        let batches = stream::once(scan).map_ok(stream_batches).try_flatten();
+        let chunks = batches.map_ok(|(partition, matches)| {
             format_events(
                 matches.epoch,
                 partition,
@@ -89,7 +98,6 @@ pub(super) async fn read_events(
                 matches.payload,
             )
         });
-        let permit = reserve_download(&social.context.download_limit, 0)?;
         return stream_chunks(
             JSON_LINES_CONTENT_TYPE,
             append_end_line(chunks.try_flatten().boxed(), end_line),
@@ -98,13 +106,8 @@ pub(super) async fn read_events(
         )
         .await;
     }
-    let partition_count = node.cluster().partition_count();
-    let permit = reserve_download(&social.context.download_limit, partition_count)?;
-    let partitions = (0..partition_count).collect();
-    let scan = LogScan::open(node.clone(), partitions, epochs).await?;
-    let batches = stream::try_unfold(scan, |mut scan| async {
-        Ok::<_, ApiError>(scan.read_batch().await?.map(|batch| (batch, scan)))
-    });
+    let scan = LogScan::open(node.clone(), partition_count, epochs, budget.clone()).await?;
+    let batches = stream_batches(scan);
     match format {
         EventFormat::Json => {
             let chunks = batches.map_ok(|(partition, batch)| {
@@ -130,6 +133,14 @@ pub(super) async fn read_events(
             .await
         }
     }
+}
+
+fn stream_batches<Source: PageSource>(
+    scan: LogScan<Source>,
+) -> impl Stream<Item = Result<(usize, Source::Batch), ApiError>> {
+    stream::try_unfold(scan, |mut scan| async {
+        Ok(scan.read_batch().await?.map(|batch| (batch, scan)))
+    })
 }
 
 fn frame_batch(partition: usize, batch: &SavedBatch) -> Vec<u8> {

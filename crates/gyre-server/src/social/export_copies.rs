@@ -43,14 +43,26 @@ pub(super) async fn start_copy(
         epoch,
         get_latest_epoch: move || complete_epoch.borrow().unwrap_or(0).max(epoch),
     };
-    copy.reserve_copy(content).await.map_err(describe_error)?;
-
     let (stop_sender, stop_receiver) = oneshot::channel();
-    let (lease_sender, lease_receiver) = oneshot::channel::<ExportLease>();
-    let (task_copy, epochs) = (copy.clone(), context.epochs.clone());
+    let (task_copy, node, epochs) = (copy.clone(), context.node.clone(), context.epochs.clone());
+    let (start_sender, start_receiver) = oneshot::channel();
+    // The task creates the copy, so that it also deletes it if this future is dropped meanwhile.
     tokio::spawn(async move {
+        if let Err(error) = task_copy.reserve_copy(content).await {
+            return drop(start_sender.send(Err(describe_error(error))));
+        }
+        let start = async {
+            let lease = ExportLease::acquire(&node, duration, retention_time).await?;
+            task_copy
+                .create_copy(content)
+                .await
+                .map_err(describe_error)?;
+            Ok(lease)
+        };
+        let lease = start.await;
+        _ = start_sender.send(lease.as_ref().map(drop).map_err(ApiError::clone));
         let fill = async {
-            let Ok(_lease) = lease_receiver.await else {
+            let Ok(_lease) = lease else {
                 return;
             };
             let start_time = Instant::now();
@@ -73,13 +85,12 @@ pub(super) async fn start_copy(
             }
         };
         tokio::select! {
+            biased;
             _ = stop_receiver => task_copy.delete_copy().await,
             _ = futures::future::join(fill, renew) => {}
         }
     });
-    let lease = ExportLease::acquire(&context.node, duration, retention_time).await?;
-    copy.create_copy(content).await.map_err(describe_error)?;
-    _ = lease_sender.send(lease);
+    (start_receiver.await).map_err(|error| ApiError::new(ErrorCode::Internal, error))??;
     Ok((copy, CopyGuard(stop_sender)))
 }
 

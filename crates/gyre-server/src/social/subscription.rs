@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use axum::extract::Query;
 use axum::http::Uri;
-use futures::StreamExt;
 use futures::future::{try_join, try_join_all};
 use futures::stream::BoxStream;
+use futures::{StreamExt, TryFutureExt};
 use gyre_model::api::{CompleteEvent, ProvisionalEvent, ProvisionalReply};
 use gyre_model::text_format::parse_account_id;
 use gyre_model::{AccountId, Epoch};
@@ -14,7 +14,8 @@ use gyre_service::control::EncodedSummary;
 
 use super::provisional::remove_complete_epochs;
 use super::{SocialApi, decode_summary};
-use crate::history::ReplayPolicy;
+use crate::connection::Reservation;
+use crate::history::SequentialReader;
 use crate::job::sample_rows;
 use crate::{ApiError, ReplyBudget};
 
@@ -42,6 +43,8 @@ impl SocialSubscription {
     pub async fn create_complete_event(
         &self,
         summary: &EncodedSummary,
+        sequential_reader: &SequentialReader,
+        reservation: &Reservation,
     ) -> Result<CompleteEvent, ApiError> {
         let mut event = CompleteEvent {
             summary: decode_summary(summary)?,
@@ -50,16 +53,19 @@ impl SocialSubscription {
             changes: None,
         };
         if !self.accounts.is_empty() || !self.communities.is_empty() {
-            let (epoch, history) = (summary.epoch, &self.social.context.history);
-            let reader = gyre_social::Reader::new(
-                history
-                    .select_sequential_source(epoch, ReplayPolicy::Start)
-                    .await?,
-            );
+            let epoch = summary.epoch;
+            let reader = &gyre_social::Reader::new(sequential_reader.select_source(epoch).await?);
             let total_rank_units = event.summary.content.total_rank_units;
-            let get_community = |&member| reader.get_community(epoch, member);
+            let get_community = |&member| async move {
+                let community = reader.get_community(epoch, member).await?;
+                reservation
+                    .charge_bytes(community.trending.iter().map(|it| it.topic.len()).sum())?;
+                Ok::<_, ApiError>(community)
+            };
             (event.accounts, event.communities) = try_join(
-                reader.get_accounts(epoch, &self.accounts, total_rank_units),
+                reader
+                    .get_accounts(epoch, &self.accounts, total_rank_units)
+                    .err_into(),
                 try_join_all(self.communities.iter().map(get_community)),
             )
             .await?;

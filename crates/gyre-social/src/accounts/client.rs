@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use futures::future::try_join_all;
 use gyre_dataflow::{Epoch, QueryError, QueryTransport};
 use gyre_model::api::{Provisional, ProvisionalAccountValue, ProvisionalResult};
 use gyre_model::{AccountId, RankRow};
@@ -79,14 +80,28 @@ pub async fn list_neighbors(
     })
 }
 
+/// Returns the seeds in ascending order, or if `is_isolated_only` those without edges.
 pub async fn list_seeds(
     transport: &impl QueryTransport,
     epoch: Epoch,
+    is_isolated_only: bool,
 ) -> Result<Vec<AccountId>, QueryError> {
+    let list_local_seeds = |worker| async move {
+        let (mut seeds, mut next_index) = (Vec::new(), Some(0));
+        while let Some(start_index) = next_index {
+            let request = Request::ListSeeds {
+                start_index,
+                is_isolated_only,
+            };
+            let page: Chunk<AccountId, u32> =
+                query_worker(transport, worker, Some(epoch), &request).await?;
+            seeds.extend(page.0);
+            next_index = page.1;
+        }
+        Ok::<_, QueryError>(seeds)
+    };
     let workers = 0..transport.partitioner().worker_count();
-    let lists: Vec<Vec<AccountId>> =
-        query_workers(transport, workers, Some(epoch), &Request::ListSeeds).await?;
-    let mut seeds = lists.concat();
+    let mut seeds = try_join_all(workers.map(list_local_seeds)).await?.concat();
     seeds.sort_unstable();
     Ok(seeds)
 }

@@ -1,6 +1,7 @@
 //! One worker's answers.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use gyre_dataflow::codec::{decode, encode};
@@ -17,6 +18,9 @@ use crate::remote::{MAX_LOOKUP_COUNT, classify_lookups};
 const EXPORT_INDEX_COUNT: usize = 4096;
 /// The number of edges in one export reply at most.
 const EXPORT_EDGE_COUNT: usize = 1 << 16;
+
+/// The number of segments of the rank history that one request decodes at most.
+const MAX_DECODED_SEGMENT_COUNT: usize = 1 << 14;
 
 /// Answers queries from one worker's graph store, ranks and communities.
 #[derive(Clone)]
@@ -58,9 +62,20 @@ impl QueryHandler for AccountHandler {
         Ok(match decode(request)? {
             Request::GetValues(accounts) => {
                 let epoch = get_epoch()?;
-                let get = |account| get_values(graph, ranks, &self.communities, account, epoch);
-                let count = MAX_LOOKUP_COUNT.div_ceil(count_value_lookups(ranks, epoch));
-                encode(&Vec::from_iter(accounts.into_iter().take(count).map(get)))
+                let mut count = accounts.len().min(MAX_LOOKUP_COUNT / 2);
+                while count > 1
+                    && ranks.count_decoded_segments(epoch, count) > MAX_DECODED_SEGMENT_COUNT
+                {
+                    count /= 2;
+                }
+                let accounts = &accounts[..count];
+                encode(&get_values(
+                    graph,
+                    ranks,
+                    &self.communities,
+                    accounts,
+                    epoch,
+                ))
             }
             Request::GetIds(vertices) | Request::ExportIds(vertices) => {
                 let get = |vertex| graph.account_id(graph.space().index(vertex));
@@ -76,13 +91,15 @@ impl QueryHandler for AccountHandler {
                 let list = |index| list_neighbors(graph, direction, index, epoch, start, limit);
                 encode(&graph.find_index(account).map(list).unwrap_or_default())
             }
-            Request::ListSeeds => {
-                let seeds = graph.seeds(get_epoch()?).into_iter();
-                encode(
-                    &seeds
-                        .map(|index| graph.account_id(index))
-                        .collect::<Vec<_>>(),
-                )
+            Request::ListSeeds {
+                start_index,
+                is_isolated_only,
+            } => {
+                let epoch = get_epoch()?;
+                let (mut seeds, next_index) = graph.list_seed_page(epoch, start_index);
+                seeds.retain(|&index| !(is_isolated_only && graph.has_edges(index, epoch)));
+                let ids = Vec::from_iter(seeds.into_iter().map(|index| graph.account_id(index)));
+                encode(&(ids, next_index))
             }
             Request::ExportAccounts { start_index } => encode(&export_accounts(
                 graph,
@@ -104,21 +121,23 @@ fn get_values(
     graph: &Graph,
     ranks: &RankResults,
     communities: &CommunityIndex,
-    account: AccountId,
+    accounts: &[AccountId],
     epoch: Epoch,
-) -> AccountValues {
-    let index = graph.find_index(account);
-    let mut rank_units = 0;
-    if let Some(index) = index {
-        ranks.read_ranks(epoch, index, std::slice::from_mut(&mut rank_units));
-    }
-    let get_degree = |direction| index.map_or(0, |index| graph.degree(direction, index, epoch));
-    AccountValues {
-        community: communities.find_community(account, epoch),
-        rank_units,
-        in_degree: get_degree(Direction::In),
-        out_degree: get_degree(Direction::Out),
-    }
+) -> Vec<AccountValues> {
+    let indexes = Vec::from_iter(accounts.iter().map(|&account| graph.find_index(account)));
+    let sorted_indexes = BTreeSet::from_iter(indexes.iter().flatten().copied());
+    let ranks = ranks.look_up_ranks(epoch, sorted_indexes.into_iter());
+    let get_rank = |index| ranks[ranks.partition_point(|rank| rank.0 < index)].1;
+    let describe_account = |(&account, index): (_, Option<u32>)| {
+        let get_degree = |direction| index.map_or(0, |index| graph.degree(direction, index, epoch));
+        AccountValues {
+            community: communities.find_community(account, epoch),
+            rank_units: index.map_or(0, get_rank),
+            in_degree: get_degree(Direction::In),
+            out_degree: get_degree(Direction::Out),
+        }
+    };
+    accounts.iter().zip(indexes).map(describe_account).collect()
 }
 
 fn list_neighbors(

@@ -56,8 +56,11 @@ enum Request {
         start: Vertex,
         limit: usize,
     },
-    /// Replies with the ids of the local seeds.
-    ListSeeds,
+    /// Replies with a [`Chunk`] of the ids of the local seeds, or of those without edges.
+    ListSeeds {
+        start_index: u32,
+        is_isolated_only: bool,
+    },
     /// Replies with a [`Chunk`] of the accounts that have an edge or a rank.
     ExportAccounts { start_index: u32 },
     /// Replies with a [`Chunk`] of the source id and some targets of accounts.

@@ -1,7 +1,6 @@
 //! One worker's answers. All results share one request, because a packet costs more than a small page.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use gyre_dataflow::codec::{decode, encode};
@@ -22,7 +21,7 @@ pub(super) enum Request {
     /// Replies with the size at the previous epoch of each community, whose name must be local.
     GetPreviousSizes(Vec<AccountId>),
     /// Replies with [`CommunityIndex::search_accounts`].
-    SearchAccounts(BTreeSet<Transition>, usize),
+    SearchAccounts(Vec<Transition>, u64),
 }
 
 /// The position in each result's changes, or `None` if no more of them are needed.
@@ -54,6 +53,8 @@ impl Cursor {
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct ChangePage {
     pub moves: Vec<AccountMove>,
+    /// An upper bound on the moves of all pages.
+    pub max_move_count: usize,
     /// Only the first page has them.
     pub renamed_clusters: Vec<(Transition, u64)>,
     /// Some local communities whose size changed. Only the first page has them.
@@ -102,6 +103,10 @@ impl ChangeHandler {
         }
         if let Some(start) = cursor.moves {
             (page.moves, page.next.moves) = self.communities.list_moves(epoch, start);
+            page.max_move_count = match page.next.moves {
+                None if start == 0 => page.moves.len(),
+                _ => self.communities.get_max_move_count(epoch),
+            };
         }
         if let Some(start_index) = cursor.ranks {
             let (graph, ranks) = (self.graph.borrow(), self.ranks.borrow());

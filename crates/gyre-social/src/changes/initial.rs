@@ -1,7 +1,5 @@
 //! The changes that lead from empty results to those of an epoch.
 
-use std::collections::BTreeSet;
-
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use gyre_dataflow::{Epoch, QueryError, QueryTransport};
 use gyre_model::AccountId;
@@ -19,11 +17,7 @@ pub fn stream_initial_changes<T: QueryTransport + Clone>(
 ) -> impl Stream<Item = Result<Vec<Change>, QueryError>> + use<T> {
     let (reader, cursor) = (Reader::new(transport), Cursor::new(selection));
     let open_export = async move {
-        let seeds = reader.list_seeds(epoch).await?;
-        let seeds = reader.get_accounts(epoch, &seeds, 0).await?;
-        let isolated_seeds = (seeds.iter())
-            .filter_map(|seed| (seed.community_size == 1).then_some(seed.account))
-            .collect();
+        let isolated_seeds = reader.list_isolated_seeds(epoch).await?;
         let describe = move |lines| describe_lines(lines, cursor, &isolated_seeds);
         Ok::<_, QueryError>(reader.export_results(epoch).map_ok(describe))
     };
@@ -31,11 +25,11 @@ pub fn stream_initial_changes<T: QueryTransport + Clone>(
     stream::once(open_export).take(export_count).try_flatten()
 }
 
-/// `isolated_seeds` are the exported accounts without edges.
+/// `isolated_seeds` are the exported accounts without edges, in ascending order.
 fn describe_lines(
     lines: Vec<ExportLine>,
     cursor: Cursor,
-    isolated_seeds: &BTreeSet<AccountId>,
+    isolated_seeds: &[AccountId],
 ) -> Vec<Change> {
     let mut rows = Vec::new();
     for line in lines {
@@ -45,7 +39,7 @@ fn describe_lines(
                 community,
                 rank_units,
             } => {
-                if cursor.moves.is_some() && !isolated_seeds.contains(&account) {
+                if cursor.moves.is_some() && isolated_seeds.binary_search(&account).is_err() {
                     rows.push(Change::Added { account });
                     rows.extend((community != account).then_some(Change::Membership {
                         account,

@@ -5,7 +5,8 @@ mod handler;
 mod initial;
 mod renames;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -18,7 +19,7 @@ use self::handler::{ChangePage, Cursor, Request};
 pub use self::initial::stream_initial_changes;
 use self::renames::Renames;
 use crate::accounts::Chunk;
-use crate::communities::Transition;
+use crate::communities::{MAX_SEARCHED_TRANSITION_COUNT, Transition};
 use crate::job::{Part, PartTransport};
 use crate::remote::{query_keys, query_worker};
 
@@ -28,18 +29,27 @@ const PAGE_CONCURRENCY: usize = 64;
 /// The number of moves in one chunk of rows.
 const MOVES_PER_CHUNK: usize = 4096;
 
+/// The memory that a move, and a previous community with its transitions, are assumed to take.
+const BYTES_PER_MOVE: usize = 128;
+
 /// Streams the rows that turn the `selection` of the epoch before `epoch` into that of `epoch`, apart
 /// from [`Change::Rescale`]. A chunk may be empty.
 ///
 /// A typical epoch takes one request per worker, and a second if a community splits. The accounts that change their community
 /// individually are held in memory, because they determine the renames, which come first.
-pub fn stream_changes<'a, T: QueryTransport>(
+/// Before they are read, `reserve_bytes` is awaited with their size, and its result is dropped with them.
+pub fn stream_changes<'a, T: QueryTransport, Reserve, Reservation>(
     transport: &'a T,
     epoch: Epoch,
     selection: &ChangeSelection,
-) -> impl Stream<Item = Result<Vec<Change>, QueryError>> + use<'a, T> {
+    reserve_bytes: Reserve,
+) -> impl Stream<Item = Result<Vec<Change>, QueryError>> + use<'a, T, Reserve, Reservation>
+where
+    Reserve: FnOnce(usize) -> Reservation,
+    Reservation: Future,
+{
     let (feed, cursor) = (Feed { transport, epoch }, Cursor::new(selection));
-    let streams = stream::once(feed.open_stream(cursor));
+    let streams = stream::once(feed.open_stream(cursor, reserve_bytes));
     streams
         .take(usize::from(!cursor.is_finished()))
         .try_flatten()
@@ -66,12 +76,16 @@ impl<'a, T: QueryTransport> Feed<'a, T> {
         }
     }
 
-    async fn open_stream(
+    async fn open_stream<Reservation: Future>(
         self,
         cursor: Cursor,
+        reserve_bytes: impl FnOnce(usize) -> Reservation,
     ) -> Result<impl Stream<Item = Result<Vec<Change>, QueryError>>, QueryError> {
         let workers = 0..self.transport.partitioner().worker_count();
-        let pages = workers.clone().map(|it| self.read_all_moves(it, cursor));
+        let pages = try_join_all(workers.clone().map(|it| self.read_page(it, cursor))).await?;
+        let move_count: usize = pages.iter().map(|page| page.max_move_count).sum();
+        let reservation = reserve_bytes(move_count * BYTES_PER_MOVE).await;
+        let pages = (workers.clone().zip(pages)).map(|(it, page)| self.read_all_moves(it, page));
         let mut pages = try_join_all(pages).await?;
         let moves: Vec<_> = (pages.iter_mut())
             .flat_map(|page| std::mem::take(&mut page.moves))
@@ -83,9 +97,9 @@ impl<'a, T: QueryTransport> Feed<'a, T> {
         let renames = Renames::new(counts, &sizes);
 
         let rename_rows = renames.list_rows();
-        let transitions = renames.searched_transitions().clone();
+        let transitions: Arc<[_]> = renames.searched_transitions().iter().copied().collect();
         let searches = stream::iter(workers).flat_map_unordered(PAGE_CONCURRENCY, move |worker| {
-            Box::pin(self.search_accounts(worker, transitions.clone()))
+            Box::pin(self.search_accounts(worker, Arc::clone(&transitions)))
         });
         let move_rows = (stream::iter(moves).chunks(MOVES_PER_CHUNK))
             .map(move |moves| Ok(renames.describe_moves(&moves)));
@@ -94,7 +108,10 @@ impl<'a, T: QueryTransport> Feed<'a, T> {
                 Box::pin(self.continue_pages(worker, page))
             });
         let rows = stream::iter([Ok(rename_rows)]).chain(move_rows);
-        Ok(rows.chain(stream::select(searches, other_rows)))
+        let searches = searches.inspect(move |_| _ = &reservation);
+        // Unlike `chain`, `flatten` drops each stream, and its memory, as soon as it has ended.
+        let rows = stream::iter([rows.chain(searches)]).flatten();
+        Ok(rows.chain(other_rows))
     }
 
     async fn read_page(self, worker: usize, cursor: Cursor) -> Result<ChangePage, QueryError> {
@@ -102,9 +119,12 @@ impl<'a, T: QueryTransport> Feed<'a, T> {
         query_worker(&self.route(), worker, Some(self.epoch), &request).await
     }
 
-    /// Returns the first page of `worker`, with the moves of all its pages.
-    async fn read_all_moves(self, worker: usize, cursor: Cursor) -> Result<ChangePage, QueryError> {
-        let mut page = self.read_page(worker, cursor).await?;
+    /// Adds the moves of all later pages of `worker` to its first `page`.
+    async fn read_all_moves(
+        self,
+        worker: usize,
+        mut page: ChangePage,
+    ) -> Result<ChangePage, QueryError> {
         while page.next.moves.is_some() {
             let cursor = Cursor {
                 moves: page.next.moves,
@@ -154,22 +174,23 @@ impl<'a, T: QueryTransport> Feed<'a, T> {
     fn search_accounts(
         self,
         worker: usize,
-        transitions: BTreeSet<Transition>,
+        transitions: Arc<[Transition]>,
     ) -> impl Stream<Item = Result<Vec<Change>, QueryError>> {
-        let first_start = (!transitions.is_empty()).then_some(0);
-        let read_page = move |start: Option<usize>| {
-            let request = start.map(|start| Request::SearchAccounts(transitions.clone(), start));
+        let read_page = move |(chunk_index, start): (usize, u64)| {
+            let chunk = (transitions.chunks(MAX_SEARCHED_TRANSITION_COUNT)).nth(chunk_index);
+            let request = chunk.map(|chunk| Request::SearchAccounts(chunk.to_vec(), start));
             async move {
                 let Some(request) = request else {
                     return Ok(None);
                 };
-                let (accounts, next_start): Chunk<(AccountId, Transition), usize> =
+                let (accounts, next_start): Chunk<(AccountId, Transition), u64> =
                     query_worker(&self.route(), worker, Some(self.epoch), &request).await?;
+                let next_page = next_start.map_or((chunk_index + 1, 0), |it| (chunk_index, it));
                 let rows = (accounts.into_iter())
                     .map(|(account, transition)| renames::describe_membership(account, transition));
-                Ok(Some((rows.collect(), next_start)))
+                Ok(Some((rows.collect(), next_page)))
             }
         };
-        stream::try_unfold(first_start, read_page)
+        stream::try_unfold((0, 0), read_page)
     }
 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gyre_model::AccountId;
 use gyre_model::api::Change;
+use itertools::Itertools;
 
 use crate::communities::{AccountMove, Transition};
 
@@ -17,19 +18,18 @@ struct AccountCounts {
     unlisted: i64,
 }
 
-/// By previous and current name. The unlisted count of a name that stays lacks the community's size.
+/// The unlisted count of a name that stays lacks the community's size.
 #[derive(Default)]
-pub(super) struct TransitionCounts(BTreeMap<AccountId, BTreeMap<AccountId, AccountCounts>>);
+pub(super) struct TransitionCounts(BTreeMap<Transition, AccountCounts>);
 
 impl TransitionCounts {
     fn get_mut(&mut self, previous: AccountId, current: AccountId) -> &mut AccountCounts {
-        let counts = self.0.entry(previous).or_default();
-        counts.entry(current).or_default()
+        self.0.entry(Transition { previous, current }).or_default()
     }
 
     /// Returns the previous communities of which a member may have another name now.
     pub fn list_communities(&self) -> Vec<AccountId> {
-        self.0.keys().copied().collect()
+        self.0.keys().map(|it| it.previous).dedup().collect()
     }
 }
 
@@ -61,7 +61,9 @@ impl Renames {
     /// `sizes` has the previous size of each of [`TransitionCounts::list_communities`].
     pub fn new(counts: TransitionCounts, sizes: &[u64]) -> Self {
         let mut renames = Self::default();
-        for ((previous, mut counts), &size) in counts.0.into_iter().zip(sizes) {
+        let communities = counts.0.into_iter().chunk_by(|(it, _)| it.previous);
+        for ((previous, counts), &size) in communities.into_iter().zip(sizes) {
+            let mut counts = BTreeMap::from_iter(counts.map(|(it, count)| (it.current, count)));
             counts.entry(previous).or_default().unlisted += size as i64;
             let (&new_name, _) = (counts.iter())
                 .max_by_key(|&(&name, count)| (count.listed + count.unlisted, Reverse(name)))

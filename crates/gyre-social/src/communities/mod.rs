@@ -38,7 +38,9 @@ pub use self::query::{
     LocalCommunity, add_sizes, get_communities, get_provisional, get_provisional_account,
     list_communities, list_members,
 };
-pub(crate) use self::results::{AccountMove, DEFAULT_GROUP, Transition};
+pub(crate) use self::results::{
+    AccountMove, DEFAULT_GROUP, MAX_SEARCHED_TRANSITION_COUNT, Transition,
+};
 pub use self::results::{CommunityIndex, CommunitySummary};
 use crate::graph::GraphOutput;
 

@@ -12,6 +12,9 @@ use super::{Direction, GraphChanges, ListChange, Vertex, VertexSpace};
 use crate::export_copy::CopyTable;
 use crate::state::append_toggled;
 
+/// The most seeds or local indexes that one page of seeds visits.
+const SEED_PAGE_LENGTH: usize = 1 << 16;
+
 /// The accounts of one worker, with their neighbors in both directions, and its seeds.
 ///
 /// The store holds the newest version of each list and the changes of recent epochs. A read as of
@@ -171,10 +174,39 @@ impl Graph {
 
     /// Returns the local indexes of the seeds at the end of `epoch`.
     pub fn seeds(&self, epoch: Epoch) -> BTreeSet<u32> {
-        let mut seeds: BTreeSet<u32> = self.seeds.iter().map(|(&index, ())| index).collect();
+        let seeds = self.seeds.iter().map(|(&index, ())| index).collect();
+        self.undo_seed_changes(seeds, epoch, 0..u32::MAX)
+    }
+
+    /// Returns some of [`Self::seeds`] from `start_index` on, and the `start_index` of the next page.
+    pub fn list_seed_page(&self, epoch: Epoch, start_index: u32) -> (BTreeSet<u32>, Option<u32>) {
+        let removals = (self.history.iterate_after(epoch)).map(|it| it.removed_seeds.len());
+        if self.seeds.len() + removals.sum::<usize>() <= SEED_PAGE_LENGTH {
+            return (self.seeds(epoch).split_off(&start_index), None);
+        }
+        let end_index = (start_index as usize + SEED_PAGE_LENGTH).min(self.index_count()) as u32;
+        let indexes = start_index..end_index;
+        let seeds = (indexes.clone()).filter(|index| self.seeds.get(index).is_some());
+        (
+            self.undo_seed_changes(seeds.collect(), epoch, indexes),
+            ((end_index as usize) < self.index_count()).then_some(end_index),
+        )
+    }
+
+    /// Converts `seeds`, the newest seeds among `indexes`, to those at the end of `epoch`.
+    fn undo_seed_changes(
+        &self,
+        mut seeds: BTreeSet<u32>,
+        epoch: Epoch,
+        indexes: std::ops::Range<u32>,
+    ) -> BTreeSet<u32> {
         for changes in self.history.iterate_after(epoch).rev() {
-            seeds.extend(&changes.removed_seeds);
-            for index in &changes.added_seeds {
+            let [removed, added] = [&changes.removed_seeds, &changes.added_seeds].map(|list| {
+                let find_position = |bound| list.partition_point(|&index| index < bound);
+                &list[find_position(indexes.start)..find_position(indexes.end)]
+            });
+            seeds.extend(removed);
+            for index in added {
                 seeds.remove(index);
             }
         }

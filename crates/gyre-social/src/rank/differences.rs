@@ -36,12 +36,7 @@ impl RankResults {
             .filter(|change| change.difference.unsigned_abs() >= min_change)
             .take(MAX_LOOKUP_COUNT / (1 + self.history.iterate_after(epoch).count()))
             .collect();
-        let mut ranks: Vec<_> = (selected.iter())
-            .map(|change| (change.index, self.finished.get(change.index)))
-            .collect();
-        for later_changes in self.history.iterate_after(epoch) {
-            later_changes.undo_changes(&mut ranks);
-        }
+        let ranks = self.look_up_ranks(epoch, selected.iter().map(|change| change.index));
         let rows = (selected.iter().zip(ranks)).map(|(change, (index, units))| RankDifference {
             index,
             previous_units: units.wrapping_sub(change.difference as u64),

@@ -85,6 +85,10 @@ fn read_change(decoder: &mut Decoder, previous_index: u32) -> Result<Change, Dec
 }
 
 impl PackedChanges {
+    pub fn count_segments(&self) -> usize {
+        self.segments.len()
+    }
+
     /// Iterates over the changes from `start_index` on.
     pub fn iterate_from(&self, start_index: u32) -> impl Iterator<Item = Change> {
         let position = self

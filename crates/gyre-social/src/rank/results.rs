@@ -185,6 +185,26 @@ impl RankResults {
         self.history.iterate_after(epoch).count()
     }
 
+    /// Returns the most segments that [`Self::look_up_ranks`] decodes for `index_count` indexes.
+    pub fn count_decoded_segments(&self, epoch: Epoch, index_count: usize) -> usize {
+        let later_changes = self.history.iterate_after(epoch);
+        (later_changes.map(|changes| changes.count_segments().min(index_count))).sum()
+    }
+
+    /// Returns each of the local `indexes`, which must not descend, with its `rank_units` at the
+    /// retired `epoch`.
+    pub fn look_up_ranks(
+        &self,
+        epoch: Epoch,
+        indexes: impl Iterator<Item = u32>,
+    ) -> Vec<(u32, u64)> {
+        let mut ranks = Vec::from_iter(indexes.map(|index| (index, self.finished.get(index))));
+        for later_changes in self.history.iterate_after(epoch) {
+            later_changes.undo_changes(&mut ranks);
+        }
+        ranks
+    }
+
     /// Fills `ranks` with the `rank_units` at the retired `epoch` of consecutive local indexes
     /// from `start_index`.
     pub fn read_ranks(&self, epoch: Epoch, start_index: u32, ranks: &mut [u64]) {

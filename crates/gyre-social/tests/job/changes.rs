@@ -29,7 +29,7 @@ impl Fixture {
             (block_on(rows.try_concat()).unwrap(), expected)
         } else {
             let previous = &self.expected_results[&(epoch - 1)];
-            let rows = stream_changes(&self.cluster, epoch, &selection);
+            let rows = stream_changes(&self.cluster, epoch, &selection, std::future::ready);
             let expected = results.list_changes(previous, min_rank_change);
             (block_on(rows.try_concat()).unwrap(), expected)
         };
@@ -124,8 +124,16 @@ fn epoch_takes_one_request_per_worker_and_a_second_for_splits() {
     for (epoch, expected) in [(1, 4), (2, 8)] {
         fixture.assert_changes(epoch, 1);
         let transport = CountingTransport(&fixture.cluster, Cell::new(0));
-        block_on(stream_changes(&transport, epoch, &ChangeSelection::default()).try_concat())
-            .unwrap();
+        block_on(
+            stream_changes(
+                &transport,
+                epoch,
+                &ChangeSelection::default(),
+                std::future::ready,
+            )
+            .try_concat(),
+        )
+        .unwrap();
         assert_eq!(transport.1.get(), expected, "epoch {epoch}");
     }
 }

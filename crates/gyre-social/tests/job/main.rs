@@ -8,6 +8,7 @@ mod fixture;
 mod large_epochs;
 mod long_runs;
 mod provisional;
+mod query_costs;
 mod random_streams;
 mod rescales;
 mod restores;

@@ -1,5 +1,7 @@
 //! Oversized, malformed and slow requests on real sockets.
 
+mod readers;
+
 use std::io::Write;
 use std::net::TcpStream;
 

@@ -15,7 +15,7 @@ use gyre_dataflow::{
 };
 use gyre_model::AccountId;
 
-pub(crate) use self::moves::{AccountMove, Transition};
+pub(crate) use self::moves::{AccountMove, MAX_SEARCHED_TRANSITION_COUNT, Transition};
 use self::provisional::Progress;
 pub(crate) use self::state::DEFAULT_GROUP;
 use self::state::ResultState;

@@ -15,6 +15,9 @@ use crate::graph::Direction;
 /// The most undo entries or local indexes that one page visits.
 const PAGE_LENGTH: usize = 8192;
 
+/// The most transitions in one search, because each of its pages takes time for all of them.
+pub(crate) const MAX_SEARCHED_TRANSITION_COUNT: usize = 2048;
+
 /// The names of a community, or of some of its members, before and after an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Transition {
@@ -98,6 +101,19 @@ impl CommunityIndex {
         (moves, has_more.then_some(page.end))
     }
 
+    /// Returns an upper bound on the number of moves in all pages of [`Self::list_moves`].
+    pub(crate) fn get_max_move_count(&self, epoch: Epoch) -> usize {
+        let state = self.state.borrow();
+        let graph = state.graph.borrow();
+        let count_lists = |direction| {
+            graph
+                .changes(epoch)
+                .map_or(0, |it| it.edges(direction).len())
+        };
+        let list_count: usize = Direction::BOTH.into_iter().map(count_lists).sum();
+        state.groups.get_changes(epoch).len() + list_count
+    }
+
     /// Returns the transition and the previous size of each cluster that `epoch` renamed. All
     /// workers give the same answer.
     pub(crate) fn list_renamed_clusters(&self, epoch: Epoch) -> Vec<(Transition, u64)> {
@@ -132,16 +148,16 @@ impl CommunityIndex {
     }
 
     /// Returns some of the local accounts that have edges before and after `epoch` and one of
-    /// `transitions`, and the `start` of the next page.
+    /// `transitions`, which must ascend, and the `start` of the next page.
     ///
-    /// No undo log lists the accounts that stayed in their groups, so this searches the labels. Which
-    /// accounts are on which page can differ between two calls.
+    /// No undo log lists the accounts that stayed in their groups, so this searches the labels.
+    /// `start` is a local index if the search includes the default group, and otherwise an account.
     pub(crate) fn search_accounts(
         &self,
         epoch: Epoch,
-        transitions: &BTreeSet<Transition>,
-        start: usize,
-    ) -> Chunk<(AccountId, Transition), usize> {
+        transitions: &[Transition],
+        start: u64,
+    ) -> Chunk<(AccountId, Transition), u64> {
         let state = self.state.borrow();
         let graph = state.graph.borrow();
         // Either side of a transition has all its accounts, but the default group has no index.
@@ -158,22 +174,20 @@ impl CommunityIndex {
             let account = graph.account_id(index);
             (graph.has_edges(index, epoch - 1) && graph.has_edges(index, epoch))
                 .then(|| (account, state.get_transition(account, epoch)))
-                .filter(|(_, transition)| transitions.contains(transition))
+                .filter(|(_, transition)| transitions.binary_search(transition).is_ok())
         };
-        if start == 0 && !groups.contains(&DEFAULT_GROUP) {
-            let mut candidates = state.iterate_candidates(&groups, 0);
+        if !groups.contains(&DEFAULT_GROUP) {
+            let mut candidates = state.iterate_candidates(&groups, start);
             let accounts = (candidates.by_ref().take(PAGE_LENGTH))
                 .filter_map(|account| select_index(graph.find_index(account)?))
                 .collect();
-            if candidates.next().is_none() {
-                return (accounts, None);
-            }
+            return (accounts, candidates.next());
         }
-        let end = graph.index_count().min(start + PAGE_LENGTH);
+        let end = graph.index_count().min(start as usize + PAGE_LENGTH);
         let accounts = (start as u32..end as u32).filter_map(select_index);
         (
             accounts.collect(),
-            (end < graph.index_count()).then_some(end),
+            (end < graph.index_count()).then_some(end as u64),
         )
     }
 }

@@ -1,0 +1,91 @@
+//! The memory that many readers of large replies take.
+
+use std::net::TcpStream;
+
+use serde_json::json;
+
+use super::read_peak_memory_bytes;
+use crate::support::{Cluster, MANUAL_SEAL_JOB, read_status, start_get, wait_for};
+
+fn start_node() -> Cluster {
+    _ = rlimit::increase_nofile_limit(u64::MAX);
+    let options = format!("--job job.toml --set memory_limit_bytes={}", 1 << 30);
+    let cluster = Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], &options);
+    cluster.get_api(0).wait_for_summary(0);
+    cluster
+}
+
+/// Opens `count` requests for `path`, and reads nothing but their status.
+fn open_paused_readers(cluster: &Cluster, path: &str, count: usize) -> Vec<TcpStream> {
+    let address = cluster.ports.get_address(0);
+    let clients = Vec::from_iter((0..count).map(|_| start_get(&address, path)));
+    for client in &clients {
+        // A node may reset the connection before its status is read here.
+        let status = read_status(client);
+        assert!(matches!(status, Some(200 | 429) | None), "{status:?}");
+    }
+    clients
+}
+
+#[track_caller]
+fn assert_peak_below(cluster: &Cluster, max_bytes: u64) {
+    let peak_bytes = read_peak_memory_bytes(cluster.get_pid(0));
+    assert!(peak_bytes < max_bytes, "peak_bytes is {peak_bytes}");
+}
+
+#[test]
+fn subscribers_whose_event_is_unexpectedly_large_take_bounded_memory() {
+    let cluster = start_node();
+    let api = cluster.get_api(0);
+    let clients = open_paused_readers(&cluster, "/v1/subscribe?changes=true&from_epoch=1", 300);
+    let follow = |index| json!({"type": "follow", "source": 2 * index, "target": 2 * index + 1});
+    api.send_epoch((0..24_000).map(follow));
+    // Only a node whose replies have reached their limit resets a client.
+    wait_for("a reset", || {
+        (clients.iter()).find_map(|client| client.take_error().unwrap())
+    });
+    assert_peak_below(&cluster, 600 << 20);
+}
+
+#[test]
+fn paused_downloads_of_large_changes_make_room_for_one_that_reads() {
+    const ACCOUNT_COUNT: usize = 200_000;
+    let cluster = start_node();
+    let api = cluster.get_api(0);
+    let follow = |source| json!({"type": "follow", "source": source, "target": 0});
+    api.wait_for_summary(api.send_epoch((1..ACCOUNT_COUNT).map(follow)));
+    let clients = open_paused_readers(&cluster, "/v1/epochs/1/changes", 2);
+    wait_for("a reset", || {
+        (clients.iter()).find_map(|client| client.take_error().unwrap())
+    });
+    let reply = api.get("/v1/epochs/1/changes");
+    assert_eq!(
+        reply.text.matches(r#""type":"added""#).count(),
+        ACCOUNT_COUNT
+    );
+}
+
+#[test]
+fn listings_of_producers_with_long_cursors_take_bounded_memory() {
+    let cluster = start_node();
+    let cursor = "c".repeat(1024);
+    std::thread::scope(|scope| {
+        for thread_index in 0..20 {
+            let (api, cursor) = (cluster.get_api(0), &cursor);
+            scope.spawn(move || {
+                for index in 0..50 {
+                    let query =
+                        format!("producer={thread_index}-{index}&sequence=0&cursor={cursor}");
+                    api.post(&format!("/v1/events?{query}"), "").expect_json();
+                }
+            });
+        }
+    });
+    let initial_bytes = read_peak_memory_bytes(cluster.get_pid(0));
+    open_paused_readers(&cluster, "/v1/producers", 500);
+    assert_peak_below(&cluster, initial_bytes + (150 << 20));
+    let page = wait_for("a page", || {
+        Some(cluster.get_api(0).get("/v1/producers")).filter(|reply| reply.status != 429)
+    });
+    assert_eq!(page.expect_json()["producers"][999]["cursor"], cursor);
+}
