@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use gyre_collections::testing::{create_job, encode_input, evaluate_program};
+use gyre_collections::testing::{accumulate_outputs, create_job, encode_input, evaluate_program};
 use gyre_collections::{Collection, Keyed};
-use gyre_dataflow::Grid;
-use gyre_dataflow::testing::TestCluster;
+use gyre_dataflow::testing::{TestCluster, job_from_fn};
+use gyre_dataflow::{Grid, InputBatch, Route, WorkerLayout, codec};
 use proptest::prelude::*;
 
 use crate::fixture::{Multiset, Pair, assert_matches_reference, generate_epochs};
@@ -135,4 +135,38 @@ fn further_variable_stops_with_the_last_application() {
         })
     };
     assert_eq!(evaluate_program(program, [vec![(0, 1)]]), [[0, 1, 2]]);
+}
+
+/// The join holds back the `min` whose index it reads, and itself waits for the link.
+#[test]
+fn loop_whose_arrangement_is_joined_with_records_of_another_group_finishes() {
+    let job = job_from_fn(|dataflow| {
+        let (root, region) = (dataflow.root(), dataflow.new_region("side"));
+        let decode_edges =
+            |batch: InputBatch| codec::decode::<Multiset<Pair>>(&batch.payload).unwrap();
+        let edges = Collection::new(&dataflow.input().flat_map(decode_edges));
+        let targets = edges.map(|(_, target)| target).updates();
+        let route = || Route::to(|_: &(u8, i64)| 0);
+        let targets = Collection::new(&targets.link_to(&region, route()).link_to(&root, route()));
+        let sources = edges.flat_map(|(source, _)| (source == 0).then_some((source, 0_u8)));
+
+        let scope = edges.new_loop("distances");
+        let (edges, targets) = (edges.arrange().enter(&scope), targets.enter(&scope));
+        let proposals = scope.new_variable();
+        let distances = proposals.concat(&sources.enter(&scope)).min();
+        proposals.set(&distances.join_map(&edges, |_, distance, &target| (target, distance + 1)));
+        let updates = distances.semijoin(&targets).leave(&scope).updates();
+        let gathered = (updates.map_batch(|updates| vec![updates])).gather(Extend::extend);
+        dataflow.output(&gathered.map(|updates| codec::encode(&updates)));
+    });
+    for seed in 0..12 {
+        let base_count = 1 + seed as usize % 3;
+        let layout = WorkerLayout::from(Grid::new(&[base_count])).with_region("side", 1, 2);
+        let mut cluster = TestCluster::new(job.clone(), layout, seed);
+        cluster.push_epoch(encode_input(&[((0_u8, 1_u8), 1), ((1, 2), 1)], base_count));
+        cluster.push_epoch(encode_input(&[((0_u8, 1_u8), -1), ((0, 2), 1)], base_count));
+        cluster.run_actions(100_000);
+        let expected = [vec![((1, 1), 1), ((2, 2), 1)], vec![((2, 1), 2)]];
+        assert_eq!(accumulate_outputs::<Pair>(cluster.outputs()), expected);
+    }
 }

@@ -151,7 +151,11 @@ impl EpochState {
             get_order(source) < Some(order)
                 && (paths.reaches_exchange(source) || links.iter().any(reaches_link))
         };
-        let has_other_work = self.frontier.iter().any(is_awaited)
+        let can_advance = |source: &Pointstamp| {
+            vertices[source.location].schedule != Schedule::Serial
+                || !(self.list_work_behind_links(vertices, paths)).contains(source)
+        };
+        let has_other_work = (self.frontier.iter()).any(|it| is_awaited(it) && can_advance(it))
             || self
                 .pending
                 .range(..)
@@ -160,6 +164,34 @@ impl EpochState {
             pointstamp: order.1,
             is_complete: true,
         })
+    }
+
+    /// Returns the open links, and the serial pointstamps of the frontier that cannot run before
+    /// one of those is received. No further round would advance them.
+    fn list_work_behind_links(&self, vertices: &[Vertex], paths: &Reachability) -> Vec<Pointstamp> {
+        // This is the converse of `is_next_in_series`, for one `source`.
+        let holds_back = |source: &Pointstamp, target: &Pointstamp| {
+            let (vertex, counters) = (&vertices[target.location], target.iteration.counters);
+            let find_arrival = |location| {
+                let arrivals =
+                    [false, true].map(|it| paths.find_earliest_arrival(source, location, it));
+                arrivals.into_iter().flatten().min()
+            };
+            vertex.schedule == Schedule::Serial
+                && (find_arrival(target.location).is_some_and(|arrival| arrival <= counters)
+                    || (vertex.state_readers.0.borrow().iter())
+                        .any(|&reader| find_arrival(reader).is_some_and(|it| it < counters)))
+        };
+        let mut blocked = Vec::from_iter(
+            (self.pending_pointstamps())
+                .filter(|it| matches!(vertices[it.location].schedule, Schedule::LinkReceiver(_))),
+        );
+        while let Some(&target) = self.frontier.iter().find(|target| {
+            !blocked.contains(target) && blocked.iter().any(|source| holds_back(source, target))
+        }) {
+            blocked.push(target);
+        }
+        blocked
     }
 
     fn select_operator(
