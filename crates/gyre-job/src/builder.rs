@@ -15,12 +15,18 @@ use crate::results::PublishedResult;
 
 const MAX_NAME_BYTES: usize = 64;
 
+/// The round trips in which a parameter must keep its order. A hash set of two elements passes each
+/// with a probability of about a half.
+const ORDER_CHECK_COUNT: usize = 48;
+
 /// Declares a job's parameters and results while one worker's dataflow is being built.
 pub struct JobBuilder<'a> {
     dataflow: &'a Dataflow,
     given_parameters: &'a BTreeMap<String, Value>,
     /// The parameters that the job has read, with their effective values.
     pub(crate) parameters: BTreeMap<String, Value>,
+    /// Whether `parameters` become the job's identity, and so must be equal in every process.
+    pub(crate) is_identifying: bool,
     pub(crate) results: Vec<PublishedResult>,
     /// `None` unless the dataflow has a base job's operators.
     pub(crate) base_streams: Option<Box<dyn Any>>,
@@ -37,6 +43,7 @@ impl<'a> JobBuilder<'a> {
             dataflow,
             given_parameters: parameters,
             parameters: BTreeMap::new(),
+            is_identifying: false,
             results: Vec::new(),
             base_streams: None,
             error: None,
@@ -111,7 +118,15 @@ impl<'a> JobBuilder<'a> {
             None => default,
         };
         match serde_json::to_value(&value) {
-            Ok(json) => drop(self.parameters.insert(key.to_owned(), json)),
+            Ok(mut json) => {
+                if self.is_identifying && has_hash_order::<T>(&json) {
+                    match self.given_parameters.get(key) {
+                        Some(given_value) => json = given_value.clone(),
+                        None => sort_arrays(&mut json),
+                    }
+                }
+                self.parameters.insert(key.to_owned(), json);
+            }
             Err(cause) => self.report_error(create_error(cause)),
         }
         value
@@ -131,5 +146,74 @@ impl<'a> JobBuilder<'a> {
 
     fn report_error(&mut self, error: ConfigurationError) {
         self.error.get_or_insert(error);
+    }
+}
+
+/// Returns whether equal values of `T`, such as that of `json`, can serialize in different orders.
+fn has_hash_order<T: Serialize + DeserializeOwned>(json: &Value) -> bool {
+    let copy_value = |_| serde_json::to_value(T::deserialize(json).ok()?).ok();
+    let mut copies = (0..ORDER_CHECK_COUNT).map_while(copy_value);
+    (copies.next()).is_some_and(|first| copies.any(|copy| copy != first))
+}
+
+/// Sorts every array in `json` by the text of its elements.
+fn sort_arrays(json: &mut Value) {
+    match json {
+        Value::Array(elements) => {
+            elements.iter_mut().for_each(sort_arrays);
+            elements.sort_by_cached_key(Value::to_string);
+        }
+        Value::Object(fields) => fields.values_mut().for_each(sort_arrays),
+        _ => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeSet, HashSet};
+
+    use gyre_dataflow::Job;
+    use gyre_model::JobSettings;
+
+    use super::*;
+    use crate::Application;
+
+    /// Returns the values that the parameter `ids` has in the identity of 20 starts with `job_file`.
+    fn list_identities<T>(create_default: fn() -> T, job_file: &str) -> Vec<String>
+    where
+        T: Serialize + DeserializeOwned + 'static,
+    {
+        let application = Application::new("test", move |_: Stream<u64>, job| {
+            job.get_parameter("ids", create_default());
+        });
+        let get_value = |_| {
+            let job = application.configure(JobSettings::from_toml(job_file).unwrap());
+            let mut identity = job.unwrap().identity().into_iter();
+            identity.find(|it| it.0 == "parameters.ids").unwrap().1
+        };
+        Vec::from_iter(BTreeSet::from_iter((0..20).map(get_value)))
+    }
+
+    #[test]
+    fn identity_of_a_parameter_does_not_depend_on_hash_order() {
+        let create_set = || HashSet::from([3_u64, 1, 2]);
+        assert_eq!(list_identities(create_set, ""), ["[1,2,3]"]);
+        assert_eq!(
+            list_identities(create_set, "parameters.ids = [9, 4]"),
+            ["[9,4]"]
+        );
+        let create_tuple = || (vec![0_u8], HashSet::<Vec<u8>>::new());
+        let job_file = "parameters.ids = [[2, 1], [[4, 3], [3, 4]]]";
+        assert_eq!(
+            list_identities(create_tuple, job_file),
+            ["[[2,1],[[4,3],[3,4]]]"]
+        );
+    }
+
+    #[test]
+    fn identity_of_an_ordered_parameter_is_its_serialized_value() {
+        assert_eq!(list_identities(|| vec![3_u64, 1], ""), ["[3,1]"]);
+        let identities = list_identities(BTreeSet::<u64>::new, "parameters.ids = [9, 4]");
+        assert_eq!(identities, ["[4,9]"]);
     }
 }

@@ -88,6 +88,7 @@ impl Application {
     ) -> Result<Arc<ConfiguredJob>, ConfigurationError> {
         let dataflow = Dataflow::new_detached();
         let mut builder = JobBuilder::new(&dataflow, &settings.parameters);
+        builder.is_identifying = true;
         if let Some(build) = self.get_build_function() {
             build(&mut builder);
         }
