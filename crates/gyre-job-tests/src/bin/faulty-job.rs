@@ -43,6 +43,12 @@ fn build(events: Stream<Event>, job: &mut JobBuilder) {
         )),
         _ => None,
     });
+    // Unlike `Event::Allocate`, this can affect a candidate alone.
+    let allocation_bytes: usize = job.get_parameter("allocation_bytes", 0);
+    let assignments = assignments.map(move |assignment| {
+        drop(std::hint::black_box(vec![0_u8; allocation_bytes]));
+        assignment
+    });
     job.publish("values", upsert(&assignments));
     job.publish("counters", count_up(&events));
     job.publish("process_ids", trigger_faults(&events));

@@ -71,3 +71,42 @@ fn differing_result_aborts_the_deployment() {
     let epoch = api.send_epoch([set_value("key", 7)]);
     assert_eq!(api.get_rows("values", epoch), [("key".to_owned(), 7)]);
 }
+
+/// A known issue: an allocator must not unwind, so only a restart ends a thread that waits inside it.
+#[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "the abort has restarted a node")]
+fn abort_of_a_candidate_that_waits_inside_an_allocation_restarts_no_node() {
+    let options = format!("--set memory_limit_bytes={}", 256 << 20);
+    let mut cluster = Cluster::start_program_with_options(FAULTY_JOB, 1, MANUAL_SEAL_JOB, &options);
+    let api = cluster.get_api(0);
+    api.wait_for_summary(api.send_epoch([set_value("key", 7)]));
+    let task_directory = format!("/proc/{}/task", cluster.get_pid(0));
+    let count_worker_threads = || {
+        let tasks = std::fs::read_dir(&task_directory)
+            .into_iter()
+            .flatten()
+            .flatten();
+        let names = tasks.filter_map(|task| std::fs::read_to_string(task.path().join("comm")).ok());
+        names.filter(|name| name.starts_with("worker-")).count()
+    };
+    let active_count = count_worker_threads();
+    let job_file = format!(
+        "{MANUAL_SEAL_JOB}\n[parameters]\nallocation_bytes = {}",
+        300 << 20
+    );
+    std::fs::write(cluster.path().join("job.toml"), job_file).unwrap();
+    let arguments = format!("deploy --job job.toml --url {}", api.url);
+    let error = run_program(FAULTY_JOB.as_ref(), cluster.path(), &arguments).unwrap_err();
+    assert!(error.contains("lacks the memory"), "{error}");
+    gyre_testing::wait_until("the end of the candidate's threads", || {
+        count_worker_threads() <= active_count
+    });
+    api.wait_until_ready();
+    cluster.stop();
+    let (_, output) = cluster.up.wait_for_exit();
+    assert!(
+        !output.contains("restarting the process"),
+        "the abort has restarted a node"
+    );
+}
