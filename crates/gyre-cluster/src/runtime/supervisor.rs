@@ -1,5 +1,7 @@
 //! The threads of a node's services.
 
+mod worker_starts;
+
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
@@ -14,6 +16,7 @@ use gyre_service::{Address, Delivery, Fatal, Notice, Outbox, Output, ServiceCont
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use self::worker_starts::FailedStarts;
 use super::disk_probe::DiskProbe;
 use super::mailbox::{Closure, Mailbox};
 use super::router::{Dispatcher, ServiceRouter};
@@ -42,6 +45,7 @@ pub struct Supervisor {
     job: Arc<dyn Job>,
     /// The most recent thread of each service.
     threads: Mutex<HashMap<ServiceId, JoinHandle<()>>>,
+    failed_starts: Mutex<Option<FailedStarts>>,
 }
 
 impl Supervisor {
@@ -55,6 +59,7 @@ impl Supervisor {
             is_disk_defective: AtomicBool::new(false),
             job,
             threads: Mutex::default(),
+            failed_starts: Mutex::default(),
         }
     }
 
@@ -66,11 +71,13 @@ impl Supervisor {
     ) -> io::Result<()> {
         let mut threads = self.threads.lock();
         threads.retain(|_, thread| !thread.is_finished());
-        let previous_thread = threads.remove(&service);
+        // It stays in `threads` if the new thread cannot be created.
+        let previous_thread = Arc::new(Mutex::new(threads.remove(&service)));
+        let awaited_thread = Arc::clone(&previous_thread);
         let supervisor = Arc::clone(self);
         let run = move || {
             // Two instances of one worker would share their files.
-            if let Some(thread) = previous_thread {
+            if let Some(thread) = awaited_thread.lock().take() {
                 _ = thread.join();
             }
             supervisor.restart_if_blocked_after_removal(service, Arc::clone(&mailbox));
@@ -90,7 +97,10 @@ impl Supervisor {
             }
         };
         let builder = std::thread::Builder::new().name(service.to_string());
-        threads.insert(service, builder.spawn(run)?);
+        let thread = builder.spawn(run).inspect_err(|_| {
+            threads.extend(previous_thread.lock().take().map(|it| (service, it)));
+        })?;
+        threads.insert(service, thread);
         Ok(())
     }
 
@@ -245,6 +255,9 @@ impl Supervisor {
             }
             let mut deadline = service.poll(clock.now(), &mut outbox)?;
             self.dispatch_outbox(id, &mut outbox, &mut dispatcher)?;
+            if id == ServiceId::Control {
+                self.retry_failed_starts(&mut dispatcher)?;
+            }
             mailbox.mark_idle();
             if is_worker {
                 let now = clock.now();
@@ -285,7 +298,7 @@ impl Supervisor {
                     self.add_peers(&view);
                     self.stop_removed_workers(&view);
                     dispatcher.publish(Some(id), &Notice::View(Arc::clone(&view)));
-                    self.start_added_workers(&view)?;
+                    self.start_added_workers(&view, dispatcher)?;
                     self.view.send_replace(Some(view));
                 }
                 Output::Publish(notice) => {
@@ -312,17 +325,5 @@ impl Supervisor {
                 self.router.close_mailbox(ServiceId::Worker(id));
             }
         }
-    }
-
-    fn start_added_workers(self: &Arc<Self>, view: &Arc<ClusterView>) -> io::Result<()> {
-        let running_workers = self.router.list_workers();
-        for id in view.list_worker_services(self.router.node_id) {
-            if !running_workers.contains(&id) {
-                let notices = vec![Notice::View(Arc::clone(view))];
-                let service = ServiceId::Worker(id);
-                self.spawn_service(service, self.router.open_mailbox(service, notices))?;
-            }
-        }
-        Ok(())
     }
 }

@@ -256,3 +256,21 @@ fn deployment_that_does_not_fit_is_aborted_and_input_continues() {
     api.wait_for_summary(send_batch(&api, &batch).unwrap());
     assert_within_limit(&pids);
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn deployment_whose_threads_exceed_the_data_limit_is_aborted() {
+    let cluster = Cluster::start("");
+    let api = cluster.get_api(0);
+    let _nodes = [0, 1, 2].map(|node| {
+        api.wait_until_healthy(CLUSTER_SIZE);
+        RestartedNode::start_with_limit(&cluster, node, Resource::DATA, 512 << 20)
+    });
+    api.wait_until_healthy(CLUSTER_SIZE);
+    let arguments = format!("deploy --group base=8x8x12 --url {}", api.url);
+    let program = env!("CARGO_BIN_EXE_gyre").as_ref();
+    let error = gyre_testing::run_program(program, cluster.path(), &arguments).unwrap_err();
+    assert!(error.contains("cannot start its thread"), "{error}");
+    api.wait_until_healthy(CLUSTER_SIZE);
+    api.wait_for_summary(select_future_epoch(&api));
+}
