@@ -7,6 +7,13 @@ use gyre_dataflow::{Epoch, EpochProgress, WorkerError};
 use gyre_service::Instant;
 use gyre_service::control::{BlockReason, MAX_SUMMARY_BYTES, WaitCause, WorkerWait};
 
+/// The longest summary on a node with enough memory. It holds the 1,000 lists of 1,000 topics that a
+/// cluster of release 0.1.0 may be configured for, and fits in a record of the transport.
+const MAX_LARGE_SUMMARY_BYTES: usize = 272 << 20;
+
+/// The peak memory per byte of a large summary, for its copies in queues, logs and caches.
+const MEMORY_BYTES_PER_SUMMARY_BYTE: u64 = 24;
+
 /// Why an instance cannot finish an epoch.
 #[derive(Clone, Debug)]
 pub struct JobFailure {
@@ -84,11 +91,23 @@ impl JobFailure {
     }
 
     /// Returns a failure if the output of `epoch`, which has `byte_count` bytes, cannot be committed.
-    pub fn check_summary_length(epoch: Epoch, byte_count: usize) -> Option<Self> {
-        (byte_count > MAX_SUMMARY_BYTES).then(|| {
+    /// `measure_limit` returns the node's memory limit, and is called only for a long output.
+    pub fn check_summary_length(
+        epoch: Epoch,
+        byte_count: usize,
+        measure_limit: impl FnOnce() -> Option<u64>,
+    ) -> Option<Self> {
+        if byte_count <= MAX_SUMMARY_BYTES {
+            return None;
+        }
+        let max_bytes = (measure_limit().unwrap_or(0) / MEMORY_BYTES_PER_SUMMARY_BYTE) as usize;
+        let max_bytes = max_bytes.clamp(MAX_SUMMARY_BYTES, MAX_LARGE_SUMMARY_BYTES);
+        (byte_count > max_bytes).then(|| {
             let message = format!(
                 "the summary of epoch {epoch} has {byte_count} bytes, which exceeds the limit of \
-                 {MAX_SUMMARY_BYTES}; the job must list fewer rows in it"
+                 {max_bytes}; the job must list fewer rows in it, or up to \
+                 {MAX_LARGE_SUMMARY_BYTES} bytes, the nodes need {MEMORY_BYTES_PER_SUMMARY_BYTE} \
+                 times its length in memory"
             );
             Self::new(epoch, message)
         })
@@ -233,5 +252,26 @@ impl FailureState {
             },
             duration: now - *since,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn summary_limit_follows_the_memory_limit() {
+        let cases = [
+            (60, 256),
+            (61, 256),
+            (72, 2000),
+            (272, 7000),
+            (273, 100_000),
+        ];
+        let outcomes = cases.map(|(summary_mebibytes, limit_mebibytes): (usize, u64)| {
+            let measure_limit = || Some(limit_mebibytes << 20);
+            JobFailure::check_summary_length(1, summary_mebibytes << 20, measure_limit).is_none()
+        });
+        assert_eq!(outcomes, [true, false, true, true, false]);
     }
 }

@@ -402,7 +402,15 @@ impl Instance {
         }
         for event in deferred_events {
             if let WorkerEvent::Output { epoch, payload } = event {
-                if let Err(failure) = handle_output(epoch, payload.into(), outbox) {
+                let measure_limit = || {
+                    let usage = MemoryLimit::new(&self.context, view).measure_usage();
+                    usage.map(|usage| usage.limit_bytes)
+                };
+                // A rebuild commits no summary.
+                let failure = JobFailure::check_summary_length(epoch, payload.len(), measure_limit)
+                    .filter(|_| !self.is_rebuild)
+                    .or_else(|| handle_output(epoch, payload.into(), outbox).err());
+                if let Some(failure) = failure {
                     self.failure = Some(failure);
                     return Ok(false);
                 }

@@ -174,7 +174,7 @@ impl Recomputation {
     ///
     /// # Errors
     ///
-    /// Fails if `output` is too long, or differs from the stored summary.
+    /// Fails if `output` differs from the stored summary.
     pub fn handle_output(
         &mut self,
         epoch: Epoch,
@@ -182,7 +182,6 @@ impl Recomputation {
         view: &ClusterView,
         outbox: &mut Outbox,
     ) -> Result<(), JobFailure> {
-        JobFailure::check_summary_length(epoch, output.len()).map_or(Ok(()), Err)?;
         self.unsettled_outputs.push_back((epoch, output));
         self.settle_outputs(view, true, outbox)
     }

@@ -18,7 +18,7 @@ use bytes::{Buf, BufMut, BytesMut};
 pub const WIRE_VERSION: u32 = 7;
 
 /// The limit on one record. It bounds the memory that a peer can make a decoder hold.
-pub const MAX_RECORD_BYTES: usize = 192 << 20;
+pub const MAX_RECORD_BYTES: usize = 320 << 20;
 
 /// The limit on a frame's payload, and about the most that an urgent record waits behind.
 const MAX_FRAME_BYTES: usize = 256 << 10;

@@ -2,35 +2,15 @@
 
 use std::time::{Duration, Instant};
 
-use gyre_cluster::config_file::encode_json;
 use reqwest::Method;
-use serde_json::{Value, json};
+use serde_json::json;
 
+use crate::memory::{LIMIT_BYTES, NO_RESERVE_OPTION};
 use crate::producers::{finish_delayed_request, start_delayed_request};
 use crate::support::*;
 
 fn start_single_node() -> Cluster {
     Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], "--job job.toml")
-}
-
-/// Runs `gyre init` with `options`, applies `edit_config` to the bundle, and starts the nodes.
-fn spawn_with_edited_bundle(
-    node_count: usize,
-    options: &str,
-    edit_config: impl FnOnce(&mut Value),
-) -> Deployment {
-    let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
-    let hosts = String::from_iter((0..node_count).map(|index| ports.get_address(index) + "\n"));
-    std::fs::write(directory.path().join("hosts"), hosts).unwrap();
-    let arguments = format!("init --hosts hosts --workers-per-node 1 -o bundle {options}");
-    run_gyre(directory.path(), &arguments).unwrap();
-    let path = directory.path().join("bundle/cluster.json");
-    let mut config: Value = read_json(&path);
-    edit_config(&mut config);
-    let fields = config.as_object_mut().unwrap();
-    fields.retain(|name, _| name != "checksum" && name != "format_version");
-    std::fs::write(path, encode_json(&config)).unwrap();
-    Deployment::spawn_in(directory, ports, node_count, "")
 }
 
 /// Workers retain the epochs before their own progress, not before the last announced epoch.
@@ -120,37 +100,35 @@ fn plain_http_subscription_does_not_resume_across_a_restore() {
     );
 }
 
-/// A summary must fit in one message, but 500 communities with 500 topics of 256 bytes exceed it.
+/// Admission charges an initial load per event, but a graph without a dense part needs 20 times more.
 #[test]
-#[should_panic(expected = "the large summary has stopped the job")]
-fn cluster_with_a_large_top_k_completes_its_largest_summary() {
-    // Release 0.1.0 accepted this `top_k`, which `gyre init` rejects.
-    let deployment = spawn_with_edited_bundle(1, "", |config| {
-        config["job_file"] = json!(format!("{MANUAL_SEAL_JOB}[trending]\ntop_k = 500\n"));
-        let identity = config["cluster"]["job_identity"].as_array_mut().unwrap();
-        let entry = identity.iter_mut().find(|it| it[0] == "trending.top_k");
-        entry.unwrap()[1] = json!("500");
-    });
-    let api = deployment.get_api(0);
-    api.wait_until_ready();
-    let topics = Vec::from_iter((0..500).map(|index| format!("{index:0256}")));
-    for sources in Vec::from_iter(0..500).chunks(50) {
-        let events = sources.iter().flat_map(|source| {
-            (topics.chunks(50))
-                .map(move |topics| json!({"type": "message", "source": source, "topics": topics}))
-                .chain([json!({"type": "follow", "source": source, "target": source + 500})])
+#[should_panic(expected = "the accepted load waits for memory")]
+fn accepted_initial_load_fits_in_memory() {
+    let options = format!("--set memory_limit_bytes={LIMIT_BYTES} {NO_RESERVE_OPTION}");
+    let cluster = Cluster::start_awaiting_load_with_options("", &options);
+    let api = cluster.get_api(0);
+    // One chain of 800,000 accounts. A refusal of the rest would be correct.
+    for index in 0..16 {
+        let format_edge = |source: u64| {
+            let target = source + 1;
+            format!("{{\"type\":\"follow\",\"source\":{source},\"target\":{target}}}\n")
+        };
+        let batch = String::from_iter((index * 50_000..(index + 1) * 50_000).map(format_edge));
+        wait_until("a saved batch, or a refusal for memory", || {
+            let request = api.create_request(Method::POST, "/v1/events?initial=true");
+            Reply::try_receive(request.body(batch.clone()))
+                .is_some_and(|reply| reply.status == 200 || reply.text.contains("memory"))
         });
-        api.send_events("/v1/events", events);
     }
-    api.seal_epoch(1);
-    wait_until("epoch 1 to complete", || {
+    api.seal_epoch(0);
+    wait_until("epoch 0 to complete", || {
         let status = api.get_with_retries("/v1/status").expect_json();
         let causes = status["blocked_on"].to_string();
         assert!(
-            !causes.contains("the summary of epoch 1 has"),
-            "the large summary has stopped the job: {causes}"
+            !causes.contains("memory limit"),
+            "the accepted load waits for memory: {causes}"
         );
-        status["complete_epoch"] == 1
+        !status["complete_epoch"].is_null()
     });
 }
 

@@ -20,6 +20,7 @@ mod input;
 #[cfg(feature = "kafka")]
 mod kafka;
 mod known_issues;
+mod large_summaries;
 mod limits;
 mod lost_checkpoints;
 mod lost_disks;

@@ -1,11 +1,13 @@
 //! Starting processes, sending requests and checking results.
 
 mod bucket;
+mod bundles;
 mod deployment;
 mod load;
 mod sockets;
 
 pub use bucket::Bucket;
+pub use bundles::spawn_with_edited_bundle;
 pub use deployment::Deployment;
 pub use gyre_testing::*;
 pub use load::{Load, assert_summary_equals, generate_event};
