@@ -494,9 +494,7 @@ fn only_the_active_generation_reads_its_backlog_without_a_rate_limit() {
     assert!(measure_replay(1) > Duration::from_secs(3));
 }
 
-/// An open bug: checkpoints follow the time of the seal instead of the time of the computation.
 #[test]
-#[should_panic(expected = "the backlog has no checkpoint")]
 fn backlog_of_requested_seals_has_checkpoints() {
     let settings = Settings {
         epoch_interval: Duration::ZERO,

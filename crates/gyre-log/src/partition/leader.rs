@@ -24,6 +24,12 @@ use crate::{Epoch, Groups, ReadError, StateMachine};
 /// The time after which a blocking read returns an empty page.
 const BLOCKING_READ_TIMEOUT: Duration = Duration::from_secs(4);
 
+/// Requested seals can arrive much faster than their epochs are computed, so each counts as at least
+/// this much of the checkpoint interval.
+const MIN_REQUESTED_EPOCH_TIME: Duration = Duration::from_millis(25);
+/// By default a timer leaves fewer epochs incomplete, so such a backlog comes from requests.
+const MIN_BACKLOG_EPOCH_COUNT: u64 = 32;
+
 type Answer = Result<PartitionResponse, LogError>;
 
 /// What the leaders on a node share. `Ticket` tells the caller where to send an outcome.
@@ -34,9 +40,25 @@ pub(super) struct LeaderContext<Ticket> {
     pub outcomes: Vec<(Ticket, Outcome)>,
     pub next_read_token: u64,
     pub last_checkpoint_at: Duration,
+    pub last_checkpoint_epoch: Epoch,
     /// The claims about which the other partitions have not been asked yet.
     pub new_claims: Vec<SealClaim>,
     pub claim_count: u64,
+}
+
+impl<Ticket> LeaderContext<Ticket> {
+    /// Returns whether the seal of `epoch` must ask for a checkpoint.
+    fn is_checkpoint_due(&self, epoch: Epoch) -> bool {
+        let mut elapsed_time = self.environment.now.saturating_sub(self.last_checkpoint_at);
+        if !self.config.has_seal_timer
+            || epoch >= self.environment.first_incomplete_epoch + MIN_BACKLOG_EPOCH_COUNT
+        {
+            let epoch_count = epoch.saturating_sub(self.last_checkpoint_epoch);
+            let epoch_count = u32::try_from(epoch_count).unwrap_or(u32::MAX);
+            elapsed_time = elapsed_time.max(MIN_REQUESTED_EPOCH_TIME * epoch_count);
+        }
+        epoch == 0 || elapsed_time >= self.config.checkpoint_interval
+    }
 }
 
 /// An answer that is valid only once a quorum has confirmed the leadership.
@@ -362,10 +384,9 @@ impl<Ticket> Leader<Ticket> {
                     ..
                 } = context.environment;
                 seal.sealed_at = unix_time_millis.max(self.projected_state.last_sealed_at());
-                seal.checkpoint = epoch == 0
-                    || now >= context.last_checkpoint_at + context.config.checkpoint_interval;
+                seal.checkpoint = context.is_checkpoint_due(epoch);
                 if seal.checkpoint {
-                    context.last_checkpoint_at = now;
+                    (context.last_checkpoint_at, context.last_checkpoint_epoch) = (now, epoch);
                 }
             }
             self.propose(Header::Seal(seal), &Bytes::new(), context);

@@ -37,6 +37,7 @@ impl<Ticket> Partitions<Ticket> {
             outcomes: Vec::new(),
             next_read_token: 0,
             last_checkpoint_at: Duration::ZERO,
+            last_checkpoint_epoch: 0,
             new_claims: Vec::new(),
             claim_count: 0,
         };
