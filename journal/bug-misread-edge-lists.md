@@ -28,10 +28,17 @@ The tests are in `gyre-tools/src/input/tests/misreadings.rs`. All six failed bef
 
 A tab-aligned file in which another row has as many tabs and both ids stays refused, because it equals a file with an empty field.
 
+## Rounded ids, Pajek and pandas
+
+| How it showed | Fix | Test |
+|---|---|---|
+| Ids that a spreadsheet had rounded loaded with a warning, which merged accounts (J12) | The file is refused, unless `--accept-round-ids` is passed. Each column of each block is checked too, with a stricter threshold. | `ids_that_a_spreadsheet_has_rounded_are_refused` |
+| A Pajek file was refused without the cause | Its first keyword is recognized | `error_for_a_pajek_file_names_the_format` |
+| pandas' header `,0,1` gave an unclear error, and became the edge 0 → 1 with columns 2 and 3 selected | It is a header if the next row has an index | `column_numbers_of_pandas_are_a_header` |
+
+**Cost:** a file whose long ids really all end in zeros needs the option. Parsing keeps a block's ids for one more pass, which was not measured.
+
 ## Open
 
-Both have a test that is expected to fail.
-
-- **A headerless adjacency list of equal degrees, or a first column of arbitrary keys,** has the same bytes as an edge list with weights or times, which the contract
-  requires to load without options. No reader can refuse one and accept the other.
-- **Ids that a spreadsheet has rounded** are valid ids, and cause only a warning. Refusing them needs a new option for genuine ids that end in zeros. That has not been tried.
+**A headerless adjacency list of equal degrees, or a first column of arbitrary keys,** has the same bytes as an edge list with weights or times, which the contract
+requires to load without options. No reader can refuse one and accept the other. It has a test that is expected to fail.

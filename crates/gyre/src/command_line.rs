@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// The options of `up` and `init` that load the social job's graph.
-const SOCIAL_OPTIONS: [&str; 9] = [
+const SOCIAL_OPTIONS: [&str; 10] = [
     "edges",
     "seeds",
     "demo",
@@ -27,6 +27,7 @@ const SOCIAL_OPTIONS: [&str; 9] = [
     "seed_column",
     "undirected",
     "quoted_newlines",
+    "accept_round_ids",
 ];
 
 const JOB_EXAMPLES: &str = "Examples:

@@ -34,6 +34,15 @@ impl Declaration {
                 "the file is JSON; convert it to CSV, or use `gyre send` if it holds events",
             ));
         }
+        if let Some(row) = split_rows(text, false).find(|row| row.has_content())
+            && let Some(word) = Separator::Whitespace.split_fields(row.text).next()
+            && matches!(&*word.to_ascii_lowercase(), b"*network" | b"*vertices")
+        {
+            return Err(row.reject(
+                "this is a Pajek file, which also lists vertices; keep only the rows after *Arcs, or \
+                 those after *Edges with --undirected",
+            ));
+        }
         let rows = split_rows(text, false).take_while(|row| !row.has_content());
         for row in rows {
             if let Some(declaration) =

@@ -24,6 +24,25 @@ struct Preamble<'a> {
     last_comment: Option<Row<'a>>,
 }
 
+/// Returns whether `row` of `text` is `,0,1`, which pandas writes above an index and unnamed columns.
+fn is_numbered_header(text: &[u8], row: Row) -> bool {
+    let next_row = split_rows(&text[row.offset..], false)
+        .filter(|row| row.has_content())
+        .nth(1);
+    [b',', b';', b'\t'].into_iter().any(|byte| {
+        let separator = Separator::Byte(byte);
+        let numbers = row
+            .text
+            .strip_prefix(&[byte])
+            .map(|rest| separator.split_fields(rest));
+        numbers.is_some_and(|numbers| {
+            (0..)
+                .zip(numbers)
+                .all(|(number, field)| parse_id(field) == Some(number))
+        }) && next_row.is_some_and(|row| !row.text.starts_with(&[byte]))
+    })
+}
+
 impl<const N: usize> ColumnLayout<N> {
     /// Skips the comments, titles and headers at the start of `text` and finds `columns`.
     pub fn detect(
@@ -44,7 +63,9 @@ impl<const N: usize> ColumnLayout<N> {
             skipped_offsets: Vec::new(),
         };
         let preamble = layout.read_preamble(text)?;
-        if let Some(row) = (preamble.other_rows.iter()).find(|row| starts_with_id_pair(row.text)) {
+        if let Some(row) = (preamble.other_rows.iter())
+            .find(|row| starts_with_id_pair(row.text) && !is_numbered_header(text, **row))
+        {
             return Err(row.reject(describe_invalid_id(layout.columns.0[0].name, row.text)));
         }
         let rows = Vec::from_iter(layout.split_data_rows(text, true).take(SAMPLE_ROW_COUNT));
@@ -84,6 +105,11 @@ impl<const N: usize> ColumnLayout<N> {
                 preamble.other_rows.clear();
             } else if comment.is_some() && !(preamble.header.is_some() && self.may_hide_ids(row)) {
                 preamble.last_comment = comment;
+            } else if preamble.header.is_none()
+                && preamble.other_rows.is_empty()
+                && is_numbered_header(text, row)
+            {
+                preamble.other_rows.push(row);
             } else if let Some(separator) = self.find_data_separator(row, preamble.header.is_some())
             {
                 (self.separator, self.data_offset) = (separator, row.offset);

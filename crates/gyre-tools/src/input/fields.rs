@@ -12,9 +12,6 @@ const SPREADSHEET_ERRORS: [&[u8]; 8] = [
 /// The significant digits that a spreadsheet keeps of a number.
 const SPREADSHEET_DIGIT_COUNT: u32 = 15;
 
-/// Random ids end in this many zeros in total with a probability of one in a thousand.
-const MIN_SUSPICIOUS_ZERO_COUNT: u32 = 3;
-
 /// What separates the fields of a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Separator {
@@ -262,18 +259,24 @@ pub(super) fn starts_with_id_pair(text: &[u8]) -> bool {
     }
 }
 
-/// Returns one of `ids` if all that exceed a spreadsheet's precision end in zeros there, too many to
-/// be chance.
-pub(super) fn find_rounded_id(ids: impl Iterator<Item = AccountId>) -> Option<AccountId> {
+/// Returns one of `ids` if all that exceed a spreadsheet's precision end in zeros there, at least
+/// `min_zero_count` in total. For random ids, that has a probability of 10^-`min_zero_count`.
+pub(super) fn find_rounded_id(
+    ids: impl Iterator<Item = AccountId>,
+    min_zero_count: u32,
+) -> Option<AccountId> {
     let count_excess_digits =
         |id: AccountId| (id.ilog10() + 1).saturating_sub(SPREADSHEET_DIGIT_COUNT);
+    let is_rounded = |id: &AccountId| id.is_multiple_of(10_u64.pow(count_excess_digits(*id)));
     let long_ids: BTreeSet<_> = ids
-        .filter(|&id| id > 0 && count_excess_digits(id) > 0)
-        .collect();
-    let is_rounded = |&id: &AccountId| id.is_multiple_of(10_u64.pow(count_excess_digits(id)));
+        .filter(|&id| id >= 10_u64.pow(SPREADSHEET_DIGIT_COUNT))
+        .map(|id| Some(id).filter(is_rounded))
+        .collect::<Option<_>>()?;
     let zero_count: u32 = long_ids.iter().map(|&id| count_excess_digits(id)).sum();
-    let is_suspicious = zero_count >= MIN_SUSPICIOUS_ZERO_COUNT && long_ids.iter().all(is_rounded);
-    long_ids.first().copied().filter(|_| is_suspicious)
+    long_ids
+        .first()
+        .copied()
+        .filter(|_| zero_count >= min_zero_count)
 }
 
 /// Returns the start of untrusted `text` in quotes, with control characters escaped.

@@ -12,6 +12,11 @@ use super::source::InputSource;
 use crate::output::print_diagnostic;
 use crate::parallel::map_in_parallel;
 
+/// The evidence of rounding that refuses a file whose first block has no other long id.
+const MIN_ZERO_COUNT_AT_START: u32 = 3;
+/// The same for one column of any block. A large file has many, so chance must be rarer.
+const MIN_ZERO_COUNT_IN_COLUMN: u32 = 12;
+
 /// How to read an edge list and a seeds file.
 #[derive(Clone, Default, clap::Args)]
 #[command(next_help_heading = "Edge list and seeds")]
@@ -31,6 +36,9 @@ pub struct EdgeListArgs {
     /// Whether a quoted field can span lines [default: yes, but refuse if they look like rows]
     #[arg(long, value_name = "BOOL")]
     pub(crate) quoted_newlines: Option<bool>,
+    /// Accept long ids that all end in zeros after 15 digits, as a spreadsheet's rounded ones do
+    #[arg(long)]
+    pub(crate) accept_round_ids: bool,
 }
 
 /// Appends the events of a row, given its ids and whether it is undirected.
@@ -42,6 +50,7 @@ pub(crate) struct Table<const N: usize> {
     blocks: BlockReader,
     layout: ColumnLayout<N>,
     append_events: AppendEvents<N>,
+    accepts_round_ids: bool,
 }
 
 /// The events of one block of a table.
@@ -131,16 +140,21 @@ impl<const N: usize> Table<N> {
         let first_block = blocks.read_first_block(has_data)?;
         let layout = ColumnLayout::detect(&first_block.text, columns, args.quoted_newlines)
             .map_err(|error| locate_error(&blocks.name, &first_block, error))?;
+        if !args.accept_round_ids {
+            let rows = layout.split_data_rows(&first_block.text, true);
+            let ids = rows.filter_map(|row| layout.parse_row(row).ok());
+            check_rounding(&blocks.name, ids.flatten(), MIN_ZERO_COUNT_AT_START)?;
+        }
         Ok(Self {
             first_block,
             blocks,
             layout,
             append_events,
+            accepts_round_ids: args.accept_round_ids,
         })
     }
 
-    /// Returns messages about skipped rows, which may have been meant as data, a lack of data,
-    /// and ids that look rounded.
+    /// Returns messages about skipped rows, which may have been meant as data, and a lack of data.
     pub fn list_warnings(&self) -> Vec<String> {
         let (name, block) = (&self.blocks.name, &self.first_block);
         let describe_row = |&offset| {
@@ -157,14 +171,6 @@ impl<const N: usize> Table<N> {
             .collect();
         if self.layout.data_offset == block.text.len() {
             warnings.push(format!("{name}: no row of ids was found"));
-        }
-        let data_rows = self.layout.split_data_rows(&block.text, true);
-        let ids = data_rows.filter_map(|row| self.layout.parse_row(row).ok());
-        if let Some(id) = find_rounded_id(ids.flatten()) {
-            warnings.push(format!(
-                "{name}: the long ids, such as {id}, all end in zeros after 15 digits; if a \
-                 spreadsheet has rounded them, export the original ids as text"
-            ));
         }
         warnings
     }
@@ -213,6 +219,7 @@ impl<const N: usize> Table<N> {
             blocks,
             layout,
             append_events,
+            accepts_round_ids,
         } = self;
         let name = blocks.name.clone();
         let blocks = (0..).zip([Ok(first_block)].into_iter().chain(blocks));
@@ -220,20 +227,38 @@ impl<const N: usize> Table<N> {
             blocks.filter(move |(index, block)| block.is_err() || is_selected(*index));
         map_in_parallel(selected_blocks, move |(index, block)| {
             let block = block?;
-            let (mut row_count, mut events) = (0, Vec::new());
+            let (mut rows, mut events) = (Vec::new(), Vec::new());
             for row in layout.split_data_rows(&block.text, index == 0) {
                 let ids =
                     (layout.parse_row(row)).map_err(|error| locate_error(&name, &block, error))?;
                 append_events(ids, layout.is_undirected(row), &mut events);
-                row_count += 1;
+                rows.push(ids);
+            }
+            for column in (0..N).filter(|_| !accepts_round_ids) {
+                let ids = rows.iter().map(|ids| ids[column]);
+                check_rounding(&name, ids, MIN_ZERO_COUNT_IN_COLUMN)?;
             }
             Ok(ParsedBlock {
                 index,
-                row_count,
+                row_count: rows.len() as u64,
                 events,
             })
         })
     }
+}
+
+/// Fails if a spreadsheet seems to have rounded `ids`, which merges distinct accounts.
+fn check_rounding(
+    file_name: &str,
+    ids: impl Iterator<Item = AccountId>,
+    min_zero_count: u32,
+) -> Result<()> {
+    find_rounded_id(ids, min_zero_count).map_or(Ok(()), |id| {
+        Err(anyhow!(
+            "{file_name}: the long ids, such as {id}, end in zeros after 15 digits, as if a spreadsheet \
+             had rounded them; export the original ids as text, or pass --accept-round-ids if they are exact"
+        ))
+    })
 }
 
 fn locate_error(file_name: &str, block: &Block, error: RowError) -> anyhow::Error {

@@ -131,28 +131,3 @@ fn accepted_initial_load_fits_in_memory() {
         !status["complete_epoch"].is_null()
     });
 }
-
-/// Asserts that `gyre load` rejects a file of `text` with an error that contains `expected_cause`.
-fn assert_load_error(text: &str, expected_cause: &str) {
-    let cluster = start_single_node();
-    std::fs::write(cluster.path().join("edges"), text).unwrap();
-    let arguments = format!("load edges --url {}", cluster.ports.get_address(0));
-    let error = run_gyre(cluster.path(), &arguments).unwrap_err();
-    assert!(error.contains("edges:"), "{error}");
-    assert!(
-        error.contains(expected_cause),
-        "the error omits the cause: {error}"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the error omits the cause")]
-fn error_for_a_pajek_file_names_the_format() {
-    assert_load_error("*Vertices 2\n1 \"a\"\n2 \"b\"\n*Arcs\n1 2\n", "Pajek");
-}
-
-#[test]
-#[should_panic(expected = "the error omits the cause")]
-fn error_for_a_pandas_export_with_unnamed_columns_names_the_index() {
-    assert_load_error(",0,1\n0,10,20\n1,20,30\n", "index");
-}

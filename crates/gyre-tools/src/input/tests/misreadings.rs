@@ -136,10 +136,50 @@ fn adjacency_list_of_equal_degrees_is_refused() {
     assert_error("7 8 9\n5 7 8\n", &EdgeListArgs::default(), "adjacency list");
 }
 
-/// A known issue: rounded ids are valid, and cause only a warning.
 #[test]
-#[should_panic(expected = "the file was not refused")]
 fn ids_that_a_spreadsheet_has_rounded_are_refused() {
-    let text = "1234567890123450000,2234567890123450000\n";
-    assert_error(text, &EdgeListArgs::default(), "spreadsheet");
+    let one_column =
+        (1..4).map(|digit| format!("{digit}234567890123456789,{digit}234567890123450000\n"));
+    let one_column = String::from_iter(one_column);
+    let later_block = "1,2\n".repeat(1 << 20) + &one_column;
+    let accepting_args = EdgeListArgs {
+        accept_round_ids: true,
+        ..EdgeListArgs::default()
+    };
+    for text in ["1234567890123450000 7\n", &one_column, &later_block] {
+        assert_error(text, &EdgeListArgs::default(), "spreadsheet");
+        assert_eq!(
+            read_edges(text, &accepting_args).unwrap().len(),
+            text.lines().count()
+        );
+    }
+    for text in [
+        "1234567890123450000 1234567890123456789\n",
+        "1234567890123450 1000000\n",
+    ] {
+        assert_eq!(read_edges(text, &EdgeListArgs::default()).unwrap().len(), 1);
+    }
+}
+
+#[test]
+fn error_for_a_pajek_file_names_the_format() {
+    for text in [
+        "*Vertices 2\n1 \"a\"\n2 \"b\"\n*Arcs\n1 2\n",
+        "% a\n*network x\n*vertices 2\n*edges\n1 2\n",
+    ] {
+        assert_error(text, &EdgeListArgs::default(), "Pajek");
+    }
+}
+
+#[test]
+fn column_numbers_of_pandas_are_a_header() {
+    for text in [",0,1\n0,10,20\n1,20,30\n", "\t0\t1\n0\t10\t20\n1\t20\t30\n"] {
+        assert_error(text, &EdgeListArgs::default(), "row index");
+        assert_eq!(
+            read_edges(text, &select_columns("2", "3")),
+            Ok(vec![(10, 20), (20, 30)])
+        );
+    }
+    let edges = read_edges(",0,1\n,2,3\n", &select_columns("2", "3"));
+    assert_eq!(edges, Ok(vec![(0, 1), (2, 3)]));
 }

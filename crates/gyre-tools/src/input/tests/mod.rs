@@ -315,23 +315,6 @@ fn formatted_seed_is_never_cut_into_a_smaller_id() {
 }
 
 #[test]
-fn ids_that_are_all_rounded_to_15_digits_cause_a_warning() {
-    for (text, warning_count) in [
-        ("1234567890123450000 7\n", 1),
-        ("1234567890123450000 1234567890123456789\n", 0),
-        ("1234567890123450 1000000\n", 0),
-    ] {
-        let file = create_file(text);
-        let table = Table::open_edges(
-            InputSource::open(file.path()).unwrap(),
-            &EdgeListArgs::default(),
-        )
-        .unwrap();
-        assert_eq!(table.list_warnings().len(), warning_count, "{text:?}");
-    }
-}
-
-#[test]
 fn job_file_can_be_utf_16_with_any_line_end() {
     let text = "\u{feff}# job\r[rank]\r\niterations = 5\r";
     let file = create_file(Vec::from_iter(
