@@ -6,6 +6,7 @@
 mod position;
 mod writer;
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -53,6 +54,9 @@ pub struct KafkaSinkArgs {
     /// The epoch to continue with if Kafka has deleted all of the sink's records
     #[arg(long, value_name = "EPOCH")]
     resume_epoch: Option<Epoch>,
+    /// The offset that the sink reported when it asked for --resume-epoch. It makes that apply once
+    #[arg(long, value_name = "OFFSET", requires = "resume_epoch")]
+    resume_offset: Option<i64>,
     /// File of librdkafka properties, such as those for TLS and SASL, one KEY=VALUE per line
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
@@ -116,7 +120,6 @@ impl KafkaSinkArgs {
             first_epoch,
             last_marker: None,
             next_epoch: None,
-            resume_epoch: self.resume_epoch,
         };
         // Opening a second writer would fence a sink that has replaced this one.
         let (mut writer, mut attempt_count) = (None, 0);
@@ -164,8 +167,6 @@ struct Session<'a> {
     last_marker: Option<EpochMarker>,
     /// `None` if it must be read from Kafka: at the start, and after a failed commit.
     next_epoch: Option<Epoch>,
-    /// `--resume-epoch`, until a commit may have made it obsolete.
-    resume_epoch: Option<Epoch>,
 }
 
 impl Session<'_> {
@@ -207,7 +208,7 @@ impl Session<'_> {
                 let summary = self.client.wait_for_job_summary(marker.epoch.into()).await;
                 check_marker(marker, summary)?;
             }
-            (self.next_epoch, self.resume_epoch) = (None, None);
+            self.next_epoch = None;
             writer.commit_transaction().await?;
             self.last_marker = markers.pop();
             report_commit();
@@ -216,23 +217,35 @@ impl Session<'_> {
 
     /// Returns the epoch that follows the committed ones.
     async fn find_next_epoch(&mut self, config: &ClientConfig) -> Result<Epoch> {
-        Ok(match position::read_position(config, &self.args.destination).await? {
-            SinkPosition::Empty => match self.last_marker {
-                Some(EpochMarker { epoch, .. }) => bail!(
-                    "it has no committed record, although epoch {epoch} was committed; the topic was recreated or truncated"
-                ),
-                None => self.first_epoch,
+        Ok(
+            match position::read_position(config, &self.args.destination).await? {
+                SinkPosition::Empty => match self.last_marker {
+                    Some(EpochMarker { epoch, .. }) => bail!(
+                        "it has no committed record, although epoch {epoch} was committed; the topic was recreated or truncated"
+                    ),
+                    None => self.first_epoch,
+                },
+                SinkPosition::Deleted(Range { start, end }) => {
+                    match (self.args.resume_epoch, self.args.resume_offset) {
+                        // No offset from there on has been committed or deleted.
+                        (Some(epoch), Some(offset)) if (start..=end).contains(&offset) => epoch,
+                        _ => bail!(
+                            "Kafka has deleted all committed records, so the last written epoch is unknown; pass \
+                     --resume-epoch with the epoch after the last one that consumers have read by now, \
+                     and --resume-offset {end}"
+                        ),
+                    }
+                }
+                SinkPosition::After(marker) => {
+                    self.last_marker = Some(marker);
+                    check_marker(
+                        &marker,
+                        self.client.get_job_summary(marker.epoch.into()).await,
+                    )?;
+                    marker.epoch + 1
+                }
             },
-            SinkPosition::Deleted => self.resume_epoch.context(
-                "Kafka has deleted all committed records, so the last written epoch is unknown; pass \
-                 --resume-epoch with the epoch after the last one that consumers have read",
-            )?,
-            SinkPosition::After(marker) => {
-                (self.last_marker, self.resume_epoch) = (Some(marker), None);
-                check_marker(&marker, self.client.get_job_summary(marker.epoch.into()).await)?;
-                marker.epoch + 1
-            }
-        })
+        )
     }
 
     async fn write_epoch(&self, writer: &TransactionWriter, marker: &EpochMarker) -> Result<()> {

@@ -45,8 +45,8 @@ impl From<JobSummary> for EpochMarker {
 pub(super) enum SinkPosition {
     /// The partition has never had a committed record.
     Empty,
-    /// The partition has no committed record, and Kafka has deleted earlier ones.
-    Deleted,
+    /// The partition has no committed record, and Kafka has deleted those before these offsets.
+    Deleted(Range<i64>),
     After(EpochMarker),
 }
 
@@ -113,7 +113,7 @@ impl<'a> PartitionReader<'a> {
     }
 
     fn search_backward(&self, mut offsets: Range<i64>) -> Result<SinkPosition> {
-        let mut length = FIRST_SEARCH_LENGTH;
+        let (mut length, end_offset) = (FIRST_SEARCH_LENGTH, offsets.end);
         while !offsets.is_empty() {
             let start = offsets.start.max(offsets.end - length);
             if let Some(value) = self.read_last_value(start..offsets.end)? {
@@ -126,7 +126,7 @@ impl<'a> PartitionReader<'a> {
         Ok(if offsets.start == 0 {
             SinkPosition::Empty
         } else {
-            SinkPosition::Deleted
+            SinkPosition::Deleted(offsets.start..end_offset)
         })
     }
 

@@ -102,11 +102,15 @@ fn sink_refuses_a_partition_whose_position_it_cannot_trust() {
         "pass --resume-epoch",
     );
     expect_failure(
-        spawn_sink(&cluster, &broker, "--resume-epoch 0 --results ranks"),
+        spawn_sink(
+            &cluster,
+            &broker,
+            "--resume-epoch 0 --resume-offset 2 --results ranks",
+        ),
         "got \"ranks\"",
     );
     let last_epoch = cluster.get_api(0).complete_epochs(3);
-    let _sink = spawn_sink(&cluster, &broker, "--resume-epoch 2");
+    let _sink = spawn_sink(&cluster, &broker, "--resume-epoch 2 --resume-offset 2");
     wait_for_epoch(&broker, last_epoch);
     assert_eq!(read_epochs(&broker), [(2, vec![]), (3, vec![])]);
 }

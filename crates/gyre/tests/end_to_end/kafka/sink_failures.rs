@@ -25,10 +25,12 @@ fn list_epochs(broker: &FakeBroker) -> Vec<u64> {
         .collect()
 }
 
-fn delete_all_records(broker: &FakeBroker) {
+/// Returns the end offset.
+fn delete_all_records(broker: &FakeBroker) -> i64 {
     let log = &mut broker.lock_state().partitions[0];
     let end_offset = log.get_end_offset(false);
     log.truncate_to(end_offset..end_offset);
+    end_offset
 }
 
 #[test]
@@ -59,8 +61,9 @@ fn restarted_sink_needs_no_permission_for_a_consumer_group() {
 #[test]
 fn running_sink_does_not_return_to_its_resume_epoch() {
     let (mut cluster, broker, _) = start_sink("");
-    delete_all_records(&broker);
-    let mut sink = spawn_sink(&cluster, &broker, "--resume-epoch 1 --retry-timeout 3s");
+    let offset = delete_all_records(&broker);
+    let options = format!("--resume-epoch 1 --resume-offset {offset} --retry-timeout 3s");
+    let mut sink = spawn_sink(&cluster, &broker, &options);
     (0..3).for_each(|_| commit_next_epoch(&cluster, &broker));
     delete_all_records(&broker);
     cluster.stop();
@@ -68,6 +71,21 @@ fn running_sink_does_not_return_to_its_resume_epoch() {
     cluster.restart();
     commit_next_epoch(&cluster, &broker);
     assert_eq!(list_epochs(&broker), [4]);
+}
+
+#[test]
+fn restarted_sink_refuses_an_obsolete_resume_epoch() {
+    let (cluster, broker, _) = start_sink("");
+    let offset = delete_all_records(&broker);
+    let options = format!("--resume-epoch 1 --resume-offset {offset}");
+    let sink = spawn_sink(&cluster, &broker, &options);
+    commit_next_epoch(&cluster, &broker);
+    drop(sink);
+    let expected_remedy = format!("--resume-offset {}", delete_all_records(&broker));
+    for options in ["--resume-epoch 1", &options] {
+        expect_failure(spawn_sink(&cluster, &broker, options), &expected_remedy);
+    }
+    assert!(list_epochs(&broker).is_empty());
 }
 
 #[test]
