@@ -1,6 +1,7 @@
 //! The position of a Kafka partition, as it is saved with each batch.
 
 use anyhow::{Result, bail};
+use rdkafka::Message;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -35,6 +36,16 @@ impl Fingerprint {
             timestamp,
             hash: xxh3_64_with_seed(value, xxh3_64(key)),
         }
+    }
+
+    pub fn from_message(message: &impl Message) -> Self {
+        let [key, value] = [message.key(), message.payload()].map(Option::unwrap_or_default);
+        Self::new(
+            message.offset(),
+            message.timestamp().to_millis(),
+            key,
+            value,
+        )
     }
 
     pub fn get_time(self) -> Option<jiff::Timestamp> {

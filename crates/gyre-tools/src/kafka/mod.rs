@@ -22,6 +22,7 @@ mod partition;
 mod progress;
 mod properties;
 mod rediscovery;
+mod rereader;
 mod scheduler;
 pub(crate) mod sink;
 mod topic;
@@ -154,17 +155,25 @@ impl KafkaArgs {
         let dead_letters = self.dead_letter.as_deref().map(DeadLetterFile::open);
         let dead_letters = dead_letters.transpose()?;
         let cluster = self.connection.discover_cluster().await?;
+        let epoch_interval = cluster.client.get_job_settings().await?.epochs.interval();
+        let monitor = tokio::select! {
+            monitor = TopicMonitor::connect(&config, topic) => monitor?,
+            // Polling prints why a connection fails.
+            Err(error) = consumer.receive_event() => return Err(error),
+        };
+        let create_rereader = || rereader::RecordRereader::new(&config, topic, self.skip_deleted);
         let destination = Arc::new(Destination {
+            rereader: monitor
+                .topic_id()
+                .is_none()
+                .then(create_rereader)
+                .transpose()?,
             dead_letters,
-            epoch_interval: cluster.client.get_job_settings().await?.epochs.interval(),
+            epoch_interval,
             cluster,
             producer_group: format!("{}:{topic}", self.name),
             topic,
-            monitor: tokio::select! {
-                monitor = TopicMonitor::connect(&config, topic) => monitor?,
-                // Polling prints why a connection fails.
-                Err(error) = consumer.receive_event() => return Err(error),
-            },
+            monitor,
             progress,
         });
         if !self.skip_deleted {

@@ -1,7 +1,7 @@
 //! Reads each partition of a topic from its cursor, and checks that no record is skipped.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::FutureExt;
@@ -19,13 +19,11 @@ use super::{KafkaArgs, StartPosition};
 const MAX_REREAD_RECORDS: i64 = 10_000;
 /// The offsets before a cursor without a fingerprint in which a record is searched for one.
 const FINGERPRINT_SEARCH_LENGTH: i64 = 100;
-/// Without a topic id, a partition's last record is verified if the next follows after this long.
-const MAX_UNVERIFIED_IDLE_TIME: Duration = Duration::from_secs(1);
 /// It limits the rate of requests to a broker that keeps rejecting an offset.
 const REASSIGN_DELAY: Duration = Duration::from_millis(100);
 /// The most consumer events whose records are passed on together.
 const MAX_EVENTS_PER_POLL: usize = 4096;
-const REUSED_OFFSETS_REMEDY: &str = "if the topic was recreated or truncated, pass another --name, and --start to choose a position";
+pub(super) const REUSED_OFFSETS_REMEDY: &str = "if the topic was recreated or truncated, pass another --name, and --start to choose a position";
 
 pub(super) enum ReaderEvent {
     Consumer(ConsumerEvent<'static>),
@@ -64,10 +62,6 @@ struct Partition {
     preceding_record: Option<Fingerprint>,
     /// Whether an unread record has followed `preceding_record`, which makes that unnecessary.
     is_search_cancelled: bool,
-    /// When the last record arrived, including one that was read again.
-    received_at: Option<Instant>,
-    /// The value of `next_offset` when [`Self::begin_verification`] last returned `true`.
-    verified_offset: Option<i64>,
 }
 
 impl Partition {
@@ -83,15 +77,6 @@ impl Partition {
         let is_cancelled = is_searching && offset >= self.next_offset;
         self.is_search_cancelled |= is_cancelled;
         is_cancelled
-    }
-
-    /// Registers the arrival of the record at `offset`. Returns whether the last record must be
-    /// read again first, because the topic may have been recreated since its arrival.
-    fn begin_verification(&mut self, offset: i64) -> bool {
-        let previous_time = self.received_at.replace(Instant::now());
-        offset >= self.next_offset
-            && previous_time.is_some_and(|time| time.elapsed() > MAX_UNVERIFIED_IDLE_TIME)
-            && self.verified_offset.replace(self.next_offset) != Some(self.next_offset)
     }
 }
 
@@ -225,17 +210,11 @@ impl<'a> TopicReader<'a> {
         match event {
             ConsumerEvent::Record(message) => {
                 let (index, offset) = (message.partition(), message.offset());
-                let has_topic_id = self.lookups.get_monitor().topic_id().is_some();
-                let partition = self.get_partition(index)?;
-                if partition.cancel_search(offset)
-                    || !has_topic_id && partition.begin_verification(offset)
-                {
+                if self.get_partition(index)?.cancel_search(offset) {
                     return self.reassign_partitions(|other| other == index, Duration::ZERO);
                 }
                 let (key, value) = (message.key(), message.payload().unwrap_or_default());
-                let timestamp = message.timestamp().to_millis();
-                let fingerprint =
-                    Fingerprint::new(offset, timestamp, key.unwrap_or_default(), value);
+                let fingerprint = Fingerprint::from_message(&message);
                 self.check_record(index, fingerprint)?;
                 let record = Record {
                     offset,
@@ -325,10 +304,7 @@ impl<'a> TopicReader<'a> {
     }
 
     fn report_missing_record(&self, index: i32, offset: i64) -> Result<()> {
-        self.report_loss(format!(
-            "Kafka compacted or truncated offset {offset} of {} partition {index}, and may have deleted the unread records after it too",
-            self.args.topic
-        ))
+        self.report_loss(describe_missing_record(&self.args.topic, index, offset))
     }
 
     /// Fails with `message`, or prints it if deleted records may be skipped.
@@ -448,6 +424,12 @@ impl<'a> TopicReader<'a> {
         self.consumer.unassign_partitions(&assigned_indexes)?;
         Ok(self.consumer.assign_partitions(&fetch_offsets)?)
     }
+}
+
+pub(super) fn describe_missing_record(topic: &str, index: i32, offset: i64) -> String {
+    format!(
+        "Kafka compacted or truncated offset {offset} of {topic} partition {index}, and may have deleted the unread records after it too"
+    )
 }
 
 pub(super) fn get_offset(offsets: &Offsets, partition: i32) -> Result<&i64> {

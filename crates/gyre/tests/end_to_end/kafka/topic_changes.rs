@@ -243,17 +243,15 @@ fn truncation_whose_reused_offsets_have_expired_stops_the_bridge() {
 }
 
 #[test]
-#[should_panic(expected = "the loss is not reported")]
 fn busy_topic_without_an_id_that_is_recreated_between_two_fetches_stops_the_bridge() {
     let (broker, cluster) = (FakeBroker::start(), Cluster::start(""));
     broker.lock_state().topic_id = 0;
     broker.lock_state().partitions[0].append_events(0, 0..1000);
     broker.lock_state().partitions[0].max_fetch_record_count = Some(1);
-    let mut bridge = spawn_bridge(&cluster, &broker.format_options(), "--until-end");
+    let bridge = spawn_bridge(&cluster, &broker.format_options(), "");
     wait_for_cursor(&cluster, 0, 10);
     broker.lock_state().partitions[0] = create_log(0, 2000..4000);
-    let (status, _) = bridge.wait_for_exit();
-    assert!(!status.success(), "the loss is not reported");
-    // The failure is not strict: a bridge that is descheduled for a second does report the loss.
-    panic!("the loss is not reported in every run");
+    expect_failure(bridge, "holds another record");
+    let offsets = &read_saved_offsets(&cluster)[&0];
+    assert!(offsets.iter().all(|&offset| offset < 1000), "{offsets:?}");
 }
