@@ -7,3 +7,8 @@ An independent model tester of the clients found this regression of `bug-revoked
 - **Fix:** `GET /v1/events` accepts `allow_stale`. `gyre export` and `gyre query` have `--allow-stale`, through `Client::with_stale_reads`.
 - **Test:** `node_without_a_metadata_quorum_refuses_writes_and_answers_stale_reads`.
 - **Cost:** a node that is cut off shows its events to a token whose revocation it has missed, as it does its results.
+
+## `gyre query --allow-stale provisional` ignored the flag
+
+An independent model tester found it. The provisional routes had gained a quorum read, and had no parameter to skip it. All three accept `allow_stale` now, and the Rust client passes it.
+The test of stale reads in `access/revocation.rs` runs the command without a quorum.

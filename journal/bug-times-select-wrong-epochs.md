@@ -13,3 +13,8 @@
 **Tests:** `series_omits_the_epoch_sealed_before_its_lower_bound` and `times_and_ranges_tell_pinned_epochs_from_pruned_ones`.
 
 **Cost:** a series from a time no longer starts with the epoch that was current at that time; `?at=` returns that one.
+
+## A series through a pinned epoch omitted the earlier pins
+
+An independent model tester of that fix found it. Without `from`, a range through a pin before `oldest_epoch` started at that pin. It now starts at the first pin. A series skips the pruned
+epochs in between, and a download of events gets 410 for them. The test is `series_through_a_pinned_epoch_includes_the_earlier_pins`.

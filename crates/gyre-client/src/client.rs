@@ -161,7 +161,7 @@ impl Client {
         }
     }
 
-    /// Returns a client whose queries and exports of an epoch pass `allow_stale`. If it is set, they
+    /// Returns a client whose queries, estimates and exports pass `allow_stale`. If it is set, they
     /// need no metadata quorum, and `latest` may lag behind other nodes.
     pub fn with_stale_reads(&self, allow_stale: bool) -> Self {
         Self {
@@ -199,9 +199,9 @@ impl Client {
 
     /// Returns the suffix that adds `allow_stale` to `path`, or an empty string if it does not apply.
     fn get_staleness_suffix(&self, path: &str) -> &'static str {
-        let is_epoch_read =
-            (path.strip_prefix("/v1/epochs/")).is_some_and(|it| !it.starts_with("seal"));
-        match (self.allow_stale && is_epoch_read, path.contains('?')) {
+        let is_result_read = path.starts_with("/v1/provisional")
+            || (path.strip_prefix("/v1/epochs/")).is_some_and(|it| !it.starts_with("seal"));
+        match (self.allow_stale && is_result_read, path.contains('?')) {
             (false, _) => "",
             (true, false) => "?allow_stale=true",
             (true, true) => "&allow_stale=true",

@@ -223,3 +223,11 @@ mod tests {
         }
     }
 }
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct EstimateParameters {
+    /// Answer without a quorum. An estimate may then be of an epoch that is complete on other nodes.
+    #[serde(default)]
+    pub allow_stale: bool,
+}

@@ -203,10 +203,22 @@ impl EpochTracker {
         }
     }
 
-    /// Returns the default start of a range through `to_epoch`. It never follows `to_epoch`, because
-    /// an empty range would hide that the epoch is pruned.
+    /// Returns the first pinned epoch from `epoch` on.
+    pub(crate) fn find_next_pin(&self, epoch: Epoch) -> Option<Epoch> {
+        let view = self.node.get_view()?;
+        view.pins.iter().copied().find(|&pin| pin >= epoch)
+    }
+
+    /// Returns the default start of a range through `to_epoch`: the oldest epoch, or the first pin if
+    /// `to_epoch` is a pin before it. It never follows `to_epoch`, because an empty range would hide
+    /// that the epoch is pruned.
     pub(crate) fn get_default_start(&self, to_epoch: Option<Epoch>) -> Epoch {
-        self.get_oldest_epoch().min(to_epoch.unwrap_or(Epoch::MAX))
+        let oldest_epoch = self.get_oldest_epoch();
+        match to_epoch.filter(|&epoch| epoch < oldest_epoch) {
+            Some(epoch) if self.check_retained(epoch).is_err() => epoch,
+            Some(epoch) => self.find_next_pin(0).unwrap_or(epoch).min(epoch),
+            None => oldest_epoch,
+        }
     }
 
     /// Returns the summary of the last complete epoch sealed by `time`, or a 404 error.

@@ -14,7 +14,7 @@ use utoipa::IntoParams;
 
 use super::JobApi;
 use crate::connection::{BYTES_PER_ROW, Reservation};
-use crate::epoch_request::{EpochPath, WaitParameters};
+use crate::epoch_request::{EpochPath, EstimateParameters, WaitParameters};
 use crate::extract::{Path, Query};
 use crate::page_limit::{DEFAULT_LIMIT, resolve_limit};
 use crate::{ApiError, CompleteEpoch, ReplyBudget};
@@ -168,13 +168,14 @@ pub(super) async fn get_values(
 
 /// Get the estimate for one key of a result.
 #[utoipa::path(
-    get, path = "/v1/provisional/results/{name}/{key}", tag = "results", params(KeyPath, KeyParameters),
+    get, path = "/v1/provisional/results/{name}/{key}", tag = "results", params(KeyPath, KeyParameters, EstimateParameters),
     responses((status = 200, description = "An estimate, which may change.", body = ProvisionalValues)),
 )]
 pub(super) async fn get_provisional_values(
     State(results): State<Arc<JobApi>>,
     Path(path): Path<KeyPath>,
     Query(parameters): Query<KeyParameters>,
+    Query(EstimateParameters { allow_stale }): Query<EstimateParameters>,
     budget: ReplyBudget,
 ) -> Result<Json<ProvisionalValues>, ApiError> {
     let (results, path) = (&results, &parameters.replace_key(path));
@@ -182,7 +183,7 @@ pub(super) async fn get_provisional_values(
         let mut estimate = results.get_provisional_values(path).await?;
         reservation.charge_json(measure_values(&estimate.values))?;
         // A restored worker replays complete epochs.
-        if let Some(latest) = results.context.node.get_latest(false).await?
+        if let Some(latest) = results.context.node.get_latest(allow_stale).await?
             && (estimate.epoch < latest.epoch
                 || estimate.epoch == latest.epoch && estimate.iteration.is_some())
         {

@@ -104,6 +104,7 @@ pub(super) async fn find_summaries(
         .resolve_upper_bound(to.as_deref().unwrap_or("latest"))
         .await?;
     let to = to.map(|to| to.min(search.latest.epoch));
+    let lists_pins = from.is_none() && to < Some(server.epochs.get_oldest_epoch());
     let from = match from {
         Some(text) => search.resolve_lower_bound(&text).await?,
         None => server.epochs.get_default_start(to),
@@ -111,6 +112,10 @@ pub(super) async fn find_summaries(
 
     let step = step.unwrap_or(1);
     let clamp = |epoch: Option<Epoch>| epoch.filter(|&epoch| Some(epoch) <= to);
+    let find_next_epoch = |epoch: Epoch| match lists_pins {
+        true => server.epochs.find_next_pin(epoch.checked_add(step)?),
+        false => epoch.checked_add(step),
+    };
     let mut series = SummarySeries {
         summaries: Vec::new(),
         next_from: clamp(Some(from)),
@@ -131,7 +136,7 @@ pub(super) async fn find_summaries(
             let json = server.job.render_summary(&summary)?;
             series_bytes += json.get().len();
             series.summaries.push(json);
-            series.next_from = clamp(summary.epoch.checked_add(step));
+            series.next_from = clamp(find_next_epoch(summary.epoch));
             if series_bytes >= MAX_SERIES_BYTES {
                 break 'pages;
             }

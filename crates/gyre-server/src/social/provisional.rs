@@ -14,7 +14,8 @@ use tokio::time::Instant;
 use super::SocialApi;
 use super::queries::AccountPath;
 use crate::ApiError;
-use crate::extract::Path;
+use crate::epoch_request::EstimateParameters;
+use crate::extract::{Path, Query};
 use crate::job::pause_after_sample;
 
 /// Samples the workers once for all of a node's subscribers, and only while there are any.
@@ -73,30 +74,32 @@ async fn read_estimates(node: &NodeHandle) -> Result<ProvisionalReply, ApiError>
 
 /// Get the estimates of the epochs in flight.
 #[utoipa::path(
-    get, path = "/v1/provisional", tag = "results",
+    get, path = "/v1/provisional", tag = "results", params(EstimateParameters),
     responses((status = 200, description = "Estimates, which may change.", body = ProvisionalReply)),
 )]
 pub(super) async fn get_provisional(
     State(social): State<Arc<SocialApi>>,
+    Query(EstimateParameters { allow_stale }): Query<EstimateParameters>,
 ) -> Result<Json<ProvisionalReply>, ApiError> {
     let mut reply = read_estimates(&social.context.node).await?;
-    let latest = social.context.node.get_latest(false).await?;
+    let latest = social.context.node.get_latest(allow_stale).await?;
     remove_complete_epochs(&mut reply.results, latest.map(|summary| summary.epoch));
     Ok(Json(reply))
 }
 
 /// Get the estimates for one account.
 #[utoipa::path(
-    get, path = "/v1/provisional/accounts/{id}", tag = "results", params(AccountPath),
+    get, path = "/v1/provisional/accounts/{id}", tag = "results", params(AccountPath, EstimateParameters),
     responses((status = 200, description = "Estimates, which may change.", body = ProvisionalAccountReply)),
 )]
 pub(super) async fn get_provisional_account(
     State(social): State<Arc<SocialApi>>,
+    Query(EstimateParameters { allow_stale }): Query<EstimateParameters>,
     Path(AccountPath { id }): Path<AccountPath>,
 ) -> Result<Json<ProvisionalAccountReply>, ApiError> {
     let reader = Reader::new(social.context.node.get_workers().await?);
     let mut reply = reader.get_provisional_account(id).await?;
-    let latest = social.context.node.get_latest(false).await?;
+    let latest = social.context.node.get_latest(allow_stale).await?;
     remove_complete_epochs(&mut reply.results, latest.map(|summary| summary.epoch));
     Ok(Json(reply))
 }

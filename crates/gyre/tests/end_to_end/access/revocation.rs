@@ -161,7 +161,13 @@ fn node_without_a_metadata_quorum_refuses_writes_and_answers_stale_reads() {
     let path = "/v1/epochs/latest/accounts/2?allow_stale=true";
     assert_eq!(api.get_with_retries(path).expect_json()["account"], "2");
     (api.get_with_retries("/v1/events?allow_stale=true")).expect_text();
-    for command in ["export", "export --format edges", "query account 2"] {
+    for command in [
+        "export",
+        "export --format edges",
+        "query account 2",
+        "query provisional",
+        "query provisional 2",
+    ] {
         deployment
             .run_client(&format!("{command} --allow-stale"))
             .unwrap();

@@ -94,3 +94,19 @@ fn replayed_epochs_have_no_estimates() {
         api.get_with_retries("/v1/status").expect_json()["redundancy"] == "full"
     });
 }
+
+#[test]
+fn series_through_a_pinned_epoch_includes_the_earlier_pins() {
+    let cluster = Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], "--job job.toml");
+    let api = cluster.get_api(0);
+    api.complete_epochs(8);
+    for epoch in [1, 2, 5, 6] {
+        (api.send_with_retries(Method::PUT, &format!("/v1/pins/{epoch}"))).expect_json();
+    }
+    (api.send_with_retries(Method::POST, "/v1/prune?before_epoch=8")).expect_json();
+    assert_eq!(list_epochs(&api, "to=5"), [1, 2, 5]);
+    assert_eq!(list_epochs(&api, "to=6&step=2"), [1, 5]);
+    assert_eq!(api.get("/v1/epochs?to=4").status, 410);
+    assert_eq!(api.get_with_retries("/v1/events?to_epoch=2").status, 200);
+    assert_eq!(api.get("/v1/events?to_epoch=5").status, 410);
+}
