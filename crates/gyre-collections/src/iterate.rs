@@ -168,7 +168,8 @@ impl<T: Data, L: Time> Collection<T, L> {
     /// Like [`Self::enter`], but each record is present only from `select_iteration` of it on.
     ///
     /// Admitting the likely winners of a `min` first spares the loop from propagating the others.
-    /// Iterations without work cost nothing, so the gaps can be wide.
+    /// Iterations without work cost nothing, so the gaps can be wide. The loop must converge before
+    /// iteration `u32::MAX`.
     pub fn enter_at(
         &self,
         scope: &Loop<L>,

@@ -170,3 +170,27 @@ fn loop_whose_arrangement_is_joined_with_records_of_another_group_finishes() {
         assert_eq!(accumulate_outputs::<Pair>(cluster.outputs()), expected);
     }
 }
+
+/// A known issue: loop counters have 32 bits, and the sum of one and a path summary overflows.
+#[test]
+#[should_panic(expected = "the loop has not reached its fixed point")]
+fn loop_converges_after_records_enter_at_the_last_iterations() {
+    let job = create_job(|numbers: Collection<u8>| {
+        numbers.filter(|_| false).iterate("halve", |scope, halves| {
+            let entered = numbers.enter_at(scope, |_| u32::MAX - 1);
+            halves.map(|number| number / 2).concat(&entered).distinct()
+        })
+    });
+    let results = gyre_dataflow::catch_panic(|| {
+        let mut cluster = TestCluster::new(job, Grid::new(&[2]), 0);
+        cluster.push_epoch(encode_input(&[(8_u8, 1)], 2));
+        cluster.run_actions(10_000);
+        accumulate_outputs::<u8>(cluster.outputs())
+    });
+    let expected = vec![[0, 1, 2, 4, 8].map(|number| (number, 1)).to_vec()];
+    assert_eq!(
+        results,
+        Ok(expected),
+        "the loop has not reached its fixed point"
+    );
+}
