@@ -292,10 +292,13 @@ impl MetadataReplica {
 
     /// Returns the summaries of the ascending `epochs` that fit in one message, or `None` if the
     /// local replica lacks one.
-    pub fn read_summaries(&self, epochs: &[Epoch]) -> Option<Vec<EncodedSummary>> {
+    pub fn read_summaries<'a>(
+        &self,
+        epochs: impl IntoIterator<Item = &'a Epoch>,
+    ) -> Option<Vec<EncodedSummary>> {
         let mut reader = SummaryReader::new(&self.groups);
         let mut is_missing = false;
-        let summaries = epochs.iter().map_while(|&epoch| {
+        let summaries = epochs.into_iter().map_while(|&epoch| {
             let summary = reader.read_summary(epoch);
             is_missing = summary.is_none();
             summary

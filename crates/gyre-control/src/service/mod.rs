@@ -257,6 +257,7 @@ impl ControlService {
             .map(|deadline| deadline.max(self.next_tick_at))
             .chain(read_deadline)
             .chain(self.read_relay.get_deadline())
+            .chain(self.requests.get_deadline(now))
             .fold(self.next_heartbeat_at, Instant::min)
     }
 

@@ -14,13 +14,20 @@ use gyre_service::control::{
     ControlError, ControlPeerMessage, ControlReply, ControlRequest, ControlResult, EncodedSummary,
     MAX_SUMMARIES_PER_REPLY, send_to_peer,
 };
-use gyre_service::{Address, Epoch, Instant, NodeId, Outbox, RequestId};
+use gyre_service::{Address, Epoch, Instant, NodeId, Outbox, RateLimiter, RequestId};
 
 use super::{ControlService, REQUEST_TIMEOUT_IN_TIMEOUTS};
 use crate::controller::build_local_status;
+use crate::metadata::MetadataReplica;
 
 /// A request for the status waits this many failure timeouts for a leader, which outlasts a handover.
 const STATUS_TIMEOUT_IN_TIMEOUTS: u32 = 2;
+
+/// The time for reading summaries from the log. The same thread runs the heartbeats and announcements.
+const LOG_READ_MICROS_PER_SECOND: u64 = 500_000;
+
+/// The time after which a reply ends early if each of its summaries can take a search of the log.
+const SEARCH_TIME_SLICE: Duration = Duration::from_millis(5);
 
 /// Where the answer to a request goes.
 #[derive(Clone, Copy, Debug)]
@@ -85,6 +92,8 @@ struct PendingRequest {
     settings_version: Option<u64>,
     forwarded_at: Option<Instant>,
     read_state: ReadState,
+    /// Whether the request waits for its turn to read the local log.
+    is_deferred: bool,
     /// When a removal that has no leader to go to is next sent to the replicas themselves.
     next_override_at: Instant,
 }
@@ -93,6 +102,8 @@ struct PendingRequest {
 pub(super) struct Requests {
     next_id: u64,
     pending: BTreeMap<u64, PendingRequest>,
+    /// It is charged in microseconds.
+    log_read_limiter: RateLimiter,
 }
 
 impl Requests {
@@ -101,7 +112,14 @@ impl Requests {
         Self {
             next_id: random_seed / 2,
             pending: BTreeMap::new(),
+            log_read_limiter: RateLimiter::new(LOG_READ_MICROS_PER_SECOND),
         }
+    }
+
+    /// Returns when a deferred request may read the log.
+    pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
+        let has_deferred_request = self.pending.values().any(|pending| pending.is_deferred);
+        (self.log_read_limiter.get_deadline(now)).filter(|_| has_deferred_request)
     }
 
     pub fn complete_request(&mut self, id: u64, result: ControlResult, outbox: &mut Outbox) {
@@ -127,6 +145,7 @@ impl Requests {
         for (&forward_id, pending) in &mut self.pending {
             // Another node's settings say nothing about what this one has adopted.
             if pending.request != ControlRequest::GetSettings
+                && !pending.is_deferred
                 && pending
                     .forwarded_at
                     .is_none_or(|at| now - at >= retry_interval)
@@ -184,6 +203,7 @@ impl ControlService {
             settings_version: self.get_settings_version(),
             forwarded_at: None,
             read_state: ReadState::NotStarted,
+            is_deferred: false,
             next_override_at: now,
         };
         self.requests.pending.insert(self.requests.next_id, pending);
@@ -270,6 +290,7 @@ impl ControlService {
         pending: &mut PendingRequest,
         outbox: &mut Outbox,
     ) -> Option<ControlResult> {
+        pending.is_deferred = false;
         let oldest_epoch = self.feed.view().oldest_epoch;
         let is_feed_current = self.feed.position().next_epoch >= pending.next_epoch;
         let is_confirmed_leader = matches!(
@@ -297,16 +318,21 @@ impl ControlService {
             ControlRequest::GetSummaries { from, to, step } => {
                 let epochs = std::iter::successors(Some(from), |epoch| epoch.checked_add(step));
                 let epochs = epochs.take_while(|&epoch| epoch <= to && epoch < pending.next_epoch);
-                let summaries =
-                    self.collect_summaries(epochs.take(MAX_SUMMARIES_PER_REPLY).collect());
+                let epochs = Vec::from_iter(epochs.take(MAX_SUMMARIES_PER_REPLY));
+                let summaries = self.collect_summaries(now, pending, &epochs, step);
                 summaries.map(|summaries| Ok(ControlReply::Summaries(summaries)))
             }
             ControlRequest::GetSummaryAt { time } => {
-                let view = self.feed.view();
+                let view = Arc::clone(self.feed.view());
                 let first_epoch = view.get_first_stored_epoch();
                 let summary = match self.feed.find_summary_at(time).filter(|_| is_feed_current) {
                     Some(summary) if summary.epoch >= first_epoch => Some(summary.clone()),
-                    _ => (self.replica).find_summary_at(time, first_epoch..pending.next_epoch)?,
+                    _ => {
+                        let epochs = first_epoch..pending.next_epoch;
+                        self.read_log(now, pending, |replica| {
+                            replica.find_summary_at(time, epochs)
+                        })?
+                    }
                 };
                 let epoch = (summary.as_ref().map(|it| it.epoch)).or(first_epoch.checked_sub(1));
                 let retention = epoch.map_or(Ok(()), |epoch| view.check_retained(epoch));
@@ -355,13 +381,52 @@ impl ControlService {
         }
     }
 
-    /// Returns the summaries of `epochs`, or `None` if this node lacks one of them.
-    fn collect_summaries(&self, epochs: Vec<Epoch>) -> Option<Vec<EncodedSummary>> {
+    /// Runs `read` if such reads are within their share of the time, and otherwise defers `pending`.
+    fn read_log<T>(
+        &mut self,
+        now: Instant,
+        pending: &mut PendingRequest,
+        read: impl FnOnce(&MetadataReplica) -> Option<T>,
+    ) -> Option<T> {
+        let limiter = &mut self.requests.log_read_limiter;
+        pending.is_deferred = limiter.get_deadline(now).is_some();
+        if pending.is_deferred {
+            return None;
+        }
+        let started_at = self.context.clock.now();
+        let result = read(&self.replica);
+        limiter.charge_bytes(
+            now,
+            (self.context.clock.now() - started_at).as_micros() as usize,
+        );
+        result
+    }
+
+    /// Returns the summaries of the first of `epochs`, which are `step` apart, or `None` if this node
+    /// lacks one of them or defers `pending`.
+    fn collect_summaries(
+        &mut self,
+        now: Instant,
+        pending: &mut PendingRequest,
+        epochs: &[Epoch],
+        step: u64,
+    ) -> Option<Vec<EncodedSummary>> {
         let cached: Option<_> = epochs
             .iter()
             .map(|&epoch| self.feed.get_summary(epoch).cloned())
             .collect();
-        cached.or_else(|| self.replica.read_summaries(&epochs))
+        cached.or_else(|| {
+            let clock = Arc::clone(&self.context.clock);
+            let deadline = clock.now() + SEARCH_TIME_SLICE;
+            let is_in_time =
+                |&(index, _): &(usize, _)| index == 0 || step == 1 || clock.now() < deadline;
+            let epochs = epochs
+                .iter()
+                .enumerate()
+                .take_while(is_in_time)
+                .map(|it| it.1);
+            self.read_log(now, pending, |replica| replica.read_summaries(epochs))
+        })
     }
 
     /// Returns the leader's status, or the local one if the leader does not answer a client soon.

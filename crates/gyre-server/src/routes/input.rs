@@ -112,12 +112,13 @@ pub(super) async fn append_events(
     let media_type = get_media_type(&headers)?;
 
     let body = server.body_budget.read_body(body, MAX_BATCH_BYTES).await?;
+    let reservation = Arc::new(body.reservation);
     let EncodedBatch {
         payload,
         event_count,
         required_scope,
         is_removal,
-    } = encode_batch(&server, media_type, body.bytes).await?;
+    } = encode_batch(&server, media_type, body.bytes, Arc::clone(&reservation)).await?;
     scope.require(required_scope, "an event of this batch")?;
     // Only seed events require that scope.
     let _guard = match required_scope {
@@ -141,7 +142,7 @@ pub(super) async fn append_events(
     let receipt = (server.submission_order)
         .submit_after(confirmation, submission)
         .await?;
-    drop(body.reservation);
+    drop(reservation);
 
     Ok(Json(Receipt {
         epoch: receipt.epoch,
@@ -173,6 +174,7 @@ async fn encode_batch(
     server: &Server,
     media_type: String,
     body: Bytes,
+    reservation: impl Send + 'static,
 ) -> Result<EncodedBatch, ApiError> {
     let request = JobRequest::CountEvents(body.clone());
     if media_type != BATCH_CONTENT_TYPE
@@ -185,7 +187,11 @@ async fn encode_batch(
         return server.job.encode_batch(&media_type, body);
     }
     let job = Arc::clone(&server.job);
-    let task = tokio::task::spawn_blocking(move || job.encode_batch(&media_type, body));
+    let task = tokio::task::spawn_blocking(move || {
+        // The task outlives a request whose client disconnects.
+        let _reservation = reservation;
+        job.encode_batch(&media_type, body)
+    });
     task.await
         .map_err(|error| ApiError::new(ErrorCode::Internal, error))?
 }

@@ -19,6 +19,7 @@ use crate::{
 pub struct ManualClock {
     elapsed_micros: AtomicU64,
     wall_offset_micros: AtomicU64,
+    tick_micros: AtomicU64,
 }
 
 impl ManualClock {
@@ -26,6 +27,11 @@ impl ManualClock {
     pub fn advance_time(&self, duration: Duration) {
         self.elapsed_micros
             .fetch_add(duration.as_micros() as u64, Ordering::Relaxed);
+    }
+
+    /// Makes each reading of the monotonic clock advance both by `tick`, so that work takes time.
+    pub fn set_tick(&self, tick: Duration) {
+        (self.tick_micros).store(tick.as_micros() as u64, Ordering::Relaxed);
     }
 
     /// Sets the wall clock `offset` ahead of the monotonic clock.
@@ -37,8 +43,10 @@ impl ManualClock {
 
 impl Clock for ManualClock {
     fn now(&self) -> Instant {
+        let tick_micros = self.tick_micros.load(Ordering::Relaxed);
         Instant::from_origin(Duration::from_micros(
-            self.elapsed_micros.load(Ordering::Relaxed),
+            self.elapsed_micros
+                .fetch_add(tick_micros, Ordering::Relaxed),
         ))
     }
 

@@ -29,7 +29,7 @@ const DELAY: Duration = Duration::from_millis(1);
 
 pub struct Process {
     pub host: ServiceHost<ControlService>,
-    clock: Arc<ManualClock>,
+    pub clock: Arc<ManualClock>,
     started_at: Instant,
     pub view: Option<Arc<ClusterView>>,
     pub complete_epoch: Option<Epoch>,

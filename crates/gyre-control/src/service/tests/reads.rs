@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gyre_service::NodeId;
-use gyre_service::control::{ControlError, ControlReply};
+use gyre_service::control::{ControlError, ControlReply, ControlRequest};
 
-use super::LATEST;
 use super::cluster::{Cluster, build_summary};
+use super::{LATEST, complete_epochs};
 
 /// Completes ten epochs in one second, while the nodes take turns to read `latest`. Checks each
 /// reply, and returns the longest latency.
@@ -84,4 +84,31 @@ fn deposed_leader_confirms_no_read_for_its_children() {
         matches!(reply, Err(ControlError::Unavailable(_))),
         "{reply:?}"
     );
+}
+
+#[test]
+fn searches_for_summaries_take_turns_in_short_slices() {
+    let (mut cluster, node) = (Cluster::start(1), NodeId(0));
+    complete_epochs(&mut cluster, 1..3000, 7);
+    (cluster.processes[&node].clock).set_tick(Duration::from_millis(1));
+    let request = ControlRequest::GetSummaries {
+        from: 0,
+        to: 2999,
+        step: 20,
+    };
+    for _ in 0..20 {
+        cluster.send_request(node, request.clone());
+    }
+    assert!(cluster.call(node, LATEST).is_ok());
+    assert!(cluster.replies.len() <= 2, "{}", cluster.replies.len());
+    let duration = cluster.run_until(|cluster| cluster.replies.len() == 20);
+    assert!(duration <= Duration::from_millis(400), "{duration:?}");
+    for reply in cluster.replies.values() {
+        let Ok(ControlReply::Summaries(summaries)) = reply else {
+            panic!("expected summaries, got {reply:?}");
+        };
+        assert!((1..10).contains(&summaries.len()), "{}", summaries.len());
+        let expected = (0..).step_by(20).map(|epoch| build_summary(epoch, 7));
+        assert_eq!(*summaries, Vec::from_iter(expected.take(summaries.len())));
+    }
 }

@@ -27,6 +27,13 @@ fn open_paused_readers(cluster: &Cluster, path: &str, count: usize) -> Vec<TcpSt
     clients
 }
 
+fn wait_for_reset(clients: &[TcpStream]) {
+    // `read_status` may have taken the error, but a socket that was reset has no peer.
+    wait_for("a reset", || {
+        clients.iter().find_map(|client| client.peer_addr().err())
+    });
+}
+
 #[track_caller]
 fn assert_peak_below(cluster: &Cluster, max_bytes: u64) {
     let peak_bytes = read_peak_memory_bytes(cluster.get_pid(0));
@@ -41,9 +48,7 @@ fn subscribers_whose_event_is_unexpectedly_large_take_bounded_memory() {
     let follow = |index| json!({"type": "follow", "source": 2 * index, "target": 2 * index + 1});
     api.send_epoch((0..24_000).map(follow));
     // Only a node whose replies have reached their limit resets a client.
-    wait_for("a reset", || {
-        (clients.iter()).find_map(|client| client.take_error().unwrap())
-    });
+    wait_for_reset(&clients);
     assert_peak_below(&cluster, 600 << 20);
 }
 
@@ -55,9 +60,7 @@ fn paused_downloads_of_large_changes_make_room_for_one_that_reads() {
     let follow = |source| json!({"type": "follow", "source": source, "target": 0});
     api.wait_for_summary(api.send_epoch((1..ACCOUNT_COUNT).map(follow)));
     let clients = open_paused_readers(&cluster, "/v1/epochs/1/changes", 2);
-    wait_for("a reset", || {
-        (clients.iter()).find_map(|client| client.take_error().unwrap())
-    });
+    wait_for_reset(&clients);
     let reply = api.get("/v1/epochs/1/changes");
     assert_eq!(
         reply.text.matches(r#""type":"added""#).count(),
