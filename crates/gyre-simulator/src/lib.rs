@@ -19,6 +19,8 @@ mod faults;
 #[cfg(test)]
 mod full_disks;
 mod handle;
+#[cfg(test)]
+mod layout_changes;
 mod operator;
 mod readers;
 mod rebuilds;

@@ -10,6 +10,7 @@ use gyre_service::control::NodeState;
 use gyre_service::{Epoch, Instant, NodeId};
 
 use super::draft::Draft;
+use super::slow_disks::shares_slow_disks;
 
 /// A holder may lag for this long, plus the transfer time. Completion continues meanwhile, but the
 /// senders' logs and the next recovery keep growing.
@@ -17,6 +18,10 @@ const MAX_CHECKPOINT_DELAY: Duration = Duration::from_secs(20);
 
 /// The factor on the timeout for a restore, and for a holder's first checkpoint.
 const WHOLE_CHECKPOINT_FACTOR: u32 = 2;
+
+/// The factor on it if most disks are slow. The node with the most checkpoints then lags although its
+/// disk is no worse.
+const SHARED_SLOW_DISK_FACTOR: u32 = 4;
 
 /// A node is blamed only if its delay is this many times that of any other. Otherwise the cause is
 /// shared, and a move would not help.
@@ -139,7 +144,10 @@ impl HolderDelayTracker {
                 Task::Store(_) if stored_epoch.is_none() => WHOLE_CHECKPOINT_FACTOR,
                 Task::Store(_) => 1,
             };
-            let timeout = (MAX_CHECKPOINT_DELAY + transfer_times[&node]) * factor;
+            let mut timeout = (MAX_CHECKPOINT_DELAY + transfer_times[&node]) * factor;
+            if shares_slow_disks(draft, node) {
+                timeout *= SHARED_SLOW_DISK_FACTOR;
+            }
             let attempt = Attempt {
                 task,
                 started_at,

@@ -27,7 +27,8 @@ fn create_region(name: &str, width: u64) -> Value {
 
 /// Runs `deploy` at the default epoch interval, which is quadrupled after 10 s and after 20 s.
 ///
-/// A candidate takes over only if it outruns the epochs, which a busy machine may not allow.
+/// A candidate takes over only if it outruns the epochs, which a busy machine may not allow. The
+/// simulator's `layout_changes` runs the same steps at the default interval throughout.
 fn run_with_interval_backoff<T>(api: &Api, deploy: impl FnOnce() -> T) -> T {
     let set_interval = |interval_ms: u64| {
         let path = format!("/v1/settings/epochs.interval_ms?value={interval_ms}");

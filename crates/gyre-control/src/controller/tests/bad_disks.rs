@@ -259,3 +259,12 @@ fn node_is_no_straggler_for_a_disk_that_is_as_slow_as_the_others() {
     model.run_for_seconds(30);
     assert_eq!(list_slow_nodes(&model), []);
 }
+
+#[test]
+fn holder_may_lag_for_longer_if_all_disks_are_slow() {
+    let mut model = Model::start(4, 1, 4);
+    model.disk_speeds = (0..5).map(|id| (NodeId(id), DiskSpeed::Slow)).collect();
+    model.stalled_store = Some(NodeId(2));
+    let elapsed = model.run_until(|model| list_slow_nodes(model) == [NodeId(2)]);
+    assert!((80..85).contains(&elapsed.as_secs()), "took {elapsed:?}");
+}

@@ -115,6 +115,24 @@ fn lagging_copy_keeps_its_batches_when_the_only_holder_fails() {
 }
 
 #[test]
+fn copy_is_replaced_once_its_surviving_twin_has_saved_a_checkpoint() {
+    let mut model = start_model(&build_grouped_cluster());
+    model.stalled_store = Some(NodeId(15));
+    model.run_for_seconds(10);
+    assert_eq!(model.view.committed_holders(3), [NodeId(3)]);
+    model.stopped_nodes.insert(NodeId(3));
+    let expected_epoch = model.complete_epoch.unwrap() + 400;
+    model.run_for_seconds(40);
+    assert_eq!(model.complete_epoch, Some(expected_epoch));
+    assert_eq!(model.started_instances, []);
+
+    model.stalled_store = None;
+    let elapsed = model.run_until(|model| model.started_instances.iter().any(|it| it.1 == 3));
+    assert!(elapsed <= Duration::from_secs(30), "took {elapsed:?}");
+    assert_eq!(model.view.generation, 0);
+}
+
+#[test]
 fn busier_region_has_no_stragglers_and_both_copies_compute() {
     let mut model = start_model(&build_grouped_cluster());
     model.busy_fractions = (8..12).chain(20..24).map(|id| (NodeId(id), 0.8)).collect();
