@@ -38,19 +38,23 @@ pub(super) fn list_exhausted_nodes(draft: &Draft) -> Vec<(NodeId, MemoryUsage)> 
         .collect()
 }
 
-/// Returns the node for which input is refused, if a copy of one of its workers could start now.
+/// Returns the node for which input is refused.
 fn find_refusing_node(draft: &Draft) -> Option<(NodeId, MemoryUsage)> {
     let node = draft.view.memory_shortage?.node;
     let usage = (draft.observations.get_report(draft.state.now, node)?).memory?;
+    Some((node, usage))
+}
+
+/// Returns whether every worker keeps up and none is moving, so that a new copy could catch up.
+fn may_start_copy(draft: &Draft) -> bool {
     let is_healthy = |worker: usize| {
         let placement = &draft.view.workers[worker];
         placement.instances().count() == draft.layout.copy_count
             && (placement.instances()).all(|host| draft.is_healthy(host, worker))
     };
-    let may_start_copy = (0..draft.view.workers.len()).all(is_healthy)
+    (0..draft.view.workers.len()).all(is_healthy)
         && !has_discarded_batches(draft)
-        && draft.view.get_other_computation().is_none();
-    may_start_copy.then_some((node, usage))
+        && draft.view.get_other_computation().is_none()
 }
 
 impl MemoryRebalancer {
@@ -58,13 +62,17 @@ impl MemoryRebalancer {
         let now = draft.state.now;
         let previous_times = std::mem::take(&mut self.exhausted_since);
         let mut sources = list_exhausted_nodes(draft);
-        if sources.is_empty() {
-            sources.extend(find_refusing_node(draft));
-        }
+        let is_any_exhausted = !sources.is_empty();
+        let refusing_node = find_refusing_node(draft);
+        sources.extend(refusing_node.filter(|source| !sources.contains(source)));
         sources.retain(|&(node, _)| {
             let since = previous_times.get(&node).copied().unwrap_or(now);
             self.exhausted_since.insert(node, since);
             now - since >= MIN_EXHAUSTED_TIME
+        });
+        // This follows the timers, which a brief pause or lag elsewhere must not reset.
+        sources.retain(|(_, usage)| {
+            usage.is_exhausted() || !is_any_exhausted && may_start_copy(draft)
         });
         // The sources take turns, so that they share the free memory.
         while !sources.is_empty() {

@@ -385,3 +385,15 @@ fn refusal_takes_a_spare_only_for_a_smaller_node() {
         );
     }
 }
+
+#[test]
+fn brief_pauses_of_another_node_do_not_postpone_the_end_of_a_refusal() {
+    let mut model = Model::start(3, 0, 3);
+    model.resident_bytes.insert(NodeId(0), 820 << 20);
+    let node = join_node(&mut model, 1, 16_000);
+    for mebibytes in [700, 940].repeat(10) {
+        model.resident_bytes.insert(NodeId(1), mebibytes << 20);
+        model.run_for_seconds(2);
+    }
+    assert_eq!(model.view.workers[0].primary, node);
+}
