@@ -18,7 +18,7 @@ operator's name. Errors of the device stay fatal.
 | Likewise the construction of the graph, and a restore | A failure that does not lower the worker's limits would repeat, so the worker stops without an instance | `failed_build_or_restore_stops_the_worker_and_keeps_its_checkpoint` |
 | One read whose cursor decoded to NaN ended all nodes | The query gets 500. It does not count as a failure, and the instance stays. | `panic_of_a_query_fails_only_that_query` |
 | A candidate that two hosts could not configure ended them at each start | The worker reports a failure, which aborts the deployment. The validating node replies 400. | `job_version_that_cannot_be_configured_stops_the_worker` |
-| 256 new threads exhausted `RLIMIT_DATA`, at each start | A worker without a thread is reported and retried. A candidate's stacks may take half of the remaining limit. | `deployment_whose_threads_exceed_the_data_limit_is_aborted` |
+| 256 new threads exhausted `RLIMIT_DATA`, at each start | A worker without a thread is reported and retried. A candidate starts only if the limits leave 16 MiB per worker. | `deployment_whose_threads_exceed_the_data_limit_is_aborted` |
 | `max_epochs_in_flight=65` made every worker panic | The option is refused, and so is `max_rounds_per_epoch=0` | `invalid_overrides_are_rejected` |
 
 The first five tests are in `gyre-execution/tests/recovery/job_failures.rs`.
@@ -30,6 +30,7 @@ The first five tests are in `gyre-execution/tests/recovery/job_failures.rs`.
   during a restore.
 - **Restoring after a query's panic.** A reader could then stall the job.
 - **Only catching a failed spawn.** By then the address space is full, and the next allocation of any thread aborts the process.
+- **Counting only the stacks.** The reproduction passed, but nodes still aborted under limits of 1.3 to 2.2 GiB. An empty worker maps about 11 MiB, of which 2 MiB are its stack.
 
 ## Cost and limits
 

@@ -102,7 +102,9 @@ fn abort_of_a_candidate_that_waits_inside_an_allocation_restarts_no_node() {
     gyre_testing::wait_until("the end of the candidate's threads", || {
         count_worker_threads() <= active_count
     });
-    api.wait_until_ready();
+    // A running worker shows that a restart has ended.
+    api.get_with_retries("/v1/epochs/latest/results/values")
+        .expect_json();
     cluster.stop();
     let (_, output) = cluster.up.wait_for_exit();
     assert!(

@@ -264,7 +264,7 @@ fn deployment_whose_threads_exceed_the_data_limit_is_aborted() {
     let api = cluster.get_api(0);
     let _nodes = [0, 1, 2].map(|node| {
         api.wait_until_healthy(CLUSTER_SIZE);
-        RestartedNode::start_with_limit(&cluster, node, Resource::DATA, 512 << 20)
+        RestartedNode::start_with_limit(&cluster, node, Resource::DATA, 2200 << 20)
     });
     api.wait_until_healthy(CLUSTER_SIZE);
     let arguments = format!("deploy --group base=8x8x12 --url {}", api.url);

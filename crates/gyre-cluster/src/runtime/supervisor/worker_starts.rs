@@ -15,8 +15,9 @@ use gyre_service::{Address, Fatal, Instant, Notice, Outbox, ServiceId, WorkerId}
 use super::Supervisor;
 use crate::runtime::router::Dispatcher;
 
-/// The default stack of a thread, all of which counts toward `RLIMIT_DATA` and `RLIMIT_AS`.
-const STACK_BYTES: u64 = 2 << 20;
+/// The share of `mappable_bytes` that a new worker needs. That is half of what the resource limits
+/// leave, and a worker without state maps about 11 MiB: its stack, and its thread's allocator pages.
+const WORKER_BYTES: u64 = 8 << 20;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -43,7 +44,7 @@ impl Supervisor {
         for workers in workers.chunk_by(|left, right| left.generation == right.generation) {
             let admission = match workers[0].generation == view.generation {
                 true => Ok(()),
-                false => self.check_stack_space(workers.len()),
+                false => self.check_resource_limits(workers.len()),
             };
             for &id in workers {
                 if let Err(cause) = admission.clone().and_then(|()| self.start_worker(id, view)) {
@@ -87,13 +88,13 @@ impl Supervisor {
         })
     }
 
-    /// Fails if the stacks of `thread_count` threads would leave the active workers too little of
+    /// Fails if `thread_count` more workers would leave the active workers too little of
     /// the process's resource limits. Any thread's allocation beyond those aborts the process.
-    fn check_stack_space(&self, thread_count: usize) -> Result<(), String> {
-        let required_bytes = thread_count as u64 * STACK_BYTES;
+    fn check_resource_limits(&self, thread_count: usize) -> Result<(), String> {
+        let required_bytes = thread_count as u64 * WORKER_BYTES;
         match (self.context.measure_memory)() {
             Some(reading) if required_bytes > reading.mappable_bytes => Err(format!(
-                "{thread_count} more workers need {} MiB for their stacks, but RLIMIT_DATA and \
+                "{thread_count} more workers need {} MiB even without state, but RLIMIT_DATA and \
                  RLIMIT_AS leave {} MiB; add nodes, or choose smaller groups",
                 required_bytes >> 20,
                 reading.mappable_bytes >> 20
