@@ -399,27 +399,35 @@ pub(crate) mod tests {
 
     #[test]
     fn takeover_does_not_wait_for_a_slow_copy() {
-        run_script(0, None, async |handle| {
-            let request = DeploymentRequest {
-                layout: Grid::new(&[1]).into(),
-                copy_count: 2,
-                node_count: 2,
-                job: None,
-                window_epochs: 3000,
-                ..draw_request(handle)
-            };
-            (administer(handle, AdminCommand::Deploy(request)).await).unwrap();
-            while get_view(handle).project_other().is_none() {
-                handle.sleep_millis(0..1).await;
-            }
-            let copy = get_view(handle).project_other().unwrap().workers[0].copy;
-            // It then computes fewer epochs than are sealed.
-            handle.world().machines[copy.unwrap().0 as usize].slowdown = 2000;
-            expect_takeover(handle).await?;
-            let instances = Vec::from_iter(get_view(handle).workers[0].instances());
-            assert!(instances.contains(&copy.unwrap()), "{instances:?}");
-            Ok(())
-        });
+        for seed in 0..4 {
+            run_script(seed, None, async |handle| {
+                let request = DeploymentRequest {
+                    layout: Grid::new(&[1]).into(),
+                    copy_count: 2,
+                    node_count: 2,
+                    job: None,
+                    window_epochs: 3000,
+                    ..draw_request(handle)
+                };
+                (administer(handle, AdminCommand::Deploy(request)).await).unwrap();
+                while get_view(handle).project_other().is_none() {
+                    handle.sleep_millis(0..1).await;
+                }
+                let copy = get_view(handle).project_other().unwrap().workers[0].copy;
+                // The takeover does wait for a copy that has not loaded epoch 0, which could not recover.
+                handle.sleep_millis(30..31).await;
+                // It then computes fewer epochs than are sealed.
+                handle.world().machines[copy.unwrap().0 as usize].slowdown = 2000;
+                // An active deployment evicts the copy at once.
+                while check_deployment(handle)? {
+                    handle.sleep_millis(1..2).await;
+                }
+                expect_takeover(handle).await?;
+                let instances = Vec::from_iter(get_view(handle).workers[0].instances());
+                assert!(instances.contains(&copy.unwrap()), "{instances:?}");
+                Ok(())
+            });
+        }
     }
 
     #[test]
