@@ -16,6 +16,7 @@ use gyre_client::{Client, ClientConfig, EpochSelector};
 use gyre_cluster::DataDirectory;
 use gyre_job::Application;
 use gyre_model::EventFormat;
+use gyre_model::api::Redundancy;
 
 use self::directory::{ClusterDirectory, Layout};
 use self::processes::{Exit, NodeProcesses, wait_for_listener};
@@ -29,6 +30,8 @@ use crate::options::{RuntimeOptions, check_load_options, choose_workers_per_node
 use crate::process::{get_program_name, listen_for_stop_signal};
 
 const DEFAULT_NODE_COUNT: usize = 3;
+const REDUNDANCY_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const REDUNDANCY_TIMEOUT: Duration = Duration::from_secs(10);
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const DEMO_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -242,6 +245,8 @@ impl UpCommand {
         }
         let mut startup = pin!(async {
             if is_new {
+                // The cluster also works without full redundancy, so a timeout is not an error.
+                _ = tokio::time::timeout(REDUNDANCY_TIMEOUT, wait_for_redundancy(&client)).await;
                 self.load_initial_epoch(&urls).await?;
                 directory.mark_loaded(layout)?;
             }
@@ -320,6 +325,17 @@ impl UpCommand {
 async fn wait_for_input_loss(client: &Client) -> Result<()> {
     while !(client.get_status().await?.blocked_on.iter()).any(|it| it.reason == "input_lost") {
         tokio::time::sleep(STATUS_POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+/// Waits until every replica takes part. Before that, one failed node can stall a Raft group.
+async fn wait_for_redundancy(client: &Client) -> Result<()> {
+    while !matches!(
+        client.get_status().await?.redundancy,
+        Redundancy::Full | Redundancy::Insufficient
+    ) {
+        tokio::time::sleep(REDUNDANCY_POLL_INTERVAL).await;
     }
     Ok(())
 }

@@ -1,0 +1,11 @@
+# `gyre up` was ready before a failure was survivable
+
+**Found by** repeated runs of the test suite on an overloaded machine, in `results_are_exact_in_every_epoch_while_a_node_is_killed` (1 of 14 runs).
+
+Of four nodes, one started late. The others had formed its groups without it, so its blank replicas had to hear from both again before they took part.
+`gyre up` printed "Ready", the test killed one of those two, and four partitions had no quorum until that node returned. Nothing was lost, but the manual
+invites exactly this kill.
+
+Earlier failures of this kind were answered by making single tests wait for full redundancy. Now the first run of `gyre up` waits for it, for up to 10 s,
+before it loads anything. The test is unchanged. No test forces the late start, so only that race shows the bug.
+Right after "Ready", the status of 3 to 8 nodes was `degraded` in 10 of 10 starts before, and `full` in 10 of 10 after. A start takes about 0.5 s longer.
