@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use crate::ConfigurationError;
+use crate::folding::ClassifierId;
 use crate::results::PublishedResult;
 
 const MAX_NAME_BYTES: usize = 64;
@@ -35,6 +36,7 @@ pub struct JobBuilder<'a> {
     /// Set if the job enables snapshots.
     pub(crate) window_epochs: Option<Epoch>,
     pub(crate) folding: Option<Arc<dyn InputFolding>>,
+    pub(crate) classifier_id: Option<ClassifierId>,
 }
 
 impl<'a> JobBuilder<'a> {
@@ -49,6 +51,7 @@ impl<'a> JobBuilder<'a> {
             error: None,
             window_epochs: None,
             folding: None,
+            classifier_id: None,
         }
     }
 

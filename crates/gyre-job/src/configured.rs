@@ -9,6 +9,7 @@ use gyre_dataflow::{
 use gyre_model::JobSettings;
 use gyre_model::api::ResultTotals;
 
+use crate::folding::ClassifierId;
 use crate::results::{self, ResultHandler};
 use crate::{Application, BaseJob, JobBuilder, ResultReader};
 
@@ -72,6 +73,7 @@ pub struct ConfiguredJob {
     identity: Vec<(String, String)>,
     results: Vec<ResultReader>,
     snapshot_rule: Option<SnapshotRule>,
+    classifier_id: Option<ClassifierId>,
     declared_window_epochs: Option<Epoch>,
     base: Option<Arc<dyn BaseJob>>,
 }
@@ -152,6 +154,7 @@ impl Application {
         };
         let job = ConfiguredJob {
             snapshot_rule,
+            classifier_id: builder.classifier_id,
             declared_window_epochs: builder.window_epochs,
             base,
             application: self.clone(),
@@ -197,6 +200,12 @@ impl ConfiguredJob {
     /// Returns how a snapshot can replace old input, unless the job needs it from epoch 0.
     pub fn snapshot_rule(&self) -> Option<&SnapshotRule> {
         self.snapshot_rule.as_ref()
+    }
+
+    /// Returns whether `other` has passed the same function to [`JobBuilder::enable_snapshots`], so
+    /// that the snapshots of both keep the same events. A parameter may select that function.
+    pub fn has_same_classifier(&self, other: &Self) -> bool {
+        self.classifier_id == other.classifier_id
     }
 
     /// Returns the window with which the application has enabled snapshots, without its base job's.

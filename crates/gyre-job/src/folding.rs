@@ -1,5 +1,6 @@
 //! Compacts a job's own events to the last assignment of each key.
 
+use std::any::TypeId;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -14,6 +15,23 @@ use crate::EventEffect;
 
 /// A key, and the line that assigns it unless it is removed.
 type Change<'a> = (&'a [u8], Option<&'a [u8]>);
+
+/// Identifies a function that classifies events, within one process. Equal ids mean equal behavior.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ClassifierId {
+    /// The linker may merge functions of different types.
+    signature: TypeId,
+    address: usize,
+}
+
+impl ClassifierId {
+    pub fn new<E: 'static, K: 'static>(classify_event: fn(E) -> EventEffect<K>) -> Self {
+        Self {
+            signature: TypeId::of::<(E, K)>(),
+            address: classify_event as usize,
+        }
+    }
+}
 
 /// The [`InputFolding`] of a job that classifies its events with this function.
 pub(crate) struct KeyedFolding<E, K>(pub fn(E) -> EventEffect<K>);

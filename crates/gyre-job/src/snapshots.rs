@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::JobBuilder;
-use crate::folding::KeyedFolding;
+use crate::folding::{ClassifierId, KeyedFolding};
 
 /// What an event contributes to the results once it has left the job's window.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,6 +49,7 @@ impl JobBuilder<'_> {
         _ = events;
         self.window_epochs = Some(window_epochs.max(1));
         self.folding = Some(Arc::new(KeyedFolding(classify_event)));
+        self.classifier_id = Some(ClassifierId::new(classify_event));
     }
 
     /// Like [`Self::enable_snapshots`], for a job whose base job compacts the events.

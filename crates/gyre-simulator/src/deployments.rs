@@ -6,7 +6,9 @@ use std::time::Duration;
 use gyre_dataflow::Job;
 use gyre_dataflow::testing::draw_layout;
 use gyre_model::JobSettings;
-use gyre_service::control::{AdminCommand, ClusterView, DeploymentRequest, NewJob, RolloutPhase};
+use gyre_service::control::{
+    AdminCommand, ClusterView, DeploymentRequest, NewJob, RequiredHistory, RolloutPhase,
+};
 use gyre_social::SocialJob;
 
 use crate::handle::WorldHandle;
@@ -39,7 +41,11 @@ pub async fn run_deployer(handle: &WorldHandle) -> Result<Infallible, Violation>
             let number = count_deployments(&get_view(handle));
             _ = administer(handle, AdminCommand::CancelDeployment(number)).await;
         } else if !is_pending && handle.draw_bool(0.1) {
-            _ = administer(handle, AdminCommand::Deploy(draw_request(handle))).await;
+            _ = administer(
+                handle,
+                AdminCommand::Deploy(draw_request(handle), RequiredHistory::None),
+            )
+            .await;
         }
         handle.sleep_millis(0..500).await;
     }
@@ -117,7 +123,11 @@ async fn send_request(
     let count = count_deployments(&get_view(handle));
     wait_until(handle, "the start of a deployment", async || {
         if count_deployments(&get_view(handle)) == count {
-            _ = administer(handle, AdminCommand::Deploy(create_request())).await;
+            _ = administer(
+                handle,
+                AdminCommand::Deploy(create_request(), RequiredHistory::None),
+            )
+            .await;
         }
         Ok((count_deployments(&get_view(handle)) > count).then_some(()))
     })
@@ -307,7 +317,7 @@ pub(crate) mod tests {
                 let request = std::iter::repeat_with(|| draw_request(handle))
                     .find(|it| it.job.is_some() == (seed % 2 == 0))
                     .unwrap();
-                administer(handle, AdminCommand::Deploy(request))
+                administer(handle, AdminCommand::Deploy(request, RequiredHistory::None))
                     .await
                     .unwrap();
                 while get_view(handle).project_other().is_none() {
@@ -355,7 +365,8 @@ pub(crate) mod tests {
                 window_epochs: job.trending.window_epochs,
                 can_coalesce: true,
             };
-            (administer(handle, AdminCommand::Deploy(request)).await).unwrap();
+            (administer(handle, AdminCommand::Deploy(request, RequiredHistory::None)).await)
+                .unwrap();
             wait_until(handle, "a candidate", async || {
                 Ok(get_view(handle).project_other().map(drop))
             })
@@ -409,7 +420,8 @@ pub(crate) mod tests {
                     window_epochs: 3000,
                     ..draw_request(handle)
                 };
-                (administer(handle, AdminCommand::Deploy(request)).await).unwrap();
+                (administer(handle, AdminCommand::Deploy(request, RequiredHistory::None)).await)
+                    .unwrap();
                 while get_view(handle).project_other().is_none() {
                     handle.sleep_millis(0..1).await;
                 }
@@ -448,7 +460,8 @@ pub(crate) mod tests {
                 can_coalesce: false,
                 ..draw_request(handle)
             };
-            (administer(handle, AdminCommand::Deploy(request)).await).unwrap();
+            (administer(handle, AdminCommand::Deploy(request, RequiredHistory::None)).await)
+                .unwrap();
             while get_view(handle).project_other().is_none() {
                 handle.sleep_millis(0..1).await;
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use gyre_dataflow::{Grid, WorkerLayout};
 use gyre_model::JobSettings;
-use gyre_service::control::{AdminCommand, DeploymentRequest, RolloutPhase};
+use gyre_service::control::{AdminCommand, DeploymentRequest, RequiredHistory, RolloutPhase};
 
 use crate::handle::WorldHandle;
 use crate::operator::{
@@ -70,7 +70,11 @@ async fn start_deployment(
         can_coalesce: true,
     };
     wait_until(handle, "the start of a deployment", async || {
-        _ = administer(handle, AdminCommand::Deploy(request.clone())).await;
+        _ = administer(
+            handle,
+            AdminCommand::Deploy(request.clone(), RequiredHistory::None),
+        )
+        .await;
         let view = get_view(handle);
         let rollout = view.deployments.rollout.as_ref();
         Ok(rollout.filter(|it| it.request.number == number).map(drop))

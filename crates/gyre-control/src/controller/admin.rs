@@ -80,8 +80,8 @@ impl Controller {
                 view.commit_snapshot(snapshot)?;
                 None
             }
-            AdminCommand::Deploy(ref request) => {
-                view.start_rollout(request, state.complete_epoch)?;
+            AdminCommand::Deploy(ref request, required_history) => {
+                view.start_rollout(request, required_history, state.complete_epoch)?;
                 None
             }
             AdminCommand::Rebuild { goal, after_number } => {

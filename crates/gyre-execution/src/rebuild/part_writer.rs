@@ -39,7 +39,7 @@ impl PartWriter {
         context: &ServiceContext,
         worker: WorkerId,
         next_epoch: Epoch,
-        binary_index: usize,
+        job_version: usize,
         sharing_count: usize,
     ) -> Self {
         Self {
@@ -51,7 +51,7 @@ impl PartWriter {
                     context.cluster.cluster_id,
                     worker.generation,
                     next_epoch,
-                    binary_index,
+                    job_version,
                 ),
                 ..InputSnapshot::default()
             },

@@ -90,7 +90,6 @@ impl RebuildWorker {
             None => Arc::clone(job),
         };
         let (schedule, target_epoch) = plan_schedule(&*job, rebuild.goal, attempt)?;
-        let binary_index = projection.get_current_binary_index();
         let sharing_count = attempt.hosts.len().div_ceil(view.partitions.len());
         Ok(Self {
             id,
@@ -108,7 +107,13 @@ impl RebuildWorker {
             may_fetch: true,
             computation: None,
             part_writer: matches!(rebuild.goal, RebuildGoal::WriteSnapshot { .. }).then(|| {
-                PartWriter::new(&context, id, target_epoch + 1, binary_index, sharing_count)
+                PartWriter::new(
+                    &context,
+                    id,
+                    target_epoch + 1,
+                    attempt.job_version,
+                    sharing_count,
+                )
             }),
             memory: RebuildMemoryBudget::new(&context, view),
             queries: Vec::new(),

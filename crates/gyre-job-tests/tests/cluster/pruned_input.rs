@@ -45,7 +45,7 @@ fn upgrade_job(cluster: &Cluster, options: &str) -> Result<String, String> {
 }
 
 /// Prunes the epochs before `epoch`, and waits until their input is deleted.
-fn delete_input(cluster: &Cluster, epoch: u64) {
+pub fn delete_input(cluster: &Cluster, epoch: u64) {
     let api = cluster.get_api(0);
     cluster.run_client(0, &format!("prune --before-epoch {epoch}"));
     wait_until("a snapshot", || {

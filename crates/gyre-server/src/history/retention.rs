@@ -1,5 +1,6 @@
 //! Replacing the input of pruned epochs with a snapshot, which the first live metadata replica does.
 
+use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -138,18 +139,20 @@ impl HistoryAccess {
             expired_bytes: 0,
             requested_epoch: None,
             uncommitted_snapshot: None,
+            classifier_matches: BTreeMap::new(),
         };
         let (mut outcome, mut attempt_time) = ((SnapshotState::Running, None), Instant::now());
-        let mut binary_index = 0;
+        let mut job_version = 0;
         loop {
             sleep(ATTEMPT_INTERVAL).await;
             let Ok(view) = self.get_pruner_view() else {
                 continue;
             };
             let first_stored_epoch = view.get_first_stored_epoch();
-            if binary_index != view.get_current_binary_index() {
-                (binary_index, attempt_time) = (view.get_current_binary_index(), Instant::now());
+            if job_version != view.get_current_job_version() {
+                (job_version, attempt_time) = (view.get_current_job_version(), Instant::now());
                 snapshotter.requested_epoch = None;
+                snapshotter.classifier_matches.clear();
             }
             if Instant::now() >= attempt_time {
                 let result = snapshotter.update_snapshot(&view).await;
@@ -177,6 +180,8 @@ struct Snapshotter<'a> {
     requested_epoch: Option<Epoch>,
     /// Kept after a failed verification, so that retries do not fill the disks with copies.
     uncommitted_snapshot: Option<InputSnapshot>,
+    /// Whether each former version of the job keeps the same events as the active one.
+    classifier_matches: BTreeMap<usize, bool>,
 }
 
 impl Snapshotter<'_> {
@@ -210,18 +215,18 @@ impl Snapshotter<'_> {
         if next_epoch <= first_epoch {
             return Ok((SnapshotState::Idle, None));
         }
-        if view.is_upgrade_pending() {
+        if view.is_job_change_pending() {
             return explain(
                 SnapshotState::Running,
-                "another binary of the job is being deployed",
+                "another version of the job is being deployed",
             );
         }
         // All extensions of the social job keep the same events.
         if !matches!(history.jobs.get_event_format(), EventFormat::Social)
-            && let Some(epoch) = find_former_binary_epoch(view)
+            && let Some(epoch) = self.find_incompatible_epoch(view).await?
         {
             let reason = format!(
-                "epoch {epoch} is retained, and its former binary may need events that the active one drops"
+                "epoch {epoch} is retained, and its former version of the job may need events that the active one drops"
             );
             return explain(SnapshotState::Idle, &reason);
         }
@@ -241,7 +246,7 @@ impl Snapshotter<'_> {
         }
         let is_newer = |snapshot: &InputSnapshot| {
             (first_epoch + 1..=next_epoch).contains(&snapshot.next_epoch)
-                && view.is_snapshot_of_current_binary(snapshot)
+                && view.is_snapshot_of_current_job(snapshot)
         };
         self.adopt_rebuilds(view, first_epoch + 1..=next_epoch);
         let snapshot = match self.uncommitted_snapshot.filter(is_newer) {
@@ -263,6 +268,10 @@ impl Snapshotter<'_> {
                 );
             }
         };
+        // The checks above are for the version of `view`, which a deployment may have replaced.
+        if !view.is_snapshot_of_current_job(&snapshot) {
+            return explain(SnapshotState::Running, "the job's version has changed");
+        }
         let complete_epoch = *history.node.watch_complete().borrow();
         let required_epoch = snapshot.last_part_epoch.max(view.get_first_binary_epoch());
         if !view.has_seal_timer() && complete_epoch < Some(required_epoch) {
@@ -280,6 +289,34 @@ impl Snapshotter<'_> {
         let (next_epoch, byte_count) = (snapshot.next_epoch, snapshot.byte_count);
         tracing::info!(next_epoch, byte_count, "committed a snapshot of the input");
         Ok((SnapshotState::Running, None))
+    }
+
+    /// Returns a readable epoch whose version of the job has another binary, or another function in
+    /// `enable_snapshots`, than the active one.
+    async fn find_incompatible_epoch(
+        &mut self,
+        view: &ClusterView,
+    ) -> Result<Option<Epoch>, ApiError> {
+        let jobs = &self.history.jobs;
+        for epoch in list_readable_epochs(view) {
+            let version = view.find_job_version(epoch);
+            if version == view.get_current_job_version() {
+                continue;
+            }
+            let is_compatible = match self.classifier_matches.get(&version) {
+                Some(&is_compatible) => is_compatible,
+                None => {
+                    view.deployments.get_binary_index(version) == view.get_active_binary_index()
+                        && (jobs.has_active_classifier(view, jobs.get_job_file(view, version)))
+                            .await?
+                }
+            };
+            self.classifier_matches.insert(version, is_compatible);
+            if !is_compatible {
+                return Ok(Some(epoch));
+            }
+        }
+        Ok(None)
     }
 
     /// Continues a snapshot with its `next_epoch` in `next_epochs` that an earlier pruner has requested.
@@ -338,8 +375,8 @@ impl Snapshotter<'_> {
     }
 }
 
-/// Returns a retained epoch of a former binary that is pinned, or whose binary some member runs.
-fn find_former_binary_epoch(view: &ClusterView) -> Option<Epoch> {
+/// Returns the pins, and the first retained epoch of each job version whose binary some member runs.
+fn list_readable_epochs(view: &ClusterView) -> Vec<Epoch> {
     let first_epochs = view
         .deployments
         .job_versions
@@ -348,12 +385,7 @@ fn find_former_binary_epoch(view: &ClusterView) -> Option<Epoch> {
     let available_epochs = (first_epochs.chain([view.oldest_epoch])).filter(|&epoch| {
         epoch >= view.oldest_epoch && view.is_job_available(view.find_job_version(epoch))
     });
-    (view.pins.iter().copied().chain(available_epochs)).find(|&epoch| {
-        let binary_index = view
-            .deployments
-            .get_binary_index(view.find_job_version(epoch));
-        binary_index != view.get_current_binary_index()
-    })
+    view.pins.iter().copied().chain(available_epochs).collect()
 }
 
 /// Returns the bytes of events in one page of the log, and the cursor of the next page.

@@ -208,6 +208,18 @@ impl JobCatalog {
         Ok(Some(description.window_epochs))
     }
 
+    /// Returns whether the active binary, a job with its own events, keeps the same events in a
+    /// snapshot with `job_file` as with the active settings.
+    pub async fn has_active_classifier(
+        &self,
+        view: &ClusterView,
+        job_file: &str,
+    ) -> Result<bool, ApiError> {
+        let version = view.get_current_job_version();
+        let job_files = [self.get_job_file(view, version), job_file].map(str::to_owned);
+        (self.call_job_node(version, JobRequest::CompareClassifiers(job_files))).await
+    }
+
     /// Fails unless some member has the binary of the complete `epoch`.
     pub fn check_available(&self, epoch: Epoch) -> Result<(), ApiError> {
         let view = self.get_view();

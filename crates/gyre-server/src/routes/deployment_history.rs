@@ -47,37 +47,3 @@ pub(super) fn check_automatic_units(
     }
     Ok(())
 }
-
-/// Fails if the own window of `job`, an extension with automatic `units_per_seed`, reaches into pruned
-/// epochs. Ranks in that window would get the `units_per_seed` of the first stored epoch.
-pub(super) fn check_window_units(
-    view: &ClusterView,
-    job: &JobDescription,
-    complete_epoch: Epoch,
-) -> Result<(), ApiError> {
-    let (window_epochs, first_stored_epoch) =
-        (job.declared_window_epochs, view.get_first_stored_epoch());
-    let has_snapshot = complete_epoch >= job.window_epochs;
-    let epoch = first_stored_epoch.saturating_add(window_epochs);
-    if has_snapshot && window_epochs > 1 && complete_epoch < epoch {
-        return Err(ApiError::invalid_request(format!(
-            "the job's window of {window_epochs} epochs includes pruned epochs, whose units_per_seed \
-             is unknown. If its results depend on no rank of an earlier epoch, pass \
-             --accept-snapshot (is_snapshot_sufficient in the API); otherwise pin \
-             rank.units_per_seed, or stop pruning and deploy once epoch {epoch} is complete"
-        )));
-    }
-    Ok(())
-}
-
-/// Fails if a former binary of a job with its own events has decided which pruned events remain.
-pub(super) fn check_whole_input(view: &ClusterView) -> Result<(), ApiError> {
-    view.input_snapshot.map_or(Ok(()), |snapshot| {
-        Err(ApiError::invalid_request(format!(
-            "the input before epoch {} is pruned, and only the events that the snapshot has kept \
-             remain. If the new job needs no others, pass --accept-snapshot \
-             (is_snapshot_sufficient in the API); otherwise load its input into a new cluster",
-            snapshot.next_epoch
-        )))
-    })
-}

@@ -14,14 +14,15 @@ use gyre_model::api::{
 };
 use gyre_model::{Epoch, EventFormat};
 use gyre_service::control::{
-    AdminCommand, ClusterStatus, ClusterView, DeploymentRequest, NewJob, NodeState, RolloutPhase,
+    AdminCommand, ClusterStatus, ClusterView, DeploymentRequest, NewJob, NodeState,
+    RequiredHistory, RolloutPhase,
 };
 
 use gyre_service::check_same_job;
 
 use super::Server;
 use super::command_fences::FenceQuery;
-use super::deployment_history::{check_automatic_units, check_whole_input, check_window_units};
+use super::deployment_history::check_automatic_units;
 use crate::ApiError;
 use crate::access::AccessGrant;
 use crate::extract::{Path, Query};
@@ -167,29 +168,19 @@ pub(super) async fn start_deployment(
     body: Body,
 ) -> Result<Json<Deployments>, ApiError> {
     let deployment: NewDeployment = server.body_budget.read_json(body).await?;
-    let needs_whole_input = !deployment.is_snapshot_sufficient
-        && !matches!(server.jobs.get_event_format(), EventFormat::Social);
     let status = server.node.get_status().await?;
     let view = wait_for_view(&server.node, status.view_version).await?;
     let complete_epoch = status.complete_epoch.unwrap_or(0);
-    let request = build_request(&server, &view, complete_epoch, number, deployment).await?;
+    let (request, required_history) =
+        build_request(&server, &view, complete_epoch, number, deployment).await?;
     let view = server
         .node
         .administer_if(
-            AdminCommand::Deploy(request),
+            AdminCommand::Deploy(request, required_history),
             fence,
             grant.confirm_validity(),
         )
         .await?;
-    // The first snapshot may have been committed since the request was checked.
-    if let Err(error) = check_whole_input(&view)
-        && needs_whole_input
-        && view.is_upgrade_pending()
-    {
-        let command = AdminCommand::CancelDeployment(number);
-        server.node.administer(command).await?;
-        return Err(error);
-    }
     Ok(describe_deployments(&server, &view, None))
 }
 
@@ -218,7 +209,7 @@ async fn build_request(
     complete_epoch: Epoch,
     number: u64,
     deployment: NewDeployment,
-) -> Result<DeploymentRequest, ApiError> {
+) -> Result<(DeploymentRequest, RequiredHistory), ApiError> {
     // The request depends on its predecessor's job, so `view` must have that one's outcome.
     view.check_deployment_number(number)?;
     let DeploymentLayout {
@@ -268,21 +259,25 @@ async fn build_request(
     let job: JobDescription = jobs.call_any_node(&node_view, nodes, request).await?;
     let is_new_job =
         is_upgrade || check_same_job(jobs.get_identity(view, version), &job.identity).is_err();
-    if is_new_job && is_social && settings.rank.units_per_seed.is_none() {
+    let has_automatic_units = is_social && settings.rank.units_per_seed.is_none();
+    if is_new_job && has_automatic_units {
         check_automatic_units(jobs, view, &job, complete_epoch)?;
-        if !deployment.is_snapshot_sufficient {
-            check_window_units(view, &job, complete_epoch)?;
+    }
+    let required_history = if !is_new_job || deployment.is_snapshot_sufficient {
+        RequiredHistory::None
+    } else if has_automatic_units {
+        RequiredHistory::WindowUnits {
+            window_epochs: job.declared_window_epochs,
         }
-    }
-    if is_upgrade && !is_social && !deployment.is_snapshot_sufficient {
-        check_whole_input(view)?;
-    }
+    } else if !is_social && (is_upgrade || !jobs.has_active_classifier(view, &job_file).await?) {
+        RequiredHistory::WholeInput
+    } else {
+        RequiredHistory::None
+    };
     if let Some(error) = job.limit_error.filter(|_| is_new_job) {
         return Err(ApiError::invalid_request(error));
-    } else if is_upgrade && !deployment.is_confirmed {
-        check_lost_epochs(view, build.as_deref())?;
     }
-    Ok(DeploymentRequest {
+    let request = DeploymentRequest {
         number,
         layout,
         copy_count,
@@ -294,7 +289,16 @@ async fn build_request(
         }),
         window_epochs: job.window_epochs,
         can_coalesce: job.can_coalesce,
-    })
+    };
+    if is_upgrade && !deployment.is_confirmed {
+        // The operator is not asked to confirm a deployment that the leader would refuse.
+        required_history.check_available(view, &request, complete_epoch)?;
+        check_lost_epochs(
+            view,
+            request.job.as_ref().and_then(|it| it.build.as_deref()),
+        )?;
+    }
+    Ok((request, required_history))
 }
 
 fn list_active_builds(view: &ClusterView) -> Vec<String> {

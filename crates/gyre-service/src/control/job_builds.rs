@@ -27,7 +27,8 @@ impl BuildDeclaration {
         if !(self.0)(view) {
             return Err(
                 "--accept-build needs the name, version, results, parameters and operators of the \
-                 active job; pass --upgrade instead, and deploy this binary",
+                 active job, also with the job files of its retained epochs; pass --upgrade instead, \
+                 and deploy this binary",
             );
         }
         Ok(view.get_active_binary_index())

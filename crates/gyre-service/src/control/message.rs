@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ClusterStatus, ControlPeerMessage, DeploymentRequest, InputSnapshot, LogReport, RebuildGoal,
-    RebuildReport, StoreReport, WatchdogReport, WorkerReport,
+    RebuildReport, RequiredHistory, StoreReport, WatchdogReport, WorkerReport,
 };
 use crate::{Epoch, NodeId, RequestId, Zone};
 
@@ -201,7 +201,7 @@ pub enum AdminCommand {
     /// Lets the input log delete the epochs that a stored snapshot covers.
     CommitSnapshot(InputSnapshot),
     /// Starts to replace the active deployment.
-    Deploy(DeploymentRequest),
+    Deploy(DeploymentRequest, RequiredHistory),
     /// Queues a rebuild, unless the view has one that serves `goal`.
     Rebuild {
         /// What it computes.

@@ -12,6 +12,7 @@ mod protocol;
 mod query_routes;
 mod rebuild;
 mod report;
+mod required_history;
 mod retention;
 mod rollout;
 mod status;
@@ -47,6 +48,7 @@ pub use report::{
     ReplicaReport, StoreReport, StoredCheckpoints, WaitCause, WatchdogReport, WorkerLoad,
     WorkerReport, WorkerWait, count_epochs,
 };
+pub use required_history::RequiredHistory;
 pub use retention::{InputSnapshot, MAX_PIN_COUNT, SnapshotStart};
 pub use rollout::{DeploymentRequest, NewJob, Rollout, RolloutPhase};
 pub use status::{

@@ -11,8 +11,8 @@ use crate::{ClusterId, Epoch};
 /// The most epochs that can be pinned at once.
 pub const MAX_PIN_COUNT: usize = 16;
 
-/// The bits of [`InputSnapshot::id`] that name the binary that has written the snapshot.
-const BINARY_INDEX_MASK: u64 = 0xffff;
+/// The bits of [`InputSnapshot::id`] that name the job version that has written the snapshot.
+const JOB_VERSION_MASK: u64 = 0xffff;
 
 /// The location of a compacted copy of the input before `next_epoch`.
 ///
@@ -38,16 +38,15 @@ impl InputSnapshot {
     /// Returns the `id` that every worker of the rebuild `generation` gives to its snapshot.
     ///
     /// A restored cluster repeats the generations of the original, whose parts are in its log.
-    /// The low bits hold the `binary_index` of the job whose rule selects the events.
+    /// The low bits hold the `job_version` whose rule selects the events.
     pub fn derive_id(
         cluster_id: ClusterId,
         generation: u64,
         next_epoch: Epoch,
-        binary_index: usize,
+        job_version: usize,
     ) -> u64 {
         let fields = [cluster_id.0, generation, next_epoch].map(u64::to_le_bytes);
-        xxh3_64(fields.as_flattened()) & !BINARY_INDEX_MASK
-            | binary_index as u64 & BINARY_INDEX_MASK
+        xxh3_64(fields.as_flattened()) & !JOB_VERSION_MASK | job_version as u64 & JOB_VERSION_MASK
     }
 
     /// Combines two disjoint sets of parts of one snapshot.
@@ -219,30 +218,25 @@ impl ClusterView {
         Ok(())
     }
 
-    /// Returns the index of the binary whose job the workers run.
-    pub fn get_current_binary_index(&self) -> usize {
-        (self.deployments).get_binary_index(self.get_current_job_version())
+    /// Returns whether the workers' version of the job has written `snapshot`. Another one may keep
+    /// other events.
+    pub fn is_snapshot_of_current_job(&self, snapshot: &InputSnapshot) -> bool {
+        (snapshot.id ^ self.get_current_job_version() as u64) & JOB_VERSION_MASK == 0
     }
 
-    /// Returns whether the workers' binary has written `snapshot`. Another one may keep other events.
-    pub fn is_snapshot_of_current_binary(&self, snapshot: &InputSnapshot) -> bool {
-        (snapshot.id ^ self.get_current_binary_index() as u64) & BINARY_INDEX_MASK == 0
-    }
-
-    /// Returns whether a deployment of another binary is in progress.
-    pub fn is_upgrade_pending(&self) -> bool {
-        (self.deployments.job_versions.last())
-            .is_some_and(|it| it.binary_index != self.get_current_binary_index())
+    /// Returns whether a deployment of another version of the job is in progress.
+    pub fn is_job_change_pending(&self) -> bool {
+        self.deployments.job_versions.len() > self.get_current_job_version()
     }
 
     /// Fails with the reason if a deployment since the writing of `snapshot` has made it insufficient.
     pub fn check_snapshot_job(&self, snapshot: &InputSnapshot) -> Result<(), String> {
         let message = if snapshot.next_epoch > self.get_first_window_epoch() {
             "a deployment has extended the job's window beyond the snapshot"
-        } else if !self.is_snapshot_of_current_binary(snapshot) {
-            "a former binary of the job has written the snapshot"
-        } else if self.is_upgrade_pending() {
-            "another binary of the job is being deployed, and may need events that the snapshot lacks"
+        } else if !self.is_snapshot_of_current_job(snapshot) {
+            "a former version of the job has written the snapshot"
+        } else if self.is_job_change_pending() {
+            "another version of the job is being deployed, and may need events that the snapshot lacks"
         } else {
             return Ok(());
         };
@@ -281,10 +275,16 @@ mod tests {
     }
 
     #[test]
-    fn snapshot_is_committed_only_while_its_binary_is_the_newest() {
-        let create_snapshot = |binary_index| InputSnapshot {
+    fn snapshot_is_committed_only_while_its_job_version_is_the_newest() {
+        for binary_index in [0, 1] {
+            assert_only_newest_snapshot_is_committed(binary_index);
+        }
+    }
+
+    fn assert_only_newest_snapshot_is_committed(binary_index: usize) {
+        let create_snapshot = |job_version| InputSnapshot {
             next_epoch: 5,
-            id: InputSnapshot::derive_id(ClusterId(1), 6, 5, binary_index),
+            id: InputSnapshot::derive_id(ClusterId(1), 6, 5, job_version),
             ..InputSnapshot::default()
         };
         let mut view = ClusterView {
@@ -297,7 +297,7 @@ mod tests {
                 first_epoch: Epoch::MAX,
                 job_file: String::new(),
                 identity: Vec::new(),
-                binary_index: 1,
+                binary_index,
                 window_epochs: 1,
             });
         assert!(view.commit_snapshot(create_snapshot(0)).is_err());

@@ -18,8 +18,8 @@ use gyre_dataflow::{HISTORY_EPOCHS, WorkerLayout};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ClusterView, Computation, ControlError, DeploymentRole, InputSnapshot, JobVersion,
-    SnapshotStart,
+    ClusterView, Computation, ControlError, DeploymentRole, InputSnapshot, JobVersion, RebuildGoal,
+    RequiredHistory, SnapshotStart,
 };
 use crate::{Epoch, NodeId};
 
@@ -211,6 +211,7 @@ impl ClusterView {
     pub fn start_rollout(
         &mut self,
         request: &DeploymentRequest,
+        required_history: RequiredHistory,
         complete_epoch: Option<Epoch>,
     ) -> Result<(), ControlError> {
         self.check_deployment_number(request.number)?;
@@ -230,7 +231,18 @@ impl ClusterView {
         let next_epoch = (first_exact_epoch + 1).saturating_sub(request.window_epochs);
         self.check_request(request, next_epoch)
             .map_err(ControlError::Invalid)?;
+        required_history.check_available(self, request, complete_epoch.unwrap_or(0))?;
 
+        // Another version of the job may have written the snapshot of an earlier rollout.
+        self.rebuilds.retain(|_, it| {
+            !matches!(
+                it.goal,
+                RebuildGoal::WriteSnapshot {
+                    is_for_rollout: true,
+                    ..
+                }
+            )
+        });
         // The parts of a snapshot can be read only after the next seal.
         let has_timer = self.has_seal_timer();
         let version = request.job.as_ref().map(|job| JobVersion {
@@ -359,8 +371,8 @@ impl ClusterView {
     /// Makes the candidate the active deployment from `first_epoch` on, and retires its predecessor.
     pub fn activate_candidate(&mut self, first_epoch: Epoch) {
         tracing::info!(first_epoch, "the new deployment takes over");
-        if self.is_upgrade_pending() {
-            // The new binary writes and verifies its own snapshots.
+        if self.is_job_change_pending() {
+            // The new version writes and verifies its own snapshots.
             (self.rebuilds).retain(|_, it| it.goal.get_first_epoch().is_some());
         }
         *self = self.project_other().expect("a candidate runs");

@@ -45,11 +45,7 @@ impl NodeJob<'_> {
         }
         let (job, first_job) = (Arc::clone(self.job), self.first_job);
         let declaration = BuildDeclaration(Arc::new(move |view| {
-            match view.get_current_job().filter(|it| it.binary_index > 0) {
-                Some(version) => (job.configure_version(false, &version.job_file))
-                    .is_ok_and(|job| job.identity() == version.identity),
-                None => first_job == FirstJob::Own,
-            }
+            has_stored_identities(&job, first_job, view)
         }));
         // Another job must not take part in the vote on the first job's builds.
         if self.stored_view.settings.is_none() {
@@ -57,6 +53,20 @@ impl NodeJob<'_> {
         }
         Ok(Some(declaration))
     }
+}
+
+/// Returns whether the executable of `job` has the identity of each version of the active binary that
+/// is active, is being deployed, or has stored epochs. The new build may run any of them.
+fn has_stored_identities(job: &ConfiguredJob, first_job: FirstJob, view: &ClusterView) -> bool {
+    let binary_index = view.get_active_binary_index();
+    let first_version =
+        (view.find_job_version(view.get_first_stored_epoch())).min(view.get_current_job_version());
+    let versions = &view.deployments.job_versions[first_version.saturating_sub(1)..];
+    (binary_index > 0 || first_job == FirstJob::Own)
+        && (versions.iter().filter(|it| it.binary_index == binary_index)).all(|version| {
+            (job.configure_version(false, &version.job_file))
+                .is_ok_and(|job| check_same_job(&version.identity, &job.identity()).is_ok())
+        })
 }
 
 /// Returns the proposal of a node that has `node_job`, has stored `access`, and runs with `options`.
@@ -144,5 +154,50 @@ fn keep_restored_settings(proposal: &mut SettingsProposal) {
         {
             proposal.override_option(key, &value);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gyre_dataflow::{Grid, Stream};
+    use gyre_job::Application;
+    use gyre_model::JobSettings;
+    use gyre_service::control::{Deployment, JobVersion};
+
+    use super::*;
+
+    fn configure_build<const DEFAULT_MINIMUM: u64>() -> Arc<ConfiguredJob> {
+        let application = Application::new("numbers", |_: Stream<u64>, job| {
+            job.get_parameter("minimum", DEFAULT_MINIMUM);
+        });
+        application.configure(JobSettings::default()).unwrap()
+    }
+
+    #[test]
+    fn accepted_build_needs_the_parameters_of_each_retained_version() {
+        let (job, other_job) = (configure_build::<10>(), configure_build::<20>());
+        let mut view = ClusterView::default();
+        for (first_epoch, job_file) in [(5, ""), (9, "parameters.minimum = 7")] {
+            let deployments = Arc::make_mut(&mut view.deployments);
+            deployments.job_versions.push(JobVersion {
+                first_epoch,
+                job_file: job_file.to_owned(),
+                identity: job.configure_version(false, job_file).unwrap().identity(),
+                binary_index: 0,
+                window_epochs: 1,
+            });
+            deployments.current = Some(Deployment {
+                layout: Grid::for_worker_count(1).into(),
+                copy_count: 1,
+                job_version: deployments.job_versions.len(),
+                home_nodes: Vec::new(),
+                start: None,
+                first_exact_epoch: first_epoch,
+            });
+            assert!(has_stored_identities(&job, FirstJob::Own, &view));
+            assert!(!has_stored_identities(&other_job, FirstJob::Own, &view));
+        }
+        view.oldest_epoch = 9;
+        assert!(has_stored_identities(&other_job, FirstJob::Own, &view));
     }
 }

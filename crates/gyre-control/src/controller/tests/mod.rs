@@ -9,6 +9,7 @@ mod membership;
 mod memory;
 mod model;
 mod rebuilds;
+mod required_history;
 mod roles;
 mod slow_disks;
 mod stragglers;

@@ -2,7 +2,7 @@
 
 use gyre_dataflow::Grid;
 use gyre_service::Epoch;
-use gyre_service::control::{AdminCommand, DeploymentRequest, RolloutPhase};
+use gyre_service::control::{AdminCommand, DeploymentRequest, RequiredHistory, RolloutPhase};
 
 use super::model::Model;
 
@@ -18,7 +18,9 @@ fn start_candidate() -> Model {
         window_epochs: Epoch::MAX,
         can_coalesce: false,
     };
-    model.administer(AdminCommand::Deploy(request)).unwrap();
+    model
+        .administer(AdminCommand::Deploy(request, RequiredHistory::None))
+        .unwrap();
     model.candidate_checkpoint_epochs = Vec::from_iter(model.view.checkpoint_epoch());
     model
 }

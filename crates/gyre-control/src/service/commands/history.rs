@@ -33,7 +33,7 @@ fn get_subject(command: &AdminCommand) -> Option<Subject> {
         AdminCommand::PruneBefore(_) => Subject::OldestEpoch,
         AdminCommand::Pin(epoch) | AdminCommand::Unpin(epoch) => Subject::Pin(*epoch),
         AdminCommand::ChangeSetting { key, .. } => Subject::Setting(key.clone()),
-        AdminCommand::Deploy(_) | AdminCommand::CancelDeployment(_) => Subject::Deployment,
+        AdminCommand::Deploy(..) | AdminCommand::CancelDeployment(_) => Subject::Deployment,
         AdminCommand::CommitSnapshot(_) | AdminCommand::Rebuild { .. } => return None,
     })
 }

@@ -1,0 +1,75 @@
+//! The leader checks the history that a deployment needs against the view to which it applies the command.
+
+use std::sync::Arc;
+
+use gyre_dataflow::Grid;
+use gyre_service::control::{
+    AdminCommand, DeploymentRequest, InputSnapshot, Rebuild, RebuildGoal, RebuildStage,
+    RequiredHistory,
+};
+
+use super::model::Model;
+
+/// Returns a cluster whose epoch 100 is complete.
+fn start_model() -> Model {
+    let mut model = Model::start(3, 0, 3);
+    model.complete_epoch = Some(100);
+    model
+}
+
+fn create_command(required_history: RequiredHistory) -> AdminCommand {
+    let request = DeploymentRequest {
+        number: 1,
+        layout: Grid::for_worker_count(3).into(),
+        copy_count: 1,
+        node_count: 3,
+        job: None,
+        window_epochs: 20,
+        can_coalesce: false,
+    };
+    AdminCommand::Deploy(request, required_history)
+}
+
+#[test]
+fn deployment_is_refused_after_a_prune_into_its_window_of_ranks() {
+    let command = create_command(RequiredHistory::WindowUnits { window_epochs: 20 });
+    for (oldest_epoch, is_accepted) in [(80, true), (81, false)] {
+        let mut model = start_model();
+        (model.administer(AdminCommand::PruneBefore(oldest_epoch))).unwrap();
+        assert_eq!(model.administer(command.clone()).is_ok(), is_accepted);
+        assert_eq!(model.view.deployments.rollout.is_some(), is_accepted);
+    }
+}
+
+#[test]
+fn deployment_that_needs_the_whole_input_is_refused_after_a_snapshot() {
+    let mut model = start_model();
+    model.administer(AdminCommand::PruneBefore(50)).unwrap();
+    let snapshot = InputSnapshot {
+        next_epoch: 10,
+        ..InputSnapshot::default()
+    };
+    (model.administer(AdminCommand::CommitSnapshot(snapshot))).unwrap();
+    let error = (model.administer(create_command(RequiredHistory::WholeInput))).unwrap_err();
+    assert!(error.to_string().contains("nor that order"), "{error}");
+    (model.administer(create_command(RequiredHistory::None))).unwrap();
+}
+
+#[test]
+fn deployment_never_reuses_the_snapshot_of_an_earlier_rollout() {
+    let mut model = start_model();
+    let goal = RebuildGoal::WriteSnapshot {
+        next_epoch: 10,
+        is_for_rollout: true,
+    };
+    let rebuild = Rebuild {
+        goal,
+        stage: RebuildStage::Finished(InputSnapshot::default()),
+        attempt: None,
+        interruption_count: 0,
+        memory_remedy: None,
+    };
+    model.view.rebuilds.insert(1, Arc::new(rebuild));
+    (model.administer(create_command(RequiredHistory::None))).unwrap();
+    assert!(model.view.find_rebuild(goal, 0).is_none());
+}

@@ -1,0 +1,25 @@
+//! The last page of each user or of each device. A parameter selects the key of its snapshots.
+
+use gyre::{Application, EventEffect, JobBuilder, Stream, upsert};
+
+/// The user, the device and the page.
+type Visit = (String, String, u64);
+
+fn build(visits: Stream<Visit>, job: &mut JobBuilder) {
+    let offset: u64 = job.get_parameter("offset", 0);
+    let is_per_device = job.get_parameter("is_per_device", false);
+    let assignments = visits.map(move |(user, device, page)| match is_per_device {
+        true => (format!("{user}/{device}"), Some(page + offset)),
+        false => (user, Some(page + offset)),
+    });
+    job.publish("last_page", upsert(&assignments));
+    if is_per_device {
+        job.enable_snapshots(&visits, 1, |it| EventEffect::Assign((it.0, it.1)));
+    } else {
+        job.enable_snapshots(&visits, 1, |it| EventEffect::Assign(it.0));
+    }
+}
+
+fn main() -> std::process::ExitCode {
+    gyre::run(Application::new("last-page", build))
+}

@@ -1,0 +1,85 @@
+//! Pruning in a job whose parameter selects the function of `enable_snapshots`.
+
+use gyre_testing::{Cluster, run_program, wait_for};
+use serde_json::json;
+
+use crate::pruned_input::delete_input;
+
+const LAST_PAGE: &str = env!("CARGO_BIN_EXE_last-page");
+const USER_COUNT: usize = 32;
+
+/// Returns a cluster in which each user has visited page 1, and in a later epoch page 2 with another device.
+fn start_cluster(is_per_device: bool) -> Cluster {
+    let job = format!("epochs.interval_ms = 0\nparameters.is_per_device = {is_per_device}");
+    let cluster = Cluster::start_program(LAST_PAGE, 1, &job);
+    let api = cluster.get_api(0);
+    for (device, page) in [("tablet", 1), ("laptop", 2)] {
+        api.send_epoch((0..USER_COUNT).map(|user| json!([user.to_string(), device, page])));
+    }
+    api.complete_epochs(2);
+    cluster
+}
+
+fn deploy_job(cluster: &Cluster, job_file: &str, options: &str) -> Result<String, String> {
+    std::fs::write(cluster.path().join("new.toml"), job_file).unwrap();
+    let url = cluster.get_api(0).url;
+    let arguments = format!("deploy --job new.toml --url {url} {options}");
+    run_program(LAST_PAGE.as_ref(), cluster.path(), arguments.trim_end())
+}
+
+fn complete_epoch(cluster: &Cluster) -> u64 {
+    let summary = cluster.get_api(0).complete_epoch();
+    summary["epoch"].as_u64().unwrap()
+}
+
+/// Returns the pages of all rows in a new epoch.
+fn list_pages(cluster: &Cluster) -> Vec<u64> {
+    let rows: Vec<(String, u64)> =
+        (cluster.get_api(0)).get_rows("last_page", complete_epoch(cluster));
+    rows.into_iter().map(|(_, page)| page).collect()
+}
+
+#[test]
+fn parameter_changes_over_pruned_input_unless_it_selects_another_classifier() {
+    let cluster = start_cluster(false);
+    delete_input(&cluster, 3);
+    let error = deploy_job(&cluster, "parameters.is_per_device = true", "").unwrap_err();
+    assert!(error.contains("input before epoch 3 is pruned"), "{error}");
+    deploy_job(&cluster, "parameters.offset = 10", "").unwrap();
+    assert_eq!(list_pages(&cluster), [12; USER_COUNT]);
+}
+
+#[test]
+fn input_stays_while_an_epoch_of_another_classifier_is_retained() {
+    let cluster = start_cluster(false);
+    deploy_job(&cluster, "parameters.is_per_device = true", "").unwrap();
+    assert_eq!(list_pages(&cluster).len(), 2 * USER_COUNT);
+    deploy_job(&cluster, "", "").unwrap();
+    let epoch = complete_epoch(&cluster);
+    deploy_job(&cluster, "parameters.offset = 10", "").unwrap();
+    cluster.run_client(0, "prune --before-epoch 3");
+    let api = cluster.get_api(0);
+    let progress = wait_for("an idle pruner", || {
+        api.complete_epoch();
+        let progress = api.get_with_retries("/v1/prune").expect_json();
+        (progress["snapshot"] == "idle").then_some(progress)
+    });
+    assert_eq!(progress["first_log_epoch"], 0, "{progress}");
+    // The two remaining versions have the same classifier.
+    delete_input(&cluster, epoch);
+}
+
+/// An open limit: a snapshot does not record the order of different keys, so the operator must
+/// declare that the new job does not depend on it. This job does.
+#[test]
+#[should_panic(expected = "the snapshot has reordered the visits")]
+fn accepted_snapshot_keeps_the_order_of_different_keys() {
+    let cluster = start_cluster(true);
+    delete_input(&cluster, 3);
+    deploy_job(&cluster, "", "--accept-snapshot").unwrap();
+    let pages = list_pages(&cluster);
+    assert_eq!(
+        pages, [2; USER_COUNT],
+        "the snapshot has reordered the visits"
+    );
+}
