@@ -26,8 +26,10 @@ def queue_events(producer):
 """
 
 
-def run_program(urls: list[str], program: str) -> subprocess.CompletedProcess[str]:
-    command = [sys.executable, "-c", PREAMBLE + textwrap.dedent(program), ",".join(urls)]
+def run_program(
+    urls: list[str], program: str, preamble: str = PREAMBLE
+) -> subprocess.CompletedProcess[str]:
+    command = [sys.executable, "-c", preamble + textwrap.dedent(program), ",".join(urls)]
     return subprocess.run(command, capture_output=True, text=True, timeout=120)
 
 
@@ -57,6 +59,56 @@ def count_saved_events(client: gyre.Client) -> int:
 )
 def test_queue_is_saved_at_exit(client: gyre.Client, urls: list[str], program: str) -> None:
     result = run_program(urls, program)
+    assert (result.returncode, count_saved_events(client)) == (0, 1000), result.stderr
+
+
+requires_threads_at_exit = pytest.mark.skipif(
+    (3, 12) <= sys.version_info < (3, 12, 3), reason="these versions start no thread at exit"
+)
+
+# The handler is registered before the import of `gyre`, so it runs after that module's handlers.
+EXIT_HANDLER_PREAMBLE = """
+import atexit, sys
+
+def create_producer():
+    import gyre
+    return gyre.Client(sys.argv[1]).create_producer()
+
+@atexit.register
+def queue_events():
+    (producer or create_producer()).send_all([event] * 1000)
+
+producer, event = None, {"type": "follow", "source": 1, "target": 2}
+"""
+
+
+@requires_threads_at_exit
+@pytest.mark.parametrize("program", ["", "import gyre", "producer = create_producer()"])
+def test_queue_of_an_exit_handler_is_saved(
+    client: gyre.Client, urls: list[str], program: str
+) -> None:
+    result = run_program(urls, program, EXIT_HANDLER_PREAMBLE)
+    assert (result.returncode, count_saved_events(client)) == (0, 1000), result.stderr
+
+
+@requires_threads_at_exit
+def test_error_in_the_queue_of_an_exit_handler_sets_the_exit_status(urls: list[str]) -> None:
+    result = run_program(urls, "import gyre; event['type'] = 'unknown'", EXIT_HANDLER_PREAMBLE)
+    assert result.returncode == 1
+    assert 'got "unknown"' in result.stderr
+
+
+def test_queue_is_saved_if_no_thread_can_start(client: gyre.Client, urls: list[str]) -> None:
+    program = """
+        def refuse_thread(thread):
+            raise RuntimeError("can't create new thread at interpreter shutdown")
+
+        producer = client.create_producer()
+        threading.Thread.start = refuse_thread
+        queue_events(producer)
+    """
+    # Only a client with several distinct URLs starts a probe thread.
+    result = run_program([urls[0], urls[0].replace("127.0.0.1", "localhost")], program)
     assert (result.returncode, count_saved_events(client)) == (0, 1000), result.stderr
 
 

@@ -40,8 +40,11 @@ class NodeMonitor:
         with self._lock:
             self._progress_times[request] = time.monotonic()
             if not self._is_running and self._url != self._next_url:
-                threading.Thread(target=self._run_probes, name="gyre-probe", daemon=True).start()
-                self._is_running = True
+                thread = threading.Thread(target=self._run_probes, name="gyre-probe", daemon=True)
+                # Python 3.12.0 to 3.12.2 start no thread at exit. The request's timeout remains.
+                with suppress(RuntimeError):
+                    thread.start()
+                    self._is_running = True
         try:
             yield
         finally:

@@ -4,6 +4,7 @@ Callers hold no lock. A signal handler can run between any two of their instruct
 or close the producer, so they only use `queue.SimpleQueue`, whose methods are atomic and reentrant.
 """
 
+import atexit
 import os
 import sys
 import threading
@@ -148,19 +149,21 @@ _open_senders: dict[int, set[Sender]] = {}
 
 
 def _close_at_exit() -> None:
+    is_worker = parent_process() is not None
     try:
         # Some versions finalize a worker before they join its threads, which may still send events.
-        if parent_process() is not None and threading.main_thread().is_alive():
+        if is_worker and threading.main_thread().is_alive():
             threading._shutdown()  # type: ignore[attr-defined]
     finally:
-        _close_open_senders()
+        # In a main process, later exit handlers may send events, so `_ExitHook` closes the senders.
+        _save_queues(Sender.close if is_worker else Sender.flush)
 
 
-def _close_open_senders() -> None:
+def _save_queues(save_queue: Callable[[Sender], None]) -> None:
     has_failed = False
     for sender in _open_senders.get(os.getpid(), set()).copy():
         try:
-            sender.close()
+            save_queue(sender)
         except BaseException:
             traceback.print_exc()
             has_failed = True
@@ -173,11 +176,30 @@ def _close_open_senders() -> None:
             os._exit(1)
 
 
+class _ExitHook:
+    """Saves the queues after the last `atexit` handler, whatever the order of registration.
+
+    `atexit` releases its handlers after it has called them all, while daemon threads still run. It
+    also releases, without a call, a handler that was registered during the exit or before the start
+    of a forked worker. The worker still needs its senders, so only a called hook closes them.
+    """
+
+    def __init__(self) -> None:
+        self._is_called = False
+
+    def __call__(self) -> None:
+        self._is_called = True
+
+    def __del__(self) -> None:
+        _save_queues(Sender.close if self._is_called else Sender.flush)
+
+
 def _register_finalizer(*_: object) -> None:
     """Unlike `atexit`, a finalizer also runs when a worker of `multiprocessing` ends."""
     Finalize(None, _close_at_exit, exitpriority=EXIT_PRIORITY)
 
 
+atexit.register(_ExitHook())
 # A finalizer is valid in one process, and a worker drops those from before its start.
 _register_finalizer()
 register_after_fork(_register_finalizer, _register_finalizer)
