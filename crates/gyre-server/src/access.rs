@@ -194,10 +194,11 @@ fn is_loopback_host(host: &str) -> bool {
     })
 }
 
-/// Middleware that refuses requests from foreign web pages.
+/// Middleware that refuses requests from foreign web pages, and attaches a [`ForeignOrigin`] to
+/// those of an allowed one.
 pub(crate) async fn check_origin(
     State(access): State<Arc<AccessControl>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
     let requires_token = access.stored_config.requires_token();
@@ -206,6 +207,8 @@ pub(crate) async fn check_origin(
             .check_foreign_origin(origin)
             .await
             .map_err(create_refusal_converter(&request))?;
+        let origin = ForeignOrigin(origin.to_owned());
+        request.extensions_mut().insert(origin);
     }
     Ok(next.run(request).await)
 }

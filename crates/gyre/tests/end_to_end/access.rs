@@ -3,6 +3,7 @@
 mod revocation;
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 
 use reqwest::Method;
 use tempfile::NamedTempFile;
@@ -168,6 +169,28 @@ fn insecure_cluster_warns_and_still_needs_tokens() {
             .complete_epoch()["epoch"],
         1
     );
+}
+
+#[test]
+fn removal_of_an_origin_ends_its_admitted_requests() {
+    let options = "--job job.toml --allow-origin https://allowed.example";
+    let cluster = Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], options);
+    let api = cluster.get_api(0);
+    api.complete_epoch();
+    let subscription = (api.create_request(Method::GET, "/v1/subscribe"))
+        .header("Origin", "https://allowed.example")
+        .send()
+        .unwrap();
+    assert_eq!(subscription.status(), 200);
+
+    cluster.run_client(0, "settings unset allowed_origins");
+    let message = r#"{"type":"message","source":1,"topics":["after-removal"]}"#;
+    api.post("/v1/events", &format!("{FOLLOW}\n{message}"))
+        .expect_json();
+    api.complete_epoch();
+    for line in BufReader::new(subscription).lines() {
+        assert!(!line.unwrap().contains("after-removal"));
+    }
 }
 
 #[test]
