@@ -58,8 +58,8 @@ pub(super) struct Copier<'a> {
     scheduler: PartitionScheduler,
     /// The time after which no key moves, if the saved state has an unfinished merge.
     merge_deadline: Option<Timestamp>,
-    /// See [`MergeConfig::drops_later_records`]. Copying then ends with the merge.
-    drops_later_records: bool,
+    /// See [`MergeConfig::stops_at_first_end_offsets`]. Copying then ends with the merge.
+    stops_at_first_end_offsets: bool,
     /// The last epoch of the finished merge. While it is set, `merger` remains to detect moved keys.
     unsealed_epoch: Option<Epoch>,
     /// Whether a record with a key must not be saved unless `merger` orders it.
@@ -115,7 +115,7 @@ impl<'a> Copier<'a> {
         let config = MergeConfig {
             ignores_keys: merge.is_none(),
             // The next run merges the records that arrive while keys can still move.
-            drops_later_records: args.until_end
+            stops_at_first_end_offsets: args.until_end
                 && merge.is_some_and(|merge| merge.deadline > Timestamp::now()),
             max_key_count: match destination.epoch_interval {
                 Some(interval) if interval <= MAX_SHORT_EPOCH_INTERVAL => MAX_KEY_COUNT,
@@ -132,7 +132,7 @@ impl<'a> Copier<'a> {
                 .then(|| RecordMerger::new(config, next_offsets.into_iter())),
             scheduler: PartitionScheduler::new(Instant::now()),
             merge_deadline: merge.map(|merge| merge.deadline),
-            drops_later_records: config.drops_later_records,
+            stops_at_first_end_offsets: config.stops_at_first_end_offsets,
             has_deferred_merge: plan.has_deferred_merge && !args.ignore_keys,
             unsealed_epoch: None,
             outcome: CopyOutcome::Finished,
@@ -232,13 +232,19 @@ impl<'a> Copier<'a> {
     }
 
     async fn refresh_end_offsets(&mut self) -> Result<()> {
-        let is_final = self.args.until_end || self.has_merge_deadline_passed();
+        let is_final = (self.args.until_end && !self.stops_at_first_end_offsets)
+            || self.has_merge_deadline_passed();
         let Some(merger) = &mut self.merger else {
             return Ok(());
         };
         let monitor = &self.destination.monitor;
-        let end_offsets = (monitor.fetch_high_watermarks(self.reader.partition_indexes())).await?;
-        merger.set_end_offsets(&end_offsets, is_final);
+        let fetch_end_offsets = || monitor.fetch_high_watermarks(self.reader.partition_indexes());
+        merger.set_end_offsets(&fetch_end_offsets().await?, is_final);
+        // A key may have moved between two brokers' replies. Its older record then lies beyond the
+        // final end offsets, and must begin the deferred merge before the newer one is saved.
+        if is_final && self.has_deferred_merge && self.merge_deadline.is_some() {
+            merger.extend_end_offsets(&fetch_end_offsets().await?);
+        }
         Ok(())
     }
 
@@ -291,7 +297,7 @@ impl<'a> Copier<'a> {
 
     /// Handles [`MergeStep::Finish`]. It breaks if no further record may be saved.
     async fn complete_merge(&mut self) -> Result<ControlFlow<()>> {
-        if self.drops_later_records {
+        if self.stops_at_first_end_offsets {
             return Ok(ControlFlow::Break(()));
         }
         if let Some(deadline) = self.merge_deadline.take() {

@@ -28,7 +28,8 @@ pub(super) enum MergeStep {
     Barrier,
     /// Supply more records, or end offsets if [`RecordMerger::needs_end_offsets`].
     Wait,
-    /// Every partition has been merged up to its final end offset.
+    /// Every partition has been merged up to its final end offset, or as far as
+    /// [`MergeConfig::stops_at_first_end_offsets`] requires.
     Finish,
 }
 
@@ -36,8 +37,9 @@ pub(super) enum MergeStep {
 pub(super) struct MergeConfig {
     /// Whether records pass at once, so that only the end offsets are tracked.
     pub ignores_keys: bool,
-    /// Whether the first end offsets are final, and the records from them on are dropped.
-    pub drops_later_records: bool,
+    /// Whether the merge finishes once the records before the first end offsets are saved. Brokers
+    /// answer at different times, so records beyond those offsets may have to precede them.
+    pub stops_at_first_end_offsets: bool,
     /// The number of remembered keys that causes a barrier, which forgets them.
     pub max_key_count: usize,
 }
@@ -53,6 +55,8 @@ struct PartitionQueue {
     /// The records before this offset existed when the current end offsets were requested, so every
     /// record that precedes them lies before those end offsets.
     mergeable_offset: i64,
+    /// The `end_offset` without [`RecordMerger::extend_end_offsets`].
+    ordered_end_offset: i64,
     is_paused: bool,
 }
 
@@ -65,6 +69,9 @@ pub(super) struct RecordMerger {
     /// The partitions that have no queued record, but one before their end offset.
     awaited_partitions: BTreeSet<i32>,
     are_end_offsets_final: bool,
+    /// The first end offset of each partition that has not been saved up to it, once it is known
+    /// and if [`MergeConfig::stops_at_first_end_offsets`].
+    stop_offsets: Option<Offsets>,
     has_pausing_changed: bool,
     /// The partition of each key hash since the last barrier.
     key_partitions: HashMap<u64, i32>,
@@ -88,6 +95,7 @@ impl RecordMerger {
             heads: BinaryHeap::new(),
             awaited_partitions: BTreeSet::new(),
             are_end_offsets_final: false,
+            stop_offsets: None,
             has_pausing_changed: false,
             key_partitions: HashMap::new(),
             adds_keys: true,
@@ -98,10 +106,25 @@ impl RecordMerger {
     /// Sets the high watermarks, which were requested after the last [`Self::push_record`]. With
     /// `is_final`, the merge ends at them.
     pub fn set_end_offsets(&mut self, end_offsets: &Offsets, is_final: bool) {
-        self.are_end_offsets_final = is_final || self.config.drops_later_records;
+        self.are_end_offsets_final = is_final;
+        if self.config.stops_at_first_end_offsets && self.stop_offsets.is_none() {
+            let mut offsets = end_offsets.clone();
+            offsets.retain(|&index, offset| self.queues[index as usize].next_offset < *offset);
+            self.stop_offsets = Some(offsets);
+        }
         for (&partition, &end_offset) in end_offsets {
             let queue = &mut self.queues[partition as usize];
             queue.mergeable_offset = queue.next_offset.max(queue.end_offset);
+            queue.ordered_end_offset = end_offset;
+        }
+        self.extend_end_offsets(end_offsets);
+    }
+
+    /// Makes the merge read up to `end_offsets`, without a change to [`Self::orders_offset`]. If they
+    /// were requested after the final ones, it then sees every record that precedes an ordered one.
+    pub fn extend_end_offsets(&mut self, end_offsets: &Offsets) {
+        for (&partition, &end_offset) in end_offsets {
+            let queue = &mut self.queues[partition as usize];
             queue.end_offset = end_offset;
             if queue.records.is_empty() {
                 self.update_head(partition);
@@ -113,10 +136,6 @@ impl RecordMerger {
         let max_byte_count = MAX_QUEUED_BYTES / self.queues.len();
         let queue = &mut self.queues[partition as usize];
         queue.next_offset = record.offset + 1;
-        if self.config.drops_later_records && record.offset >= queue.end_offset {
-            self.awaited_partitions.remove(&partition);
-            return;
-        }
         queue.byte_count += record.count_bytes();
         self.byte_count += record.count_bytes();
         queue.records.push_back(record);
@@ -147,7 +166,8 @@ impl RecordMerger {
     /// Returns whether the record at `offset` of `partition` is merged with all earlier records.
     pub fn orders_offset(&self, partition: i32, offset: i64) -> bool {
         !self.config.ignores_keys
-            && (!self.are_end_offsets_final || offset < self.queues[partition as usize].end_offset)
+            && (!self.are_end_offsets_final
+                || offset < self.queues[partition as usize].ordered_end_offset)
     }
 
     /// Limits barriers to the keys that are already remembered. Call it once no key can move again.
@@ -174,6 +194,9 @@ impl RecordMerger {
     }
 
     pub fn take_step(&mut self) -> MergeStep {
+        if self.stop_offsets.as_ref().is_some_and(Offsets::is_empty) {
+            return MergeStep::Finish;
+        }
         let is_awaiting = !self.awaited_partitions.is_empty();
         let Some(&Reverse((_, partition))) = self.heads.peek() else {
             return match self.are_end_offsets_final && !is_awaiting {
@@ -196,6 +219,11 @@ impl RecordMerger {
         self.byte_count -= record.count_bytes();
         self.heads.pop();
         self.update_head(partition);
+        if let Some(offsets) = &mut self.stop_offsets
+            && (offsets.get(&partition)).is_some_and(|&offset| record.offset + 1 >= offset)
+        {
+            offsets.remove(&partition);
+        }
         MergeStep::Save(partition, record)
     }
 
@@ -244,7 +272,7 @@ mod tests {
     fn create_merger(end_offsets: [i64; 2], is_final: bool) -> RecordMerger {
         let config = MergeConfig {
             ignores_keys: false,
-            drops_later_records: false,
+            stops_at_first_end_offsets: false,
             max_key_count: 2,
         };
         let mut merger = RecordMerger::new(config, [0, 0].into_iter());
@@ -292,13 +320,41 @@ mod tests {
 
     #[test]
     fn dropped_record_cannot_overtake_an_unread_one() {
-        let mut merger = create_merger([1, 2], true);
-        merger.config.drops_later_records = true;
+        let mut merger = create_stopping_merger([1, 2]);
         push_record(&mut merger, 0, "a", 0);
         for timestamp in 1..4 {
             push_record(&mut merger, 1, "b", timestamp);
         }
+        merger.set_end_offsets(&[(0, 1), (1, 3)].into(), false);
         assert_eq!(take_steps(&mut merger), "011.");
+    }
+
+    fn create_stopping_merger(end_offsets: [i64; 2]) -> RecordMerger {
+        let mut merger = create_merger([0, 0], false);
+        merger.config.stops_at_first_end_offsets = true;
+        merger.set_end_offsets(&(0..).zip(end_offsets).collect(), false);
+        merger
+    }
+
+    #[test]
+    fn older_record_beyond_the_first_end_offsets_is_saved_first() {
+        let mut merger = create_stopping_merger([0, 1]);
+        push_record(&mut merger, 1, "a", 2);
+        assert!(take_steps(&mut merger).is_empty() && merger.needs_end_offsets());
+        merger.set_end_offsets(&[(0, 2), (1, 1)].into(), false);
+        push_record(&mut merger, 0, "a", 1);
+        push_record(&mut merger, 0, "b", 3);
+        merger.set_end_offsets(&[(0, 9), (1, 1)].into(), false);
+        assert_eq!(take_steps(&mut merger), "0|1.");
+    }
+
+    #[test]
+    fn extended_end_offsets_are_awaited_but_not_ordered() {
+        let mut merger = create_merger([0, 1], true);
+        merger.extend_end_offsets(&[(0, 1), (1, 1)].into());
+        push_record(&mut merger, 1, "a", 2);
+        assert!(take_steps(&mut merger).is_empty());
+        assert!(merger.orders_offset(1, 0) && !merger.orders_offset(0, 0));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Adding partitions moves keys between them. The records of a key must still apply in order.
 
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use gyre_model::mix;
 
@@ -212,6 +212,32 @@ fn later_until_end_run_begins_the_deferred_merge() {
     produce_round(&mut broker.lock_state(), 3, 2);
     run_to_end(&cluster, &broker.format_options(), "").unwrap();
     assert_keys_in_order(&cluster, 0..3);
+}
+
+#[test]
+fn key_that_moves_between_the_end_offsets_of_two_partitions_keeps_its_order() {
+    for is_first_run in [false, true] {
+        let (broker, cluster) = (FakeBroker::start(), Cluster::start(MANUAL_SEAL_JOB));
+        if !is_first_run {
+            run_to_end(&cluster, &broker.format_options(), "").unwrap();
+        }
+        {
+            let timestamp = UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+            let mut state = broker.lock_state();
+            state.partitions.resize_with(2, Default::default);
+            // The older record is fetched long after the newer one.
+            state.partitions[0].max_fetch_record_count = Some(1);
+            state.partitions[0].append_blank_records(20, 1);
+            state.partitions[0].append_keyed_event(7, 0, timestamp);
+            state.partitions[1].append_keyed_event(7, 1, timestamp + 1);
+            state.stale_high_watermark = Some(0);
+        }
+        for _ in 0..2 {
+            run_to_end(&cluster, &broker.format_options(), "").unwrap();
+        }
+        let offsets = &read_saved_offsets(&cluster)[&7];
+        assert_eq!(offsets, &[0, 1], "is_first_run: {is_first_run}");
+    }
 }
 
 fn get_open_epoch(cluster: &Cluster) -> u64 {

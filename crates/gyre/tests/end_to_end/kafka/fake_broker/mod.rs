@@ -26,6 +26,9 @@ pub struct BrokerState {
     pub is_down: bool,
     /// Whether `ListOffsets` fails, as it does during a leader election.
     pub lacks_offsets: bool,
+    /// The high watermark of partition 0 in the next `ListOffsets` reply, as if its leader had
+    /// answered before the others.
+    pub stale_high_watermark: Option<i64>,
     /// Whether the topic's `cleanup.policy` includes compaction.
     pub is_compacted: bool,
     /// Whether `DescribeConfigs` fails for lack of a permission.

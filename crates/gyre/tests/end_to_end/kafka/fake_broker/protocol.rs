@@ -191,7 +191,7 @@ fn describe_configs(state: &BrokerState) -> DescribeConfigsResponse {
     DescribeConfigsResponse::default().with_results(vec![result])
 }
 
-fn list_offsets(state: &BrokerState, request: ListOffsetsRequest) -> ListOffsetsResponse {
+fn list_offsets(state: &mut BrokerState, request: ListOffsetsRequest) -> ListOffsetsResponse {
     let (topic, is_read_committed) = (
         &request.topics[0],
         request.isolation_level == READ_COMMITTED,
@@ -199,10 +199,13 @@ fn list_offsets(state: &BrokerState, request: ListOffsetsRequest) -> ListOffsets
     let partitions = topic.partitions.iter().map(|partition| {
         let log = &state.partitions[partition.partition_index as usize];
         let error = (state.lacks_offsets).then(|| ResponseError::OffsetNotAvailable.code());
+        let is_stale = !is_read_committed && partition.partition_index == 0;
+        let offset = (state.stale_high_watermark.take_if(|_| is_stale))
+            .unwrap_or_else(|| log.find_offset(partition.timestamp, is_read_committed));
         ListOffsetsPartitionResponse::default()
             .with_error_code(error.unwrap_or(0))
             .with_partition_index(partition.partition_index)
-            .with_offset(log.find_offset(partition.timestamp, is_read_committed))
+            .with_offset(offset)
     });
     let topic = ListOffsetsTopicResponse::default()
         .with_name(topic.name.clone())
