@@ -56,7 +56,11 @@ impl Declaration {
 
     /// Returns the declaration in `row`, which is one of the comments at the start of `text`.
     fn parse_comment(text: &[u8], row: Row, is_first: bool) -> Result<Option<Self>, RowError> {
-        let line = String::from_utf8_lossy(row.text).to_lowercase();
+        let mut line = String::from_utf8_lossy(row.text).to_lowercase();
+        // KONECT's marker is a word of its own, even without a space after it.
+        if !line.contains("%matrixmarket") {
+            line = line.replacen('%', "% ", 1);
+        }
         let words = line
             .split(|character: char| character.is_whitespace() || ",;\"".contains(character))
             .filter(|word| !word.is_empty());

@@ -6,7 +6,7 @@ use super::fields::{
     Row, RowError, Separator, describe_invalid_id, is_grouped_integer, is_numeric, parse_id,
     split_rows, starts_with_id_pair,
 };
-use super::layout::ColumnLayout;
+use super::layout::{ColumnLayout, TypeColumn};
 
 /// The number of title and header rows after which a file is taken to hold no ids.
 pub(super) const MAX_PREAMBLE_ROWS: usize = 10;
@@ -21,7 +21,7 @@ struct Preamble<'a> {
     header: Option<(Row<'a>, Separator)>,
     /// Titles, and a header with unknown names.
     other_rows: Vec<Row<'a>>,
-    last_comment: Option<Row<'a>>,
+    comments: Vec<Row<'a>>,
 }
 
 /// Returns whether `row` of `text` is `,0,1`, which pandas writes above an index and unnamed columns.
@@ -58,7 +58,7 @@ impl<const N: usize> ColumnLayout<N> {
             quoted_newlines,
             declaration: Declaration::parse(text)?,
             shape: None,
-            type_index: None,
+            type_column: None,
             data_offset: text.len(),
             skipped_offsets: Vec::new(),
         };
@@ -104,7 +104,7 @@ impl<const N: usize> ColumnLayout<N> {
                 preamble.header = Some((content, separator));
                 preamble.other_rows.clear();
             } else if comment.is_some() && !(preamble.header.is_some() && self.may_hide_ids(row)) {
-                preamble.last_comment = comment;
+                preamble.comments.push(content);
             } else if preamble.header.is_none()
                 && preamble.other_rows.is_empty()
                 && is_numbered_header(text, row)
@@ -268,13 +268,13 @@ impl<const N: usize> ColumnLayout<N> {
             self.may_have_one_column &= headers.len() == 1
                 || preamble.header.is_none() && separator == Separator::Whitespace;
             self.check_formatted_number(rows[0])?;
+            self.type_column = TypeColumn::find_in_headers(&headers).filter(|_| N > 1);
             if self
                 .check_alignment(&headers, header_separator, &sample[0])
                 .map_err(|reason| row.reject(reason))?
             {
                 let indexes = self.columns.choose_by_header(&headers, &sample[0]);
                 self.indexes = indexes.map_err(|reason| row.reject(reason))?;
-                self.type_index = headers.iter().position(|header| header == "type");
             } else {
                 headers.clear();
             }
@@ -292,7 +292,11 @@ impl<const N: usize> ColumnLayout<N> {
             // An invalid row is a more specific cause than the ambiguities below.
             rows.iter()
                 .try_for_each(|&row| self.parse_row(row).map(drop))?;
-            if !self.check_comment(preamble.last_comment, sample[0].len())? {
+            let mut has_named_columns = false;
+            for &comment in &preamble.comments {
+                has_named_columns |= self.check_comment(comment, sample[0].len())?;
+            }
+            if !has_named_columns {
                 (self.columns.check_values(&sample)).map_err(|reason| rows[0].reject(reason))?;
             }
         }
@@ -351,10 +355,7 @@ impl<const N: usize> ColumnLayout<N> {
     }
 
     /// Returns whether `comment` names the columns in their default order, and refuses another order.
-    fn check_comment(&self, comment: Option<Row>, field_count: usize) -> Result<bool, RowError> {
-        let Some(comment) = comment else {
-            return Ok(false);
-        };
+    fn check_comment(&self, comment: Row, field_count: usize) -> Result<bool, RowError> {
         let indexes = (comment.list_separators())
             .map(|separator| split_headers(separator, comment.text))
             .filter(|headers| headers.len() == field_count)

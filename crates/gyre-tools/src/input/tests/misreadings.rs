@@ -67,12 +67,42 @@ fn both_directions_are_read_wherever_the_file_declares_them() {
         &format!("{comments}Source,Target,Type\n1,2,Undirected\n3,4,Undirected"),
         "Source,Target,Type\n1,2,Undirected,\n3,4,Undirected,\n",
         "% downloaded today\n% sym unweighted\n1 2\n3 4\n",
+        "%sym unweighted\n1 2\n3 4\n",
+        "Source,Target,Type,Label\n1,2,Undirected,Lee, Bo\n3,4,Undirected,a\n",
     ] {
         for args in [EdgeListArgs::default(), select_columns("1", "2")] {
             let expected_edges = vec![(1, 2), (2, 1), (3, 4), (4, 3)];
             assert_eq!(read_edges(text, &args), Ok(expected_edges), "{text:.60}");
         }
     }
+}
+
+#[test]
+fn shifted_edge_type_is_refused() {
+    for text in [
+        "Source,Target,Label,Type\n1,2,a,Undirected\n3,4,Lee, Bo,Undirected\n",
+        "Source,Target,Label,Type\n1,2,Lee, Bo,Undirected\n3,4,a,Undirected\n",
+        "Source,Target,Label,Type\n1,2,graphs, undirected,Directed\n",
+        "Source Target Label Type\n1 2 a Undirected\n3 4 Undirected\n",
+    ] {
+        for args in [EdgeListArgs::default(), select_columns("1", "2")] {
+            assert_error(text, &args, "while Type is column 4");
+        }
+    }
+}
+
+#[test]
+fn bipartite_declaration_without_a_space_is_refused() {
+    let text = "%bip unweighted\n1 2\n";
+    assert_error(text, &EdgeListArgs::default(), "bipartite");
+}
+
+#[test]
+fn reversed_header_in_any_leading_comment_is_refused() {
+    let text = "# target source\n# exported today\n1 2\n";
+    assert_error(text, &EdgeListArgs::default(), ":1: this comment may be");
+    let edges = read_edges(text, &select_columns("source", "target"));
+    assert_eq!(edges, Ok(vec![(2, 1)]));
 }
 
 #[test]
