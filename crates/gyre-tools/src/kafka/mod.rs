@@ -8,6 +8,7 @@ mod bootstrap;
 mod broker_poll;
 mod compaction;
 mod consumer;
+mod continuity;
 mod copier;
 mod cursor;
 mod dead_letters;

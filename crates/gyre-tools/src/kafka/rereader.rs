@@ -13,6 +13,7 @@ use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use super::bootstrap::BootstrapBrokers;
+use super::continuity::Continuity;
 use super::cursor::Fingerprint;
 use super::events::{ConsumerEvent, EventDecoder};
 use super::topic::{REUSED_OFFSETS_REMEDY, describe_missing_record};
@@ -38,8 +39,8 @@ pub(super) struct RecordRereader {
     consumer: &'static BaseConsumer<EventDecoder>,
     topic: &'static str,
     skips_deleted: bool,
-    /// The start of the last read that found a saved record. The lock serializes the reads.
-    confirmed_at: Arc<Mutex<Option<Instant>>>,
+    /// The lock serializes the reads.
+    continuity: Arc<Mutex<Continuity>>,
 }
 
 impl RecordRereader {
@@ -53,14 +54,14 @@ impl RecordRereader {
             consumer,
             topic,
             skips_deleted,
-            confirmed_at: Arc::default(),
+            continuity: Arc::default(),
         })
     }
 
     /// Checks that the topic has not been replaced between the arrival of `expected`, a record of
     /// `partition`, and `time`. Returns false if the caller must try again with the next `attempt_index`.
     ///
-    /// If `expected` `is_saved`, the check counts for all partitions.
+    /// If `expected` `is_saved`, the check can count for other partitions.
     pub async fn confirm_record(
         &self,
         partition: i32,
@@ -68,19 +69,19 @@ impl RecordRereader {
         time: Instant,
         attempt_index: u32,
     ) -> Result<bool> {
-        let mut confirmed_at = self.confirmed_at.lock().await;
-        if *confirmed_at >= Some(time) {
+        let mut continuity = self.continuity.lock().await;
+        if continuity.try_extend_period(partition, time) {
             return Ok(true);
         }
         let (reader, started_at, offset) = (self.clone(), Instant::now(), expected.offset);
         let deadline =
             started_at + MIN_READ_TIMEOUT * (1 << attempt_index.min(MAX_TIMEOUT_DOUBLINGS));
-        match run_blocking(move || reader.read_record(partition, offset, deadline)).await? {
+        let outcome = run_blocking(move || reader.read_record(partition, offset, deadline)).await?;
+        match outcome {
             ReadOutcome::Found(actual) if actual != expected => bail!(
                 "offset {offset} of {} partition {partition} holds another record than the one that was read; {REUSED_OFFSETS_REMEDY}",
                 self.topic
             ),
-            ReadOutcome::Found(_) if is_saved => *confirmed_at = Some(started_at),
             ReadOutcome::Found(_) | ReadOutcome::OutOfRange => {}
             ReadOutcome::Missing => ensure!(
                 self.skips_deleted,
@@ -89,6 +90,12 @@ impl RecordRereader {
             ),
             ReadOutcome::Unavailable => return Ok(false),
         }
+        let has_found_saved_record = is_saved && matches!(outcome, ReadOutcome::Found(_));
+        continuity.record_read(
+            partition,
+            started_at..=Instant::now(),
+            has_found_saved_record,
+        );
         Ok(true)
     }
 
