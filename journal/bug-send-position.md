@@ -18,6 +18,8 @@ An invalid line ends its block. The cursor is now the batch's byte range and a h
 reads exactly that many bytes, compares the hash, repeats the last batch to learn its epoch, and continues. `gyre load` keeps the hash over blocks, because
 it reads only regular files, and a changed file is a new load.
 
+An independent model tester of this fix resumed a file whose last line had grown from `12` to `12345`, and `345` was saved as an event. Only whitespace may now extend that line.
+
 A producer that 0.2.0 started has a cursor without a range. It continues with the hash over blocks, so it still cannot resume a pipe.
 
 ## Tests

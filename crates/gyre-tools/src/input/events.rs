@@ -49,7 +49,16 @@ impl EventReader {
             event_count += split_typed_lines(&text).count() as u64;
         }
         let text = self.blocks.read_bytes(position.end - position.start)?;
-        let is_same_text = self.tracker.append_text(&text) == position;
+        let mut is_same_text = self.tracker.append_text(&text) == position;
+        // A last line without a line break has changed unless only whitespace was added to it.
+        let mut is_line_complete = text.ends_with(b"\n");
+        while is_same_text
+            && !is_line_complete
+            && let [byte] = self.blocks.read_bytes(1)?[..]
+        {
+            self.tracker.append_text(&[byte]);
+            (is_same_text, is_line_complete) = (byte.is_ascii_whitespace(), byte == b'\n');
+        }
         let parsed = (parse_batch(self.format, &text).ok()).filter(|_| is_same_text);
         Ok(parsed.map(|it| (it.batch, event_count + u64::from(it.event_count))))
     }

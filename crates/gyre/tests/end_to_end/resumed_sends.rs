@@ -71,6 +71,11 @@ fn file_resumes_after_lines_are_appended() {
         fs::write(cluster.path().join("events"), text.trim_end()).unwrap();
         cluster.run_client(0, "send events --producer file");
     }
+    let text = encode_follows(0..1);
+    send_through_pipe(&cluster, r#"{"type":"add_seed","source":0}"#).unwrap();
+    let longer_line = r#"{"type":"add_seed","source":0}"#.to_owned() + &text;
+    let error = send_through_pipe(&cluster, &longer_line).unwrap_err();
+    assert!(error.contains("different input"), "{error}");
     assert_saved_follows(&cluster, 30_000);
 }
 
