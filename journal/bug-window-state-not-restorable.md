@@ -17,3 +17,12 @@ verified likewise. If neither can be read, the checkpoint fails. All other value
 stops as `operator_failed`, and a deployment recomputes the state. The tables of hand-written operators, `upsert` and results are not verified.
 
 **Test:** `windows_and_reductions_restore_records_with_any_serde_attribute`.
+
+**Found by an independent model tester of this fix.**
+
+- The trial decoding of misaligned bytes nested once per record of a recursive type, overflowed the stack, and ended two of three nodes. It now has a stack limit
+  (`misaligned_bytes_of_a_recursive_type_do_not_overflow_the_stack`).
+- A record that decoded to another value was still accepted, for the sake of `#[serde(skip)]`. After a restart, a window then retracted another record than it had inserted, and
+  complete results stayed wrong. Its checkpoint now fails (`value_with_a_compared_field_that_is_skipped_fails_its_checkpoint`).
+- Open: JSON does not restore a tagged event of 127 levels, or integer keys inside a tagged enum, so those stop the job at its first checkpoint instead of its first restore
+  (`deepest_tagged_event_is_restored`, expected to fail). A self-describing binary format would cover both; it was not tried.
