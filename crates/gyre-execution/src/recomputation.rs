@@ -147,9 +147,12 @@ impl Recomputation {
     }
 
     /// Queues a sealed epoch for [`Self::pop_input`].
-    pub fn push_input(&mut self, mut delivery: InputDelivery) {
-        // A candidate's pass ends with this checkpoint, which is the first of the ordinary job.
-        delivery.checkpoint |= self.first_exact_epoch == Some(delivery.epoch);
+    pub fn push_input(&mut self, mut delivery: InputDelivery, view: &ClusterView) {
+        // A candidate's pass ends with this checkpoint, which is the first of the ordinary job. A
+        // candidate without a pass writes it too, because the active deployment's checkpoint may be
+        // such a one, and it must have one as recent before it takes over.
+        let deployment_epoch = (view.deployments.current.as_ref()).map(|it| it.first_exact_epoch);
+        delivery.checkpoint |= self.first_exact_epoch.or(deployment_epoch) == Some(delivery.epoch);
         self.deliveries.push_back(delivery);
     }
 

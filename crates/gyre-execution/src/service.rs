@@ -487,7 +487,7 @@ impl WorkerService {
             (WorkerMessage::Input(delivery), Some(_), _)
                 if delivery.subscription_id == self.store.session() =>
             {
-                self.recomputation.push_input(delivery);
+                self.recomputation.push_input(delivery, &self.view);
             }
             (WorkerMessage::GetUncomparedEpoch { session }, ..) => {
                 let epoch = self.get_first_uncompared_epoch();

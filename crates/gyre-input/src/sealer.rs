@@ -164,7 +164,7 @@ impl Sealer {
         let is_first_to_know = committed_epoch > self.sealed_epoch;
         self.record_sealed_epoch(committed_epoch);
         let first_incomplete_epoch = partitions.environment_mut().first_incomplete_epoch;
-        let due_epoch = self.run_timer(now, partitions, first_incomplete_epoch);
+        let due_epoch = self.run_timer(now, partitions, view, first_incomplete_epoch);
         partitions.seal_through(|partition| match partition {
             0 => self.sealed_epoch.max(due_epoch),
             _ => self.sealed_epoch,
@@ -189,6 +189,7 @@ impl Sealer {
         &mut self,
         now: Instant,
         partitions: &Partitions<Ticket>,
+        view: &ClusterView,
         first_incomplete_epoch: Epoch,
     ) -> Option<Epoch> {
         let is_running = !self.interval.is_zero() && self.settings_version >= self.interval_version;
@@ -198,6 +199,10 @@ impl Sealer {
             self.next_seal_at = None;
             return None;
         };
+        // No limit applies to this seal, because only the rollout may be able to complete an epoch.
+        if view.find_rollout_seal_epoch() >= Some(open_epoch) {
+            return Some(open_epoch);
+        }
         let seal_at = *self.next_seal_at.get_or_insert(now);
         let committed_state = partitions.groups().get_state(0);
         let committed_open_epoch = committed_state.map_or(0, |state| state.open_epoch());

@@ -45,15 +45,16 @@ impl PruneCommand {
                 "The pinned epochs {pins:?} remain. No disk space is freed from epoch {first_pin} on."
             ))?;
         }
-        wait_for_snapshot(&client).await
+        wait_for_snapshot(&client, oldest_epoch).await
     }
 }
 
-/// Waits until the cluster has freed as much input as it can, and reports the outcome.
-async fn wait_for_snapshot(client: &Client) -> Result<()> {
+/// Waits until the cluster has freed as much input before `oldest_epoch` as it can, and reports the outcome.
+async fn wait_for_snapshot(client: &Client, oldest_epoch: Epoch) -> Result<()> {
+    let path = format!("/v1/prune?before_epoch={oldest_epoch}");
     let mut last_reason = None;
     loop {
-        let progress: PruneProgress = client.request(Method::GET, "/v1/prune").await?;
+        let progress: PruneProgress = client.request(Method::GET, &path).await?;
         if progress.snapshot == SnapshotState::Failed {
             bail!(
                 "the pruned input cannot be freed: {}",

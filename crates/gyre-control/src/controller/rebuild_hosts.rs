@@ -1,9 +1,10 @@
 //! Which nodes run the workers of a rebuild.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::control::{MemoryRemedy, MemoryUsage, Rebuild, RebuildGoal};
+use gyre_service::control::{ClusterView, MemoryRemedy, MemoryUsage, Rebuild, RebuildGoal};
 use gyre_service::{Instant, NodeId};
 
 use super::draft::Draft;
@@ -52,9 +53,32 @@ pub(super) fn place_workers(
         .filter(|&node| view.is_up(node) && !(is_confined && draft.is_compute_only(node)));
     let mut candidates = nodes.map(describe_node).collect::<Option<_>>()?;
     if avoids_critical {
+        // A snapshot fails on a build without snapshots, which could not recompute its state from one.
+        if rebuild.goal.get_first_epoch().is_some() && view.list_job_builds(job_version).len() > 1 {
+            candidates = select_single_build(view, candidates);
+        }
         omit_recent_failures(&mut candidates, liveness, draft.state.now);
     }
     Some(choose_hosts(candidates, avoids_critical))
+}
+
+/// Returns the `candidates` with the build that has the most capacity.
+///
+/// Equivalent builds may differ in their snapshot rule, from which each worker derives its graph.
+fn select_single_build(view: &ClusterView, mut candidates: Vec<Candidate>) -> Vec<Candidate> {
+    candidates.sort_by_key(|candidate| Reverse(candidate.budget_bytes));
+    let mut candidates_by_build = BTreeMap::<_, Vec<_>>::new();
+    for candidate in candidates {
+        let build = &view.nodes[&candidate.node].job_build;
+        candidates_by_build
+            .entry(build)
+            .or_default()
+            .push(candidate);
+    }
+    (candidates_by_build
+        .into_values()
+        .max_by_key(|it| select_prefix(it).0))
+    .unwrap_or_default()
 }
 
 /// Removes up to a third of `candidates`, starting with the one that has returned last.

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_service::Instant;
 use gyre_service::control::{
     ClusterView, MemoryRemedy, REBUILD_GENERATION_FLAG, Rebuild, RebuildAttempt, RebuildError,
     RebuildGoal, RebuildReport, RebuildStage, RolloutPhase,
 };
+use gyre_service::{Epoch, Instant};
 
 use super::Controller;
 use super::draft::Draft;
@@ -30,7 +30,8 @@ const REPLAY_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long the outcome of a rebuild is repeated before another can be requested.
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// The same for a pin, whose attempts need no query and would otherwise occupy the cluster.
+/// The time from the failure of a pin's rebuild to the next attempt without a query. Such attempts
+/// would otherwise occupy the cluster.
 const PIN_ERROR_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// A replica is evicted for its memory once it has been idle this long, so that two clients cannot
@@ -47,6 +48,8 @@ pub(super) struct RebuildPlanner {
     /// When this leader first saw each rebuild in its current stage.
     stages: BTreeMap<u64, (RebuildStage, Instant)>,
     next_start_time: Option<Instant>,
+    /// When the latest rebuild of each pin has failed, if it has.
+    pin_failure_times: BTreeMap<Epoch, Instant>,
 }
 
 impl RebuildPlanner {
@@ -93,20 +96,37 @@ impl RebuildPlanner {
             }
         }
         plan_rollout_snapshot(draft, is_stalled);
-        for &epoch in &draft.state.view.pins {
+        self.request_pinned_replicas(draft);
+        self.start_attempt(draft, liveness, &unpinned);
+    }
+
+    /// Queues a rebuild of each pin that has none, unless one has failed within [`PIN_ERROR_TIMEOUT`].
+    fn request_pinned_replicas(&mut self, draft: &mut Draft) {
+        let (now, pins, view) = (draft.state.now, &draft.state.view.pins, &mut draft.view);
+        (self.pin_failure_times)
+            .retain(|pin, time| pins.contains(pin) && now - *time < PIN_ERROR_TIMEOUT);
+        for &epoch in pins {
             let goal = RebuildGoal::Replica {
                 first_epoch: epoch,
                 last_epoch: epoch,
             };
-            let view = &mut draft.view;
-            if view.find_rebuild(goal, 0).is_none()
-                && (view.iterate_job_nodes(view.find_job_version(epoch))).any(|it| view.is_up(it))
-            {
-                // A later step repeats a request that is postponed.
-                _ = view.request_rebuild(goal, 0, draft.state.complete_epoch);
+            match view.find_rebuild(goal, 0).map(|it| &it.stage) {
+                Some(RebuildStage::Failed(
+                    RebuildError::Permanent(_) | RebuildError::InsufficientMemory(_),
+                )) => {
+                    self.pin_failure_times.entry(epoch).or_insert(now);
+                }
+                Some(_) => _ = self.pin_failure_times.remove(&epoch),
+                None if !self.pin_failure_times.contains_key(&epoch)
+                    && (view.iterate_job_nodes(view.find_job_version(epoch)))
+                        .any(|it| view.is_up(it)) =>
+                {
+                    // A later step repeats a request that is postponed.
+                    _ = view.request_rebuild(goal, 0, draft.state.complete_epoch);
+                }
+                None => {}
             }
         }
-        self.start_attempt(draft, liveness, &unpinned);
     }
 
     /// Returns the time that the rebuild `number` has spent in the stage of the committed view.
@@ -119,7 +139,9 @@ impl RebuildPlanner {
         let view = &draft.view;
         let timeout = match rebuild.stage {
             RebuildStage::Failed(RebuildError::Interrupted(_)) => RETRY_DELAY,
-            RebuildStage::Failed(_) if is_pinned(view, rebuild) => PIN_ERROR_TIMEOUT,
+            RebuildStage::Finished(_) if get_rollout_goal(view) == Some(rebuild.goal) => {
+                Duration::MAX
+            }
             RebuildStage::Failed(_) | RebuildStage::Finished(_) => OUTCOME_TIMEOUT,
             RebuildStage::Queued | RebuildStage::Running | RebuildStage::Ready => Duration::MAX,
         };
@@ -157,11 +179,13 @@ impl RebuildPlanner {
             }
             (RebuildReport::Failed(error), goal) => {
                 self.next_start_time = Some(now + RETRY_DELAY);
-                let is_confined = (rebuild.attempt.as_ref())
-                    .is_some_and(|it| is_confined(draft, goal, it.job_version));
+                let has_further_hosts = rebuild.attempt.as_ref().is_none_or(|it| {
+                    !is_confined(draft, goal, it.job_version)
+                        || draft.view.list_job_builds(it.job_version).len() > 1
+                });
                 let remedy = match has_evictable {
                     true => Some(MemoryRemedy::EvictReplicas),
-                    false => (!is_confined).then_some(MemoryRemedy::UseAllNodes),
+                    false => has_further_hosts.then_some(MemoryRemedy::UseAllNodes),
                 };
                 if prepare_retry(&mut rebuild, &error, remedy) {
                     tracing::info!(?goal, %error, "a rebuild starts again");
@@ -348,7 +372,8 @@ fn get_rollout_goal(view: &ClusterView) -> Option<RebuildGoal> {
     }
 }
 
-/// Requests the snapshot that a rollout waits for, and then starts its candidate.
+/// Requests the snapshot that a rollout waits for, and starts its candidate once the seal timer has
+/// made it readable.
 ///
 /// The candidate replays the log instead if no snapshot can be written. A snapshot only saves time,
 /// and the deployment may be the remedy for that very failure.
@@ -359,10 +384,16 @@ fn plan_rollout_snapshot(draft: &mut Draft, is_stalled: bool) {
     };
     // A later step repeats a request that is postponed.
     _ = view.request_rebuild(goal, 0, draft.state.complete_epoch);
+    let reports = draft.observations.list_reports(draft.state.now);
+    let open_epoch = reports.filter_map(|it| it.open_epoch).max();
     match view.find_rebuild(goal, 0).map(|it| &it.stage) {
-        Some(&RebuildStage::Finished(snapshot)) => view.start_candidate(Some(snapshot)),
+        Some(&RebuildStage::Finished(snapshot))
+            if open_epoch > Some(*snapshot.get_part_epochs().end()) =>
+        {
+            view.start_candidate(Some(snapshot))
+        }
         Some(RebuildStage::Failed(_)) => view.start_candidate(None),
-        _ if is_stalled => view.start_candidate(None),
+        _ if is_stalled || !view.has_seal_timer() => view.start_candidate(None),
         _ => {}
     }
 }

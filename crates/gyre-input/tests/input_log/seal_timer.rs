@@ -1,10 +1,11 @@
-//! The seal timer of a leader that has missed a change of the interval.
+//! The seal timer of a leader that has missed a change of the interval, and its seal for a rollout.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use gyre_service::Epoch;
 use gyre_service::Settings;
-use gyre_service::control::ClusterSettings;
+use gyre_service::control::{ClusterSettings, InputSnapshot, Rebuild, RebuildGoal, RebuildStage};
 
 use crate::cluster::Cluster;
 use crate::workload::create_batch;
@@ -49,5 +50,53 @@ fn leader_with_outdated_settings_seals_nothing() {
     stop_timer(&mut cluster);
     let epoch = cluster.seal(1, None).unwrap();
     cluster.run_for(7000);
+    assert_eq!(cluster.seal(1, None), Ok(epoch + 1));
+}
+
+/// Publishes a view in which a rollout waits for a snapshot with one part in `part_epoch`.
+fn publish_rollout_snapshot(cluster: &mut Cluster, part_epoch: Epoch) {
+    let rebuild = Rebuild {
+        goal: RebuildGoal::WriteSnapshot {
+            next_epoch: 1,
+            is_for_rollout: true,
+        },
+        stage: RebuildStage::Finished(InputSnapshot {
+            next_epoch: 1,
+            first_part_epoch: part_epoch,
+            last_part_epoch: part_epoch,
+            part_count: 1,
+            ..InputSnapshot::default()
+        }),
+        attempt: None,
+        interruption_count: 0,
+        memory_remedy: None,
+    };
+    cluster.view.rebuilds.insert(1, Arc::new(rebuild));
+    cluster.publish_view();
+}
+
+#[test]
+fn timer_seals_only_the_epoch_of_a_rollout_snapshot_beyond_its_limit() {
+    // With this limit, the timer holds every epoch open.
+    let settings = Settings {
+        max_epochs_in_flight: 0,
+        ..Settings::default()
+    };
+    let mut cluster = Cluster::start(1, 3, 3, settings);
+    cluster.run_for(2000);
+    let receipt = cluster.append(1, create_batch(None, "part")).unwrap();
+    assert_eq!(receipt.epoch, 1);
+    publish_rollout_snapshot(&mut cluster, 1);
+    cluster.run_for(2000);
+    assert_eq!(cluster.seal(1, None), Ok(2));
+}
+
+#[test]
+fn stopped_timer_does_not_seal_the_epoch_of_a_rollout_snapshot() {
+    let mut cluster = start_cluster();
+    stop_timer(&mut cluster);
+    let epoch = cluster.seal(1, None).unwrap();
+    publish_rollout_snapshot(&mut cluster, epoch + 1);
+    cluster.run_for(2000);
     assert_eq!(cluster.seal(1, None), Ok(epoch + 1));
 }

@@ -412,3 +412,50 @@ fn up_takes_over_the_nodes_of_a_running_up() {
         run_program(CORRECTED_JOB.as_ref(), cluster.path(), "up --data-dir data").unwrap_err();
     assert!(error.contains("another `gyre up` is using"), "{error}");
 }
+
+#[test]
+fn upgrade_after_a_change_of_the_settings_needs_no_further_seal() {
+    // Only the seal of epoch 0 asks for a checkpoint.
+    let options = "--set checkpoint_interval=1h";
+    let mut cluster =
+        Cluster::start_program_with_options(BUILT_IN_JOB, 1, MANUAL_SEAL_JOB, options);
+    let api = cluster.get_api(0);
+    let epoch = api.send_epoch([json!({"type": "follow", "source": 1, "target": 2})]);
+    api.wait_for_summary(epoch);
+    std::fs::write(cluster.path().join("new.toml"), "rank.iterations = 3").unwrap();
+    cluster.run_client(0, "deploy --job new.toml");
+    restart_cluster(
+        &mut cluster,
+        MUTUAL_FOLLOWS,
+        &format!("--upgrade --yes {options}"),
+    );
+    assert_eq!(get_deployments(&api)["latest"]["first_epoch"], epoch + 1);
+    assert_eq!(get_last_epoch(&api), epoch + 1);
+}
+
+#[test]
+fn epoch_whose_binary_is_only_on_a_down_member_gets_409() {
+    let cluster = Cluster::start_program(MUTUAL_FOLLOWS, 3, MANUAL_SEAL_JOB);
+    let api = cluster.get_api(0);
+    let epoch = api.send_epoch([json!({"type": "follow", "source": 1, "target": 2})]);
+    api.wait_for_summary(epoch);
+    run_client(&cluster, MUTUAL_FOLLOWS, "deploy --upgrade built-in --yes").unwrap();
+    let _processes = [0, 1].map(|index| {
+        api.wait_until_healthy(3);
+        cluster.kill_node(index);
+        start_node(&cluster, BUILT_IN_JOB, index, "--upgrade")
+    });
+    api.wait_until_healthy(3);
+    cluster.kill_node(2);
+    for suffix in [
+        "accounts/2",
+        "results/mutual",
+        "results/mutual/1",
+        "changes",
+    ] {
+        let path = format!("/v1/epochs/{epoch}/{suffix}");
+        wait_until(&format!("409 for {path}"), || api.get(&path).status == 409);
+        api.get_with_retries(&path)
+            .expect_error(409, "job_version_unavailable");
+    }
+}

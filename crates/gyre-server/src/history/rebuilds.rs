@@ -73,12 +73,21 @@ impl HistoryAccess {
     ) -> Result<Workers, ApiError> {
         self.jobs.check_available(epoch)?;
         let (rebuild, report) = self.request_rebuild(goal, after_number).await?;
+        let view = self.jobs.get_view();
+        let has_host =
+            (view.iterate_job_nodes(view.find_job_version(epoch))).any(|it| view.is_up(it));
         let mut progress = RebuildProgress::new(epoch);
         match (rebuild.stage, report) {
             (RebuildStage::Ready, _) => {
                 let workers =
                     (rebuild.attempt).and_then(|it| self.node.find_generation(it.generation));
                 return workers.ok_or_else(describe_dropped_rebuild);
+            }
+            (RebuildStage::Queued | RebuildStage::Failed(RebuildError::Interrupted(_)), _)
+                if !has_host =>
+            {
+                let message = format!("no node that is up runs the binary of epoch {epoch}");
+                return Err(ApiError::new(ErrorCode::Unavailable, message));
             }
             // A later request queues it again.
             (RebuildStage::Failed(RebuildError::Interrupted(_)), _) => {}

@@ -22,6 +22,7 @@ use super::HistoryAccess;
 use crate::ApiError;
 use crate::calls::{Call, CallRouter, Endpoint, call_node};
 use crate::log_scan::find_reader;
+use crate::settings::wait_for_view;
 
 const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
 const REBUILD_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -76,13 +77,13 @@ impl HistoryAccess {
     }
 
     /// Returns how far the cluster has got in freeing the input of the epochs that this node knows
-    /// to be pruned.
-    pub async fn get_prune_progress(&self) -> Result<PruneProgress, ApiError> {
+    /// to be pruned, and that precede `before_epoch`.
+    pub async fn get_prune_progress(&self, before_epoch: Epoch) -> Result<PruneProgress, ApiError> {
         let view = self.node.get_view().unwrap_or_default();
         let pruner = find_pruner(&view).ok_or_else(|| {
             ApiError::new(ErrorCode::Unavailable, "no metadata replica is reachable")
         })?;
-        let request = Request::GetPruneProgress(view.get_first_stored_epoch());
+        let request = Request::GetPruneProgress(view.get_first_stored_epoch().min(before_epoch));
         call_node(&self.node, pruner, &request).await
     }
 
@@ -285,10 +286,19 @@ impl Snapshotter<'_> {
             .run_rebuild(RebuildGoal::VerifySnapshot(snapshot))
             .await?;
         let command = AdminCommand::CommitSnapshot(snapshot);
-        history.node.administer(command).await?;
+        wait_for_view(
+            &history.node,
+            history.node.administer(command).await?.version,
+        )
+        .await?;
+        // An adopted snapshot may cover fewer epochs than this attempt can free.
+        let state = match snapshot.next_epoch == next_epoch {
+            true => SnapshotState::Idle,
+            false => SnapshotState::Running,
+        };
         let (next_epoch, byte_count) = (snapshot.next_epoch, snapshot.byte_count);
         tracing::info!(next_epoch, byte_count, "committed a snapshot of the input");
-        Ok((SnapshotState::Running, None))
+        Ok((state, None))
     }
 
     /// Returns a readable epoch whose version of the job has another binary, or another function in

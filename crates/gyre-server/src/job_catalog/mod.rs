@@ -224,13 +224,18 @@ impl JobCatalog {
     pub fn check_available(&self, epoch: Epoch) -> Result<(), ApiError> {
         let view = self.get_view();
         let version = view.find_job_version(epoch);
-        if view.is_job_available(version) {
+        // The nodes of the active binary are expected to return, unlike those of a former one.
+        let is_active =
+            view.deployments.get_binary_index(version) == view.get_active_binary_index();
+        if (view.iterate_job_nodes(version)).any(|node| is_active || view.is_live(node))
+            || view.list_job_builds(version).is_empty()
+        {
             return Ok(());
         }
         let builds = Vec::from_iter(view.list_job_builds(version)).join(", ");
         let message = format!(
-            "epoch {epoch} was computed by the builds [{builds}] of the job, which no node runs; its \
-             summary stays available, and a node with one of them would answer its queries"
+            "epoch {epoch} was computed by the builds [{builds}] of the job, which no live node runs; \
+             its summary stays available, and a node with one of them would answer its queries"
         );
         Err(ApiError::new(ErrorCode::JobVersionUnavailable, message))
     }

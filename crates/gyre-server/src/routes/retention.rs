@@ -91,15 +91,28 @@ pub(super) async fn prune_epochs(
     change_retention(&server, command, fence).await
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct PruneProgressParameters {
+    /// Ignore the pruned epochs from this one on, such as those that `max_age` keeps adding.
+    before_epoch: Option<Epoch>,
+}
+
 /// Show whether the input of the pruned epochs has been replaced, so that its disk space is freed.
 #[utoipa::path(
-    get, path = "/v1/prune", tag = "history",
+    get, path = "/v1/prune", tag = "history", params(PruneProgressParameters),
     responses((status = 200, description = "The state of the snapshot.", body = PruneProgress)),
 )]
 pub(super) async fn get_prune_progress(
     State(server): State<Arc<Server>>,
+    Query(parameters): Query<PruneProgressParameters>,
 ) -> Result<Json<PruneProgress>, ApiError> {
-    server.history.get_prune_progress().await.map(Json)
+    let before_epoch = parameters.before_epoch.unwrap_or(Epoch::MAX);
+    server
+        .history
+        .get_prune_progress(before_epoch)
+        .await
+        .map(Json)
 }
 
 async fn change_retention(

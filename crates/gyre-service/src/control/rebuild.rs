@@ -79,7 +79,7 @@ pub enum RebuildStage {
 pub enum MemoryRemedy {
     /// Waits until the unpinned replicas have been dropped.
     EvictReplicas,
-    /// Also uses the nodes that every epoch waits for.
+    /// Also uses the nodes that every epoch waits for, and those of every equivalent build.
     UseAllNodes,
 }
 
@@ -222,6 +222,22 @@ impl ClusterView {
             .map(|(_, rebuild)| &**rebuild)
             .filter(|rebuild| rebuild.goal.satisfies(goal))
             .min_by_key(|rebuild| rebuild.stage != RebuildStage::Ready)
+    }
+
+    /// Returns the epoch after whose seal a rollout can read the snapshot that was written for it.
+    pub fn find_rollout_seal_epoch(&self) -> Option<Epoch> {
+        self.rebuilds
+            .values()
+            .find_map(|it| match (it.goal, &it.stage) {
+                (
+                    RebuildGoal::WriteSnapshot {
+                        is_for_rollout: true,
+                        ..
+                    },
+                    RebuildStage::Finished(snapshot),
+                ) => Some(*snapshot.get_part_epochs().end()),
+                _ => None,
+            })
     }
 
     /// Returns whether [`MAX_PENDING_REBUILDS`] wait or run.

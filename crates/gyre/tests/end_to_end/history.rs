@@ -429,3 +429,28 @@ fn restarted_pruner_commits_the_snapshot_that_it_has_requested() {
     // The next snapshot needs another seal, so this is the first.
     assert_eq!(wait_for("a snapshot", get_first_log_epoch), 4);
 }
+
+#[test]
+fn prune_returns_while_max_age_keeps_further_snapshots_due() {
+    let job = "[trending]\nwindow_epochs = 3\n[retention]\nmax_age = \"5s\"\n";
+    let cluster = Cluster::start_with_files(1, &[("job.toml", job)], "--job job.toml");
+    let api = cluster.get_api(0);
+    let send_batch = || {
+        api.post("/v1/events", r#"{"type":"follow","source":1,"target":2}"#);
+    };
+    wait_until("a snapshot", || {
+        send_batch();
+        api.get_with_retries("/v1/pins").expect_json()["first_log_epoch"] != 0
+    });
+    let epoch = api.get_with_retries("/v1/pins").expect_json()["oldest_epoch"].take();
+    let address = cluster.ports.get_address(0);
+    let command = format!("prune --before-epoch {epoch} --url {address}");
+    let directory = cluster.path().to_owned();
+    let thread = std::thread::spawn(move || run_gyre(&directory, &command));
+    wait_until("the end of the command", || {
+        send_batch();
+        thread.is_finished()
+    });
+    let output = thread.join().unwrap().unwrap();
+    assert!(output.contains("The log keeps the input from"), "{output}");
+}

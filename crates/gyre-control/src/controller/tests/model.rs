@@ -83,6 +83,7 @@ pub struct Model {
     pub base_bytes_per_event: u64,
     /// What all workers of a rebuild report, by its generation.
     pub rebuild_reports: BTreeMap<u64, RebuildReport>,
+    pub job_builds: BTreeMap<NodeId, String>,
     pub incarnations: BTreeMap<NodeId, u64>,
     pub disk_speeds: BTreeMap<NodeId, DiskSpeed>,
     pub reference_times: BTreeMap<NodeId, Duration>,
@@ -179,6 +180,7 @@ impl Model {
             pending_event_count: 0,
             base_bytes_per_event: 100,
             rebuild_reports: BTreeMap::new(),
+            job_builds: BTreeMap::new(),
             incarnations: BTreeMap::new(),
             disk_speeds: BTreeMap::new(),
             reference_times: BTreeMap::new(),
@@ -553,7 +555,7 @@ impl Model {
             drained_incarnation: view.nodes.get(&node).and_then(|it| it.drained_incarnation),
             process_id: 1,
             software_version: String::new(),
-            job_build: None,
+            job_build: self.job_builds.get(&node).cloned(),
             committed_checkpoints: view.list_committed_checkpoints(),
             open_epoch: (self.complete_epoch.map(|epoch| epoch + 5))
                 .or(self.awaits_load.then_some(0)),

@@ -1,7 +1,10 @@
+use std::sync::Arc;
 use std::time::Duration;
 
+use gyre_dataflow::Grid;
 use gyre_service::control::{
-    AdminCommand, RebuildAttempt, RebuildError, RebuildGoal, RebuildReport, RebuildStage,
+    AdminCommand, ClusterSettings, DeploymentRequest, InputSnapshot, RebuildAttempt, RebuildError,
+    RebuildGoal, RebuildReport, RebuildStage, Rollout, RolloutPhase,
 };
 use gyre_service::{Epoch, NodeId};
 
@@ -147,4 +150,111 @@ fn rebuild_avoids_a_node_that_has_failed_recently_unless_it_needs_the_memory() {
     assert_eq!(attempt.hosts, [0, 1, 2].map(NodeId));
     let attempt = end_attempt(&mut model, 1, RebuildReport::Ready(Duration::ZERO));
     assert_eq!(attempt.hosts, [0, 1, 2, 3].map(NodeId));
+}
+
+#[test]
+fn failure_of_a_pin_expires_for_queries_before_it_is_rebuilt_without_one() {
+    let mut model = Model::start(3, 0, 3);
+    model.administer(AdminCommand::Pin(1)).unwrap();
+    let report = RebuildReport::Failed(RebuildError::Permanent("no object".to_owned()));
+    end_attempt(&mut model, 1, report.clone());
+    model.run_for_seconds(61);
+    assert_eq!(get_stage(&model, 1), None);
+
+    request_replica(&mut model, 1);
+    end_attempt(&mut model, 1, report);
+    model.run_for_seconds(590);
+    assert_eq!(get_stage(&model, 1), None);
+    model.run_for_seconds(15);
+    assert_eq!(get_stage(&model, 1), Some(&RebuildStage::Running));
+}
+
+#[test]
+fn replica_runs_on_one_of_the_equivalent_builds_unless_it_needs_the_memory() {
+    let mut model = Model::start(3, 0, 3);
+    let builds = ["new", "old", "new"].map(str::to_owned);
+    model.job_builds = (0..).map(NodeId).zip(builds.clone()).collect();
+    model.run_for_seconds(1);
+    Arc::make_mut(&mut model.view.deployments).binaries = vec![builds.into()];
+    request_replica(&mut model, 1);
+    let error = RebuildError::InsufficientMemory("too large".to_owned());
+    let attempt = end_attempt(&mut model, 1, RebuildReport::Failed(error));
+    assert_eq!(attempt.hosts, [0, 2].map(NodeId));
+    let attempt = end_attempt(&mut model, 1, RebuildReport::Ready(Duration::ZERO));
+    assert_eq!(attempt.hosts, [0, 1, 2].map(NodeId));
+}
+
+fn set_epoch_interval(model: &mut Model, milliseconds: u64) {
+    let value = (
+        ClusterSettings::EPOCH_INTERVAL.to_owned(),
+        milliseconds.to_string(),
+    );
+    model.view.settings = Some(Arc::new(ClusterSettings {
+        values: [value].into(),
+        ..ClusterSettings::default()
+    }));
+}
+
+/// Returns a cluster with a failed job and a rollout whose snapshot has a part in the open epoch.
+fn write_rollout_snapshot() -> (Model, InputSnapshot) {
+    let mut model = Model::start(3, 0, 3);
+    model.has_job_failed = true;
+    set_epoch_interval(&mut model, 100);
+    Arc::make_mut(&mut model.view.deployments).rollout = Some(Rollout {
+        request: DeploymentRequest {
+            number: 1,
+            layout: Grid::for_worker_count(3).into(),
+            copy_count: 1,
+            node_count: 3,
+            job: None,
+            window_epochs: 1,
+            can_coalesce: false,
+        },
+        phase: RolloutPhase::Snapshotting { next_epoch: 1 },
+        first_exact_epoch: 1,
+        is_coalescing: false,
+        pass_epoch_count: None,
+        other: None,
+        failed_hosts: [].into(),
+    });
+    let find_generation =
+        |model: &Model| Some(model.view.iterate_rebuild_attempts().next()?.1.generation);
+    model.run_until(|model| find_generation(model).is_some());
+    let snapshot = InputSnapshot {
+        next_epoch: 1,
+        last_part_epoch: model.build_report(NodeId(0)).open_epoch.unwrap(),
+        part_count: 1,
+        ..InputSnapshot::default()
+    };
+    let generation = find_generation(&model).unwrap();
+    (model.rebuild_reports).insert(generation, RebuildReport::Written(snapshot));
+    model.run_for_seconds(70);
+    assert_eq!(
+        model.view.find_rollout_seal_epoch(),
+        Some(snapshot.last_part_epoch)
+    );
+    assert_eq!(model.view.get_other_computation(), None);
+    (model, snapshot)
+}
+
+/// Waits for the candidate, and returns the snapshot from which it starts.
+fn wait_for_candidate(model: &mut Model) -> Option<InputSnapshot> {
+    model.run_until(|model| model.view.get_other_computation().is_some());
+    let candidate = model.view.project_other().unwrap();
+    candidate.get_snapshot_start().map(|it| it.snapshot)
+}
+
+#[test]
+fn candidate_starts_from_its_snapshot_after_the_seal_of_the_last_part() {
+    let (mut model, snapshot) = write_rollout_snapshot();
+    model.has_job_failed = false;
+    let part_epoch = wait_for_candidate(&mut model).map(|it| it.last_part_epoch);
+    assert_eq!(part_epoch, Some(snapshot.last_part_epoch));
+}
+
+#[test]
+fn candidate_replays_the_log_if_the_timer_stops_before_that_seal() {
+    let (mut model, _) = write_rollout_snapshot();
+    set_epoch_interval(&mut model, 0);
+    assert_eq!(wait_for_candidate(&mut model), None);
 }
