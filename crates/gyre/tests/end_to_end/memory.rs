@@ -165,11 +165,13 @@ fn failover_onto_full_nodes_stays_within_the_limit() {
 
 #[cfg(target_os = "linux")]
 fn overload_limited_node(resource: Resource, limit_bytes: u64) {
-    // If the other nodes had no limit, the workers would move there and end the refusal.
-    let cluster = start_cluster();
-    cluster.get_api(0).wait_until_healthy(CLUSTER_SIZE);
-    let _node = RestartedNode::start_with_limit(&cluster, 2, resource, limit_bytes);
+    let cluster = Cluster::start_with_files(CLUSTER_SIZE, &[], NO_RESERVE_OPTION);
     let api = cluster.get_api(2);
+    // If a node had no limit, the workers would move there and end the refusal.
+    let _nodes = [0, 1, 2].map(|node| {
+        api.wait_until_healthy(CLUSTER_SIZE);
+        RestartedNode::start_with_limit(&cluster, node, resource, limit_bytes)
+    });
     api.wait_until_healthy(CLUSTER_SIZE);
     let edge_count = fill_memory(&api).len() as u64 * EDGES_PER_BATCH;
     assert!(edge_count > 0, "no input fits under {resource:?}");
