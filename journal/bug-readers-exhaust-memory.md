@@ -29,3 +29,6 @@ when a read began. An export that was canceled while it reserved its copy kept t
 - A download reads each batch above 1 MiB twice.
 - Downloads of large pieces take turns, and one that has not read for 1 s is reset while another waits.
 - A batch's size is unknown before its first read, so each of a node's 2 to 16 concurrent reads can briefly take a whole batch.
+
+J29's expected failure, `slow_readers_of_large_rows_stay_within_the_reply_budget`, passed all of its 100 rounds after the fix, in 224 s on an overloaded machine. The rounds only served to make the
+failure certain, so the ordinary test has five.

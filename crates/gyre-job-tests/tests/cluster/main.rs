@@ -10,6 +10,7 @@ mod known_issues;
 mod pruned_input;
 mod rank_units;
 mod results;
+mod slow_readers;
 mod snapshot_rules;
 mod snapshots;
 mod stored_clusters;
