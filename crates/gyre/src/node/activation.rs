@@ -3,12 +3,15 @@
 //! A reinstalled node has the same files as at its first start, and a restored one the same as before
 //! other nodes joined. So the permission is a file that names its own inode and birth time, which a copy
 //! does not keep. `gyre init` puts it in the bundle, and the first start moves it to the data directory.
+//!
+//! A restore over the existing files keeps their inodes. So the node keeps replacing the file, and the
+//! restored contents name an earlier one.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use gyre_cluster::NodeHandle;
@@ -16,7 +19,11 @@ use gyre_service::NodeId;
 
 use crate::files::write_text;
 
+/// The time before a failed renewal of the permission is repeated.
+const RETRY_DELAY: Duration = Duration::from_secs(5);
+
 /// The path of one node's permission.
+#[derive(Clone)]
 pub struct ActivationFile(PathBuf);
 
 impl ActivationFile {
@@ -73,11 +80,28 @@ impl ActivationFile {
         }
     }
 
-    /// Grants the permission once a quorum has confirmed the view of `node`, so that its data is current.
-    pub async fn grant_after_confirmation(self, node: NodeHandle) {
-        let is_confirmed = node.watch_view().wait_for(Option::is_some).await.is_ok();
-        if is_confirmed && let Err(error) = self.grant_permission() {
-            tracing::warn!("{error:#}");
+    /// Grants the permission once a quorum has confirmed the view of `node`, so that its data is current,
+    /// and again whenever a node joins or the metadata replicas change. Each grant replaces the file,
+    /// which invalidates the contents of all earlier ones.
+    pub async fn renew_permission(self, node: NodeHandle) {
+        let mut views = node.watch_view();
+        let mut granted_membership = None;
+        loop {
+            let membership = (views.borrow_and_update().as_ref())
+                .map(|view| (view.next_node_id, view.metadata_replicas.clone()));
+            if membership.is_some() && membership != granted_membership {
+                let file = self.clone();
+                let task = tokio::task::spawn_blocking(move || file.grant_permission());
+                if let Err(error) = task.await.unwrap_or_else(|error| Err(error.into())) {
+                    tracing::warn!("{error:#}");
+                    tokio::time::sleep(RETRY_DELAY).await;
+                    continue;
+                }
+                granted_membership = membership;
+            }
+            if views.changed().await.is_err() {
+                return;
+            }
         }
     }
 

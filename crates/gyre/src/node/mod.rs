@@ -258,8 +258,8 @@ impl NodeCommand {
         let memory_usage = node.handle().measure_memory();
         let memory_limit_bytes = memory_usage.map_or(u64::MAX, |usage| usage.limit_bytes);
         tokio::spawn(serve(http_listener, tls, router, memory_limit_bytes));
-        if is_from_bundle && !activation.is_valid() {
-            tokio::spawn(activation.grant_after_confirmation(node.handle()));
+        if is_from_bundle {
+            tokio::spawn(activation.renew_permission(node.handle()));
         }
         if let Some(record) = growth_record {
             tokio::spawn(record.record_joins(node.handle()));

@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use crate::support::{Cluster, Deployment, Load, list_files, wait_until};
+use crate::support::{
+    Cluster, Deployment, Load, list_files, pause_process, send_signal, wait_until,
+};
 
 #[test]
 fn next_disk_may_be_lost_as_soon_as_redundancy_is_full() {
@@ -131,6 +133,44 @@ fn restored_sole_member_needs_activation_and_its_fork_never_replaces_the_log() {
     for index in 0..4 {
         assert!(read_history(index) == expected_history, "node {index}");
     }
+}
+
+#[test]
+fn sole_member_that_is_restored_in_place_after_a_join_needs_activation() {
+    let mut deployment = Deployment::start(1, "");
+    let (apis, directory) = (deployment.list_apis(2), deployment.get_path("node-0"));
+    apis[0].complete_epochs(1);
+    // The process keeps running, so that the join and no restart has to invalidate the copy.
+    let pid = deployment.processes[&0].pid();
+    pause_process(pid);
+    let read_file = |path| (fs::read(&path).unwrap(), path);
+    let files = Vec::from_iter(list_files(&directory).into_iter().map(read_file));
+    let activation_path = directory.join("activation");
+    let activation = fs::read(&activation_path).unwrap();
+    send_signal(pid, libc::SIGCONT);
+    deployment.start_node(1);
+    apis[1].wait_until_ready();
+    wait_until("the renewal of the activation", || {
+        fs::read(&activation_path).unwrap() != activation
+    });
+
+    (0..2).for_each(|index| deployment.kill_node(index));
+    _ = fs::remove_dir_all(deployment.get_path("bundle/growth"));
+    for entry in fs::read_dir(&directory).unwrap() {
+        let path = entry.unwrap().path();
+        if path.is_dir() {
+            fs::remove_dir_all(path).unwrap();
+        } else if path != activation_path {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    for (bytes, path) in files {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        // An existing file keeps its inode and its birth time.
+        fs::write(path, bytes).unwrap();
+    }
+    deployment.start_node(0);
+    (deployment.processes.get_mut(&0).unwrap()).wait_for_output("once with --activate");
 }
 
 /// Replaces the disk of the last of `node_count` nodes as the runbook says.
