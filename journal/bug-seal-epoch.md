@@ -32,7 +32,10 @@ The tests are in `gyre-input/tests/input_log/whole_epochs.rs` and `seal_timer.rs
 
 ## A failover between the batch and its seal
 
-A model found this by reading the fix. A batch and its seal are two Raft entries, and a batch above 512 KiB is replicated one round trip before its seal. If the leader failed
+A model found this by reading the fix, and an independent model tester of recorded histories showed it on real processes (`seal-epoch-batch-separated-from-seal`,
+which passes with the fix).
+
+A batch and its seal are two Raft entries, and a batch above 512 KiB is replicated one round trip before its seal. If the leader failed
 in between, its claim ended with it. Later batches entered N, another `seal_epoch=N` succeeded, and the first one's retry still got its receipt.
 
 The batch now has a record kind of its own, `FinalBatch`, which sets a flag in the replicated state until the seal. A leader proposes the seal of a flagged epoch before it handles any
