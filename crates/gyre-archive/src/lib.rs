@@ -44,7 +44,7 @@ const TASK_TIMEOUT: Duration = Duration::from_secs(120);
 /// Precedes a partition's index in the name of its directory.
 const PARTITION_PREFIX: &str = "partition-";
 
-/// Identifies the archive of one history, at any URL. The store has an object of this name.
+/// Identifies the store that has the archive of one history. The store has an object of this name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ArchiveId(pub u64);
 
@@ -86,7 +86,7 @@ impl Archive {
             .build()?;
         let (store, root) = (Arc::new(store), prefix.join(cluster_name));
         Ok(Self {
-            markers: Some(Arc::new(Markers::new(store.clone(), root.clone(), None))),
+            markers: Some(Arc::new(Markers::new(store.clone(), root.clone(), None, 0))),
             store,
             root,
             partitions: Mutex::default(),
@@ -105,13 +105,15 @@ impl Archive {
         }
     }
 
-    /// Records in the store, in the background, that the directory with `marker` uses the archive.
+    /// Records in the store, in the background, that the directory with `marker` uses the archive
+    /// after `generation` changes of its URL.
     #[must_use]
-    pub fn with_marker(mut self, marker: Option<DirectoryMarker>) -> Self {
+    pub fn with_marker(mut self, marker: Option<DirectoryMarker>, generation: u64) -> Self {
         let markers = Arc::new(Markers::new(
             Arc::clone(&self.store),
             self.root.clone(),
             marker,
+            generation,
         ));
         if let Some(runtime) = &self.runtime {
             runtime.spawn(Arc::clone(&markers).publish_own_marker());
@@ -127,11 +129,12 @@ impl Archive {
 
     /// Stores `id`, so that the cluster can commit it.
     ///
-    /// The task fails unless most of the `member_count` nodes use this store, and it has those of the
-    /// partitions' `heads` that are not pruned before `first_epoch`.
+    /// The task fails unless most of the `member_count` nodes use this store, and it has `previous_id`
+    /// and those of the partitions' `heads` that are not pruned before `first_epoch`.
     pub fn store_id(
         &self,
         id: ArchiveId,
+        previous_id: Option<ArchiveId>,
         member_count: usize,
         heads: impl IntoIterator<Item = (usize, ObjectId)>,
         first_epoch: Epoch,
@@ -141,7 +144,7 @@ impl Archive {
             Vec::from_iter(heads.map(|(partition, head)| (self.get_partition(partition), head)));
         let (store, markers) = (Arc::clone(&self.store), self.markers.clone());
         let path = self.build_id_path(id);
-        self.start_task(async move {
+        let update = async move {
             for (archive, head) in heads {
                 archive.list_ancestors(head, first_epoch).await?;
             }
@@ -152,7 +155,11 @@ impl Archive {
                 .put(&path, "the id of a Gyre archive\n".into())
                 .await?;
             Ok(())
-        })
+        };
+        match previous_id {
+            Some(previous_id) => self.start_update(previous_id, update),
+            None => self.start_task(update),
+        }
     }
 
     /// Stores `pages` as the object after `previous`, and verifies it by reading it back. Returns

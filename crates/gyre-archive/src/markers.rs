@@ -6,6 +6,9 @@
 //!
 //! A cloned disk can yield the same name. The contents therefore identify the machine and the
 //! process, and a node that finds another's contents stores them as a second marker.
+//!
+//! With its marker, a node stores a vote for this store. A move copies both, so votes count only for
+//! the generation of the URL in which they were stored.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -49,6 +52,8 @@ pub(crate) struct Markers {
     store: Arc<dyn ObjectStore>,
     root: Path,
     own_marker: Option<DirectoryMarker>,
+    /// The number of changes of the cluster's URL.
+    generation: u64,
     /// When this process last stored `own_marker`.
     stored_at: Mutex<Option<Instant>>,
 }
@@ -58,11 +63,13 @@ impl Markers {
         store: Arc<dyn ObjectStore>,
         root: Path,
         own_marker: Option<DirectoryMarker>,
+        generation: u64,
     ) -> Self {
         Self {
             store,
             root,
             own_marker,
+            generation,
             stored_at: Mutex::default(),
         }
     }
@@ -92,20 +99,25 @@ impl Markers {
         }
     }
 
-    /// Fails unless most of the `member_count` nodes use this store and prefix.
+    /// Fails unless most of the `member_count` nodes use this store and prefix in this generation.
     pub async fn check_majority(&self, member_count: usize) -> Result<(), ArchiveError> {
         self.refresh_own_marker().await?;
-        let (_, directory_count) = self.count_markers().await?;
-        if 2 * directory_count > member_count {
+        let votes = self.store.list(Some(&self.build_vote_prefix()));
+        let vote_count = votes.try_collect::<Vec<_>>().await?.len();
+        if 2 * vote_count > member_count {
             return Ok(());
         }
         Err(ArchiveError::InvalidConfig(format!(
-            "only {directory_count} of {member_count} nodes have reached this node's store; give all nodes the same AWS_* variables"
+            "only {vote_count} of {member_count} nodes have reached this node's store; give all nodes the same AWS_* variables"
         )))
     }
 
     fn build_prefix(&self) -> Path {
         self.root.clone().join("directories")
+    }
+
+    fn build_vote_prefix(&self) -> Path {
+        (self.root.clone().join("votes")).join(self.generation.to_string())
     }
 
     /// Returns the number of markers, and the number of distinct directory ids among them.
@@ -117,7 +129,7 @@ impl Markers {
         Ok((ids.len(), HashSet::<&str>::from_iter(ids).len()))
     }
 
-    /// Stores this node's marker unless the store has it, and returns when it was stored.
+    /// Stores this node's vote and marker unless the store has the marker, and returns when it was stored.
     async fn refresh_own_marker(&self) -> Result<Instant, ArchiveError> {
         let marker = self.own_marker.as_ref().ok_or_else(|| {
             let message = "this node could not identify its data directory; restart it";
@@ -143,6 +155,10 @@ impl Markers {
         if marker.predates_id {
             self.record_possible_copy(marker).await?;
         }
+        let vote_path = (self.build_vote_prefix()).join(format!("{:016x}", marker.directory_id));
+        self.store
+            .put(&vote_path, "a node uses this store\n".into())
+            .await?;
         self.store.put(&path, contents.into()).await?;
         Ok(*stored_at.insert(Instant::now()))
     }

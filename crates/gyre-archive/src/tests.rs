@@ -172,7 +172,7 @@ fn pruning_deletes_own_branches_and_spares_other_histories() {
 fn histories_with_equal_records_share_no_object() {
     let archive = Archive::create_in_memory();
     let heads = [1, 2].map(ArchiveId).map(|id| {
-        finish_task(archive.store_id(id, 1, [], 0)).unwrap();
+        finish_task(archive.store_id(id, None, 1, [], 0)).unwrap();
         let task = archive.upload_object(id, 0, None, 0, vec![create_page(0, 1)]);
         finish_task(task).unwrap().0
     });
@@ -192,10 +192,21 @@ fn store_without_the_archive_id_is_not_changed() {
 }
 
 #[test]
+fn next_id_goes_only_to_a_store_with_the_previous_id() {
+    let (archive, previous_id) = (Archive::create_in_memory(), ArchiveId(7));
+    let store_id = |id, previous_id| finish_task(archive.store_id(id, previous_id, 1, [], 0));
+    let result = store_id(ArchiveId(8), Some(previous_id));
+    assert!(matches!(result, Err(ArchiveError::WrongLocation(_))));
+    store_id(previous_id, None).unwrap();
+    store_id(ArchiveId(8), Some(previous_id)).unwrap();
+}
+
+#[test]
 fn existing_archive_gets_its_id_only_where_its_objects_are() {
     let archive = Archive::create_in_memory();
     let heads = [(0, upload_chain(&archive, 1, 1)[0])];
-    let store_id = |archive: &Archive| finish_task(archive.store_id(ArchiveId(7), 1, heads, 0));
+    let store_id =
+        |archive: &Archive| finish_task(archive.store_id(ArchiveId(7), None, 1, heads, 0));
     let result = store_id(&Archive::create_in_memory());
     assert!(matches!(result, Err(ArchiveError::Missing(_))));
     store_id(&archive).unwrap();

@@ -14,7 +14,12 @@ fn create_marker(process_nonce: u64) -> DirectoryMarker {
 }
 
 fn open_markers(store: &Arc<InMemory>, marker: DirectoryMarker) -> Arc<Markers> {
-    Arc::new(Markers::new(store.clone(), "cluster".into(), Some(marker)))
+    Arc::new(Markers::new(
+        store.clone(),
+        "cluster".into(),
+        Some(marker),
+        0,
+    ))
 }
 
 async fn start_node(store: &Arc<InMemory>, marker: DirectoryMarker) -> Arc<Markers> {
@@ -97,7 +102,7 @@ async fn directory_that_predates_its_id_deletes_existing_objects_only_after_a_re
 
 #[tokio::test(start_paused = true)]
 async fn node_without_a_marker_deletes_nothing() {
-    let markers = Markers::new(Arc::new(InMemory::new()), Path::default(), None);
+    let markers = Markers::new(Arc::new(InMemory::new()), Path::default(), None, 0);
     assert!(markers.check_exclusive_use().await.is_err());
 }
 
@@ -109,5 +114,18 @@ async fn store_of_a_minority_is_refused() {
         marker.directory_id = directory_id;
         let result = open_markers(&store, marker).check_majority(4).await;
         assert_eq!(result.is_ok(), directory_id >= 3);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn votes_of_an_earlier_generation_do_not_count() {
+    let store = Arc::<InMemory>::default();
+    for generation in [1, 10, 3] {
+        for directory_id in 1..=3 {
+            let mut marker = create_marker(1);
+            marker.directory_id = directory_id;
+            let markers = Markers::new(store.clone(), "cluster".into(), Some(marker), generation);
+            assert_eq!(markers.check_majority(3).await.is_ok(), directory_id >= 2);
+        }
     }
 }

@@ -1,24 +1,26 @@
 //! Binds the cluster to one archive, whatever URL or endpoint a node has.
 //!
 //! Before the first upload, a node stores an id in the archive and proposes it as a setting. The first
-//! proposal wins, and from then on only a store that has that id is changed.
+//! proposal wins, and from then on only a store that has that id is changed. Every change of the URL
+//! retires the id, and the next one goes only to a store that has the retired one.
 
 use gyre_archive::{Archive, ArchiveId, Task};
 use gyre_log::partition::ObjectId;
 use gyre_service::control::{
-    AdminCommand, ClusterView, ControlMessage, ControlReply, ControlRequest, ControlResult,
+    AdminCommand, ClusterSettings, ClusterView, ControlMessage, ControlReply, ControlRequest,
+    ControlResult,
 };
 use gyre_service::{Address, Instant, NodeId, Outbox, RequestId, ServiceContext};
 
 use super::RETRY_DELAY;
 
-/// The key of the setting, which no operator can change.
-const ARCHIVE_ID_KEY: &str = "archive_id";
-
 /// Returns the id of the archive that the cluster is bound to.
 pub(super) fn get_archive_id(view: &ClusterView) -> Option<ArchiveId> {
-    let value = view.settings.as_ref()?.get_value(ARCHIVE_ID_KEY);
-    value.parse().ok().map(ArchiveId)
+    parse_archive_id(view.settings.as_ref()?, ClusterSettings::ARCHIVE_ID)
+}
+
+fn parse_archive_id(settings: &ClusterSettings, key: &str) -> Option<ArchiveId> {
+    settings.get_value(key).parse().ok().map(ArchiveId)
 }
 
 /// Continues a proposal of `node`. Its outcome arrives as a view, and a failed one is repeated.
@@ -89,11 +91,12 @@ impl ArchiveBinder {
             let member_count = view.next_node_id as usize - view.removed_nodes().count();
             let first_epoch = view.get_first_required_input_epoch();
             let command = AdminCommand::ChangeSetting {
-                key: ARCHIVE_ID_KEY.to_owned(),
+                key: ClusterSettings::ARCHIVE_ID.to_owned(),
                 value: id.0.to_string(),
                 settings_version: settings.version,
             };
-            let task = archive.store_id(id, member_count, heads, first_epoch);
+            let previous_id = parse_archive_id(settings, ClusterSettings::PREVIOUS_ARCHIVE_ID);
+            let task = archive.store_id(id, previous_id, member_count, heads, first_epoch);
             self.attempt = Some((task, command));
         }
     }

@@ -119,16 +119,15 @@ impl LogService {
         self.partitions.config_mut().has_seal_timer = !interval.is_zero();
         let key = ClusterSettings::ARCHIVE_URL;
         let url = settings.get_value(key);
-        if url
-            != self
-                .view
-                .settings
-                .as_ref()
-                .map_or("", |previous| previous.get_value(key))
-        {
+        let generation = settings.get_archive_generation();
+        let previous = (self.view.settings.as_ref()).map_or(("", 0), |it| {
+            (it.get_value(key), it.get_archive_generation())
+        });
+        if (url, generation) != previous {
+            let marker = self.context.directory_marker.clone();
             let connect = || {
                 Archive::connect(url, &self.context.cluster.cluster_id.to_string())
-                    .map(|archive| archive.with_marker(self.context.directory_marker.clone()))
+                    .map(|archive| archive.with_marker(marker, generation))
                     .inspect_err(|error| tracing::error!(url, %error, "cannot use the archive"))
                     .ok()
             };

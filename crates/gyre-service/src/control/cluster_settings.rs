@@ -79,6 +79,12 @@ impl ClusterSettings {
     pub const MAX_AGE: &str = "retention.max_age";
     /// Where old input is archived.
     pub const ARCHIVE_URL: &str = "archive_url";
+    /// The id that the store of [`Self::ARCHIVE_URL`] has, once a node has proposed one for that value.
+    pub const ARCHIVE_ID: &str = "archive_id";
+    /// The last [`Self::ARCHIVE_ID`] before the URL changed. Only a store that has it gets the next id.
+    pub const PREVIOUS_ARCHIVE_ID: &str = "previous_archive_id";
+    /// The number of changes of [`Self::ARCHIVE_URL`].
+    const ARCHIVE_GENERATION: &str = "archive_generation";
     /// The comma-separated origins whose web pages may call the API.
     pub const ALLOWED_ORIGINS: &str = "allowed_origins";
     /// The comma-separated builds of a user's job with which the cluster was created.
@@ -115,8 +121,27 @@ impl ClusterSettings {
         humantime::parse_duration(self.get_value(Self::MAX_AGE)).ok()
     }
 
+    /// Returns the number of changes of [`Self::ARCHIVE_URL`].
+    pub fn get_archive_generation(&self) -> u64 {
+        self.get_value(Self::ARCHIVE_GENERATION)
+            .parse()
+            .unwrap_or(0)
+    }
+
+    /// Retires the archive's id, because after a move both the former store and its copy have it.
+    fn advance_archive_generation(&mut self) {
+        let generation = self.get_archive_generation() + 1;
+        self.set_value(Self::ARCHIVE_GENERATION, &generation.to_string());
+        if let Some(id) = self.values.remove(Self::ARCHIVE_ID) {
+            self.set_value(Self::PREVIOUS_ARCHIVE_ID, &id);
+        }
+    }
+
     /// Sets `key` to `value`. An empty `value` unsets it.
     pub fn set_value(&mut self, key: &str, value: &str) {
+        if key == Self::ARCHIVE_URL && value != self.get_value(key) {
+            self.advance_archive_generation();
+        }
         match value {
             "" => self.values.remove(key),
             _ => self.values.insert(key.to_owned(), value.to_owned()),

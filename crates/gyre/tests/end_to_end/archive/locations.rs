@@ -35,7 +35,11 @@ fn first_object_of_a_partition_goes_only_to_the_archive_or_its_copy() {
 
     cluster.run_client(0, "settings set archive_url s3://logs/second");
     wait_until("every node's marker", || {
-        list_files(&second_path).len() >= 3
+        let paths = list_files(&second_path).into_iter();
+        paths
+            .filter(|path| path.parent().unwrap().ends_with("directories"))
+            .count()
+            >= 3
     });
     let event = serde_json::json!({"type": "message", "source": 1, "topics": [generate_topic(0)]});
     let (path, body) = (
@@ -46,7 +50,8 @@ fn first_object_of_a_partition_goes_only_to_the_archive_or_its_copy() {
     wait_until("the refusal to upload", || {
         api.complete_epoch();
         assert_eq!(count_objects(&second_path), 0);
-        count_failing_partitions(&cluster) > 0
+        // Partition 0 fails as soon as the URL changes, and partition 1 once its object is full.
+        count_failing_partitions(&cluster) >= 2
     });
 
     let mut command = std::process::Command::new("cp");
@@ -106,6 +111,65 @@ fn leader_with_the_endpoint_of_another_store_uploads_nothing() {
         api.complete_epoch();
         count_objects(directory.path()) >= batch_count
     });
+    let expected_count = batch_count as u64 * super::EVENTS_PER_EPOCH;
+    assert_eq!(super::count_saved_events(&api, 0), expected_count);
+}
+
+#[test]
+fn node_with_the_former_endpoint_of_a_moved_archive_uploads_nothing() {
+    let [former_directory, directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let former_bucket = Bucket::serve(former_directory.path().to_owned());
+    let bucket = Bucket::serve(directory.path().to_owned());
+    let cluster = start_cluster_with_options(&format!("{OPTIONS} {}", former_bucket.variables));
+    let api = cluster.get_api(0);
+    api.wait_until_healthy(3);
+    cluster.run_client(0, "settings set archive_url s3://logs");
+    complete_epochs(&api, 1);
+    wait_until("an object of partition 0", || {
+        api.complete_epoch();
+        count_objects(former_directory.path()) > 0
+    });
+
+    cluster.run_client(0, "settings unset archive_url");
+    let restart_node = |index: usize, bucket: &Bucket| {
+        cluster.kill_node(index);
+        let node = cluster.spawn_node(index, &format!("{OPTIONS} {}", bucket.variables));
+        cluster.get_api(index).wait_until_ready();
+        node
+    };
+    let _nodes = [1, 2].map(|index| restart_node(index, &bucket));
+    let mut stale_node = restart_node(0, &former_bucket);
+    wait_until("the leadership of node 0", || {
+        let status = &api.get_with_retries("/v1/status").expect_json()["nodes"][0];
+        status["pid"] == stale_node.pid() && status["led_partitions"][0] == 0
+    });
+    let mut command = std::process::Command::new("cp");
+    command
+        .arg("-rT")
+        .args([&former_directory, &directory].map(|it| it.path()));
+    assert!(command.status().unwrap().success());
+    let former_count = count_objects(former_directory.path());
+    cluster.run_client(1, "settings set archive_url s3://logs");
+    let mut batch_count = 1;
+    wait_until("the refusal to upload", || {
+        // Another node may lead the partition for a while, and upload the batch.
+        if count_objects(directory.path()) >= batch_count {
+            complete_epochs(&api, 1);
+            batch_count += 1;
+        }
+        api.complete_epoch();
+        assert_eq!(count_objects(former_directory.path()), former_count);
+        stale_node.get_output().contains("AWS_* variables")
+    });
+
+    stale_node.stop(libc::SIGKILL);
+    let _node = cluster.spawn_node(0, &format!("{OPTIONS} {}", bucket.variables));
+    cluster.get_api(0).wait_until_ready();
+    wait_until("the refused object", || {
+        api.complete_epoch();
+        count_objects(directory.path()) >= batch_count
+    });
+    assert_eq!(count_objects(former_directory.path()), former_count);
     let expected_count = batch_count as u64 * super::EVENTS_PER_EPOCH;
     assert_eq!(super::count_saved_events(&api, 0), expected_count);
 }
