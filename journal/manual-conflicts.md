@@ -15,7 +15,7 @@ A model listed 21 conflicts between the brief, the contract and the manual. Wher
 | X6 | Recent epochs | The manual says 301 throughout, and keeps 429 for readers. | Run: age 300 gets 200, and 301 gets 202 |
 | X7 | Pins | The manual stands: 16, in memory if they fit. | Run: the 17th gets 400 |
 | X8 | `verify` | It checks built-in results with any binary, an extension's with its own, and no pruned log. `deploy.md` and the runbook now say so. | Run, for pruning; `verify/mod.rs` |
-| X9 | Provisional labels | The manual stands: a result that no loop can still change has no iteration, and subscriptions sample. | `upstream_iteration` |
+| X9 | Provisional labels | The manual stands: an estimate has no iteration while no loop that feeds it is running, and subscriptions sample. | `upstream_iteration` |
 | X10 | Rank error | The manual's measured 8.5% stands. The contract's 1.5% does not hold for every graph. | Documents |
 | X11 | Rescale | The manual stands: `rank` keeps its scale, but is rounded anew. | Documents |
 | X12 | Pinned scale | The manual stands: halving prevents an overflow. | Run: 2^44 with 20,000 seeds gives 2^43 |
