@@ -7,5 +7,9 @@ Of four nodes, one started late. The others had formed its groups without it, so
 invites exactly this kill.
 
 Earlier failures of this kind were answered by making single tests wait for full redundancy. Now the first run of `gyre up` waits for it, for up to 10 s,
-before it loads anything. The test is unchanged. No test forces the late start, so only that race shows the bug.
+before it reports that it is ready. The test is unchanged. No test forces the late start, so only that race shows the bug.
 Right after "Ready", the status of 3 to 8 nodes was `degraded` in 10 of 10 starts before, and `full` in 10 of 10 after. A start takes about 0.5 s longer.
+
+The first form of this fix waited before the directory was marked as loaded. An independent model tester finished a `gyre load --initial` during that wait and restarted `gyre up --await-load`,
+which moved the acknowledged input to `unfinished-*` (4 of 4 runs). Without files of its own, `--await-load` now marks the directory at once, and the wait follows the mark.
+The test is `load_that_finishes_while_gyre_up_starts_survives_a_restart`.

@@ -246,10 +246,13 @@ impl UpCommand {
         }
         let mut startup = pin!(async {
             if is_new {
+                // A restart discards an unmarked cluster, which other loaders may already use.
+                if !self.await_load || self.edges.is_some() || self.seeds.is_some() {
+                    self.load_initial_epoch(&urls).await?;
+                }
+                directory.mark_loaded(layout)?;
                 // The cluster also works without full redundancy, so a timeout is not an error.
                 _ = tokio::time::timeout(REDUNDANCY_TIMEOUT, wait_for_redundancy(&client)).await;
-                self.load_initial_epoch(&urls).await?;
-                directory.mark_loaded(layout)?;
             }
             if !layout.awaits_load {
                 client.seal_epoch(0).await?;

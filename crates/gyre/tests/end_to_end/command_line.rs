@@ -93,6 +93,32 @@ fn awaited_load_stays_open_across_a_restart() {
 }
 
 #[test]
+fn load_that_finishes_while_gyre_up_starts_survives_a_restart() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
+    let (path, address) = (directory.path(), ports.get_address(0));
+    fs::write(path.join("edges"), "1 2\n").unwrap();
+    let arguments = format!(
+        "up --workers-per-node 1 --await-load --port {}",
+        ports.first_port
+    );
+    let mut up = Process::spawn(path, &arguments);
+    run_gyre(
+        path,
+        &format!("load --initial edges --finish --url {address}"),
+    )
+    .unwrap();
+    up.stop(libc::SIGTERM);
+    let mut up = Process::spawn(path, &arguments);
+    up.wait_for_output("http://");
+    assert!(
+        !up.get_output().contains("did not finish"),
+        "{}",
+        up.get_output()
+    );
+    up.wait_for_output("with 1 edges");
+}
+
+#[test]
 fn occupied_port_is_an_error() {
     let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
     let _listener = TcpListener::bind(ports.get_address(1)).unwrap();
