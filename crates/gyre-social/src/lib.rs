@@ -26,7 +26,7 @@ mod summary;
 pub mod trending;
 
 pub use accounts::Page;
-pub use changes::{stream_changes, stream_initial_changes};
+pub use changes::{MoveCache, stream_changes, stream_initial_changes};
 pub use export_copy::{COPY_LIFETIME_EPOCHS, CopyContent, ExportCopy};
 pub use graph::Direction;
 pub use job::{SocialJob, SocialOperators};

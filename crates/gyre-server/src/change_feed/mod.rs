@@ -153,8 +153,9 @@ impl ChangeFeed {
                 let rows = match is_initial {
                     true => gyre_social::stream_initial_changes(source.clone(), epoch, &selection).boxed(),
                     false => {
-                        let hold_bytes = move |byte_count| memory.hold_bytes(byte_count);
-                        gyre_social::stream_changes(&source, epoch, &selection, hold_bytes).boxed()
+                        let key = (source.generation(), epoch);
+                        let hold_moves = move |byte_count| memory.hold_moves(key, byte_count);
+                        gyre_social::stream_changes(&source, epoch, &selection, hold_moves).boxed()
                     }
                 };
                 parts.push(rows.map_ok(format_json_lines).boxed());

@@ -1,33 +1,54 @@
 //! The memory for what a download must keep in one piece while its client reads.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use gyre_model::Epoch;
+use gyre_social::MoveCache;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 
-use super::table::Connection;
+use super::table::{Connection, STALL_TIMEOUT};
 
 /// Fewer bytes are not counted, because the number of downloads bounds them.
 const MIN_HELD_BYTES: usize = 512 << 10;
 
 const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 
+/// The stall timeout of a download that holds moves. It cannot resume, and a sink pauses for
+/// seconds while its destination is slow.
+const MOVES_STALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The generation of the workers, and the epoch.
+type MovesKey = (u64, Epoch);
+
+/// A connection with its stall timeout.
+type Holder = (Arc<Connection>, Duration);
+
+/// Bytes that count once, however many downloads hold them.
+#[derive(Default)]
+struct Allocation {
+    moves: MoveCache,
+    permit: OnceCell<OwnedSemaphorePermit>,
+}
+
 /// Limits the bytes that downloads hold. A larger piece is held while no other is.
 #[derive(Clone)]
 pub(crate) struct DownloadMemory {
     limit_bytes: usize,
     free_bytes: Arc<Semaphore>,
-    holders: Arc<Mutex<Vec<Arc<Connection>>>>,
+    holders: Arc<Mutex<Vec<Holder>>>,
+    move_allocations: Arc<Mutex<HashMap<MovesKey, Weak<Allocation>>>>,
     /// The connection on whose behalf this value holds bytes.
     pub(super) connection: Option<Arc<Connection>>,
 }
 
-/// Dropping it frees the bytes.
+/// Dropping it frees the bytes, unless another download shares them.
 pub(crate) struct HeldBytes {
     memory: DownloadMemory,
-    permit: Option<OwnedSemaphorePermit>,
+    allocation: Arc<Allocation>,
 }
 
 impl DownloadMemory {
@@ -36,6 +57,7 @@ impl DownloadMemory {
             limit_bytes,
             free_bytes: Arc::new(Semaphore::new(limit_bytes)),
             holders: Arc::default(),
+            move_allocations: Arc::default(),
             connection: None,
         }
     }
@@ -46,33 +68,83 @@ impl DownloadMemory {
         if byte_count < MIN_HELD_BYTES {
             return None;
         }
-        let permit_count = byte_count.min(self.limit_bytes) as u32;
-        // The semaphore also assigns bytes to a waiter.
-        self.holders.lock().extend(self.connection.clone());
-        let mut held_bytes = HeldBytes {
-            memory: self,
-            permit: None,
+        Some(
+            self.hold_allocation(Arc::default(), byte_count, STALL_TIMEOUT)
+                .await,
+        )
+    }
+
+    /// Like [`Self::hold_bytes`], but all callers with the same `key` share the bytes and the cache.
+    pub async fn hold_moves(
+        self,
+        key: MovesKey,
+        byte_count: usize,
+    ) -> (MoveCache, Option<HeldBytes>) {
+        if byte_count < MIN_HELD_BYTES {
+            return (MoveCache::default(), None);
+        }
+        let allocation = {
+            let mut allocations = self.move_allocations.lock();
+            allocations.retain(|_, allocation| allocation.strong_count() > 0);
+            let allocation = allocations
+                .get(&key)
+                .and_then(Weak::upgrade)
+                .unwrap_or_default();
+            allocations.insert(key, Arc::downgrade(&allocation));
+            allocation
         };
-        let memory = &held_bytes.memory;
+        let held_bytes = self
+            .hold_allocation(allocation, byte_count, MOVES_STALL_TIMEOUT)
+            .await;
+        (held_bytes.allocation.moves.clone(), Some(held_bytes))
+    }
+
+    async fn hold_allocation(
+        self,
+        allocation: Arc<Allocation>,
+        byte_count: usize,
+        stall_timeout: Duration,
+    ) -> HeldBytes {
+        // The semaphore also assigns bytes to a waiter.
+        let holder = self.connection.clone().map(|it| (it, stall_timeout));
+        self.holders.lock().extend(holder);
+        let held_bytes = HeldBytes {
+            memory: self,
+            allocation,
+        };
+        let acquire_permit = || held_bytes.memory.acquire_permit(byte_count);
+        held_bytes
+            .allocation
+            .permit
+            .get_or_init(acquire_permit)
+            .await;
+        held_bytes
+    }
+
+    async fn acquire_permit(&self, byte_count: usize) -> OwnedSemaphorePermit {
+        let permit_count = byte_count.min(self.limit_bytes) as u32;
         let evict_holders = async {
             loop {
-                (memory.holders.lock().iter()).for_each(|holder| holder.evict_if_stalled());
+                for (connection, stall_timeout) in self.holders.lock().iter() {
+                    connection.evict_if_stalled(*stall_timeout);
+                }
                 sleep(EVICTION_INTERVAL).await;
             }
         };
-        held_bytes.permit = tokio::select! {
+        tokio::select! {
             biased;
-            permit = Arc::clone(&memory.free_bytes).acquire_many_owned(permit_count) => permit.ok(),
+            permit = Arc::clone(&self.free_bytes).acquire_many_owned(permit_count) => {
+                permit.expect("free_bytes is never closed")
+            }
             permit = evict_holders => permit,
-        };
-        Some(held_bytes)
+        }
     }
 }
 
 impl Drop for HeldBytes {
     fn drop(&mut self) {
         let (mut holders, connection) = (self.memory.holders.lock(), &self.memory.connection);
-        let is_own = |holder| {
+        let is_own = |(holder, _): &Holder| {
             connection
                 .as_ref()
                 .is_some_and(|it| Arc::ptr_eq(it, holder))
@@ -80,5 +152,60 @@ impl Drop for HeldBytes {
         if let Some(index) = holders.iter().position(is_own) {
             holders.swap_remove(index);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::time::timeout;
+
+    use super::super::table::ConnectionTable;
+    use super::*;
+
+    const LIMIT_BYTES: usize = 1 << 20;
+
+    #[tokio::test(start_paused = true)]
+    async fn moves_count_once_until_their_last_download_ends() {
+        let memory = DownloadMemory::new(LIMIT_BYTES);
+        let try_hold = |key| memory.clone().hold_moves(key, LIMIT_BYTES).now_or_never();
+        let downloads = [(); 2].map(|()| try_hold((0, 1)).expect("the key is shared"));
+        for download in downloads {
+            assert!(try_hold((0, 2)).is_none() && try_hold((1, 1)).is_none());
+            drop(download);
+        }
+        assert!(try_hold((0, 2)).is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn holder_of_moves_is_evicted_only_after_a_long_stall() {
+        let registration = ConnectionTable::new(1).register_connection().await.unwrap();
+        let (connection, memory) = (&registration.connection, DownloadMemory::new(LIMIT_BYTES));
+        let mut bound_memory = memory.clone();
+        bound_memory.connection = Some(Arc::clone(connection));
+        let _download = bound_memory.hold_moves((0, 1), LIMIT_BYTES).await;
+        connection.block_writes();
+        for expected in [false, true] {
+            let waiter = memory.clone().hold_moves((0, 2), LIMIT_BYTES);
+            assert!(timeout(Duration::from_secs(20), waiter).await.is_err());
+            assert_eq!(
+                connection.wait_for_eviction().now_or_never().is_some(),
+                expected
+            );
+        }
+    }
+
+    /// Known issue: see journal/bug-large-downloads-block-each-other.md.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "epoch 2 waits for the reader of epoch 1")]
+    async fn slow_download_does_not_delay_that_of_another_large_epoch() {
+        let memory = DownloadMemory::new(LIMIT_BYTES);
+        let _download = memory.clone().hold_moves((0, 1), LIMIT_BYTES).await;
+        let result = timeout(
+            Duration::from_secs(600),
+            memory.hold_moves((0, 2), LIMIT_BYTES),
+        )
+        .await;
+        assert!(result.is_ok(), "epoch 2 waits for the reader of epoch 1");
     }
 }

@@ -11,12 +11,15 @@ mod tests;
 
 use std::convert::Infallible;
 use std::io;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
 use axum::http::{Version, header};
-use futures::TryFutureExt;
+use axum::response::IntoResponse;
+use futures::{FutureExt, TryFutureExt};
+use gyre_model::api::ErrorCode;
 use gyre_transport::{Credentials, DescriptorShares};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, Incoming};
@@ -38,6 +41,7 @@ pub(crate) use self::reply_budget::BYTES_PER_ROW;
 pub use self::reply_budget::ReplyBudget;
 pub(crate) use self::reservation::Reservation;
 use self::table::{Connection, ConnectionTable, MonitoredBody, MonitoredWriter};
+use crate::ApiError;
 
 const MAX_CONNECTIONS: usize = 6144;
 
@@ -216,7 +220,9 @@ impl HttpServer {
             let active_request = connection.begin_request();
             let request = request.map(|body| MonitoredBody::new(body, Arc::clone(&connection)));
             let is_chunking_supported = request.version() >= Version::HTTP_11;
-            self.router.call(request).map_ok(move |response| {
+            let response = catch_handler_panic(self.router.call(request));
+            let response = response.unwrap_or_else(|error| Ok(error.into_response()));
+            response.map_ok(move |response| {
                 if !is_chunking_supported
                     && !response.headers().contains_key(header::CONTENT_LENGTH)
                     && !response.body().is_end_stream()
@@ -240,4 +246,14 @@ impl HttpServer {
             .serve_connection(TokioIo::new(stream), service)
             .await
     }
+}
+
+/// Returns a 500 error if `handler` panics, as the job's code may when it converts a key or a row.
+pub(crate) async fn catch_handler_panic<T>(
+    handler: impl Future<Output = T>,
+) -> Result<T, ApiError> {
+    (AssertUnwindSafe(handler).catch_unwind().await).map_err(|_| {
+        let message = "the handler of this request panicked; see the node's log";
+        ApiError::new(ErrorCode::Internal, message)
+    })
 }

@@ -18,7 +18,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 /// The time without an accepted byte after which a client has stopped reading.
-const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a connection is doing.
 struct Activity {
@@ -32,8 +32,8 @@ struct Activity {
 }
 
 impl Activity {
-    fn is_stalled(&self, now: Instant) -> bool {
-        self.is_write_blocked && now - self.progress_time >= STALL_TIMEOUT
+    fn is_stalled(&self, now: Instant, stall_timeout: Duration) -> bool {
+        self.is_write_blocked && now - self.progress_time >= stall_timeout
     }
 }
 
@@ -67,11 +67,20 @@ impl Connection {
         self.activity.lock().has_unfinished_unframed_reply
     }
 
-    /// Closes the connection if its client has stopped reading.
-    pub fn evict_if_stalled(&self) {
-        if self.activity.lock().is_stalled(Instant::now()) {
+    /// Closes the connection if its client has not read for `stall_timeout`.
+    pub fn evict_if_stalled(&self, stall_timeout: Duration) {
+        if self
+            .activity
+            .lock()
+            .is_stalled(Instant::now(), stall_timeout)
+        {
             self.eviction.notify_one();
         }
+    }
+
+    #[cfg(test)]
+    pub fn block_writes(&self) {
+        self.activity.lock().is_write_blocked = true;
     }
 
     /// Waits until the connection must be closed.
@@ -282,7 +291,7 @@ impl ConnectionTable {
             .filter_map(|connection| {
                 let activity = connection.activity.lock();
                 activity
-                    .is_stalled(now)
+                    .is_stalled(now, STALL_TIMEOUT)
                     .then_some((activity.unsent_bytes, connection))
             })
             .collect();

@@ -80,3 +80,15 @@ async fn connection_that_waits_for_a_body_is_evicted_for_a_new_one() {
     let _stalled_stream = send_request(address, header, "100 Continue").await;
     send_request(address, &format!("{header}x"), "200 OK").await;
 }
+
+#[tokio::test]
+async fn handler_that_panics_replies_with_500() {
+    let router = Router::new().route("/", get(async || -> () { panic!("the key is invalid") }));
+    let address = start_server(router, 1).await;
+    send_request(
+        address,
+        "GET / HTTP/1.1\r\n\r\n",
+        "500 Internal Server Error",
+    )
+    .await;
+}

@@ -25,7 +25,7 @@ use utoipa_axum::routes;
 
 use super::Server;
 use crate::change_feed::{ChangeFeed, SelectionParameters};
-use crate::connection::BYTES_PER_ROW;
+use crate::connection::{BYTES_PER_ROW, catch_handler_panic};
 use crate::extract::Query;
 use crate::job::estimate_render_bytes;
 use crate::{ApiError, EpochTracker, JobApi, ReplyBudget, SubscriptionEncoder};
@@ -127,7 +127,8 @@ async fn subscribe(
     };
     let events = stream::unfold(Some(subscriber), |subscriber| async {
         let mut subscriber = subscriber?;
-        Some(match subscriber.wait_for_event().await {
+        let event = catch_handler_panic(subscriber.wait_for_event()).await;
+        Some(match event.and_then(|event| event) {
             Ok(event) => (Ok::<_, Infallible>(event), Some(subscriber)),
             Err(error) => (Ok(create_error_event(error)), None),
         })

@@ -66,6 +66,11 @@ pub(super) struct ChangePage {
 }
 
 impl ChangePage {
+    /// Frees the moves, and excludes them from the following pages.
+    pub fn clear_moves(&mut self) {
+        (self.moves, self.next.moves) = (Vec::new(), None);
+    }
+
     /// Returns the rows of the ranks and the topics, and the cursor of the next page.
     pub fn into_rows(self) -> (Vec<Change>, Cursor) {
         let describe_rank = |(account, previous_rank_units, rank_units)| Change::Rank {

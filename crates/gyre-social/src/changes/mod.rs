@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
+use futures::lock::Mutex;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use gyre_dataflow::{Epoch, QueryError, QueryTransport};
 use gyre_model::AccountId;
@@ -19,7 +20,7 @@ use self::handler::{ChangePage, Cursor, Request};
 pub use self::initial::stream_initial_changes;
 use self::renames::Renames;
 use crate::accounts::Chunk;
-use crate::communities::{MAX_SEARCHED_TRANSITION_COUNT, Transition};
+use crate::communities::{AccountMove, MAX_SEARCHED_TRANSITION_COUNT, Transition};
 use crate::job::{Part, PartTransport};
 use crate::remote::{query_keys, query_worker};
 
@@ -32,21 +33,53 @@ const MOVES_PER_CHUNK: usize = 4096;
 /// The memory that a move, and a previous community with its transitions, are assumed to take.
 const BYTES_PER_MOVE: usize = 128;
 
+/// The moves of one epoch, which the first stream that needs them reads. Clones share them, and
+/// must be used for the same epoch of the same workers, with a selection that includes communities.
+#[derive(Clone, Default)]
+pub struct MoveCache(Arc<Mutex<Option<Arc<EpochMoves>>>>);
+
+struct EpochMoves {
+    moves: Vec<AccountMove>,
+    renames: Renames,
+    rename_rows: Vec<Change>,
+    searched_transitions: Arc<[Transition]>,
+}
+
+impl EpochMoves {
+    /// Iterates over chunks of the renames, and then of the rows of the moves.
+    fn iterate_rows(self: Arc<Self>) -> impl Iterator<Item = Vec<Change>> {
+        let rename_chunk_count = self.rename_rows.len().div_ceil(MOVES_PER_CHUNK);
+        (0usize..).map_while(move |index| match index.checked_sub(rename_chunk_count) {
+            None => Some(
+                self.rename_rows
+                    .chunks(MOVES_PER_CHUNK)
+                    .nth(index)?
+                    .to_vec(),
+            ),
+            Some(index) => {
+                let moves = self.moves.chunks(MOVES_PER_CHUNK).nth(index)?;
+                Some(self.renames.describe_moves(moves))
+            }
+        })
+    }
+}
+
 /// Streams the rows that turn the `selection` of the epoch before `epoch` into that of `epoch`, apart
 /// from [`Change::Rescale`]. A chunk may be empty.
 ///
 /// A typical epoch takes one request per worker, and a second if a community splits. The accounts that change their community
 /// individually are held in memory, because they determine the renames, which come first.
-/// Before they are read, `reserve_bytes` is awaited with their size, and its result is dropped with them.
-pub fn stream_changes<'a, T: QueryTransport, Reserve, Reservation>(
+/// Before they are read, `reserve_bytes` is awaited with their size. It returns their
+/// cache, and a guard that is dropped with them.
+pub fn stream_changes<'a, T: QueryTransport, Reserve, Reservation, Guard>(
     transport: &'a T,
     epoch: Epoch,
     selection: &ChangeSelection,
     reserve_bytes: Reserve,
-) -> impl Stream<Item = Result<Vec<Change>, QueryError>> + use<'a, T, Reserve, Reservation>
+) -> impl Stream<Item = Result<Vec<Change>, QueryError>> + use<'a, T, Reserve, Reservation, Guard>
 where
     Reserve: FnOnce(usize) -> Reservation,
-    Reservation: Future,
+    Reservation: Future<Output = (MoveCache, Guard)>,
 {
     let (feed, cursor) = (Feed { transport, epoch }, Cursor::new(selection));
     let streams = stream::once(feed.open_stream(cursor, reserve_bytes));
@@ -76,17 +109,47 @@ impl<'a, T: QueryTransport> Feed<'a, T> {
         }
     }
 
-    async fn open_stream<Reservation: Future>(
+    async fn open_stream<Reservation: Future<Output = (MoveCache, Guard)>, Guard>(
         self,
         cursor: Cursor,
         reserve_bytes: impl FnOnce(usize) -> Reservation,
     ) -> Result<impl Stream<Item = Result<Vec<Change>, QueryError>>, QueryError> {
         let workers = 0..self.transport.partitioner().worker_count();
-        let pages = try_join_all(workers.clone().map(|it| self.read_page(it, cursor))).await?;
+        let mut pages = try_join_all(workers.clone().map(|it| self.read_page(it, cursor))).await?;
         let move_count: usize = pages.iter().map(|page| page.max_move_count).sum();
         let reservation = reserve_bytes(move_count * BYTES_PER_MOVE).await;
-        let pages = (workers.clone().zip(pages)).map(|(it, page)| self.read_all_moves(it, page));
-        let mut pages = try_join_all(pages).await?;
+        let moves = {
+            let mut cached_moves = reservation.0.0.lock().await;
+            match cached_moves.clone() {
+                Some(moves) => moves,
+                None => {
+                    let moves = self.read_epoch_moves(&mut pages).await?;
+                    Arc::clone(cached_moves.insert(Arc::new(moves)))
+                }
+            }
+        };
+        pages.iter_mut().for_each(ChangePage::clear_moves);
+
+        let transitions = Arc::clone(&moves.searched_transitions);
+        let searches = stream::iter(workers).flat_map_unordered(PAGE_CONCURRENCY, move |worker| {
+            Box::pin(self.search_accounts(worker, Arc::clone(&transitions)))
+        });
+        let other_rows = stream::iter(pages.into_iter().enumerate())
+            .flat_map_unordered(PAGE_CONCURRENCY, move |(worker, page)| {
+                Box::pin(self.continue_pages(worker, page))
+            });
+        let rows = stream::iter(moves.iterate_rows().map(Ok));
+        let searches = searches.inspect(move |_| _ = &reservation);
+        // Unlike `chain`, `flatten` drops each stream, and its memory, as soon as it has ended.
+        let rows = stream::iter([rows.chain(searches)]).flatten();
+        Ok(rows.chain(other_rows))
+    }
+
+    /// Reads all moves, starting with those of each worker's first page in `pages`.
+    async fn read_epoch_moves(self, pages: &mut Vec<ChangePage>) -> Result<EpochMoves, QueryError> {
+        let reads = (std::mem::take(pages).into_iter().enumerate())
+            .map(|(worker, page)| self.read_all_moves(worker, page));
+        *pages = try_join_all(reads).await?;
         let moves: Vec<_> = (pages.iter_mut())
             .flat_map(|page| std::mem::take(&mut page.moves))
             .collect();
@@ -95,23 +158,12 @@ impl<'a, T: QueryTransport> Feed<'a, T> {
         let sizes =
             (self.get_previous_sizes(&counts.list_communities(), known_sizes.collect())).await?;
         let renames = Renames::new(counts, &sizes);
-
-        let rename_rows = renames.list_rows();
-        let transitions: Arc<[_]> = renames.searched_transitions().iter().copied().collect();
-        let searches = stream::iter(workers).flat_map_unordered(PAGE_CONCURRENCY, move |worker| {
-            Box::pin(self.search_accounts(worker, Arc::clone(&transitions)))
-        });
-        let move_rows = (stream::iter(moves).chunks(MOVES_PER_CHUNK))
-            .map(move |moves| Ok(renames.describe_moves(&moves)));
-        let other_rows = stream::iter(pages.into_iter().enumerate())
-            .flat_map_unordered(PAGE_CONCURRENCY, move |(worker, page)| {
-                Box::pin(self.continue_pages(worker, page))
-            });
-        let rows = stream::iter([Ok(rename_rows)]).chain(move_rows);
-        let searches = searches.inspect(move |_| _ = &reservation);
-        // Unlike `chain`, `flatten` drops each stream, and its memory, as soon as it has ended.
-        let rows = stream::iter([rows.chain(searches)]).flatten();
-        Ok(rows.chain(other_rows))
+        Ok(EpochMoves {
+            moves,
+            rename_rows: renames.list_rows(),
+            searched_transitions: renames.searched_transitions().iter().copied().collect(),
+            renames,
+        })
     }
 
     async fn read_page(self, worker: usize, cursor: Cursor) -> Result<ChangePage, QueryError> {

@@ -8,10 +8,14 @@ use gyre_dataflow::{Epoch, HISTORY_EPOCHS, Partitioner, QueryError, QueryTranspo
 use gyre_model::api::{Change, ChangeSelection};
 use gyre_model::{Event, JobSettings};
 use gyre_reference::Reference;
-use gyre_social::{stream_changes, stream_initial_changes};
+use gyre_social::{MoveCache, stream_changes, stream_initial_changes};
 use rand::prelude::*;
 
 use crate::fixture::{Fixture, add_seed, follow, post, unfollow};
+
+fn create_cache(_byte_count: usize) -> std::future::Ready<(MoveCache, ())> {
+    std::future::ready(Default::default())
+}
 
 impl Fixture {
     /// Compares the changes of `epoch` with the reference, and returns them.
@@ -29,9 +33,14 @@ impl Fixture {
             (block_on(rows.try_concat()).unwrap(), expected)
         } else {
             let previous = &self.expected_results[&(epoch - 1)];
-            let rows = stream_changes(&self.cluster, epoch, &selection, std::future::ready);
-            let expected = results.list_changes(previous, min_rank_change);
-            (block_on(rows.try_concat()).unwrap(), expected)
+            let cache = MoveCache::default();
+            let [rows, cached_rows] = [(); 2].map(|()| {
+                let get_cache = |_| std::future::ready((cache.clone(), ()));
+                let rows = stream_changes(&self.cluster, epoch, &selection, get_cache);
+                block_on(rows.try_concat()).unwrap()
+            });
+            assert!(rows == cached_rows, "the cache alters epoch {epoch}");
+            (rows, results.list_changes(previous, min_rank_change))
         };
         expected.retain(|row| !matches!(row, Change::Rescale { .. }));
         assert!(rows.is_sorted_by_key(|row| !matches!(row, Change::Rename { .. })));
@@ -125,13 +134,8 @@ fn epoch_takes_one_request_per_worker_and_a_second_for_splits() {
         fixture.assert_changes(epoch, 1);
         let transport = CountingTransport(&fixture.cluster, Cell::new(0));
         block_on(
-            stream_changes(
-                &transport,
-                epoch,
-                &ChangeSelection::default(),
-                std::future::ready,
-            )
-            .try_concat(),
+            stream_changes(&transport, epoch, &ChangeSelection::default(), create_cache)
+                .try_concat(),
         )
         .unwrap();
         assert_eq!(transport.1.get(), expected, "epoch {epoch}");

@@ -8,7 +8,7 @@ use gyre_dataflow::testing::TestCluster;
 use gyre_dataflow::{Epoch, Partitioner, QueryError, QueryTransport};
 use gyre_model::api::ChangeSelection;
 use gyre_model::{Event, JobSettings, mix};
-use gyre_social::{Reader, stream_changes};
+use gyre_social::{MoveCache, Reader, stream_changes};
 
 use crate::fixture::{Fixture, add_seed, follow, unfollow};
 
@@ -72,7 +72,7 @@ fn changes_of_many_splits_send_each_transition_once_and_reserve_their_memory() {
     let mut reserved_bytes = 0;
     let reserve_bytes = |byte_count| {
         reserved_bytes = byte_count as u64;
-        std::future::ready(())
+        std::future::ready((MoveCache::default(), ()))
     };
     let changes = stream_changes(&transport, 1, &ChangeSelection::default(), reserve_bytes);
     block_on(changes.try_concat()).unwrap();

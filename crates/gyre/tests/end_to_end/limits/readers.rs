@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use serde_json::json;
 
 use super::read_peak_memory_bytes;
-use crate::support::{Cluster, MANUAL_SEAL_JOB, read_status, start_get, wait_for};
+use crate::support::{Cluster, MANUAL_SEAL_JOB, open_connection, read_status, start_get, wait_for};
 
 fn start_node() -> Cluster {
     _ = rlimit::increase_nofile_limit(u64::MAX);
@@ -53,19 +53,25 @@ fn subscribers_whose_event_is_unexpectedly_large_take_bounded_memory() {
 }
 
 #[test]
-fn paused_downloads_of_large_changes_make_room_for_one_that_reads() {
+fn paused_downloads_of_large_changes_survive_one_that_reads() {
     const ACCOUNT_COUNT: usize = 200_000;
     let cluster = start_node();
     let api = cluster.get_api(0);
     let follow = |source| json!({"type": "follow", "source": source, "target": 0});
     api.wait_for_summary(api.send_epoch((1..ACCOUNT_COUNT).map(follow)));
-    let clients = open_paused_readers(&cluster, "/v1/epochs/1/changes", 2);
-    wait_for_reset(&clients);
-    let reply = api.get("/v1/epochs/1/changes");
-    assert_eq!(
-        reply.text.matches(r#""type":"added""#).count(),
-        ACCOUNT_COUNT
-    );
+    let (address, path) = (cluster.ports.get_address(0), "/v1/epochs/1/changes");
+    // The reply to HTTP/1.0 has no chunk headers, and ends with the connection.
+    let request = format!("GET {path} HTTP/1.0\r\n\r\n");
+    let clients = [(); 2].map(|()| open_connection(&address, request.as_bytes()));
+    for client in &clients {
+        assert_eq!(read_status(client), Some(200));
+    }
+    let count_accounts = |text: &str| text.matches(r#""type":"added""#).count();
+    assert_eq!(count_accounts(&api.get(path).text), ACCOUNT_COUNT);
+    for client in clients {
+        let text = std::io::read_to_string(client).expect("the download is not reset");
+        assert_eq!(count_accounts(&text), ACCOUNT_COUNT);
+    }
 }
 
 #[test]
