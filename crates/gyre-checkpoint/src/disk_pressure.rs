@@ -8,21 +8,28 @@ use gyre_service::{Instant, ServiceContext};
 /// How long writes must keep failing. The first failure makes the workers free space.
 const MIN_FAILURE_TIME: Duration = Duration::from_secs(2);
 
+/// A retry has succeeded once no write has waited for this long. A download fails again only when
+/// its source has responded.
+const MIN_SUCCESS_TIME: Duration = Duration::from_secs(1);
+
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum DiskPressure {
     #[default]
     Normal,
-    /// Writes have failed since this time.
-    Failing(Instant),
+    /// Writes have failed from `since` on. None has waited for space from `retried_at` on.
+    Failing {
+        since: Instant,
+        retried_at: Option<Instant>,
+    },
     /// Lasts until `min_free_disk_bytes` are free, because no write fails on a node without work.
-    Full,
+    Full { retried_at: Option<Instant> },
 }
 
 impl DiskPressure {
     pub fn is_full(self) -> bool {
-        self == Self::Full
+        matches!(self, Self::Full { .. })
     }
 
     /// Takes whether a write `is_waiting` for space, and returns when to call again.
@@ -32,19 +39,78 @@ impl DiskPressure {
         is_waiting: bool,
         context: &ServiceContext,
     ) -> io::Result<Option<Instant>> {
+        if let Self::Failing {
+            retried_at: Some(retried_at),
+            ..
+        } = *self
+            && now - retried_at >= MIN_SUCCESS_TIME
+        {
+            *self = Self::Normal;
+        }
         *self = match (*self, is_waiting) {
-            (Self::Full, false) => {
+            (Self::Full { retried_at }, false)
+                if retried_at.is_none_or(|it| now - it < MIN_SUCCESS_TIME) =>
+            {
+                Self::Full {
+                    retried_at: retried_at.or(Some(now)),
+                }
+            }
+            (Self::Full { .. }, false) => {
                 let available_bytes = context.file_system.get_disk_space()?.available_bytes;
                 match available_bytes < context.settings.min_free_disk_bytes {
-                    true => Self::Full,
+                    true => *self,
                     false => Self::Normal,
                 }
             }
-            (_, false) => Self::Normal,
-            (Self::Normal, true) => Self::Failing(now),
-            (Self::Failing(since), true) if now - since < MIN_FAILURE_TIME => *self,
-            (_, true) => Self::Full,
+            (Self::Normal, false) => Self::Normal,
+            (Self::Failing { since, retried_at }, false) => Self::Failing {
+                since,
+                retried_at: retried_at.or(Some(now)),
+            },
+            (Self::Normal, true) => Self::Failing {
+                since: now,
+                retried_at: None,
+            },
+            (Self::Failing { since, .. }, true) if now - since < MIN_FAILURE_TIME => {
+                Self::Failing {
+                    since,
+                    retried_at: None,
+                }
+            }
+            (_, true) => Self::Full { retried_at: None },
         };
         Ok(self.is_full().then_some(now + POLL_INTERVAL))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use gyre_service::NodeId;
+    use gyre_service::testing::{build_cluster, create_context};
+    use gyre_storage::SimulatedFileSystem;
+
+    use super::*;
+
+    #[test]
+    fn disk_is_full_if_retries_keep_failing_although_each_is_briefly_in_flight() {
+        let (cluster, disk) = (
+            Arc::new(build_cluster(1, 0, 1)),
+            SimulatedFileSystem::new(0),
+        );
+        let context = create_context(NodeId(0), &cluster, &Arc::default(), &disk);
+        // Each failure pauses writing for one second.
+        for (period_millis, expected) in [(1100, true), (1500, true), (3000, false)] {
+            let mut pressure = DiskPressure::default();
+            for millis in (0..10_000).step_by(100) {
+                let now = Instant::ZERO + Duration::from_millis(millis);
+                let is_waiting = millis % period_millis < 1000;
+                pressure.update_state(now, is_waiting, &context).unwrap();
+                if millis >= 3000 {
+                    assert_eq!(pressure.is_full(), expected, "{period_millis}, {millis}");
+                }
+            }
+        }
     }
 }

@@ -226,7 +226,8 @@ impl Reporter {
     pub fn record_log(&mut self, report: LogReport) {
         self.has_significant_change |= report.led_partitions != self.log.led_partitions
             || report.leaderless_replicas != self.log.leaderless_replicas
-            || report.disk_speed != self.log.disk_speed
+            || std::mem::discriminant(&report.disk_speed)
+                != std::mem::discriminant(&self.log.disk_speed)
             || report.pending_event_count / PENDING_EVENT_STEP
                 != self.log.pending_event_count / PENDING_EVENT_STEP;
         self.log = report;
@@ -272,7 +273,7 @@ impl Reporter {
         let log = match self.watchdog.disk_fault {
             Some(DiskFault::LogStuck) => LogReport {
                 disk: self.log.disk,
-                disk_speed: DiskSpeed::Slow,
+                disk_speed: DiskSpeed::Slow(Duration::MAX),
                 ..LogReport::default()
             },
             _ => self.log.clone(),

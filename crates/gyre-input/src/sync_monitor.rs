@@ -79,10 +79,20 @@ impl SyncMonitor {
         if now >= self.fast_from {
             DiskSpeed::Fast
         } else if self.streak_time >= MIN_STREAK_TIME {
-            DiskSpeed::Slow
+            DiskSpeed::Slow(self.compute_median_slow_sync_time())
         } else {
             DiskSpeed::Degraded
         }
+    }
+
+    /// Omits the syncs from before the slowdown, so that disks that slow down together report
+    /// similar times from the start.
+    fn compute_median_slow_sync_time(&self) -> Duration {
+        let mut durations = Vec::from_iter(self.recent_durations.iter().copied());
+        durations.retain(|&duration| duration >= MIN_SLOW_SYNC_TIME);
+        durations.sort_unstable();
+        let median = durations.get(durations.len().saturating_sub(1) / 2);
+        median.copied().unwrap_or(MIN_SLOW_SYNC_TIME)
     }
 }
 
@@ -117,14 +127,16 @@ mod tests {
 
     #[test]
     fn only_a_streak_of_slow_syncs_makes_a_disk_slow() {
+        let build_slow_speed = |millis| DiskSpeed::Slow(Duration::from_millis(millis));
         for (sync_millis, idle_millis, expected) in [
             (&[5, 40, 5][..], 0, DiskSpeed::Fast),
             (&[5000], 0, DiskSpeed::Degraded),
             (&[60; 20], 0, DiskSpeed::Degraded),
             (&[400, 5, 400], 0, DiskSpeed::Degraded),
-            (&[400, 400], 0, DiskSpeed::Slow),
-            (&[100; 8], 0, DiskSpeed::Slow),
-            (&[200, 200, 50, 200, 200], 0, DiskSpeed::Slow),
+            (&[400, 400], 0, build_slow_speed(400)),
+            (&[5, 5, 5, 400, 5000], 0, build_slow_speed(400)),
+            (&[100; 8], 0, build_slow_speed(100)),
+            (&[200, 200, 50, 200, 200], 0, build_slow_speed(200)),
             (&[400, 400], 2000, DiskSpeed::Fast),
         ] {
             let (mut monitor, mut now) = (SyncMonitor::default(), Instant::ZERO);

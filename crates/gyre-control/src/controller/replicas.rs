@@ -189,6 +189,13 @@ fn replace_misplaced_replica(
     Some(next_replicas)
 }
 
+/// Returns whether a partition with `replicas` has the disk space to accept input, but would not
+/// with a replica on `node`.
+fn would_stop_input(draft: &Draft, node: NodeId, replicas: &[NodeId]) -> bool {
+    let is_short = |node| draft.view.is_live(node) && draft.is_short_of_disk_space(node);
+    is_short(node) && !replicas.iter().any(|&replica| is_short(replica))
+}
+
 fn place_partition(
     draft: &mut Draft,
     liveness: &LivenessPlanner,
@@ -201,7 +208,12 @@ fn place_partition(
     let choose_replica = |excluded: &[NodeId]| {
         let neighbor_nodes = draft.list_neighbor_nodes(reader);
         let replica_limit = (REPLICA_COUNT + 1) * draft.layout.nominal_worker_count;
-        draft.choose_live_node(excluded, |node| {
+        let nodes = draft.view.nodes.keys().copied();
+        let ineligible_nodes =
+            Vec::from_iter(nodes.filter(|&node| {
+                excluded.contains(&node) || would_stop_input(draft, node, replicas)
+            }));
+        draft.choose_live_node(&ineligible_nodes, |node| {
             let replica_count = draft.get_load(node).replica_count;
             let is_convenient = neighbor_nodes.contains(&node) && replica_count < replica_limit;
             (
@@ -243,6 +255,7 @@ fn colocate_with_worker(
     if draft.layout.has_dedicated_roles
         || replicas.contains(&worker.primary)
         || !draft.view.is_up(worker.primary)
+        || would_stop_input(draft, worker.primary, replicas)
         || !draft.is_caught_up(worker.primary, reader)
         || !is_settled(replicas, report)
         || !replicas.iter().all(|&node| draft.view.is_live(node))

@@ -10,8 +10,11 @@ use gyre_service::{Instant, NodeId};
 
 use super::draft::Draft;
 
-/// A node is avoided until its disk has been fast for this long.
+/// A node is avoided until its disk has been fast, or no slower than most, for this long.
 const RECOVERY_TIME: Duration = Duration::from_secs(60);
+
+/// Two slow disks are equally slow unless their median sync times differ by more than this factor.
+const MAX_SIMILAR_SYNC_TIME_RATIO: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct SlowDiskTracker {
@@ -22,7 +25,9 @@ impl SlowDiskTracker {
     pub fn update_nodes(&mut self, draft: &Draft) {
         let now = draft.state.now;
         self.last_slow_times.retain(|&node, last_slow_at| {
-            if get_disk_speed(draft, node).is_some_and(|speed| speed != DiskSpeed::Fast) {
+            if get_disk_speed(draft, node).is_some_and(|speed| speed != DiskSpeed::Fast)
+                && (!shares_slow_disks(draft, node) || has_outlier_disk(draft, node))
+            {
                 *last_slow_at = now;
             }
             now - *last_slow_at < RECOVERY_TIME
@@ -48,24 +53,38 @@ impl SlowDiskTracker {
     }
 }
 
-/// Returns whether the disk of `node` is slow, while the other replicas of some partition are fast.
+/// Returns whether the disk of `node` is slow, while the other replicas of some partition are fast,
+/// or faster by more than [`MAX_SIMILAR_SYNC_TIME_RATIO`].
 pub(super) fn has_outlier_disk(draft: &Draft, node: NodeId) -> bool {
-    get_disk_speed(draft, node) == Some(DiskSpeed::Slow)
-        && draft.view.partitions.iter().any(|placement| {
-            let mut peers = placement.replicas.iter().filter(|&&peer| peer != node);
-            placement.replicas.contains(&node) && peers.all(|&peer| has_fast_disk(draft, peer))
-        })
+    let Some(DiskSpeed::Slow(sync_time)) = get_disk_speed(draft, node) else {
+        return false;
+    };
+    let is_faster = |peer| match get_disk_speed(draft, peer) {
+        Some(DiskSpeed::Slow(peer_time)) => {
+            draft.view.is_live(peer) && is_much_slower(sync_time, peer_time)
+        }
+        _ => has_fast_disk(draft, peer),
+    };
+    draft.view.partitions.iter().any(|placement| {
+        let mut peers = placement.replicas.iter().filter(|&&peer| peer != node);
+        placement.replicas.contains(&node) && peers.all(|&peer| is_faster(peer))
+    })
 }
 
-/// Returns whether `node` and most other nodes have slow disks.
+/// Returns whether `node` has a slow disk, and those of most nodes are about as slow or slower.
 pub(super) fn shares_slow_disks(draft: &Draft, node: NodeId) -> bool {
+    let Some(DiskSpeed::Slow(sync_time)) = get_disk_speed(draft, node) else {
+        return false;
+    };
     let reports = || draft.observations.list_reports(draft.state.now);
-    get_disk_speed(draft, node) == Some(DiskSpeed::Slow)
-        && reports()
-            .filter(|it| it.disk_speed == DiskSpeed::Slow)
-            .count()
-            * 2
-            > reports().count()
+    let similar_reports = reports().filter(|report| {
+        matches!(report.disk_speed, DiskSpeed::Slow(other) if !is_much_slower(sync_time, other))
+    });
+    similar_reports.count() * 2 > reports().count()
+}
+
+fn is_much_slower(sync_time: Duration, other_sync_time: Duration) -> bool {
+    sync_time > other_sync_time.saturating_mul(MAX_SIMILAR_SYNC_TIME_RATIO)
 }
 
 pub(super) fn has_fast_disk(draft: &Draft, node: NodeId) -> bool {

@@ -136,6 +136,25 @@ impl Controller {
                 issues.push(issue);
             }
         }
+        let needs_replacement = |node: &NodeId| {
+            let info = view.nodes.get(node);
+            !view.is_live(*node) || info.is_some_and(|it| it.state == NodeState::Draining)
+        };
+        for report in self.observations.list_reports(now) {
+            let node = report.node;
+            if report.disk.is_some_and(|disk| disk.usable_bytes == 0)
+                && !needs_replacement(&node)
+                && view.partitions.iter().any(|it| {
+                    !it.replicas.contains(&node)
+                        && (it.replicas.len() < REPLICA_COUNT
+                            || it.replicas.iter().any(needs_replacement))
+                })
+            {
+                issues.push(format!(
+                    "node {node} has too little free disk space for a log replica"
+                ));
+            }
+        }
         let get_incarnation = |node| self.get_live_incarnation(state, node);
         let mut check_group = |name: &dyn std::fmt::Display,
                                replicas: &[NodeId],

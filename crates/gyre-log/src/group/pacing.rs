@@ -94,6 +94,10 @@ impl PacedAppends {
         self.appends.push_back((append, extent));
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.appends.is_empty()
+    }
+
     pub fn into_appends(self) -> impl Iterator<Item = GroupMessage> {
         self.appends.into_iter().map(|(append, _)| append)
     }

@@ -20,7 +20,8 @@ pub(super) enum ReconfigurationStep {
 }
 
 /// Returns what `leader` should do next. `is_caught_up` tells whether a follower is responsive and
-/// holds the committed log.
+/// lags by at most an election timeout. `may_lead` tells whether a transfer to it may start, for
+/// which it must hold the committed log.
 ///
 /// A voter is removed only after its replacement has become one, so the number of copies of the
 /// log never drops below the desired number.
@@ -29,7 +30,7 @@ pub(super) fn choose_step(
     membership: &Membership,
     placement: &Placement,
     down_nodes: &[NodeId],
-    may_transfer: bool,
+    may_lead: impl Fn(NodeId) -> bool,
     is_caught_up: impl Fn(NodeId) -> bool,
 ) -> Option<ReconfigurationStep> {
     let is_desired = |node: &NodeId| placement.replicas.contains(node);
@@ -42,9 +43,12 @@ pub(super) fn choose_step(
     let must_hand_over = !is_desired(&leader) || down_nodes.contains(&leader);
     let fallbacks = placement.replicas.iter().filter(|_| must_hand_over);
     let mut successors = std::iter::once(&placement.preferred_leader).chain(fallbacks);
-    let successor = successors
-        .find(|node| voters.contains(node) && is_available(node) && !down_nodes.contains(node));
-    if let Some(&successor) = successor.filter(|&&node| node != leader && may_transfer) {
+    let successor = successors.find(|node| {
+        voters.contains(node)
+            && (**node == leader || may_lead(**node))
+            && !down_nodes.contains(node)
+    });
+    if let Some(&successor) = successor.filter(|&&node| node != leader) {
         return Some(ReconfigurationStep::TransferLeadership(successor));
     }
 
@@ -89,8 +93,14 @@ mod tests {
         };
         let (mut leader, mut trace) = (0, Vec::new());
         let is_caught_up = |node| !down_nodes.contains(&node);
-        while let Some(step) = choose_step(leader, &membership, &placement, &[], true, is_caught_up)
-        {
+        while let Some(step) = choose_step(
+            leader,
+            &membership,
+            &placement,
+            &[],
+            is_caught_up,
+            is_caught_up,
+        ) {
             match step {
                 ReconfigurationStep::TransferLeadership(node) => leader = node,
                 ReconfigurationStep::ChangeMembership(next) => membership = next,
@@ -136,7 +146,14 @@ mod tests {
             replicas: vec![0, 1, 2],
             preferred_leader: 1,
         };
-        let step = choose_step(0, &membership, &placement, &[0], true, |node| node == 2);
+        let step = choose_step(
+            0,
+            &membership,
+            &placement,
+            &[0],
+            |node| node == 2,
+            |node| node == 2,
+        );
         assert_eq!(step, Some(ReconfigurationStep::TransferLeadership(2)));
     }
 

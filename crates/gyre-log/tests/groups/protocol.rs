@@ -199,3 +199,28 @@ fn log_is_copied_to_a_learner_at_one_mebibyte_per_tick() {
     let tick_count = (network.now - started_at).div_duration_f64(TICK) as u32;
     assert!((20..40).contains(&tick_count), "tick_count is {tick_count}");
 }
+
+#[test]
+fn learner_is_promoted_and_healthy_if_its_constant_lag_is_below_the_election_timeout() {
+    for (lag_ticks, expected_voters) in [(5, [0, 1, 3]), (30, [0, 1, 2])] {
+        let mut network = Network::start(&[0, 1, 2]);
+        network.set_placement(&[0, 1, 3]);
+        let mut delayed_packets = std::collections::VecDeque::new();
+        for tick in 0..400 {
+            network.propose_command(8);
+            while (delayed_packets.front()).is_some_and(|&(due_tick, _)| due_tick <= tick) {
+                network.deliver_packet(delayed_packets.pop_front().unwrap().1);
+            }
+            let end_time = network.now + TICK;
+            while network.now < end_time {
+                network.run_step();
+                let packets = network.packets.extract_if(.., |packet| packet.from == 3);
+                delayed_packets.extend(packets.map(|packet| (tick + lag_ticks, packet)));
+            }
+            if tick >= 300 {
+                let healthy_voters = network.get_status(0).healthy_voters;
+                assert_eq!(Vec::from_iter(healthy_voters.into_keys()), expected_voters);
+            }
+        }
+    }
+}

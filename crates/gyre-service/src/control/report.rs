@@ -159,8 +159,8 @@ pub enum DiskSpeed {
     Fast,
     /// Some took long.
     Degraded,
-    /// The last several all took very long.
-    Slow,
+    /// The last several all took very long. Holds their median duration.
+    Slow(Duration),
 }
 
 /// What a node finds by monitoring its own threads and disk. Sent once per `failure_timeout`.

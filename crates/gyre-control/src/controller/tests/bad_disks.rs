@@ -8,6 +8,7 @@ use gyre_service::control::{
 use gyre_service::{NodeId, Settings};
 
 use super::model::Model;
+use super::slow_disks::SLOW_SPEED;
 
 fn get_state(model: &Model, node: NodeId) -> NodeState {
     model.view.nodes[&node].state
@@ -186,7 +187,7 @@ fn slow_disk_is_a_straggler_on_a_node_that_has_adopted_a_worker() {
     model.wait_fractions = vec![(waiter.unwrap(), 3, 0.9)];
     model.run_for_seconds(30);
     assert_eq!(list_slow_nodes(&model), []);
-    model.disk_speeds.insert(node, DiskSpeed::Slow);
+    model.disk_speeds.insert(node, SLOW_SPEED);
     model.run_for_seconds(5);
     assert_eq!(list_slow_nodes(&model), [node]);
 
@@ -254,7 +255,7 @@ fn rebuild_starts_again_without_a_host_whose_disk_hangs() {
 #[test]
 fn node_is_no_straggler_for_a_disk_that_is_as_slow_as_the_others() {
     let mut model = Model::start(4, 1, 4);
-    model.disk_speeds = (0..5).map(|id| (NodeId(id), DiskSpeed::Slow)).collect();
+    model.disk_speeds = (0..5).map(|id| (NodeId(id), SLOW_SPEED)).collect();
     model.wait_fractions = vec![(1, 0, 0.9)];
     model.run_for_seconds(30);
     assert_eq!(list_slow_nodes(&model), []);
@@ -263,8 +264,68 @@ fn node_is_no_straggler_for_a_disk_that_is_as_slow_as_the_others() {
 #[test]
 fn holder_may_lag_for_longer_if_all_disks_are_slow() {
     let mut model = Model::start(4, 1, 4);
-    model.disk_speeds = (0..5).map(|id| (NodeId(id), DiskSpeed::Slow)).collect();
+    model.disk_speeds = (0..5).map(|id| (NodeId(id), SLOW_SPEED)).collect();
     model.stalled_store = Some(NodeId(2));
     let elapsed = model.run_until(|model| list_slow_nodes(model) == [NodeId(2)]);
     assert!((80..85).contains(&elapsed.as_secs()), "took {elapsed:?}");
+}
+
+#[test]
+fn repair_waits_for_disk_space_unless_input_is_already_refused() {
+    for is_input_refused in [false, true] {
+        let (mut model, spare) = (Model::start(3, 1, 3), NodeId(3));
+        model.short_disk_nodes.insert(spare);
+        model.stopped_nodes.insert(NodeId(2));
+        model.run_for_seconds(60);
+        assert_eq!(model.view.hosted_partitions(spare).count(), 0);
+        assert!(model.view.metadata_replicas.contains(&spare));
+        let expected = "node 3 has too little free disk space for a log replica".to_owned();
+        assert!(model.get_status().redundancy_issues.contains(&expected));
+
+        match is_input_refused {
+            true => _ = model.short_disk_nodes.insert(NodeId(0)),
+            false => model.short_disk_nodes.clear(),
+        }
+        model.run_until(|model| model.view.hosted_partitions(NodeId(2)).count() == 0);
+        model.run_until(|model| model.get_status().redundancy == Redundancy::Full);
+    }
+}
+
+#[test]
+fn disk_that_is_much_slower_than_other_slow_disks_loses_its_leadership_and_its_worker() {
+    for (sync_millis, is_outlier) in [(250, false), (800, true)] {
+        let mut model = Model::start(5, 0, 5);
+        let node = model.view.workers[3].primary;
+        model.disk_speeds = (0..5).map(|id| (NodeId(id), SLOW_SPEED)).collect();
+        model.run_for_seconds(10);
+        assert_eq!(model.view.partitions[3].preferred_leader, node);
+        let speed = DiskSpeed::Slow(Duration::from_millis(sync_millis));
+        model.disk_speeds.insert(node, speed);
+        model.run_for_seconds(2);
+        let leader = model.view.partitions[3].preferred_leader;
+        assert_eq!(leader != node, is_outlier, "{sync_millis} ms");
+        model.wait_fractions = vec![(1, 3, 0.9)];
+        model.run_for_seconds(10);
+        let expected = Vec::from_iter(is_outlier.then_some(node));
+        assert_eq!(list_slow_nodes(&model), expected, "{sync_millis} ms");
+    }
+}
+
+#[test]
+#[should_panic(expected = "is up although its quota is still exceeded")]
+fn node_stays_slow_while_its_disk_quota_is_exceeded() {
+    let (mut model, node) = (Model::start(5, 0, 5), NodeId(4));
+    model.reports_full_disks = true;
+    model.full_disk_nodes.insert(node);
+    model.run_until(|model| get_state(model, node) == NodeState::Slow);
+    for _ in 0..60 {
+        // The file system shows free space, so a store detects the quota only while it writes.
+        model.reports_full_disks = model.view.workers.iter().any(|it| it.is_stored_on(node));
+        model.run_for_seconds(1);
+        let is_up = model.view.is_up(node);
+        assert!(
+            !is_up,
+            "node {node} is up although its quota is still exceeded"
+        );
+    }
 }

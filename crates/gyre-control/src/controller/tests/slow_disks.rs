@@ -4,20 +4,22 @@ use gyre_service::control::DiskSpeed;
 
 use super::model::Model;
 
+pub(super) const SLOW_SPEED: DiskSpeed = DiskSpeed::Slow(Duration::from_millis(100));
+
 #[test]
 fn leadership_leaves_a_slow_disk_until_it_has_recovered() {
     let mut model = Model::start(16, 1, 16);
     model.run_for_seconds(10);
     let partitions = model.view.partitions.clone();
     let node = partitions[7].preferred_leader;
-    model.disk_speeds.insert(node, DiskSpeed::Slow);
+    model.disk_speeds.insert(node, SLOW_SPEED);
     let elapsed = model.run_until(|model| model.view.partitions[7].preferred_leader != node);
     assert!(elapsed <= Duration::from_secs(1), "took {elapsed:?}");
 
     let moved_partitions = model.view.partitions.clone();
     model.elect_leader(model.view.metadata_replicas[1], true);
     for (speed, seconds) in [
-        (DiskSpeed::Slow, 5),
+        (SLOW_SPEED, 5),
         (DiskSpeed::Degraded, 90),
         (DiskSpeed::Fast, 55),
     ] {
@@ -34,11 +36,11 @@ fn leadership_leaves_a_slow_disk_until_it_has_recovered() {
 
 #[test]
 fn leadership_stays_unless_only_its_own_disk_is_slow() {
-    use DiskSpeed::{Degraded, Fast, Slow};
+    use DiskSpeed::{Degraded, Fast};
     for speeds in [
-        [Slow, Slow, Slow],
-        [Slow, Degraded, Degraded],
-        [Slow, Fast, Slow],
+        [SLOW_SPEED, SLOW_SPEED, SLOW_SPEED],
+        [SLOW_SPEED, Degraded, Degraded],
+        [SLOW_SPEED, Fast, SLOW_SPEED],
         [Degraded, Fast, Fast],
     ] {
         let mut model = Model::start(3, 0, 3);
@@ -56,7 +58,7 @@ fn leadership_leaves_each_disk_that_is_slow_in_turn() {
     model.run_for_seconds(20);
     for _ in 0..4 {
         let node = model.view.partitions[0].preferred_leader;
-        model.disk_speeds = [(node, DiskSpeed::Slow)].into();
+        model.disk_speeds = [(node, SLOW_SPEED)].into();
         model.run_for_seconds(2);
         assert_ne!(model.view.partitions[0].preferred_leader, node);
     }

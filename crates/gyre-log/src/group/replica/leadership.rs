@@ -1,6 +1,6 @@
 //! What a replica does while it leads: proposals, follower health and reconfiguration.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use raft::ProgressState;
@@ -33,8 +33,9 @@ pub(super) struct Leadership {
     /// The ticks since the election.
     tick_count: usize,
     followers: BTreeMap<NodeId, Follower>,
-    /// The commit index at the previous tick. A follower that holds it is caught up.
-    previous_commit_index: u64,
+    /// The commit indexes at the ticks of the last election timeout, newest first. A follower that
+    /// holds the first is caught up, and one that holds another counts as caught up at that tick.
+    previous_commit_indexes: VecDeque<u64>,
     /// The last index at the previous tick.
     previous_last_index: u64,
     /// Whether an entry has stayed uncommitted from one tick to the next, as of the latest one.
@@ -58,6 +59,12 @@ struct Follower {
     nonce: Option<u64>,
 }
 
+impl Follower {
+    fn is_responsive(&self, tick: usize) -> bool {
+        tick - self.last_response_tick <= HEARTBEAT_TICKS + 2
+    }
+}
+
 impl<S: StateMachine> Replica<S> {
     /// Creates or drops the [`Leadership`] after Raft may have changed its role.
     pub(super) fn update_leadership(&mut self) {
@@ -65,7 +72,7 @@ impl<S: StateMachine> Replica<S> {
         if self.leadership.as_ref().map(|leadership| leadership.term) != term {
             self.leadership = term.map(|term| Leadership {
                 term,
-                previous_commit_index: self.raw_node.raft.raft_log.last_index(),
+                previous_commit_indexes: [self.raw_node.raft.raft_log.last_index()].into(),
                 ..Default::default()
             });
         }
@@ -265,18 +272,20 @@ impl<S: StateMachine> Replica<S> {
             .followers
             .retain(|&node, _| self.membership.contains(node));
         for (&node, follower) in &mut leadership.followers {
-            let is_responsive = now - follower.last_response_tick <= HEARTBEAT_TICKS + 2;
             let matched_index = raft
                 .prs()
                 .get(to_raft_id(node))
                 .map(|progress| progress.matched);
-            if is_responsive && matched_index >= Some(leadership.previous_commit_index) {
-                follower.last_caught_up_tick = Some(now);
+            let lag_ticks = (leadership.previous_commit_indexes.iter())
+                .position(|&index| matched_index >= Some(index));
+            if let Some(lag_ticks) = lag_ticks.filter(|_| follower.is_responsive(now)) {
+                follower.last_caught_up_tick =
+                    follower.last_caught_up_tick.max(Some(now - lag_ticks));
             }
         }
-        leadership.previous_commit_index = leadership
-            .previous_commit_index
-            .max(raft.raft_log.committed);
+        let commit_indexes = &mut leadership.previous_commit_indexes;
+        commit_indexes.push_front(commit_indexes[0].max(raft.raft_log.committed));
+        commit_indexes.truncate(shared.election_ticks + 1);
         if leadership
             .transfer_started_tick
             .is_some_and(|tick| now - tick == TRANSFER_TIMEOUT_TICKS)
@@ -336,13 +345,21 @@ impl<S: StateMachine> Replica<S> {
         let may_transfer = leadership.transfer_started_tick.is_none_or(|tick| {
             leadership.tick_count - tick > TRANSFER_BACKOFF_TIMEOUTS * shared.election_ticks
         });
-        let is_caught_up = |node| leadership.was_caught_up(node, 0);
+        let may_lead = |node| may_transfer && leadership.was_caught_up(node, 0);
+        let is_caught_up = |node| {
+            // A promotion would send the rest of a paced copy at once.
+            let is_copying = (leadership.paced_appends.get(&node)).is_some_and(|it| !it.is_empty());
+            let max_lag_ticks = if is_copying { 0 } else { shared.election_ticks };
+            let follower = leadership.followers.get(&node);
+            follower.is_some_and(|it| it.is_responsive(leadership.tick_count))
+                && leadership.was_caught_up(node, max_lag_ticks)
+        };
         match choose_step(
             self.node,
             &self.membership,
             placement,
             &shared.down_nodes,
-            may_transfer,
+            may_lead,
             is_caught_up,
         ) {
             Some(ReconfigurationStep::TransferLeadership(node)) => {
