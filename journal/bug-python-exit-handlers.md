@@ -13,3 +13,6 @@ The first fix also covers a handler that uses an existing producer, such as `log
 **Rejected:** a flush in every late `send`. `logging.shutdown` holds its handler's lock, which the sender's thread needs to log a request, so that can deadlock.
 
 **Cost:** without a probe, a hung node is left only after `request_timeout`. On Python 3.12.0 to 3.12.2, an exit handler still cannot create a producer: the call raises `RuntimeError`, and nothing is queued.
+
+An independent model tester of this fix found that a spawned worker lost the events of its exit handlers, because its finalizer had closed the producers before they ran (6 of 6 runs).
+The finalizer now only flushes. The test is `test_exit_handler_of_a_spawned_worker_is_saved`.

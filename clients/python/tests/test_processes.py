@@ -3,6 +3,7 @@
 import subprocess
 import sys
 import textwrap
+from pathlib import Path
 
 import pytest
 
@@ -96,6 +97,31 @@ def test_error_in_the_queue_of_an_exit_handler_sets_the_exit_status(urls: list[s
     result = run_program(urls, "import gyre; event['type'] = 'unknown'", EXIT_HANDLER_PREAMBLE)
     assert result.returncode == 1
     assert 'got "unknown"' in result.stderr
+
+
+@requires_threads_at_exit
+def test_exit_handler_of_a_spawned_worker_is_saved(
+    client: gyre.Client, urls: list[str], tmp_path: Path
+) -> None:
+    program = """
+        import atexit, multiprocessing, sys
+        import gyre
+
+        def register_handler(url):
+            producer = gyre.Client(url).create_producer()
+            atexit.register(producer.send_all, [gyre.Follow(1, target) for target in range(1000)])
+
+        if __name__ == "__main__":
+            context = multiprocessing.get_context("spawn")
+            worker = context.Process(target=register_handler, args=sys.argv[1:])
+            worker.start()
+            worker.join()
+            sys.exit(worker.exitcode)
+    """
+    # A spawned worker imports the main module, so that must be a file.
+    (tmp_path / "main.py").write_text(textwrap.dedent(program))
+    subprocess.run([sys.executable, tmp_path / "main.py", urls[0]], check=True, timeout=120)
+    assert count_saved_events(client) == 1000
 
 
 def test_queue_is_saved_if_no_thread_can_start(client: gyre.Client, urls: list[str]) -> None:

@@ -155,8 +155,8 @@ def _close_at_exit() -> None:
         if is_worker and threading.main_thread().is_alive():
             threading._shutdown()  # type: ignore[attr-defined]
     finally:
-        # In a main process, later exit handlers may send events, so `_ExitHook` closes the senders.
-        _save_queues(Sender.close if is_worker else Sender.flush)
+        # Later exit handlers may send events, also in a spawned worker, so the senders stay open.
+        _save_queues(Sender.flush)
 
 
 def _save_queues(save_queue: Callable[[Sender], None]) -> None:
