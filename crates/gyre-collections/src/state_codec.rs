@@ -37,7 +37,7 @@ where
     assert!(
         serde_json::to_writer(&mut *buffer, value).is_ok() && is_exact(&buffer[start..]),
         "an equal value of {} can be restored neither from the binary encoding nor from JSON; \
-         a field with serde(skip) must not take part in comparisons",
+         a field with serde(skip) must not take part in comparisons, and nesting is limited",
         std::any::type_name::<T>()
     );
 }

@@ -74,3 +74,27 @@ fn windows_and_reductions_restore_records_with_any_serde_attribute() {
     ];
     results.iter().for_each(|it| assert_eq!(*it, expected));
 }
+
+/// A known issue: only checkpoints verify that a record decodes to an equal value.
+#[test]
+#[should_panic(expected = "the exchange has reset the field")]
+fn exchange_keeps_or_rejects_a_skipped_field() {
+    #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+    struct Report {
+        account: u8,
+        #[serde(skip)]
+        shard: u8,
+    }
+
+    let job = create_job(|pairs: Collection<Pair>| {
+        let reports = pairs.map(|(account, shard)| Report { account, shard });
+        reports.consolidate().map(|it| (it.account, it.shard))
+    });
+    let identity = create_job(|pairs: Collection<Pair>| pairs.consolidate());
+    let epochs = [Vec::from_iter((0..30).map(|account| ((account, 7), 1)))];
+    for seed in 0..8 {
+        let expected: Vec<Multiset<Pair>> = run_with_failures(identity.clone(), &epochs, seed);
+        let results = run_with_failures(job.clone(), &epochs, seed);
+        assert!(results == expected, "the exchange has reset the field");
+    }
+}
