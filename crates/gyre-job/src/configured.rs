@@ -303,7 +303,21 @@ impl Job for ConfiguredJob {
         identity: &[(String, String)],
         job_file: &str,
     ) -> Result<Arc<dyn Job>, String> {
-        Ok(self.configure_version(list_result_names(identity).is_none(), job_file)?)
+        let job = self.configure_version(list_result_names(identity).is_none(), job_file)?;
+        // The node that stored `identity` may run another accepted build, with other defaults.
+        for (key, expected) in identity {
+            if let Some(name) = key.strip_prefix("parameters.")
+                && !job.settings.parameters.contains_key(name)
+                && let Some((_, actual)) = job.identity.iter().find(|it| it.0 == *key)
+                && actual != expected
+            {
+                return Err(format!(
+                    "{key} is {expected} in the cluster, but this build's default is {actual}; \
+                     set it in the job file"
+                ));
+            }
+        }
+        Ok(job)
     }
 
     fn is_from_same_input(&self, stored_output: &[u8], output: &[u8]) -> bool {

@@ -1,0 +1,36 @@
+//! Two builds of one job in one cluster.
+
+use gyre_dataflow::{Job, Stream};
+use gyre_job::Application;
+use gyre_model::JobSettings;
+
+fn create_application(default_minimum: u64) -> Application {
+    Application::new("large-numbers", move |numbers: Stream<u64>, job| {
+        let minimum: u64 = job.get_parameter("minimum", default_minimum);
+        let large_numbers = numbers.filter(move |&number| number >= minimum);
+        job.publish("large", large_numbers.map(|number| ((number, true), 1)));
+    })
+}
+
+#[test]
+fn build_with_another_default_rejects_a_deployed_version() {
+    let configure_job = |default_minimum, job_file| {
+        let settings = JobSettings::from_toml(job_file).unwrap();
+        create_application(default_minimum)
+            .configure(settings)
+            .unwrap()
+    };
+    let identity = configure_job(10, "").identity();
+    let error = configure_job(20, "").reconfigure(&identity, "").err();
+    let error = error.expect("the builds run with different parameters");
+    assert!(error.contains("parameters.minimum is 10"), "{error}");
+    assert!(configure_job(10, "").reconfigure(&identity, "").is_ok());
+
+    let job_file = "[parameters]\nminimum = 5\n";
+    let identity = configure_job(10, job_file).identity();
+    assert!(
+        configure_job(20, "")
+            .reconfigure(&identity, job_file)
+            .is_ok()
+    );
+}
