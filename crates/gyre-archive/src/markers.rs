@@ -23,6 +23,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{ArchiveError, PARTITION_PREFIX, read_object};
 
+const VOTE_TEXT: &str = "a node uses this store\n";
+
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// The time from storing a marker to the first deletion, in which a running copy restores its own.
 const DELETION_DELAY: Duration = Duration::from_secs(12);
@@ -129,7 +131,7 @@ impl Markers {
         Ok((ids.len(), HashSet::<&str>::from_iter(ids).len()))
     }
 
-    /// Stores this node's vote and marker unless the store has the marker, and returns when it was stored.
+    /// Stores this node's vote and marker unless the store has them, and returns when the marker was stored.
     async fn refresh_own_marker(&self) -> Result<Instant, ArchiveError> {
         let marker = self.own_marker.as_ref().ok_or_else(|| {
             let message = "this node could not identify its data directory; restart it";
@@ -140,9 +142,16 @@ impl Markers {
         let machine_text = format!("{}machine {:016x}\n", marker.instance, marker.machine_id);
         let contents = format!("{machine_text}process {:016x}\n", marker.process_nonce);
         let path = self.build_prefix().join(marker.format_name(instance));
+        let vote_path = (self.build_vote_prefix()).join(format!("{:016x}", marker.directory_id));
         if let Some(stored) = read_object(&*self.store, &path).await? {
             let is_foreign = match *stored_at {
-                Some(time) if stored == contents => return Ok(time),
+                Some(time) if stored == contents => {
+                    // A mirroring copy of the former location brings the marker, and deletes the vote.
+                    if read_object(&*self.store, &vote_path).await?.is_none() {
+                        self.store.put(&vote_path, VOTE_TEXT.into()).await?;
+                    }
+                    return Ok(time);
+                }
                 Some(_) => true,
                 // Release 0.2.0 stored only `instance`.
                 None => stored != instance && !stored.starts_with(machine_text.as_bytes()),
@@ -155,10 +164,7 @@ impl Markers {
         if marker.predates_id {
             self.record_possible_copy(marker).await?;
         }
-        let vote_path = (self.build_vote_prefix()).join(format!("{:016x}", marker.directory_id));
-        self.store
-            .put(&vote_path, "a node uses this store\n".into())
-            .await?;
+        self.store.put(&vote_path, VOTE_TEXT.into()).await?;
         self.store.put(&path, contents.into()).await?;
         Ok(*stored_at.insert(Instant::now()))
     }

@@ -129,3 +129,13 @@ async fn votes_of_an_earlier_generation_do_not_count() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn deleted_vote_is_stored_again() {
+    let store = Arc::<InMemory>::default();
+    let markers = start_node(&store, create_marker(1)).await;
+    let path = Path::from("cluster/votes/0/0000000000000001");
+    store.head(&path).await.unwrap();
+    store.delete(&path).await.unwrap();
+    markers.check_majority(1).await.unwrap();
+}
