@@ -166,6 +166,14 @@ fn adjacency_list_of_equal_degrees_is_refused() {
     assert_error("7 8 9\n5 7 8\n", &EdgeListArgs::default(), "adjacency list");
 }
 
+/// A known issue: the unquoted separator makes up for the omitted weight.
+#[test]
+#[should_panic(expected = "the file was not refused")]
+fn shifted_type_in_a_row_of_full_length_is_refused() {
+    let text = "Source,Target,Label,Type,Weight\n1,2,Lee, Bo,Undirected\n";
+    assert_error(text, &EdgeListArgs::default(), "Type");
+}
+
 #[test]
 fn ids_that_a_spreadsheet_has_rounded_are_refused() {
     let one_column =
