@@ -13,3 +13,5 @@ Right after "Ready", the status of 3 to 8 nodes was `degraded` in 10 of 10 start
 The first form of this fix waited before the directory was marked as loaded. An independent model tester finished a `gyre load --initial` during that wait and restarted `gyre up --await-load`,
 which moved the acknowledged input to `unfinished-*` (4 of 4 runs). Without files of its own, `--await-load` now marks the directory at once, and the wait follows the mark.
 The test is `load_that_finishes_while_gyre_up_starts_survives_a_restart`.
+A second tester found that the early mark also kept a cluster whose peer ports were occupied, and with it the port. The first run now binds those ports before it starts a node
+(`first_run_with_an_occupied_peer_port_does_not_fix_the_port`).

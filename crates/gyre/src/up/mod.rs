@@ -213,6 +213,10 @@ impl UpCommand {
                 // Requests must not reach another cluster that occupies this port.
                 let address = layout.get_address(index)?.to_string();
                 bind_listener(&address, None).await?;
+                // A first run that fails here is repeated from its start, with any options.
+                if is_new {
+                    bind_listener(&layout.get_address(index)?.peer_address(), None).await?;
+                }
                 stopped_nodes.push((path, address));
             }
         }

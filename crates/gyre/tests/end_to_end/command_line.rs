@@ -130,6 +130,21 @@ fn occupied_port_is_an_error() {
 }
 
 #[test]
+fn first_run_with_an_occupied_peer_port_does_not_fix_the_port() {
+    let directory = tempfile::tempdir().unwrap();
+    let [occupied_ports, free_ports] = [(); 2].map(|()| PortRange::reserve());
+    let _listener = TcpListener::bind(("127.0.0.1", occupied_ports.first_port + 1000)).unwrap();
+    let format_arguments = |port| format!("up --nodes 1 --await-load --port {port}");
+    let error = run_gyre(
+        directory.path(),
+        &format_arguments(occupied_ports.first_port),
+    );
+    assert!(error.is_err_and(|error| error.contains("cannot listen")));
+    let mut up = Process::spawn(directory.path(), &format_arguments(free_ports.first_port));
+    up.wait_for_output("Awaiting");
+}
+
+#[test]
 fn restart_leaves_its_own_running_node_alone_but_rejects_a_foreign_listener() {
     let mut cluster = Cluster::start(MANUAL_SEAL_JOB);
     cluster.up.stop(libc::SIGTERM);
