@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use gyre_testing::{Cluster, MANUAL_SEAL_JOB, TIMEOUT};
+use gyre_testing::{Cluster, MANUAL_SEAL_JOB, TIMEOUT, wait_until};
 
 use crate::{FAULTY_JOB, set_value};
 
@@ -22,7 +22,8 @@ fn slow_readers_of_large_rows_stay_within_the_reply_budget() {
          Host: {address}\r\nConnection: close\r\n\r\n"
     );
     // On a loaded machine, the node can reset a round's connections before all have a reply.
-    for _ in 0..5 {
+    let mut round_count = 0;
+    wait_until("five rounds with a complete reply", || {
         let streams = Vec::from_iter((0..3 * BUDGET_BYTES / ROW_BYTES).map(|_| {
             let mut stream = TcpStream::connect(&address).unwrap();
             stream.set_read_timeout(Some(TIMEOUT)).unwrap();
@@ -39,5 +40,7 @@ fn slow_readers_of_large_rows_stay_within_the_reply_budget() {
             buffered_bytes <= 2 * BUDGET_BYTES,
             "the replies exceed the budget: buffered_bytes is {buffered_bytes}"
         );
-    }
+        round_count += usize::from(buffered_bytes > 0);
+        round_count == 5
+    });
 }

@@ -39,7 +39,8 @@ impl RestartedNode {
         node
     }
 
-    /// Restarts node `index` with `limit` as the soft and hard limit of `resource`.
+    /// Restarts node `index` with `limit` as the soft and hard limit of `resource`. It reserves no
+    /// memory for a failover, so that input can reach a limit on memory.
     pub fn start_with_limit(
         cluster: &Cluster,
         index: usize,
@@ -47,6 +48,7 @@ impl RestartedNode {
         limit: u64,
     ) -> Self {
         Self::start(cluster, index, |command| {
+            command.args(crate::memory::NO_RESERVE_OPTION.split(' '));
             // SAFETY: `setrlimit` is a plain system call, and the closure does not allocate.
             unsafe { command.pre_exec(move || resource.set(limit, limit)) };
         })

@@ -63,6 +63,7 @@ fn fill_memory(api: &Api) -> Vec<u64> {
                 }
                 Err(message) => {
                     assert!(message.contains("near its memory limit"), "{message}");
+                    assert!(!message.contains("for a failover"), "{message}");
                     refusal_count += 1;
                     std::thread::sleep(Duration::from_millis(100));
                 }
