@@ -35,7 +35,7 @@ Cells are the median and the range of five runs on the second VM. Ratios are of 
 | 4,500 per epoch | `c33ccd134d78be1b` | `2afff3d3a33698b7` | `4a23f78e8d0a1e81` |
 | 375 per epoch | `035ad44d56795ad8` | `ad10bc4da514d570` | `00a81bcfeb2d8baa` |
 
-**Not measured:** a real network, whose round trips are longer than those of loopback; more than three nodes; TLS; a cluster without tokens; commits after `6018275`.
+**Not measured:** a real network, whose round trips are longer than those of loopback; more than three nodes; TLS; a cluster without tokens. [Later fixes](#later-fixes) are below.
 
 ## Method
 
@@ -90,3 +90,32 @@ verifications: the VM's CPU time, and the total time that its cores waited for t
 
 The lowest throughput of each closed loop, 512,547 and 52,461 events/s, came from the two runs with the longest waits. The open-loop acknowledgement p99
 of 21.6 ms came from a run without such a wait. It did not recur, and its cause was not investigated.
+
+## Later fixes
+
+These runs compare `f57edf5` with `d1170c29` by the same method, on a third VM of the same kind. They measure all commits in between together,
+including the fixes above. Cells are the median and the range of three alternating runs of each commit. No run was discarded.
+
+| Figure | `f57edf5` | `d1170c29` | Ratio |
+|---|---|---|---|
+| Open loop: freshness p50, ms | 101.4 (100.9–102.9) | 101.4 (100.4–107.0) | 1.00 |
+| Open loop: freshness p99, ms | 157.7 (155.6–158.7) | 157.7 (155.6–163.8) | 1.00 |
+| Open loop: acknowledgement p50, ms | 1.7 (1.6–1.8) | 2.2 (2.1–2.7) | 1.29 |
+| Open loop: acknowledgement p99, ms | 4.7 (4.4–5.4) | 6.1 (5.4–7.8) | 1.30 |
+| 4,500 per epoch: events/s | 641,406 (626,407–677,412) | 585,962 (552,611–653,875) | 0.91 |
+| 4,500 per epoch: acknowledgement p50, ms | 4.1 (4.0–4.3) | 10.2 (10.0–10.6) | 2.49 |
+| 4,500 per epoch: acknowledgement p99, ms | 17.0 (14.2–18.2) | 41.0 (40.4–59.1) | 2.41 |
+| 375 per epoch: events/s | 116,077 (108,740–123,593) | 97,936 (95,921–106,542) | 0.84 |
+| 375 per epoch: acknowledgement p50, ms | 2.1 (1.9–2.1) | 7.3 (6.7–7.7) | 3.48 |
+| 375 per epoch: acknowledgement p99, ms | 8.5 (7.7–8.9) | 35.3 (34.3–38.7) | 4.15 |
+| CPU time of a whole run, s | 341 (332–345) | 375 (357–404) | 1.10 |
+
+- Open-loop freshness is unchanged. An open-loop acknowledgement takes 0.5 ms longer at p50, and that of a `seal_epoch` batch about two to four times as long.
+- With 375 events per epoch, throughput is 16% lower, and the ranges are disjoint. With 4,500 it is 9% lower and was lower in all three pairs, but the ranges overlap.
+- The closed loops of `d1170c29` took more checkpoints: 6 or 7 instead of 2 or 3 with 4,500 events per epoch, and 5 instead of 1 with 375. Their share of the cost was not measured.
+- `f57edf5` itself was slower than on the second VM, so absolute figures are not comparable between the tables. The cores waited at most 0.35 s per run for the host's.
+
+`gyre verify` matched the reference in all 18 clusters. No event was refused or unfinished, and no query failed. All six runs ended with the digests listed above.
+
+**Not measured:** the cost of any single fix; `d1170c29` against `6018275` on one VM; a real network; more than three nodes; TLS; a cluster without tokens;
+memory use; failover and recovery; commits after `d1170c29`.
