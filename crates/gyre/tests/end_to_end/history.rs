@@ -1,6 +1,7 @@
 //! Rebuilds of old epochs, pins and pruning.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 
 use gyre_model::mix;
 use gyre_storage::{FileSystem, OsFileSystem};
@@ -155,6 +156,14 @@ fn hash_export(api: &Api, epoch: u64, format: &str) -> u64 {
     text.lines().map(hash_line).fold(0, u64::wrapping_add)
 }
 
+/// Returns the directory in `/proc` of a thread of `node` that runs a worker of a rebuild.
+fn find_rebuild_thread(node: &Process) -> Option<PathBuf> {
+    let threads = std::fs::read_dir(format!("/proc/{}/task", node.pid())).unwrap();
+    threads.flatten().map(|entry| entry.path()).find(|path| {
+        std::fs::read_to_string(path.join("comm")).is_ok_and(|name| name.starts_with("rebuild-"))
+    })
+}
+
 #[test]
 fn graph_that_fits_no_single_node_is_rebuilt_pruned_and_survives_a_failure() {
     let edges: String = (0..1_000_000)
@@ -198,12 +207,18 @@ fn graph_that_fits_no_single_node_is_rebuilt_pruned_and_survives_a_failure() {
     spares[5].stop(libc::SIGKILL);
     assert_eq!(hash_exports(&api, 6), expected);
 
+    // A spare that was slow, or had just returned from a failure, is no host of the replica.
+    let mut hosts: Vec<_> = (spares[..5].iter_mut())
+        .filter_map(|spare| Some((find_rebuild_thread(spare)?, spare)))
+        .collect();
+    assert!(hosts.len() >= 2, "the replica has {} hosts", hosts.len());
+
     // The replica loses a worker, so the next one comes from the snapshot.
     cluster.run_client(1, "prune --before-epoch 6");
     wait_for_snapshot(&api, 4);
-    spares[1].stop(libc::SIGKILL);
-    wait_until("a lost replica", || {
-        api.get_with_retries("/v1/epochs/6/seeds").status == 202
+    hosts[1].1.stop(libc::SIGKILL);
+    wait_until("the end of all workers of the lost replica", || {
+        hosts.iter().all(|(thread_path, _)| !thread_path.exists())
     });
     assert_eq!(hash_exports(&cluster.get_api(3), 6), expected);
 }
