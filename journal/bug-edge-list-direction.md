@@ -9,3 +9,16 @@ An independent model tester of the clients and connectors saw each load without 
 | `# target source` above another comment | Only the last comment was checked | Every comment before the data is checked, and the file is refused unless options select the columns | `reversed_header_in_any_leading_comment_is_refused` |
 
 **Cost:** some files that loaded are now refused.
+
+## Misspelled, shifted and unnamed types
+
+Independent model testers of that fix found three more files that loaded as directed. Any value other than `Undirected` counted as directed, a row of full length was
+not examined, and only a plain header could name the column. The rules are now in `gyre-tools/src/input/edge_type.rs`.
+
+| File | Now | Test |
+|---|---|---|
+| A shifted type in a row that omits its last field | Only a row of full length with a valid type skips the search for the opposite type | `shifted_type_in_a_row_of_full_length_is_refused` |
+| `Undirectd`, `Mutual` | If the first rows have a direction in the column, every other value is refused. Otherwise the column may name relations, so only near misses and synonyms are. | `misspelled_edge_type_is_refused` |
+| A commented, misspelled or missing header | A comment that names the id columns names the type too, and a column of directions needs no name | `edge_type_is_read_without_a_plain_header` |
+
+Refusing every unknown value was rejected, because Neo4j's `:TYPE` holds names such as `FOLLOWS`. So a column that has only words of another language is ignored like any other column.

@@ -2,11 +2,12 @@
 
 use super::columns::{Column, Columns, split_headers};
 use super::declaration::Declaration;
+use super::edge_type::{TYPE_HEADER, TypeColumn};
 use super::fields::{
     Row, RowError, Separator, describe_invalid_id, is_grouped_integer, is_numeric, parse_id,
     split_rows, starts_with_id_pair,
 };
-use super::layout::{ColumnLayout, TypeColumn};
+use super::layout::ColumnLayout;
 
 /// The number of title and header rows after which a file is taken to hold no ids.
 pub(super) const MAX_PREAMBLE_ROWS: usize = 10;
@@ -261,14 +262,14 @@ impl<const N: usize> ColumnLayout<N> {
                 .map(|row| Vec::from_iter(separator.split_fields(row.text))),
         );
         let last_other_row = preamble.other_rows.last().map(|&row| (row, separator));
+        let header_row = preamble.header.or(last_other_row);
         let mut headers = Vec::new();
-        if let Some((row, header_separator)) = preamble.header.or(last_other_row) {
+        if let Some((row, header_separator)) = header_row {
             headers = split_headers(header_separator, row.text);
             // The words of a title say nothing about the number of columns.
             self.may_have_one_column &= headers.len() == 1
                 || preamble.header.is_none() && separator == Separator::Whitespace;
             self.check_formatted_number(rows[0])?;
-            self.type_column = TypeColumn::find_in_headers(&headers).filter(|_| N > 1);
             if self
                 .check_alignment(&headers, header_separator, &sample[0])
                 .map_err(|reason| row.reject(reason))?
@@ -299,8 +300,27 @@ impl<const N: usize> ColumnLayout<N> {
             if !has_named_columns {
                 (self.columns.check_values(&sample)).map_err(|reason| rows[0].reject(reason))?;
             }
+            // A header that does not line up with the first row still announces a type.
+            headers = (header_row.map(|(row, separator)| split_headers(separator, row.text)))
+                .filter(|headers| headers.iter().any(|header| header == TYPE_HEADER))
+                .or_else(|| self.find_commented_headers(preamble))
+                .unwrap_or_default();
         }
+        self.type_column = TypeColumn::detect(&headers, &sample).filter(|_| N > 1);
         Ok(())
+    }
+
+    /// Returns the fields of the last comment that has the usual name of each column at its index.
+    fn find_commented_headers(&self, preamble: &Preamble) -> Option<Vec<String>> {
+        let columns = Columns(self.columns.0.clone().map(|column| Column {
+            selector: None,
+            ..column
+        }));
+        preamble.comments.iter().rev().find_map(|comment| {
+            (comment.list_separators())
+                .map(|separator| split_headers(separator, comment.text))
+                .find(|headers| columns.find_indexes(headers) == Some(self.indexes))
+        })
     }
 
     /// Returns whether `headers` line up with the fields of `first_row`, or false if they are a title.

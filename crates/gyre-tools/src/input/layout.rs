@@ -4,6 +4,7 @@ use gyre_model::AccountId;
 
 use super::columns::Columns;
 use super::declaration::Declaration;
+use super::edge_type::TypeColumn;
 use super::fields::{
     Row, RowError, Separator, describe_invalid_id, is_formatted_number, parse_id, split_rows,
 };
@@ -25,22 +26,6 @@ pub(super) struct ColumnLayout<const N: usize> {
     pub data_offset: usize,
     /// The positions of the rows that were taken for titles or for headers with unknown names.
     pub skipped_offsets: Vec<usize>,
-}
-
-/// Gephi's column `Type`.
-#[derive(Clone, Copy)]
-pub(super) struct TypeColumn {
-    index: usize,
-    header_count: usize,
-}
-
-impl TypeColumn {
-    pub fn find_in_headers(headers: &[String]) -> Option<Self> {
-        Some(Self {
-            index: headers.iter().position(|header| header == "type")?,
-            header_count: headers.len(),
-        })
-    }
 }
 
 /// The fields of the header and the first row, from which the columns were inferred.
@@ -80,10 +65,8 @@ impl<const N: usize> ColumnLayout<N> {
 
     /// Returns whether `row` stands for both directions.
     pub fn is_undirected(&self, row: Row) -> bool {
-        let get_field = |index| self.separator.split_fields(row.text).nth(index);
         self.declaration.is_symmetric
-            || (self.type_column.and_then(|column| get_field(column.index)))
-                .is_some_and(|field| field.eq_ignore_ascii_case(b"undirected"))
+            || (self.type_column).is_some_and(|column| column.is_undirected(self.separator, row))
     }
 
     /// Returns the ids of a data row.
@@ -99,7 +82,9 @@ impl<const N: usize> ColumnLayout<N> {
         if let Some(shape) = &self.shape {
             self.check_shape(shape, separator, row)?;
         }
-        self.check_edge_type(row)?;
+        if let Some(column) = self.type_column.filter(|_| !self.declaration.is_symmetric) {
+            column.check_row(self.separator, row)?;
+        }
         if let Some(size) = self.declaration.matrix_size
             && ids
                 .iter()
@@ -112,32 +97,6 @@ impl<const N: usize> ColumnLayout<N> {
             )));
         }
         Ok(ids)
-    }
-
-    /// Refuses a `row` whose `Type` may have shifted to another column.
-    fn check_edge_type(&self, row: Row) -> Result<(), RowError> {
-        let Some(column) = self.type_column else {
-            return Ok(());
-        };
-        let split_fields = || self.separator.split_fields(row.text);
-        let field_count = split_fields().count();
-        if field_count == column.header_count {
-            return Ok(());
-        }
-        let opposite_type = match self.is_undirected(row) {
-            true => "Directed",
-            false => "Undirected",
-        };
-        match split_fields().position(|field| field.eq_ignore_ascii_case(opposite_type.as_bytes())) {
-            Some(index) => Err(row.reject(format!(
-                "the row has {field_count} fields instead of {}, and {opposite_type:?} is in column {} \
-                 while Type is column {}; quote each field that is empty or holds a separator",
-                column.header_count,
-                index + 1,
-                column.index + 1
-            ))),
-            None => Ok(()),
-        }
     }
 
     /// Refuses a row such as `1,234`, which may be one number.

@@ -5,6 +5,7 @@ mod columns;
 mod configuration;
 mod declaration;
 mod detection;
+mod edge_type;
 mod events;
 mod fields;
 mod layout;

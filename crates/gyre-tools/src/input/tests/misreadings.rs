@@ -166,12 +166,74 @@ fn adjacency_list_of_equal_degrees_is_refused() {
     assert_error("7 8 9\n5 7 8\n", &EdgeListArgs::default(), "adjacency list");
 }
 
-/// A known issue: the unquoted separator makes up for the omitted weight.
+/// The unquoted separator makes up for the omitted weight.
 #[test]
-#[should_panic(expected = "the file was not refused")]
 fn shifted_type_in_a_row_of_full_length_is_refused() {
-    let text = "Source,Target,Label,Type,Weight\n1,2,Lee, Bo,Undirected\n";
-    assert_error(text, &EdgeListArgs::default(), "Type");
+    for label in ["Lee, Bo", "Lee,"] {
+        let text = format!("Source,Target,Label,Type,Weight\n1,2,{label},Undirected\n");
+        assert_error(&text, &EdgeListArgs::default(), "while Type is column 4");
+    }
+}
+
+#[test]
+fn misspelled_edge_type_is_refused() {
+    let later_block = "1,2,Directed\n".repeat(100_000) + "3,4,ungerichtet";
+    for rows in [
+        "1,2,Undirectd",
+        "1,2,Unidrected",
+        "1,2,un-directed",
+        "1,2,Not directed",
+        "1,2,undir",
+        "1,2,Bidirectional",
+        "1,2,Mutual",
+        "1,2,U\n3,4,Directed",
+        &later_block,
+    ] {
+        for header in ["Source,Target,Type", "# Source,Target,Type"] {
+            for args in [EdgeListArgs::default(), select_columns("1", "2")] {
+                assert_error(
+                    &format!("{header}\n{rows}\n"),
+                    &args,
+                    "Directed or Undirected",
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn edge_type_is_read_without_a_plain_header() {
+    for header in [
+        "# Source,Target,Type\n",
+        "% Source Target Type Weight\n% exported today\n",
+        "Source,Target,Tpye\n",
+        "Source,Target,Direction,Type\n",
+        "",
+    ] {
+        for args in [EdgeListArgs::default(), select_columns("1", "2")] {
+            let edges = read_edges(&format!("{header}1,2,Directed\n3,4,Undirected\n"), &args);
+            assert_eq!(edges, Ok(vec![(1, 2), (3, 4), (4, 3)]), "{header}");
+        }
+    }
+    let text = format!(
+        "# Source,Target,Type\n{}3,4,Undirected\n",
+        "1,2,\n".repeat(2000)
+    );
+    let edges = read_edges(&text, &EdgeListArgs::default()).unwrap();
+    assert_eq!(edges[2000..], [(3, 4), (4, 3)]);
+}
+
+#[test]
+fn relation_names_and_labels_are_not_edge_types() {
+    for text in [
+        "source,target,type\n1,2,FOLLOWS\n3,4,indirect\n",
+        "source,target,type\n1,2,direct\n3,4,redirect\n",
+        "source,target,tag\n1,2,undirected\n3,4,graphs\n",
+        "source,target,label,type\n1,2,undirected,Directed\n3,4,undirected,Directed\n",
+    ] {
+        let edges = read_edges(text, &EdgeListArgs::default());
+        assert_eq!(edges, Ok(vec![(1, 2), (3, 4)]), "{text}");
+    }
 }
 
 #[test]
