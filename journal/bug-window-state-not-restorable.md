@@ -26,5 +26,5 @@ stops as `operator_failed`, and a deployment recomputes the state. The tables of
   complete results stayed wrong. Its checkpoint now fails (`value_with_a_compared_field_that_is_skipped_fails_its_checkpoint`).
 - Open: JSON does not restore a tagged event of 127 levels, or integer keys inside a tagged enum, so those stop the job at its first checkpoint instead of its first restore
   (`deepest_tagged_event_is_restored`, expected to fail). A self-describing binary format would cover both; it was not tried.
-- Open, from a second tester: an exchange resets a skipped field before any checkpoint sees it, and results are silently wrong (`exchange_keeps_or_rejects_a_skipped_field`, expected to fail).
-  A check of every exchanged record would be on the hot path; a check of a sample was not tried. The stack limit also stops a plain record of 10,000 levels, while 4,000 pass.
+- A second tester found that [an exchange resets a skipped field](bug-exchange-resets-skipped-field.md).
+- The stack limit also stops a plain record of 10,000 levels, while 4,000 pass.

@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 
 use gyre_dataflow::{Context, Stream};
 
-use crate::{Data, Diff, Root, Time, consolidate, hash_key};
+use crate::{Data, Diff, Root, Time, consolidate, exchange_by_key};
 
 /// What is known about the worker that holds each update. It saves exchanges.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -152,9 +152,8 @@ impl<T: Data, L: Time> Collection<T, L> {
         if self.partitioning == partitioning {
             return self.clone();
         }
-        let partitioner = self.updates.scope().partitioner();
-        let hash = move |(record, _): &(T, Diff)| hash_key(&partitioner, select_key(record));
-        self.with_updates(self.updates.exchange(hash), partitioning)
+        let updates = exchange_by_key(&self.updates, move |(record, _)| select_key(record));
+        self.with_updates(updates, partitioning)
     }
 
     /// Turns each record into a key without a value.

@@ -33,6 +33,7 @@
 mod aggregate;
 mod arrangement;
 mod collection;
+mod exchange;
 mod index;
 mod iterate;
 mod join;
@@ -46,6 +47,7 @@ mod window;
 
 pub use arrangement::Arrangement;
 pub use collection::Collection;
+pub use exchange::exchange_by_key;
 pub use iterate::{Loop, Variable};
 pub use keyed::Keyed;
 pub use reduce::Values;

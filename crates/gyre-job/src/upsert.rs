@@ -1,11 +1,9 @@
 //! The conversion of assignments into insertions and deletions.
 
-use gyre_collections::Data;
+use gyre_collections::{Data, exchange_by_key};
 use gyre_dataflow::{
     Context, DecodeError, Input, Iteration, Operator, Output, StateMap, StateWriter, Stream,
 };
-
-use crate::results::exchange_by_key;
 
 /// Returns the changes of the map in which each key has the value of its last assignment. An
 /// assignment of `None` removes the key, and a repeated assignment changes nothing.

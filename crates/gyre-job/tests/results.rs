@@ -226,3 +226,36 @@ fn harness_names_an_endless_loop() {
     job.push_epoch([1]);
     job.run_until_complete();
 }
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
+struct Report {
+    account: u8,
+    #[serde(skip)]
+    shard: u8,
+}
+
+/// Asserts that `transform` keeps the skipped field of a report.
+fn assert_shard_is_kept(transform: fn(Stream<Report>) -> Stream<Report>) {
+    let mut job = TestJob::new(Application::new("reports", move |events, job| {
+        let reports = transform(events.map(|(account, shard)| Report { account, shard }));
+        job.publish("shards", reports.map(|it| ((it.account, it.shard), 1_i64)));
+    }));
+    let epoch = job.push_epoch([(1, 7)]);
+    let rows: Vec<(u8, u8)> = job.get_rows("shards", epoch);
+    assert_eq!(rows, [(1, 7)], "the exchange has reset the field");
+}
+
+#[test]
+#[should_panic(expected = "serde(skip) must not take part in comparisons")]
+fn upsert_rejects_a_value_that_would_lose_a_skipped_field() {
+    assert_shard_is_kept(|reports| {
+        gyre_job::upsert(&reports.map(|it| (it.account, Some(it)))).map(|((_, it), _)| it)
+    });
+}
+
+/// A known issue: the records of a plain stream need not have a comparison.
+#[test]
+#[should_panic(expected = "the exchange has reset the field")]
+fn exchange_of_a_plain_stream_keeps_or_rejects_a_skipped_field() {
+    assert_shard_is_kept(|reports| reports.exchange(|it| it.account.into()));
+}

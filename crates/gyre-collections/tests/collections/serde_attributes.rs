@@ -1,6 +1,6 @@
 //! State whose records never pass between workers, and have serde attributes that an exchange lacks.
 
-use gyre_collections::testing::create_job;
+use gyre_collections::testing::{create_job, evaluate_program};
 use gyre_collections::{Collection, Data, Keyed};
 use serde::{Deserialize, Serialize};
 
@@ -75,26 +75,34 @@ fn windows_and_reductions_restore_records_with_any_serde_attribute() {
     results.iter().for_each(|it| assert_eq!(*it, expected));
 }
 
-/// A known issue: only checkpoints verify that a record decodes to an equal value.
-#[test]
-#[should_panic(expected = "the exchange has reset the field")]
-fn exchange_keeps_or_rejects_a_skipped_field() {
-    #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-    struct Report {
-        account: u8,
-        #[serde(skip)]
-        shard: u8,
-    }
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+struct Report {
+    account: u8,
+    #[serde(skip)]
+    shard: u8,
+}
 
-    let job = create_job(|pairs: Collection<Pair>| {
-        let reports = pairs.map(|(account, shard)| Report { account, shard });
-        reports.consolidate().map(|it| (it.account, it.shard))
-    });
-    let identity = create_job(|pairs: Collection<Pair>| pairs.consolidate());
-    let epochs = [Vec::from_iter((0..30).map(|account| ((account, 7), 1)))];
-    for seed in 0..8 {
-        let expected: Vec<Multiset<Pair>> = run_with_failures(identity.clone(), &epochs, seed);
-        let results = run_with_failures(job.clone(), &epochs, seed);
-        assert!(results == expected, "the exchange has reset the field");
-    }
+/// Exchanges 30 reports, of which one in the middle has `shard`, and compares the output with the input.
+fn exchange_reports(shard: u8) {
+    let create_pair = |account| (account, if account == 17 { shard } else { 0 });
+    let pairs = Vec::from_iter((0..30).map(create_pair));
+    let results = evaluate_program(
+        |pairs: Collection<Pair>| {
+            let reports = pairs.map(|(account, shard)| Report { account, shard });
+            reports.consolidate().map(|it| (it.account, it.shard))
+        },
+        [Vec::from_iter(pairs.iter().map(|&pair| (pair, 1)))],
+    );
+    assert_eq!(results, [pairs]);
+}
+
+#[test]
+#[should_panic(expected = "serde(skip) must not take part in comparisons")]
+fn exchange_rejects_a_single_record_that_would_lose_a_skipped_field() {
+    exchange_reports(7);
+}
+
+#[test]
+fn exchange_accepts_a_skipped_field_that_has_its_default() {
+    exchange_reports(0);
 }

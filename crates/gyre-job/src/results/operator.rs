@@ -3,19 +3,19 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use gyre_collections::{Data, hash_key};
+use gyre_collections::{Data, exchange_by_key, hash_key};
 use gyre_dataflow::{
     Context, DecodeError, Epoch, Input, Iteration, Operator, Output, Partitioner, QueryError,
     QueryHandler, StateWriter, Stream, codec,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::ResultReader;
 use super::cursor::{RowReference, decode_cursor_part, fits_in_cursor};
 use super::handler::{Estimate, PreviousRow, ResultRequest, RowSearch, TableRequest};
 use super::page::{MAX_PAGE_BYTES, take_page};
 use super::summary::Totals;
 use super::table::Table;
-use super::{ResultReader, exchange_by_key};
 
 /// The parts of one result on one worker.
 pub(crate) struct PublishedResult {
