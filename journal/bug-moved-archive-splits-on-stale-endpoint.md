@@ -20,7 +20,7 @@ the previous generation would look like a clone.
 **Cost.** After a change of `archive_url`, uploads and deletions wait until most nodes have reached the store. Each change leaves one small object for each
 node. Returning to the former store needs a copy of the new id, even if nothing was uploaded.
 
-**Remaining.** A copy of the bucket to which some nodes are pointed without any change of `archive_url` has the current id, and is accepted.
+A copy of the bucket that some nodes reach without any change of `archive_url` is [another bug](bug-copy-of-bucket-splits-archive.md).
 
 An independent model tester of this fix copied the archive with a mirroring tool after the change of the URL. That deleted the votes and brought the nodes' own markers, so no node voted again and
 uploads stopped until a restart. Each refresh now also reads the vote, which costs one more request. The test is `deleted_vote_is_stored_again`.

@@ -188,6 +188,12 @@ impl Archive {
         })
     }
 
+    /// Returns a task that fails unless the store has the object `id`, which any node may have uploaded.
+    pub fn find_uploaded_object(&self, partition: usize, id: ObjectId) -> Task<()> {
+        let archive = self.get_partition(partition);
+        self.start_task(async move { archive.find_uploaded_object(id).await })
+    }
+
     /// Reads the first page of `range` from the chain of objects that ends with `head`.
     pub fn read_page(
         &self,

@@ -84,6 +84,11 @@ impl PartitionArchive {
         Ok((id, payload.content_length() as u64))
     }
 
+    pub async fn find_uploaded_object(&self, id: ObjectId) -> Result<(), ArchiveError> {
+        self.store.head(&self.build_path(id)).await?;
+        Ok(())
+    }
+
     pub async fn read_page(
         &self,
         head: ObjectId,

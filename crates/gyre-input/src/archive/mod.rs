@@ -1,6 +1,7 @@
 //! The Log service's use of the archive. Nothing here waits for the store.
 
 mod binding;
+mod confirmation;
 mod reader;
 mod writer;
 

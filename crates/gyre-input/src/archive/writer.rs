@@ -7,16 +7,20 @@ use std::time::Duration;
 use gyre_archive::{Archive, ArchiveError, ArchiveId, MAX_OBJECT_BYTES, Task};
 use gyre_log::partition::{ObjectBuilder, ObjectId, Partitions};
 use gyre_service::control::{ClusterSettings, ClusterView};
+use gyre_service::input::PeerQueue;
 use gyre_service::metrics::Metric;
-use gyre_service::{Epoch, Instant, Outbox, ServiceContext};
+use gyre_service::{Epoch, Instant, NodeId, Outbox, ServiceContext};
 
 use super::binding::{ArchiveBinder, get_archive_id};
+use super::confirmation::{Confirmation, ObjectLookups};
 use super::{POLL_INTERVAL, RETRY_DELAY};
 
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 
 enum Operation {
     Upload(Task<(ObjectId, u64)>),
+    /// Follows the upload of that many bytes.
+    Confirm(Confirmation, u64),
     /// Deletes the objects before the epoch.
     Prune(Task<u64>, Epoch),
 }
@@ -36,6 +40,7 @@ struct LedPartition {
 pub(crate) struct ArchiveWriter {
     archive: Option<Arc<Archive>>,
     binder: ArchiveBinder,
+    lookups: ObjectLookups,
     object_bytes: u64,
     led_partitions: BTreeMap<usize, LedPartition>,
     next_poll_at: Instant,
@@ -56,6 +61,7 @@ impl ArchiveWriter {
         Self {
             archive: context.archive.clone(),
             binder: ArchiveBinder::new(context),
+            lookups: ObjectLookups::default(),
             object_bytes: (context.settings.archive_object_bytes).clamp(1, MAX_OBJECT_BYTES),
             led_partitions: BTreeMap::new(),
             next_poll_at: Instant::ZERO,
@@ -71,12 +77,30 @@ impl ArchiveWriter {
         }
     }
 
+    /// Starts looking for the object `id` of `uploader` in this node's store.
+    pub fn start_lookup(&mut self, uploader: NodeId, partition: usize, id: ObjectId) {
+        if let Some(archive) = &self.archive {
+            self.lookups.start_lookup(archive, uploader, partition, id);
+            self.next_poll_at = Instant::ZERO;
+        }
+    }
+
+    /// Records that `node` has found the object `id`.
+    pub fn record_witness(&mut self, node: NodeId, partition: usize, id: ObjectId) {
+        if let Some(state) = self.led_partitions.get_mut(&partition)
+            && let Some(Operation::Confirm(confirmation, _)) = &mut state.operation
+        {
+            confirmation.record_witness(node, id);
+        }
+    }
+
     /// Advances each partition by one step, and returns when to call it again.
     pub fn poll<Ticket>(
         &mut self,
         now: Instant,
         partitions: &mut Partitions<Ticket>,
         view: &ClusterView,
+        peers: &mut PeerQueue,
         outbox: &mut Outbox,
     ) -> Option<Instant> {
         let Some(archive) = self.archive.clone() else {
@@ -94,6 +118,7 @@ impl ArchiveWriter {
         if now < self.next_poll_at {
             return Some(self.next_poll_at);
         }
+        self.lookups.report_results(peers);
         let archive_id = archive.get_fixed_id().or_else(|| get_archive_id(view));
         let mut previous_states = std::mem::take(&mut self.led_partitions);
         let (mut has_added_records, mut needs_id, mut failing_count) = (false, false, 0);
@@ -111,7 +136,9 @@ impl ArchiveWriter {
                 state.builder = ObjectBuilder::new(partition, head);
             }
             if state.operation.is_some() {
-                if let Some(result) = self.finish_operation(partition, &mut state, partitions) {
+                if let Some(result) =
+                    self.finish_operation(now, partition, &mut state, partitions, view, peers)
+                {
                     state.operation = None;
                     state.retry_at = result.err().map(|error| {
                         tracing::warn!(partition, %error, "cannot update the archive");
@@ -143,7 +170,9 @@ impl ArchiveWriter {
         }
         self.failing_partitions.set(failing_count);
         let mut states = self.led_partitions.values();
-        let is_busy = has_added_records || states.any(|state| state.operation.is_some());
+        let is_busy = has_added_records
+            || !self.lookups.is_empty()
+            || states.any(|state| state.operation.is_some());
         self.next_poll_at = now
             + if is_busy {
                 POLL_INTERVAL
@@ -183,17 +212,31 @@ impl ArchiveWriter {
 
     fn finish_operation<Ticket>(
         &self,
+        now: Instant,
         partition: usize,
         state: &mut LedPartition,
         partitions: &mut Partitions<Ticket>,
+        view: &ClusterView,
+        peers: &mut PeerQueue,
     ) -> Option<Result<(), ArchiveError>> {
         Some(match state.operation.as_mut()? {
-            Operation::Upload(task) => task.take_result()?.map(|(id, byte_count)| {
-                self.uploaded_bytes.add(byte_count);
-                partitions.commit_object(partition, id);
-                // Pruning may have passed the object while it was being uploaded.
-                state.pruned_epoch = state.pruned_epoch.min(id.end.epoch);
-            }),
+            Operation::Upload(task) => match task.take_result()? {
+                Ok((id, byte_count)) => {
+                    let confirmation = Confirmation::new(now, partition, id);
+                    state.operation = Some(Operation::Confirm(confirmation, byte_count));
+                    return None;
+                }
+                Err(error) => Err(error),
+            },
+            Operation::Confirm(confirmation, byte_count) => {
+                let result = confirmation.poll(now, &view.metadata_replicas, peers)?;
+                result.map(|()| {
+                    self.uploaded_bytes.add(*byte_count);
+                    partitions.commit_object(partition, confirmation.id);
+                    // Pruning may have passed the object while it was being uploaded.
+                    state.pruned_epoch = state.pruned_epoch.min(confirmation.id.end.epoch);
+                })
+            }
             Operation::Prune(task, epoch) => task.take_result()?.map(|object_count| {
                 self.deleted_objects.add(object_count);
                 state.pruned_epoch = *epoch;

@@ -358,8 +358,13 @@ impl Service for LogService {
         {
             self.handle_result(now, owner, result, outbox);
         }
-        let archive_deadline =
-            (self.archive_writer).poll(now, &mut self.partitions, &self.view, outbox);
+        let archive_deadline = self.archive_writer.poll(
+            now,
+            &mut self.partitions,
+            &self.view,
+            &mut self.peers,
+            outbox,
+        );
         // Local requests and seals are proposed first, so that they share this poll's sync.
         self.router.locate_leaders(now, &self.view, &mut self.peers);
         self.sealer

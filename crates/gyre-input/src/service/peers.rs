@@ -65,6 +65,12 @@ impl LogService {
                 self.partitions
                     .handle_request(ticket, attempt.partition, term, origin, request);
             }
+            PeerBody::FindObject { partition, id } => {
+                self.archive_writer.start_lookup(from, partition, id)
+            }
+            PeerBody::ObjectFound { partition, id } => {
+                self.archive_writer.record_witness(from, partition, id)
+            }
             PeerBody::Outcome { attempt, outcome } => {
                 if let Some((owner, result)) = self.router.handle_outcome(now, attempt, outcome) {
                     self.handle_result(now, owner, result, outbox);

@@ -1,7 +1,7 @@
 //! The messages between Log services.
 
 use gyre_log::GroupMessage;
-use gyre_log::partition::{DiskShortage, Outcome, PartitionRequest, RequestOrigin};
+use gyre_log::partition::{DiskShortage, ObjectId, Outcome, PartitionRequest, RequestOrigin};
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, Epoch, NodeId, RequestId};
@@ -48,6 +48,15 @@ pub enum PeerBody {
     Outcome {
         attempt: Attempt,
         outcome: Outcome,
+    },
+    /// Asks for [`PeerBody::ObjectFound`] if the receiver's archive has the object `id`.
+    FindObject {
+        partition: usize,
+        id: ObjectId,
+    },
+    ObjectFound {
+        partition: usize,
+        id: ObjectId,
     },
 }
 

@@ -173,3 +173,51 @@ fn node_with_the_former_endpoint_of_a_moved_archive_uploads_nothing() {
     let expected_count = batch_count as u64 * super::EVENTS_PER_EPOCH;
     assert_eq!(super::count_saved_events(&api, 0), expected_count);
 }
+
+#[test]
+fn node_with_the_endpoint_of_a_copy_of_the_bucket_commits_no_object() {
+    let [directory, copy_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let bucket = Bucket::serve(directory.path().to_owned());
+    let copy_bucket = Bucket::serve(copy_directory.path().to_owned());
+    let cluster = start_cluster_with_options(&format!("{OPTIONS} {}", bucket.variables));
+    let api = cluster.get_api(1);
+    api.wait_until_healthy(3);
+    cluster.run_client(0, "settings set archive_url s3://logs");
+    complete_epochs(&api, 1);
+    wait_until("an object of partition 0", || {
+        api.complete_epoch();
+        cluster.sum_metric(3, "gyre_archive_uploaded_bytes_total") > 0
+    });
+    let mut command = std::process::Command::new("cp");
+    command
+        .arg("-rT")
+        .args([directory.path(), copy_directory.path()]);
+    assert!(command.status().unwrap().success());
+
+    cluster.kill_node(0);
+    let mut node = cluster.spawn_node(0, &format!("{OPTIONS} {}", copy_bucket.variables));
+    wait_until("the leadership of node 0", || {
+        let status = &api.get_with_retries("/v1/status").expect_json()["nodes"][0];
+        status["pid"] == node.pid() && status["led_partitions"][0] == 0
+    });
+    let mut batch_count = 1;
+    wait_until("the refusal to commit", || {
+        // Another node may lead the partition for a while, and upload the batch.
+        if count_objects(directory.path()) >= batch_count {
+            complete_epochs(&api, 1);
+            batch_count += 1;
+        }
+        api.complete_epoch();
+        let committed_bytes = cluster.sum_metric(1, "gyre_archive_uploaded_bytes_total");
+        assert_eq!(committed_bytes, 0, "an object exists only in the copy");
+        node.get_output().contains("give all nodes the same")
+    });
+
+    node.stop(libc::SIGKILL);
+    wait_until("the refused object", || {
+        api.complete_epoch();
+        count_objects(directory.path()) >= batch_count
+    });
+    let expected_count = batch_count as u64 * super::EVENTS_PER_EPOCH;
+    assert_eq!(super::count_saved_events(&api, 0), expected_count);
+}
