@@ -59,8 +59,17 @@ instead of one per command, makes a stale fence an ordinary transient error, so 
 
 The tests are in `gyre/tests/end_to_end/delayed_commands.rs`. **Cost:** one more HTTP request and quorum read per attempt, and a status request for a join.
 
+## A removal or a join without a quorum
+
+These had no fence, because only a leader issued one. A late copy could remove a member after its retry had been refused, or evict the next member at its address.
+
+A node without a leader now issues a fence that identifies its current outage (`GET /v1/membership-fence`). The attempt declares the member lost as before, which restores the quorum, and the new
+leader rejects it as stale. So only the retry runs, with a leader's fence. The node compares the fence before it declares a loss, so a copy from an earlier outage or term does nothing.
+
+**Test:** `late_removal_or_join_from_an_earlier_outage_is_refused`. **Cost:** one more attempt without a quorum, and one more quorum read for each removal. A join's replaces its status request.
+
 ## Limit
 
 - A request without `fence` has the same bytes as a new one. `late_copy_of_a_command_does_not_undo_a_later_command` shows that, and is expected to fail.
-- A removal or a join without a quorum has no fence, because no leader can issue one. Ids are never reused, so a late removal cannot hit another node.
+- A late removal can still declare its member lost while the same outage lasts, even if the operator has interrupted the command. It removes nobody.
 - A retry that a node refuses without asking the leader, such as an invalid deployment, does not end the fence of an earlier attempt.

@@ -71,7 +71,8 @@ pub struct Client {
     report_rebuild: fn(RebuildProgress),
     history_pin: Option<HistoryPin>,
     allow_stale: bool,
-    is_fenced: bool,
+    /// The route from which each attempt of a write gets its fence.
+    fence_path: Option<&'static str>,
 }
 
 /// What [`Client::execute`] does with a 429 reply.
@@ -113,7 +114,7 @@ impl Client {
             report_rebuild: config.report_rebuild,
             history_pin: None,
             allow_stale: false,
-            is_fenced: false,
+            fence_path: None,
         })
     }
 
@@ -176,18 +177,26 @@ impl Client {
     /// Reading a fence needs a metadata quorum.
     pub fn with_command_fences(&self) -> Self {
         Self {
-            is_fenced: true,
+            fence_path: Some("/v1/command-fence"),
             ..self.clone()
         }
     }
 
-    /// Adds a fence from the node at `url` to `request`. The outer error is a transport error.
+    /// Like [`Self::with_command_fences`], for a removal or a join, which may be what restores the quorum.
+    pub fn with_membership_fences(&self) -> Self {
+        Self {
+            fence_path: Some("/v1/membership-fence"),
+            ..self.clone()
+        }
+    }
+
+    /// Adds the fence at `url` to `request`. The outer error is a transport error.
     async fn add_fence(
         &self,
         url: &str,
         request: &mut Request,
     ) -> reqwest::Result<Result<(), ClientError>> {
-        let response = (self.http.get(format!("{url}/v1/command-fence")).send()).await?;
+        let response = self.http.get(url).send().await?;
         self.retries_unreachable.store(true, Relaxed);
         if !response.status().is_success() {
             return read_error(response).await.map(Err);
@@ -355,9 +364,11 @@ impl Client {
             let mut retry_after = None;
             let attempt = async {
                 let mut request = request?;
-                if self.is_fenced
+                if let Some(fence_path) = self.fence_path
                     && method != Method::GET
-                    && let Err(error) = self.add_fence(url, &mut request).await?
+                    && let Err(error) = self
+                        .add_fence(&format!("{url}{fence_path}"), &mut request)
+                        .await?
                 {
                     return Ok(Err(error));
                 }

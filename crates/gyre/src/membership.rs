@@ -100,13 +100,9 @@ pub struct RemoveCommand {
 
 impl RemoveCommand {
     pub async fn run(self) -> Result<()> {
-        let mut client = self.connection.connect()?;
+        let client = self.connection.connect()?.with_membership_fences();
         let status = client.get_status().await?;
         let id = find_node(&status, &self.node)?.id;
-        // The removal may be what restores the quorum, which a fence needs.
-        if status.has_quorum {
-            client = client.with_command_fences();
-        }
         let path = format!("/v1/nodes/{id}?accept_data_loss={}", self.accept_data_loss);
         let _: MembershipReply = client.request(Method::DELETE, &path).await?;
         print_outcome(format_args!("Node {id} is removed."))?;

@@ -295,10 +295,27 @@ impl NodeHandle {
 
     /// Returns the current position in the sequence of commands.
     pub async fn get_command_fence(&self) -> Result<CommandFence, ControlError> {
-        match self
-            .request_control(ControlRequest::GetCommandFence)
-            .await?
-        {
+        self.request_fence(ControlRequest::GetCommandFence).await
+    }
+
+    /// Returns the fence for a removal or a join, with or without a quorum.
+    pub async fn get_membership_fence(&self) -> Result<CommandFence, ControlError> {
+        self.request_fence(ControlRequest::GetMembershipFence).await
+    }
+
+    /// Fails if `fence` is from another term or outage. Without a leader to check it, a late removal
+    /// or join would declare a member lost.
+    async fn check_membership_fence(&self, fence: CommandFence) -> Result<(), ControlError> {
+        let current_fence = self.get_membership_fence().await?;
+        match current_fence.term {
+            CommandFence::OUTAGE_TERM if current_fence != fence => Err(ControlError::StaleFence),
+            term if term != fence.term => Err(ControlError::StaleFence),
+            _ => Ok(()),
+        }
+    }
+
+    async fn request_fence(&self, request: ControlRequest) -> Result<CommandFence, ControlError> {
+        match self.request_control(request).await? {
             ControlReply::Fence(fence) => Ok(fence),
             reply => unreachable!("a request for a fence was answered with {reply:?}"),
         }
@@ -359,6 +376,13 @@ impl NodeHandle {
         fence: Option<CommandFence>,
         precondition: impl Future<Output = Result<(), Error>>,
     ) -> Result<(Option<NodeId>, Arc<ClusterView>), Error> {
+        if let Some(fence) = fence
+            && let AdminCommand::Remove(_)
+            | AdminCommand::ForceRemove(_)
+            | AdminCommand::Join { .. } = command
+        {
+            self.check_membership_fence(fence).await?;
+        }
         let request = ControlRequest::Administer(command);
         // A caller that is dropped meanwhile, because its client has disconnected, changes nothing.
         let request = match self.request_control(request).await? {

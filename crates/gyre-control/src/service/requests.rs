@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_service::control::{
-    ControlError, ControlPeerMessage, ControlReply, ControlRequest, ControlResult, EncodedSummary,
-    MAX_SUMMARIES_PER_REPLY, send_to_peer,
+    CommandFence, ControlError, ControlPeerMessage, ControlReply, ControlRequest, ControlResult,
+    EncodedSummary, MAX_SUMMARIES_PER_REPLY, send_to_peer,
 };
 use gyre_service::{Address, Epoch, Instant, NodeId, Outbox, RateLimiter, RequestId};
 
@@ -298,6 +298,7 @@ impl ControlService {
             ControlRequest::GetRebuildReport(_)
                 | ControlRequest::GetStatus
                 | ControlRequest::GetCommandFence
+                | ControlRequest::GetMembershipFence
                 | ControlRequest::Administer(_)
         ) && self.confirm_leadership(now, id, &mut pending.read_state);
         match pending.request {
@@ -351,9 +352,14 @@ impl ControlService {
                 let ticket = commands.issue_ticket(now, id, command.clone(), lifetime);
                 Some(Ok(ControlReply::Ticket(ticket)))
             }
-            ControlRequest::GetCommandFence if is_confirmed_leader => {
+            ControlRequest::GetCommandFence | ControlRequest::GetMembershipFence
+                if is_confirmed_leader =>
+            {
                 let fence = self.leadership.as_ref()?.commands.get_fence();
                 Some(Ok(ControlReply::Fence(fence)))
+            }
+            ControlRequest::GetMembershipFence => {
+                (self.try_create_outage_fence(now, pending)).map(|it| Ok(ControlReply::Fence(it)))
             }
             ControlRequest::RedeemTicket(ticket) => {
                 let outcome = self.leadership.as_mut()?.commands.redeem_ticket(ticket)?;
@@ -379,6 +385,21 @@ impl ControlService {
             | ControlRequest::GetCommandFence
             | ControlRequest::Administer(_) => None,
         }
+    }
+
+    /// Returns a fence that stays the same until this process reaches a leader.
+    fn try_create_outage_fence(
+        &self,
+        now: Instant,
+        pending: &PendingRequest,
+    ) -> Option<CommandFence> {
+        let reached_at = self.leader_reached_at.unwrap_or(Instant::ZERO);
+        let nanoseconds = reached_at.since_origin().as_nanos() as u64;
+        let is_local = matches!(pending.origin, Origin::Client { .. });
+        (is_local && self.get_root(now).is_none()).then_some(CommandFence {
+            term: CommandFence::OUTAGE_TERM,
+            command_count: self.context.incarnation.wrapping_add(nanoseconds),
+        })
     }
 
     /// Runs `read` if such reads are within their share of the time, and otherwise defers `pending`.

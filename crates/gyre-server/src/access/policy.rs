@@ -46,7 +46,7 @@ pub(super) fn get_required_scope(method: &Method, route: &str) -> TokenScope {
 pub(super) fn get_required_source(route: &str) -> SettingsSource {
     match route {
         "/v1/status" | "/metrics" => SettingsSource::Disk,
-        "/v1/cluster" | "/v1/nodes/{id}" => SettingsSource::Peer,
+        "/v1/cluster" | "/v1/membership-fence" | "/v1/nodes/{id}" => SettingsSource::Peer,
         _ => SettingsSource::Quorum,
     }
 }
@@ -62,7 +62,13 @@ pub(super) fn get_confirmation(method: &Method, route: &str, uri: &Uri) -> Confi
     }
     let describes_cluster = matches!(
         route,
-        "/v1/status" | "/metrics" | "/v1/cluster" | "/v1/job" | "/v1/deployments" | "/v1/pins"
+        "/v1/status"
+            | "/metrics"
+            | "/v1/cluster"
+            | "/v1/job"
+            | "/v1/deployments"
+            | "/v1/pins"
+            | "/v1/membership-fence"
     );
     let parameters = Query::<StalenessParameters>::try_from_uri(uri);
     match describes_cluster || parameters.is_ok_and(|parameters| parameters.allow_stale) {

@@ -42,8 +42,25 @@ fn parse_fence<'de, D: Deserializer<'de>>(input: D) -> Result<Option<CommandFenc
 pub(super) async fn get_command_fence(
     State(server): State<Arc<Server>>,
 ) -> Result<Json<FenceReply>, ApiError> {
-    let fence = server.node.get_command_fence().await?;
-    Ok(Json(FenceReply {
+    Ok(format_fence(server.node.get_command_fence().await?))
+}
+
+/// Get a fence for one attempt of a removal or a join, with or without a quorum.
+///
+/// Without one, the attempt must go to the same node. It gets 409 once it has restored the quorum, and
+/// the next attempt takes effect.
+#[utoipa::path(
+    get, path = "/v1/membership-fence", tag = "membership",
+    responses((status = 200, description = "The current fence.", body = FenceReply)),
+)]
+pub(super) async fn get_membership_fence(
+    State(server): State<Arc<Server>>,
+) -> Result<Json<FenceReply>, ApiError> {
+    Ok(format_fence(server.node.get_membership_fence().await?))
+}
+
+fn format_fence(fence: CommandFence) -> Json<FenceReply> {
+    Json(FenceReply {
         fence: format!("{}-{}", fence.term, fence.command_count),
-    }))
+    })
 }

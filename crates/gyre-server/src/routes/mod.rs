@@ -163,6 +163,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
             .routes(routes!(input::get_log_epochs))
             .routes(routes!(input::seal_epoch))
             .routes(routes!(command_fences::get_command_fence))
+            .routes(routes!(command_fences::get_membership_fence))
             .routes(routes!(retention::list_pins))
             .routes(routes!(retention::add_pin, retention::delete_pin))
             .routes(routes!(

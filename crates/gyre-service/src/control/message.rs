@@ -134,6 +134,8 @@ pub enum ControlRequest {
     RedeemTicket(CommandTicket),
     /// Returns [`ControlReply::Fence`].
     GetCommandFence,
+    /// Like [`Self::GetCommandFence`], but without a quorum it returns a fence of [`CommandFence::OUTAGE_TERM`].
+    GetMembershipFence,
 }
 
 /// A position in the sequence of the commands that the leaders have run or refused.
@@ -143,6 +145,12 @@ pub struct CommandFence {
     pub term: u64,
     /// The operators' commands of that term so far.
     pub command_count: u64,
+}
+
+impl CommandFence {
+    /// The `term` of a fence whose `command_count` identifies one node's current time without a leader.
+    /// No leader has this term, so a removal with such a fence can restore the quorum, but never runs.
+    pub const OUTAGE_TERM: u64 = 0;
 }
 
 /// Identifies an [`AdminCommand`] that one leader is ready to run.

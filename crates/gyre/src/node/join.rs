@@ -106,12 +106,8 @@ impl JoinOptions {
         let request = format!(
             "/v1/nodes?join_token={join_token}&http_address={address}&peer_address={peer_address}&is_spare={is_spare}{zone_parameter}"
         );
-        // Replacing a member may be what restores the quorum, which a fence needs.
-        let client = match client.get_status().await.context("cannot join")?.has_quorum {
-            true => client.with_command_fences(),
-            false => client,
-        };
         let config: NodeConfig = client
+            .with_membership_fences()
             .request(Method::POST, &request)
             .await
             .context("cannot join")?;

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::support::{Cluster, Load, run_gyre, send_signal};
+use crate::support::{Cluster, Load, run_gyre, send_signal, wait_for};
 
 #[test]
 fn node_is_replaced_by_join_drain_and_remove() {
@@ -91,4 +91,38 @@ fn join_does_not_evict_a_running_member() {
         cluster.get_api(0).get("/v1/status").expect_json()["nodes"][1]["id"],
         1
     );
+}
+
+#[test]
+fn late_removal_or_join_from_an_earlier_outage_is_refused() {
+    let mut cluster = Cluster::start("");
+    let api = cluster.get_api(0);
+    api.wait_until_healthy(3);
+    for index in [2, 1] {
+        cluster.kill_node(index);
+        cluster.up.wait_for_output(&format!("node-{index} ended"));
+    }
+    let mut node = cluster.spawn_node(1, "");
+    node.wait_for_output("a restarted replica needs every other member");
+    let wait_for_outage_fence = || {
+        wait_for("a fence without a quorum", || {
+            let reply = api.get_with_retries("/v1/membership-fence").expect_json();
+            Some(reply["fence"].as_str()?.to_owned()).filter(|it| it.starts_with("0-"))
+        })
+    };
+    let fence = wait_for_outage_fence();
+    cluster.run_client(0, "remove 2 --accept-data-loss");
+
+    let assert_refusals = || {
+        let path = format!("/v1/nodes/1?accept_data_loss=true&fence={fence}");
+        (api.send_with_retries(reqwest::Method::DELETE, &path)).expect_error(409, "stale_fence");
+        let addresses = "http_address=127.0.0.1:1&peer_address=127.0.0.1:2";
+        let path = format!("/v1/nodes?join_token=1&{addresses}&is_spare=false&fence={fence}");
+        (api.send_with_retries(reqwest::Method::POST, &path)).expect_error(409, "stale_fence");
+    };
+    assert_refusals();
+    // In the next outage, no leader could refuse the declaration of a loss.
+    node.stop(libc::SIGKILL);
+    assert_ne!(wait_for_outage_fence(), fence);
+    assert_refusals();
 }
