@@ -16,7 +16,12 @@ being deployed. A rollout also no longer reuses the finished snapshot of an earl
 Stored snapshots have already lost the order, and nothing can restore it. New ones could keep it only with a position for each event, a new format and a
 merge across all partitions on loading; that was not implemented. A job that depends on the order of the former job's keys needs a new cluster.
 
-A function that reads a parameter through a global variable has one address, so that change is not detected.
+Positions would also fix only the order. Two histories that differ in the epoch of an overwritten or dropped event have one snapshot in any format that frees space, and a new job can
+tell them apart. So the deployment stays refused by default.
+
+A function that reads a parameter through a global variable has one address, so that change is not detected (`parameter_in_a_global_variable_changes_the_classifier`, expected to fail).
+Running both versions on sample events cannot help: they share the variable, so both see its last value. Only refusing every change of a parameter over pruned input would, and that
+would make `--accept-snapshot` routine for correct jobs.
 
 ## Tests
 

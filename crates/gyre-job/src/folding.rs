@@ -86,3 +86,37 @@ impl InputCompactor for Compactor {
         payloads
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+    use gyre_dataflow::Stream;
+    use gyre_model::JobSettings;
+
+    use crate::{Application, EventEffect};
+
+    /// A known issue: the function has the same address for every value of the parameter.
+    #[test]
+    #[should_panic(expected = "the change of the classifier is not detected")]
+    fn parameter_in_a_global_variable_changes_the_classifier() {
+        static KEY_COUNT: AtomicU64 = AtomicU64::new(1);
+        let application = Application::new("keys", |events: Stream<u64>, job| {
+            KEY_COUNT.store(job.get_parameter("key_count", 1), Relaxed);
+            job.enable_snapshots(&events, 1, |it| {
+                EventEffect::Assign(it % KEY_COUNT.load(Relaxed))
+            });
+        });
+        let [first_job, second_job] = [2, 3].map(|key_count| {
+            let mut settings = JobSettings::default();
+            settings
+                .parameters
+                .insert("key_count".to_owned(), key_count.into());
+            application.configure(settings).unwrap()
+        });
+        assert!(
+            !first_job.has_same_classifier(&second_job),
+            "the change of the classifier is not detected"
+        );
+    }
+}
