@@ -17,5 +17,13 @@ brings back contents that name an earlier file. A failed replacement is repeated
 **Cost.** One small synced file for each start and change of the membership. A sole member that is restored in place from before its last start needs
 `--activate`, like any other copy.
 
-**Remaining.** A file system without birth times can reuse the earlier file's inode number, and the restored contents then match again. The replacement follows a
-change of the membership and does not precede it, so a crash in between leaves the earlier file until the next start.
+## Reused inodes and crashes
+
+| Case | Fix | Test |
+|---|---|---|
+| A file system without birth times reuses the earlier file's inode number, so the restored contents match again | There, the file also names its handle, which holds the inode's generation | `reused_inode_without_a_birth_time_has_another_identity` |
+| A crash between a join and the replacement leaves the earlier file | The only metadata replica also replaces the file before it admits a node, and refuses the join if it cannot | `sole_member_admits_no_node_before_it_has_replaced_its_activation` |
+
+**Cost.** One more synced file for such a join.
+
+**Remaining.** A file system that has neither birth times nor file handles. A copy that is made between the two replacements around a join, if a crash then prevents the second.

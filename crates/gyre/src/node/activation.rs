@@ -9,12 +9,15 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use gyre_cluster::NodeHandle;
+use gyre_server::JoinHook;
 use gyre_service::NodeId;
 
 use crate::files::write_text;
@@ -45,7 +48,7 @@ impl ActivationFile {
     pub fn is_valid(&self) -> bool {
         let compare_identity = || -> io::Result<bool> {
             let file = File::open(&self.0)?;
-            Ok(format_identity(&file)? == io::read_to_string(file)?)
+            is_identity_of(&file, get_birth_time(&file), &io::read_to_string(&file)?)
         };
         compare_identity().unwrap_or(false)
     }
@@ -57,11 +60,14 @@ impl ActivationFile {
 
     /// Durably stores the permission.
     pub fn grant_permission(&self) -> Result<()> {
+        // A join and a renewal share the temporary file.
+        static GRANT_LOCK: Mutex<()> = Mutex::new(());
+        let _guard = GRANT_LOCK.lock();
         let temporary_path = self.0.with_added_extension("new");
         write_text(&temporary_path, "")?;
         let write_identity = || {
             let mut file = File::options().write(true).open(&temporary_path)?;
-            file.write_all(format_identity(&file)?.as_bytes())?;
+            file.write_all(format_identity(&file, get_birth_time(&file))?.as_bytes())?;
             file.sync_all()?;
             fs::rename(&temporary_path, &self.0)?;
             self.sync_directory()
@@ -105,14 +111,103 @@ impl ActivationFile {
         }
     }
 
+    /// Returns a hook that replaces the file before the only metadata replica admits a node. A crash
+    /// can prevent the renewal that follows the join.
+    pub fn create_join_hook(&self, node: NodeHandle) -> JoinHook {
+        let file = self.clone();
+        JoinHook(Arc::new(move || {
+            let view = node.watch_view().borrow().clone();
+            let may_be_alone = view.is_none_or(|view| view.metadata_replicas == [node.node_id()]);
+            if may_be_alone && file.permits_start() {
+                file.grant_permission()
+                    .map_err(|error| format!("{error:#}"))?;
+            }
+            Ok(())
+        }))
+    }
+
     fn sync_directory(&self) -> io::Result<()> {
         File::open(self.0.parent().expect("the path has a directory"))?.sync_all()
     }
 }
 
-fn format_identity(file: &File) -> io::Result<String> {
-    let metadata = file.metadata()?;
-    let birth_time = (metadata.created().ok()).and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-    let (inode, birth_time) = (metadata.ino(), birth_time.unwrap_or_default());
-    Ok(format!("inode {inode}, birth_time {birth_time:?}\n"))
+fn get_birth_time(file: &File) -> Option<Duration> {
+    let birth_time = file.metadata().ok()?.created().ok()?;
+    birth_time.duration_since(UNIX_EPOCH).ok()
+}
+
+/// Returns a text that no other file has. Without a `birth_time`, only the file handle distinguishes
+/// a later file with the same inode number.
+fn format_identity(file: &File, birth_time: Option<Duration>) -> io::Result<String> {
+    let (inode, birth_time) = (file.metadata()?.ino(), birth_time.unwrap_or_default());
+    let mut identity = format!("inode {inode}, birth_time {birth_time:?}\n");
+    if birth_time.is_zero()
+        && let Some(handle) = get_file_handle(file)
+    {
+        identity += &format!("handle {handle:02x?}\n");
+    }
+    Ok(identity)
+}
+
+/// Returns whether `text` identifies `file`. It has no second line if no handle was available then.
+fn is_identity_of(file: &File, birth_time: Option<Duration>, text: &str) -> io::Result<bool> {
+    Ok(text.ends_with('\n') && format_identity(file, birth_time)?.starts_with(text))
+}
+
+/// Returns the handle of `file`, which includes the generation of its inode, if the file system has one.
+fn get_file_handle(file: &File) -> Option<Vec<u8>> {
+    const MAX_HANDLE_BYTES: usize = 128;
+
+    /// The kernel's `struct file_handle`.
+    #[repr(C)]
+    struct FileHandle {
+        byte_count: libc::c_uint,
+        handle_type: libc::c_int,
+        bytes: [u8; MAX_HANDLE_BYTES],
+    }
+
+    let mut handle = FileHandle {
+        byte_count: MAX_HANDLE_BYTES as libc::c_uint,
+        handle_type: 0,
+        bytes: [0; MAX_HANDLE_BYTES],
+    };
+    let mut mount_id: libc::c_int = 0;
+    // SAFETY: The path is a C string, both outputs are writable, and `byte_count` is the length of `bytes`.
+    let status = unsafe {
+        libc::syscall(
+            libc::SYS_name_to_handle_at,
+            file.as_raw_fd(),
+            c"".as_ptr(),
+            &raw mut handle,
+            &raw mut mount_id,
+            libc::AT_EMPTY_PATH,
+        )
+    };
+    (status == 0).then(|| handle.bytes[..handle.byte_count as usize].to_vec())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reused_inode_without_a_birth_time_has_another_identity() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("activation");
+        let mut identities = std::collections::BTreeMap::new();
+        for _ in 0..1000 {
+            let file = File::create(&path).unwrap();
+            let identity = format_identity(&file, None).unwrap();
+            assert!(is_identity_of(&file, None, &identity).unwrap());
+            let first_line = identity.split_inclusive('\n').next().unwrap();
+            assert!(is_identity_of(&file, None, first_line).unwrap());
+            if let Some(earlier) = identities.insert(file.metadata().unwrap().ino(), identity)
+                && get_file_handle(&file).is_some()
+            {
+                return assert!(!is_identity_of(&file, None, &earlier).unwrap());
+            }
+            fs::remove_file(&path).unwrap();
+        }
+        eprintln!("skipped: the file system has no file handles, or reuses no inode number");
+    }
 }

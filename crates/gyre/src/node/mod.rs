@@ -254,7 +254,12 @@ impl NodeCommand {
         if !server.awaits_load && descriptor.id.0 < SEALING_INITIAL_MEMBER_COUNT {
             tokio::spawn(seal_initial_epoch(node.handle()));
         }
-        let router = create_router(node.handle(), config, job);
+        let mut router = create_router(node.handle(), config, job);
+        if is_from_bundle {
+            router = activation
+                .create_join_hook(node.handle())
+                .add_to_router(router);
+        }
         let memory_usage = node.handle().measure_memory();
         let memory_limit_bytes = memory_usage.map_or(u64::MAX, |usage| usage.limit_bytes);
         tokio::spawn(serve(http_listener, tls, router, memory_limit_bytes));

@@ -173,6 +173,29 @@ fn sole_member_that_is_restored_in_place_after_a_join_needs_activation() {
     (deployment.processes.get_mut(&0).unwrap()).wait_for_output("once with --activate");
 }
 
+#[test]
+fn sole_member_admits_no_node_before_it_has_replaced_its_activation() {
+    let mut deployment = Deployment::start(1, "");
+    let apis = deployment.list_apis(2);
+    apis[0].complete_epochs(1);
+    // A directory at the temporary path prevents the replacement, as a crash would.
+    let path = deployment.get_path("node-0/activation.new");
+    wait_until("the end of the first renewal", || {
+        fs::create_dir(&path).is_ok()
+    });
+    let addresses = "http_address=127.0.0.1:1&peer_address=127.0.0.1:2";
+    let join_path = format!("/v1/nodes?join_token=1&{addresses}&is_spare=false");
+    apis[0]
+        .post(&join_path, "")
+        .expect_error(503, "unavailable");
+    let status = apis[0].get_with_retries("/v1/status").expect_json();
+    assert_eq!(status["nodes"].as_array().unwrap().len(), 1);
+
+    fs::remove_dir(path).unwrap();
+    deployment.start_node(1);
+    apis[1].wait_until_ready();
+}
+
 /// Replaces the disk of the last of `node_count` nodes as the runbook says.
 fn replace_last_disk(node_count: usize, is_first_drained: bool, expected_redundancy: &str) {
     let mut cluster = Cluster::start_with_files(node_count, &[], "");
