@@ -2,6 +2,7 @@
 
 import {
   createElement,
+  createOmissionHints,
   createPlaceholder,
   createResultLabel,
   createTable,
@@ -44,6 +45,7 @@ export function createTopicList(topics, height) {
         createElement("span", formatCount(count)),
       ]),
     );
+  chips.push(...createOmissionHints(topics, MAX_TOPICS));
   return createElement("div.chips.topics", chips.length > 0 ? chips : createElement("span.hint", "–"), {
     "--height": height ? `${height}px` : "auto",
   });
@@ -66,10 +68,10 @@ export function renderCommunities(summary, isLatest) {
     ];
   });
   const placeholder = createPlaceholder(summary ? "The graph has no edges." : "No results.");
-  setContent(
-    "communities",
+  setContent("communities", [
     rows.length > 0 ? createTable(["Community", "Size", "Trending topics"], rows) : placeholder,
-  );
+    ...createOmissionHints(summary?.top_communities, MAX_RESULT_ROWS),
+  ]);
 }
 
 /** @param {Community & { epoch: number }} reply @param {ViewContext} context */
@@ -95,7 +97,8 @@ function getCommunityListPath(sizes) {
   if (minSize === undefined || (maxSize && Number(minSize) > Number(maxSize))) {
     throw new RangeError(`sizes must be two integers in increasing order, such as 5-100, got ${JSON.stringify(sizes)}`);
   }
-  return `communities?min_size=${minSize || 1}${maxSize && `&max_size=${maxSize}`}`;
+  const maxSizeParameter = maxSize && `&max_size=${validateInteger("max_size", maxSize)}`;
+  return `communities?min_size=${validateInteger("min_size", minSize || "1")}${maxSizeParameter}`;
 }
 
 /** @param {Page} firstPage @param {ViewContext} context */

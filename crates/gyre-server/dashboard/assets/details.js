@@ -80,7 +80,8 @@ export async function loadDetails(selection) {
     const path = `${getEpochPath(epoch)}/${VIEWS[kind].getPath(value)}`;
     const reply = await pollJson(path, requestSignal, (message, isRebuild) => {
       isRebuilding = isRebuild;
-      container.replaceChildren(createPlaceholder(message));
+      const prefix = signal.aborted ? "The selected epoch waits for another. " : "";
+      container.replaceChildren(createPlaceholder(prefix + message));
     });
     signal.throwIfAborted();
     if (readSelection().epoch === null) liveDetails = { epoch: reply.epoch, loadTime: performance.now() };

@@ -99,6 +99,12 @@ export function createPlaceholder(text) {
   return createElement("p.placeholder", text);
 }
 
+/** Returns a hint that counts the `items` after the first `shownCount`, if there are any. @param {unknown[] | undefined} items @param {number} shownCount */
+export function createOmissionHints(items, shownCount) {
+  const omittedCount = (items?.length ?? 0) - shownCount;
+  return omittedCount > 0 ? [createElement("span.hint", `…and ${omittedCount} more`)] : [];
+}
+
 /** @param {Child[]} headings @param {(Child | Child[])[][]} rows */
 export function createTable(headings, rows) {
   const headingCells = headings.map((heading) => createElement("th", heading));

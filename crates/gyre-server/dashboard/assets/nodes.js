@@ -109,7 +109,7 @@ export function renderNodes(status) {
   const filter = filterInput.value.trim().toLowerCase();
   const matches = entries.filter(({ node, condition }) =>
     /^\d+$/.test(filter)
-      ? node.id === Number(filter)
+      ? node.id === Number(filter) || node.http_address.endsWith(`:${filter}`)
       : `${node.http_address} ${node.zone ?? ""} ${condition}`.toLowerCase().includes(filter),
   );
   const hasZones = status.nodes.some((node) => node.zone);

@@ -4,6 +4,7 @@ import { createSparkline } from "./charts.js";
 import {
   createBadge,
   createElement,
+  createOmissionHints,
   createPlaceholder,
   createResultLabel,
   createTable,
@@ -65,7 +66,7 @@ export function renderRanks(summary, feed) {
     feed ? estimateLabel : "",
     feed ? "Trend" : "",
   ];
-  setContent("ranks", createTable(headings, rows));
+  setContent("ranks", [createTable(headings, rows), ...createOmissionHints(summary?.top_ranks, MAX_RESULT_ROWS)]);
 }
 
 /** @param {number} estimatedRank @param {number | undefined} completeRank */
