@@ -9,6 +9,7 @@ mod commands;
 mod connection;
 mod demo;
 mod input;
+mod job_versions;
 #[cfg(feature = "kafka")]
 mod kafka;
 mod output;

@@ -16,6 +16,8 @@ use gyre_model::{Epoch, JobSettings, Summary};
 use gyre_workload::WorkloadConfig;
 use serde::{Deserialize, Serialize};
 
+use crate::job_versions::JobVersions;
+
 /// Covers the file's layout and the generator's output, because the file is useless without both.
 pub(crate) const FORMAT_VERSION: u32 = 1;
 
@@ -24,7 +26,11 @@ pub(crate) const FORMAT_VERSION: u32 = 1;
 pub(crate) struct Receipts {
     pub format_version: u32,
     pub workload: WorkloadConfig,
+    /// The settings at the start of the run.
     pub settings: JobSettings,
+    /// The job versions that were known at the end of the run. Release 0.2.0 did not record them.
+    #[serde(default)]
+    pub job_versions: JobVersions,
     pub streams: Vec<StreamReceipts>,
     /// Summaries that the cluster announced during the run: a sample, and the last one.
     pub summaries: Vec<Summary>,
@@ -45,7 +51,14 @@ pub(crate) struct StreamReceipts {
     pub event_counts: Vec<u64>,
     /// Whether the run ended before the outcome of one further batch was known.
     pub has_unknown_outcome: bool,
+    /// The start and the event count of each run of events that are adjacent in the log. It is empty
+    /// in a closed loop, where each epoch is one batch in the order of the streams.
+    #[serde(default)]
+    pub log_ranges: Vec<(LogPosition, u64)>,
 }
+
+/// A partition and an offset, which order the events within an epoch.
+pub(crate) type LogPosition = (u32, u64);
 
 impl StreamReceipts {
     pub fn record_batch(&mut self, epoch: Epoch, event_count: u64) {
@@ -59,6 +72,42 @@ impl StreamReceipts {
         let index = (epoch - self.first_epoch) as usize;
         self.event_counts.resize(index + 1, 0);
         self.event_counts[index] += event_count;
+    }
+
+    /// Records that the next `event_count` events start at `position`.
+    pub fn record_position(&mut self, position: LogPosition, event_count: u64) {
+        match self.log_ranges.last_mut() {
+            Some(((partition, offset), count)) if (*partition, *offset + *count) == position => {
+                *count += event_count;
+            }
+            _ => self.log_ranges.push((position, event_count)),
+        }
+    }
+
+    /// Splits the ranges of [`Self::iter_epochs`] where other events lie in between, and adds the
+    /// position of each part if it is recorded.
+    pub fn list_adjacent_ranges(&self) -> Vec<(Epoch, Option<LogPosition>, Range<u64>)> {
+        let mut log_ranges = self.log_ranges.iter().copied().filter(|it| it.1 > 0);
+        let (mut parts, mut remainder) = (Vec::new(), None);
+        for (epoch, Range { mut start, end }) in self.iter_epochs() {
+            while start < end {
+                let Some(((partition, offset), count)) = remainder.or_else(|| log_ranges.next())
+                else {
+                    parts.push((epoch, None, start..end));
+                    break;
+                };
+                let part_count = count.min(end - start);
+                parts.push((epoch, Some((partition, offset)), start..start + part_count));
+                remainder = (part_count < count).then(|| {
+                    (
+                        (partition, offset.saturating_add(part_count)),
+                        count - part_count,
+                    )
+                });
+                start += part_count;
+            }
+        }
+        parts
     }
 
     pub fn last_epoch(&self) -> Option<Epoch> {

@@ -1,6 +1,7 @@
 //! The addresses of a node, and listening on them.
 
 use std::fmt;
+use std::io;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::str::FromStr;
 use std::time::{Duration, Instant};
@@ -131,28 +132,45 @@ pub async fn wait_for_address(address: impl ToSocketAddrs + fmt::Debug) -> Socke
 }
 
 /// Listens on `address` once it resolves, or on its port at `listen_ip`.
+///
+/// It also waits while no interface has the IP address, as before a DHCP lease. Exits at that time
+/// would exhaust a service manager's start limit.
 pub async fn bind_listener(address: &str, listen_ip: Option<IpAddr>) -> Result<TcpListener> {
-    let socket_address = match listen_ip {
-        Some(ip) => SocketAddr::new(ip, address.rsplit(':').next().unwrap_or_default().parse()?),
-        None => wait_for_address(address).await,
-    };
-    let bind = || {
-        let socket = if socket_address.is_ipv4() {
-            TcpSocket::new_v4()
-        } else {
-            TcpSocket::new_v6()
-        }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(socket_address)?;
-        socket.listen(LISTEN_BACKLOG)
-    };
-    bind().with_context(|| format!("cannot listen on {address}"))
+    let mut next_warning_at = Instant::now();
+    loop {
+        let socket_address = match listen_ip {
+            Some(ip) => {
+                SocketAddr::new(ip, address.rsplit(':').next().unwrap_or_default().parse()?)
+            }
+            None => wait_for_address(address).await,
+        };
+        match bind_socket(socket_address) {
+            Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => {}
+            result => return result.with_context(|| format!("cannot listen on {address}")),
+        }
+        if Instant::now() >= next_warning_at {
+            let ip = socket_address.ip();
+            tracing::warn!(address, %ip, "waiting for an interface of this machine to get this IP address; if none will, correct the address or pass --listen 0.0.0.0");
+            next_warning_at = Instant::now() + RESOLUTION_WARNING_INTERVAL;
+        }
+        tokio::time::sleep(RESOLUTION_RETRY_DELAY).await;
+    }
+}
+
+fn bind_socket(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
+    }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
 }
 
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
-    use std::io;
 
     use super::*;
 
@@ -171,6 +189,16 @@ mod tests {
             }
             let addresses = ["[::1]:8400", "127.0.0.1:8400"].map(|text| text.parse().unwrap());
             Ok(addresses.into_iter())
+        }
+    }
+
+    #[tokio::test]
+    async fn listener_does_not_fail_while_its_address_is_unassigned() {
+        // No interface has this address, which is reserved for documentation.
+        let ip = IpAddr::from([192, 0, 2, 1]);
+        for (address, listen_ip) in [("192.0.2.1:0", None), ("localhost:0", Some(ip))] {
+            let result = futures::FutureExt::now_or_never(bind_listener(address, listen_ip));
+            assert!(!matches!(result, Some(Err(_))), "{result:?}");
         }
     }
 

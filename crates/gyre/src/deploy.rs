@@ -5,7 +5,7 @@ use std::io::{IsTerminal, stdin};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use gyre_client::{Client, Method};
 use gyre_dataflow::WorkerLayout;
 use gyre_job::Application;
@@ -82,11 +82,19 @@ impl DeployCommand {
         let deployments: Deployments = client.request(Method::GET, "/v1/deployments").await?;
         let last_number = deployments.latest.as_ref().map(|it| it.number);
         if self.cancel {
-            let number = last_number.context("no deployment is in progress")?;
-            let _: Deployments = client
+            // Even a refused request ends the fence of a deployment request that is still in transit.
+            let number = last_number.unwrap_or(1);
+            let result = client
                 .with_command_fences()
-                .request(Method::DELETE, &format!("/v1/deployments/{number}"))
-                .await?;
+                .request::<Deployments>(Method::DELETE, &format!("/v1/deployments/{number}"))
+                .await;
+            let is_refused =
+                (result.as_ref()).is_err_and(|it| it.code() == Some(ErrorCode::InvalidRequest));
+            ensure!(
+                last_number.is_some() || !is_refused,
+                "no deployment is in progress"
+            );
+            result?;
             return Ok(print_outcome(format_args!(
                 "deployment {number} is canceled"
             ))?);
@@ -231,7 +239,7 @@ fn report_cluster_settings(given: &JobSettings, current: &JobSettings) {
 }
 
 /// Prints the progress of deployment `number` until it is active, and fails if it is aborted.
-async fn wait_for_takeover(client: &Client, number: u64) -> Result<()> {
+pub async fn wait_for_takeover(client: &Client, number: u64) -> Result<()> {
     let (mut printed_phase, mut printed_at) = (None, Instant::now());
     loop {
         let status: Status = client.request(Method::GET, "/v1/status").await?;

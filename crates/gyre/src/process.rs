@@ -3,8 +3,15 @@
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::sync::Once;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use tokio::signal::unix::{SignalKind, signal};
+
+const STOP_SIGNALS: [libc::c_int; 2] = [libc::SIGINT, libc::SIGTERM];
+
+static IS_STOP_REQUESTED: AtomicBool = AtomicBool::new(false);
+static IS_RESTARTING: AtomicBool = AtomicBool::new(false);
 
 /// Returns the file name under which this process was started, for commands that it suggests.
 pub fn get_program_name() -> String {
@@ -36,8 +43,22 @@ pub fn run_async(
 
 /// Intercepts SIGINT and SIGTERM from now on, and returns a future that waits for either.
 pub fn listen_for_stop_signal() -> io::Result<impl Future<Output = ()>> {
+    // Tokio's handler calls the one that it replaces.
+    static INSTALLATION: Once = Once::new();
+    INSTALLATION.call_once(|| {
+        for number in STOP_SIGNALS {
+            // SAFETY: The handler uses only atomics and `_exit`, which are async-signal-safe.
+            unsafe {
+                libc::signal(
+                    number,
+                    record_stop_signal as *const () as libc::sighandler_t,
+                )
+            };
+        }
+    });
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
+    change_stop_signal_mask(libc::SIG_UNBLOCK);
     Ok(async move {
         tokio::select! {
             _ = interrupt.recv() => {}
@@ -46,9 +67,40 @@ pub fn listen_for_stop_signal() -> io::Result<impl Future<Output = ()>> {
     })
 }
 
-/// Replaces this process by a new run of the same command. Returns only if that fails.
+extern "C" fn record_stop_signal(_: libc::c_int) {
+    IS_STOP_REQUESTED.store(true, Ordering::SeqCst);
+    exit_if_restart_is_canceled();
+}
+
+/// A restart would discard the stop signal that this process has received.
+fn exit_if_restart_is_canceled() {
+    if IS_STOP_REQUESTED.load(Ordering::SeqCst) && IS_RESTARTING.load(Ordering::SeqCst) {
+        // SAFETY: `_exit` has no preconditions.
+        unsafe { libc::_exit(0) }
+    }
+}
+
+/// Applies `operation`, `SIG_BLOCK` or `SIG_UNBLOCK`, to the stop signals in the calling thread.
+fn change_stop_signal_mask(operation: libc::c_int) {
+    // SAFETY: `signals` is initialized by `sigemptyset`, and outlives the calls.
+    unsafe {
+        let mut signals = std::mem::zeroed();
+        libc::sigemptyset(&raw mut signals);
+        for number in STOP_SIGNALS {
+            libc::sigaddset(&raw mut signals, number);
+        }
+        libc::pthread_sigmask(operation, &raw const signals, std::ptr::null_mut());
+    }
+}
+
+/// Replaces this process by a new run of the same command, or exits if a stop signal has arrived.
+/// Returns only if the replacement fails.
 pub fn restart_process() -> io::Error {
     crate::logging::flush_records();
+    // A signal during the replacement stays pending until the new run listens for it.
+    change_stop_signal_mask(libc::SIG_BLOCK);
+    IS_RESTARTING.store(true, Ordering::SeqCst);
+    exit_if_restart_is_canceled();
     let mut arguments = std::env::args_os();
     let name = arguments.next().unwrap_or_default();
     match std::env::current_exe() {
@@ -60,4 +112,54 @@ pub fn restart_process() -> io::Error {
 /// Raises the soft limit on open files, often 1,024, to the hard limit, if the system allows it.
 pub fn raise_open_file_limit() {
     _ = rlimit::increase_nofile_limit(u64::MAX);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The path of a file that the first run of the child process creates.
+    const MARKER_VARIABLE: &str = "GYRE_TEST_RESTART_MARKER";
+    const RESTARTED_EXIT_CODE: i32 = 42;
+
+    fn raise_stop_signal() {
+        // SAFETY: `raise` takes no pointers.
+        assert_eq!(unsafe { libc::raise(libc::SIGTERM) }, 0);
+    }
+
+    /// Runs the test `name` in a child process that calls `before_restart` and restarts itself.
+    /// After that, it exits with [`RESTARTED_EXIT_CODE`] once it has received a new signal.
+    fn run_restarting_process(name: &str, before_restart: fn()) -> Option<i32> {
+        if let Some(path) = std::env::var_os(MARKER_VARIABLE) {
+            let run_child = async {
+                let stop_signal = listen_for_stop_signal()?;
+                if std::fs::File::create_new(path).is_ok() {
+                    before_restart();
+                    return Err(restart_process().into());
+                }
+                raise_stop_signal();
+                tokio::time::timeout(std::time::Duration::from_secs(60), stop_signal).await?;
+                std::process::exit(RESTARTED_EXIT_CODE)
+            };
+            run_async(Some(1), run_child).unwrap();
+        }
+        let directory = tempfile::tempdir().unwrap();
+        let output = Command::new(std::env::current_exe().unwrap())
+            .arg(name)
+            .env(MARKER_VARIABLE, directory.path().join("marker"))
+            .output();
+        output.unwrap().status.code()
+    }
+
+    #[test]
+    fn stop_signal_prevents_a_restart() {
+        let exit_code = run_restarting_process("stop_signal_prevents_a_restart", raise_stop_signal);
+        assert_eq!(exit_code, Some(0));
+    }
+
+    #[test]
+    fn restarted_process_receives_stop_signals() {
+        let exit_code = run_restarting_process("restarted_process_receives_stop_signals", || ());
+        assert_eq!(exit_code, Some(RESTARTED_EXIT_CODE));
+    }
 }

@@ -13,10 +13,17 @@ fn build(visits: Stream<Visit>, job: &mut JobBuilder) {
         false => (user, Some(page + offset)),
     });
     job.publish("last_page", upsert(&assignments));
+    // The variable stands for a change of the code. With 0, the job has no snapshots.
+    let window_epochs = std::env::var("WINDOW_EPOCHS").map_or(1, |it| it.parse().unwrap());
+    if window_epochs == 0 {
+        return;
+    }
     if is_per_device {
-        job.enable_snapshots(&visits, 1, |it| EventEffect::Assign((it.0, it.1)));
+        job.enable_snapshots(&visits, window_epochs, |it| {
+            EventEffect::Assign((it.0, it.1))
+        });
     } else {
-        job.enable_snapshots(&visits, 1, |it| EventEffect::Assign(it.0));
+        job.enable_snapshots(&visits, window_epochs, |it| EventEffect::Assign(it.0));
     }
 }
 

@@ -1,5 +1,6 @@
 //! Nodes with different jobs do not form a cluster.
 
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 
 use gyre_testing::{Cluster, MANUAL_SEAL_JOB, PortRange, Process, create_command, run_program};
@@ -99,4 +100,17 @@ fn another_build_is_refused_until_it_is_declared_equivalent() {
         assert_eq!(rows, [("a".into(), 1), ("b".into(), value)]);
         cluster.stop();
     }
+}
+
+#[test]
+fn up_fails_once_the_nodes_that_cannot_start_leave_no_quorum() {
+    let mut cluster = Cluster::start_program(FAULTY_JOB, 3, MANUAL_SEAL_JOB);
+    cluster.stop();
+    // A race decides which nodes refuse a build. An occupied peer port ends a chosen node.
+    let first_peer_port = cluster.ports.first_port + 1000;
+    let _listeners =
+        [0, 1].map(|index| TcpListener::bind(("127.0.0.1", first_peer_port + index)).unwrap());
+    let error =
+        run_program(FAULTY_JOB.as_ref(), cluster.path(), &cluster.up_arguments).unwrap_err();
+    assert!(error.contains("the cluster did not start"), "{error}");
 }

@@ -1,8 +1,9 @@
 //! Pruning in a job whose parameter selects the function of `enable_snapshots`.
 
-use gyre_testing::{Cluster, run_program, wait_for};
+use gyre_testing::{Cluster, MANUAL_SEAL_JOB, Process, run_program, wait_for};
 use serde_json::json;
 
+use crate::identity::copy_as_other_build;
 use crate::pruned_input::delete_input;
 
 const LAST_PAGE: &str = env!("CARGO_BIN_EXE_last-page");
@@ -82,4 +83,36 @@ fn accepted_snapshot_keeps_the_order_of_different_keys() {
         pages, [2; USER_COUNT],
         "the snapshot has reordered the visits"
     );
+}
+
+#[test]
+fn pruning_uses_the_window_of_a_build_that_is_accepted_after_a_deployment() {
+    // The first build has no snapshots, or declares too short a window.
+    for first_window in ["WINDOW_EPOCHS=0", "WINDOW_EPOCHS=1"] {
+        let mut cluster =
+            Cluster::start_program_with_options(LAST_PAGE, 1, MANUAL_SEAL_JOB, first_window);
+        let api = cluster.get_api(0);
+        api.wait_for_summary(api.send_epoch([json!(["user", "tablet", 2])]));
+        deploy_job(&cluster, "parameters.offset = 10", "").unwrap();
+        cluster.stop();
+
+        let program = copy_as_other_build(cluster.path(), LAST_PAGE, "other-build");
+        let arguments = (cluster.up_arguments).replace(first_window, "WINDOW_EPOCHS=3");
+        let error = run_program(&program, cluster.path(), &arguments).unwrap_err();
+        let option = error.split('`').find(|it| it.starts_with("--accept-build"));
+        let arguments = format!("{arguments} {}", option.unwrap());
+        cluster.up = Process::spawn_program(&program, cluster.path(), &arguments);
+        cluster.up.wait_for_output("Ready");
+        api.complete_epochs(10);
+        cluster.run_client(0, "prune --before-epoch 10");
+        let progress = wait_for("an idle pruner", || {
+            api.complete_epoch();
+            let progress = api.get_with_retries("/v1/prune").expect_json();
+            assert_ne!(progress["snapshot"], "failed", "{progress}");
+            (progress["snapshot"] == "idle").then_some(progress)
+        });
+        assert_eq!(progress["first_log_epoch"], 8, "{first_window}: {progress}");
+        deploy_job(&cluster, "parameters.offset = 20", "").unwrap();
+        assert_eq!(list_pages(&cluster), [22]);
+    }
 }

@@ -459,3 +459,38 @@ fn epoch_whose_binary_is_only_on_a_down_member_gets_409() {
             .expect_error(409, "job_version_unavailable");
     }
 }
+
+fn start_deployment(api: &Api, mut body: Value) {
+    body["layout"] = get_deployments(api)["layout"].take();
+    let request = api.create_request("PUT".parse().unwrap(), "/v1/deployments/1");
+    gyre_testing::Reply::receive(request.body(body.to_string())).expect_json();
+}
+
+#[test]
+fn up_with_upgrade_continues_a_deployment_of_its_own_binary() {
+    for (program, parameters) in [
+        (FAULTY_JOB, json!({"scale": 2})),
+        (CORRECTED_JOB, json!({})),
+    ] {
+        let mut cluster = Cluster::start_program(FAULTY_JOB, 3, MANUAL_SEAL_JOB);
+        let api = cluster.get_api(0);
+        api.wait_for_summary(api.send_epoch([set_value("key", 7)]));
+        cluster.kill_node(2);
+        let process = start_node(&cluster, program, 2, "--upgrade");
+        let active_build = get_deployments(&api)["job_builds"][0].take();
+        let build = gyre_testing::wait_for("the node's build in the view", || {
+            let mut status = api.get_with_retries("/v1/status").expect_json();
+            let build = status["nodes"][2]["job_build"].take();
+            ((build == active_build) == (program == FAULTY_JOB)).then_some(build)
+        });
+        let job = json!({"parameters": parameters});
+        start_deployment(
+            &api,
+            json!({"job": job, "job_build": build, "is_confirmed": true}),
+        );
+        drop(process);
+        restart_cluster(&mut cluster, program, "--upgrade --yes");
+        let output = run_client(&cluster, program, "deploy").unwrap();
+        assert!(output.contains("deployment 1 is active"), "{output}");
+    }
+}

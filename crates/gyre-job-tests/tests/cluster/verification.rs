@@ -27,3 +27,23 @@ fn verify_checks_the_results_of_an_extension() {
         "{output}"
     );
 }
+
+#[test]
+fn offline_verification_replays_an_extension_in_the_order_of_the_log() {
+    let job = "epochs.interval_ms = 500\nrank.iterations = 2";
+    let mut cluster = Cluster::start_program(env!("CARGO_BIN_EXE_last-author"), 1, job);
+    cluster.stop();
+    std::fs::remove_dir_all(cluster.path().join("data")).unwrap();
+    cluster.up_arguments += " --await-load";
+    cluster.respawn();
+    cluster.up.wait_for_output("Awaiting");
+    // The batches of several producers alternate in each partition.
+    for arguments in [
+        "load --initial --generate 2000 --finish",
+        "bench --edges 2000 --rate 2000 --producers 8 --warmup 0s --duration 2s --receipts run",
+        "verify",
+        "verify --all --receipts run",
+    ] {
+        cluster.run_client(0, arguments);
+    }
+}

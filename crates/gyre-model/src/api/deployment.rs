@@ -64,6 +64,8 @@ pub struct Deployments {
     pub job_epochs: Vec<Epoch>,
     /// The equivalent builds of the active job, or only `built-in`.
     pub job_builds: Vec<String>,
+    /// The value of `job_builds` after the deployment that is in progress, if there is one.
+    pub pending_job_builds: Option<Vec<String>>,
     /// The most recently requested deployment, if there is one.
     pub latest: Option<DeploymentProgress>,
 }

@@ -192,18 +192,11 @@ impl Snapshotter<'_> {
         let first_epoch = view.get_first_log_epoch();
         let explain = |state, reason: &str| Ok((state, Some(reason.to_owned())));
         let first_stored_epoch = view.get_first_stored_epoch();
-        let version = view.find_job_version(first_stored_epoch);
-        let window_epochs = match view.find_job(first_stored_epoch) {
-            Some(job) => job.window_epochs,
-            None => match history.jobs.find_window(view, version).await? {
-                Some(window_epochs) => window_epochs,
-                None => {
-                    return explain(
-                        SnapshotState::Idle,
-                        "the epochs of the job's first binary are not all pruned yet",
-                    );
-                }
-            },
+        let Some(window_epochs) = self.find_longest_window(view).await? else {
+            return explain(
+                SnapshotState::Idle,
+                "the epochs of the job's first binary are not all pruned yet",
+            );
         };
         if window_epochs == Epoch::MAX {
             return explain(
@@ -299,6 +292,26 @@ impl Snapshotter<'_> {
         let (next_epoch, byte_count) = (snapshot.next_epoch, snapshot.byte_count);
         tracing::info!(next_epoch, byte_count, "committed a snapshot of the input");
         Ok((state, None))
+    }
+
+    /// Returns the longest `window_epochs` of the job versions from the first stored epoch's to the
+    /// active one. It is `None` if they include the first job, and no member has its binary.
+    async fn find_longest_window(&self, view: &ClusterView) -> Result<Option<Epoch>, ApiError> {
+        let first_version = view.find_job_version(view.get_first_stored_epoch());
+        let mut max_window_epochs = 0;
+        for version in first_version..=view.get_current_job_version().max(first_version) {
+            let job = view.deployments.job_versions[..version].last();
+            let mut window_epochs = job.map(|it| it.window_epochs);
+            if job.is_none() || view.has_accepted_build(version) {
+                window_epochs =
+                    (self.history.jobs.find_window(view, version).await?).or(window_epochs);
+            }
+            let Some(window_epochs) = window_epochs else {
+                return Ok(None);
+            };
+            max_window_epochs = max_window_epochs.max(window_epochs);
+        }
+        Ok(Some(max_window_epochs))
     }
 
     /// Returns a readable epoch whose version of the job has another binary, or another function in

@@ -12,7 +12,7 @@ use gyre_model::api::{
     BUILT_IN_BUILD, DeploymentLayout, DeploymentPhase, DeploymentProgress, Deployments, ErrorCode,
     NewDeployment, RegionShape,
 };
-use gyre_model::{Epoch, EventFormat};
+use gyre_model::{Epoch, EventFormat, JobSettings};
 use gyre_service::control::{
     AdminCommand, ClusterStatus, ClusterView, DeploymentRequest, NewJob, NodeState,
     RequiredHistory, RolloutPhase,
@@ -136,7 +136,9 @@ fn describe_deployments(
         job_epochs: std::iter::once(0)
             .chain(job_versions.iter().map(|it| it.first_epoch))
             .collect(),
-        job_builds: list_active_builds(view),
+        job_builds: list_build_names(view, view.get_current_job_version()),
+        pending_job_builds: (view.get_pending_rollout())
+            .map(|_| list_build_names(view, view.deployments.job_versions.len())),
         latest: describe_progress(view, status),
     })
 }
@@ -212,6 +214,9 @@ async fn build_request(
 ) -> Result<(DeploymentRequest, RequiredHistory), ApiError> {
     // The request depends on its predecessor's job, so `view` must have that one's outcome.
     view.check_deployment_number(number)?;
+    if let Some(request) = find_retried_request(server, view, number, &deployment) {
+        return Ok((request.clone(), RequiredHistory::None));
+    }
     let DeploymentLayout {
         regions,
         copy_count,
@@ -226,7 +231,7 @@ async fn build_request(
     let current_settings = jobs.get_settings(view, version)?;
     let settings = deployment.job.unwrap_or_else(|| current_settings.clone());
     settings.validate().map_err(ApiError::invalid_request)?;
-    let current_builds = list_active_builds(view);
+    let current_builds = list_build_names(view, version);
     let build = (deployment.job_build).unwrap_or_else(|| current_builds[0].clone());
     let is_upgrade = !current_builds.contains(&build);
     let build = Some(build).filter(|it| it != BUILT_IN_BUILD);
@@ -301,8 +306,42 @@ async fn build_request(
     Ok((request, required_history))
 }
 
-fn list_active_builds(view: &ClusterView) -> Vec<String> {
-    let mut builds = view.list_job_builds(view.get_current_job_version());
+/// Returns the accepted request that `deployment` repeats. A retry is not validated again, because
+/// the active job, the nodes and the retained history may have changed since.
+fn find_retried_request<'a>(
+    server: &Server,
+    view: &'a ClusterView,
+    number: u64,
+    deployment: &NewDeployment,
+) -> Option<&'a DeploymentRequest> {
+    let rollout = view.deployments.rollout.as_ref()?;
+    let (request, layout) = (&rollout.request, &deployment.layout);
+    if (number, layout.copy_count, layout.node_count)
+        != (request.number, request.copy_count, request.node_count)
+        || convert_regions(&layout.regions).ok()? != request.layout
+    {
+        return None;
+    }
+    // Omitted fields have the values of the version that was active at the first attempt.
+    let is_replaced = request.job.is_some() && matches!(rollout.phase, RolloutPhase::Active { .. });
+    let former_version = view.get_current_job_version() - usize::from(is_replaced);
+    let former_settings = server.jobs.get_settings(view, former_version).ok()?;
+    let former_builds = list_build_names(view, former_version);
+    let is_upgrade = |build: &&str| !former_builds.iter().any(|it| it == build);
+    let (settings, build) = match &request.job {
+        Some(job) => (
+            &JobSettings::from_toml(&job.job_file).ok()?,
+            Some(job.build.as_deref().unwrap_or(BUILT_IN_BUILD)),
+        ),
+        None => (&former_settings, None),
+    };
+    (deployment.job.as_ref().unwrap_or(&former_settings) == settings
+        && deployment.job_build.as_deref().filter(is_upgrade) == build.filter(is_upgrade))
+    .then_some(request)
+}
+
+fn list_build_names(view: &ClusterView, version: usize) -> Vec<String> {
+    let mut builds = view.list_job_builds(version);
     builds.extend(builds.is_empty().then_some(BUILT_IN_BUILD));
     builds.into_iter().map(str::to_owned).collect()
 }

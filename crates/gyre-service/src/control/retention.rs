@@ -174,13 +174,25 @@ impl ClusterView {
     }
 
     /// Returns the first epoch that lies in the window of a stored epoch of a deployed job version.
-    /// No snapshot may cover it.
+    /// No snapshot may cover it. A version without snapshots does not count if an accepted build may
+    /// have enabled them, because the pruner reads that window from the executable.
     pub fn get_first_window_epoch(&self) -> Epoch {
         let epoch = self.get_first_stored_epoch();
-        let versions =
-            &self.deployments.job_versions[self.find_job_version(epoch).saturating_sub(1)..];
-        let window_epochs = versions.iter().map(|it| it.window_epochs).max();
+        let versions = (1..).zip(&self.deployments.job_versions);
+        let window_epochs = (versions.skip(self.find_job_version(epoch).saturating_sub(1)))
+            .filter(|&(version, job)| {
+                job.window_epochs < Epoch::MAX || !self.has_accepted_build(version)
+            })
+            .map(|(_, job)| job.window_epochs)
+            .max();
         (epoch + 1).saturating_sub(window_epochs.unwrap_or(1))
+    }
+
+    /// Returns whether job `version` is of the active binary, and that has several builds. Their
+    /// snapshot declarations can differ from the stored `window_epochs`.
+    pub fn has_accepted_build(&self, version: usize) -> bool {
+        self.deployments.get_binary_index(version) == self.get_active_binary_index()
+            && self.list_job_builds(version).len() > 1
     }
 
     /// Returns the first epoch whose summary is stored: `oldest_epoch`, or an earlier pin.

@@ -30,10 +30,14 @@ pub(crate) use self::open_loop::send_stream_forever;
 use self::report::BenchReport;
 use self::sender::StreamSender;
 use crate::connection::{ClusterClients, ConnectionArgs};
+use crate::job_versions::fetch_job_versions;
 use crate::output::{ignore_closed_pipe, print_diagnostic, print_report};
 use crate::receipts::{FORMAT_VERSION, Receipts};
 use crate::shard::Shard;
 use crate::workload_args::{StreamArgs, WorkloadArgs, parse_count};
+
+/// How long the end of a run waits for the job versions before it writes the receipts without them.
+const JOB_VERSIONS_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The arguments of `gyre bench`.
 #[derive(clap::Args)]
@@ -107,6 +111,10 @@ impl BenchArgs {
         // An unwritable path must fail before the run, not after it.
         self.report.as_deref().map(create_file).transpose()?;
         let receipts_file = self.receipts.as_deref().map(create_file).transpose()?;
+        let mut job_versions = match receipts_file {
+            Some(_) => fetch_job_versions(&target.cluster.client).await?,
+            None => Vec::new(),
+        };
         let open_sender =
             |index| StreamSender::open(&target.cluster, &target.workload, index, self.binary);
         let senders = try_join_all(
@@ -131,10 +139,18 @@ impl BenchArgs {
         let samples = start_metrics.zip(fetch_metrics().await);
         report.balance = samples.and_then(|(start, end)| end.compute_balance(&start));
         if let Some(file) = receipts_file {
+            let request = fetch_job_versions(&target.cluster.client);
+            match tokio::time::timeout(JOB_VERSIONS_TIMEOUT, request).await {
+                Ok(Ok(versions)) => job_versions = versions,
+                _ => print_diagnostic(
+                    "warning: cannot read /v1/deployments, so the receipts omit any change of the job during this run",
+                ),
+            }
             let receipts = Receipts {
                 format_version: FORMAT_VERSION,
                 workload: target.workload.config().clone(),
                 settings: target.settings,
+                job_versions,
                 streams: senders.into_iter().map(|sender| sender.receipts).collect(),
                 summaries,
                 announced_event_counts,

@@ -296,5 +296,6 @@ pub(crate) async fn send_stream_forever(
         timer.tick().await;
         sender.try_send(&sender.prepare_batch(event_count)).await?;
         sender.receipts.event_counts.clear();
+        sender.receipts.log_ranges.clear();
     }
 }

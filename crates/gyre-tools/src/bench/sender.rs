@@ -118,6 +118,8 @@ impl StreamSender {
         self.receipts.has_unknown_outcome = false;
         if let Some(receipt) = receipt {
             self.record_events(receipt.epoch, prepared.event_count);
+            let position = (receipt.partition, receipt.offset);
+            (self.receipts).record_position(position, prepared.event_count);
         }
         Ok(receipt.map(|receipt| receipt.epoch))
     }

@@ -18,7 +18,8 @@ use crate::files::{read_json, write_json};
 use crate::group_options::GroupOptions;
 use crate::layout_plan::SizingOptions;
 use crate::node::{
-    ServerFile, complete_import, format_directory_name, open_data_directory, parse_directory_index,
+    ServerFile, complete_import, format_directory_name, is_in_use, open_data_directory,
+    parse_directory_index,
 };
 
 const STATE_FILE: &str = "up.json";
@@ -291,6 +292,29 @@ impl ClusterDirectory {
             |&index: &usize| DataDirectory::read_cluster_config(&self.get_node_path(index));
         let config = indexes.iter().map(read_config).reduce(Result::or);
         Ok(config.context("the cluster has no node")??)
+    }
+
+    /// Returns whether the metadata group cannot have a quorum without the nodes at `failed_paths`.
+    /// One that has been restarted by hand does not count as failed.
+    pub async fn is_quorum_lost(&self, layout: Layout, failed_paths: &[PathBuf]) -> Result<bool> {
+        let (mut views, mut failed_addresses, mut has_survivor) = (Vec::new(), Vec::new(), false);
+        for index in self.list_node_indexes(layout.node_count)? {
+            let path = self.get_node_path(index);
+            views.extend(DataDirectory::read_view(&path));
+            if failed_paths.contains(&path) && !is_in_use(&path).await {
+                failed_addresses.push(layout.get_address(index)?.to_string());
+            } else {
+                has_survivor |= DataDirectory::is_initialized(&path);
+            }
+        }
+        let Some(view) = views.iter().max_by_key(|it| it.version) else {
+            return Ok(!has_survivor);
+        };
+        let replicas = &view.metadata_replicas;
+        let failed_count = (replicas.iter().filter_map(|node| view.nodes.get(node)))
+            .filter(|node| failed_addresses.contains(&node.http_address))
+            .count();
+        Ok(!has_survivor || failed_count > 0 && 2 * failed_count >= replicas.len())
     }
 
     pub fn get_node_path(&self, index: usize) -> PathBuf {

@@ -4,6 +4,7 @@ mod directory;
 mod processes;
 mod upgrade;
 
+use std::cell::Cell;
 use std::io::Write;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -248,6 +249,7 @@ impl UpCommand {
                 .upgrade_running_cluster(&running_indexes, processes)
                 .await?;
         }
+        let is_awaiting_load = Cell::new(false);
         let mut startup = pin!(async {
             if is_new {
                 // A restart discards an unmarked cluster, which other loaders may already use.
@@ -262,6 +264,7 @@ impl UpCommand {
                 client.seal_epoch(0).await?;
             } else if client.get_status().await?.open_epoch == 0 {
                 listeners.clone().await;
+                is_awaiting_load.set(true);
                 report!(
                     "Awaiting the initial load at {}: run `gyre load --initial`, then `gyre load --finish`",
                     urls[0]
@@ -277,6 +280,7 @@ impl UpCommand {
             anyhow::Ok(description)
         });
         let mut input_loss = pin!(wait_for_input_loss(&client));
+        let mut failed_paths = Vec::new();
         let latest_epoch = loop {
             tokio::select! {
                 result = &mut input_loss => {
@@ -291,7 +295,13 @@ impl UpCommand {
                 latest_epoch = &mut startup => break latest_epoch?,
                 exit = processes.wait_for_exit() => {
                     let exit = exit?;
-                    if is_new && !layout.awaits_load || processes.count_running() == 0 {
+                    // Without a quorum, the other nodes neither start nor learn that they must exit.
+                    let mut is_quorum_lost = false;
+                    if !is_awaiting_load.get() && exit.status.code().is_some_and(|code| code != 0) {
+                        failed_paths.push(self.data_dir.join(&exit.name));
+                        is_quorum_lost = directory.is_quorum_lost(layout, &failed_paths).await?;
+                    }
+                    if is_new && !layout.awaits_load || processes.count_running() == 0 || is_quorum_lost {
                         bail!("the cluster did not start: {} ended with {}", exit.name, exit.status);
                     }
                     self.report_exit(&exit);

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use super::STATUS_POLL_INTERVAL;
 use super::directory::{ClusterDirectory, Layout};
 use super::processes::NodeProcesses;
-use crate::deploy::run_deployment;
+use crate::deploy::{run_deployment, wait_for_takeover};
 use crate::job_build::JobBuild;
 use crate::options::RuntimeOptions;
 
@@ -137,13 +137,22 @@ impl Upgrade<'_> {
     }
 
     /// Deploys this executable's job with the given job file, or else the active one. It does
-    /// nothing if that build is active.
+    /// nothing if that build is active, and cancels only a deployment that conflicts with it.
     async fn deploy_build(&self) -> Result<()> {
         let mut deployments = self.get_deployments().await?;
         let last_number = deployments.latest.as_ref().map_or(0, |it| it.number);
-        if (deployments.latest.as_ref())
-            .is_some_and(|it| it.first_epoch.is_none() && it.reason.is_none())
-        {
+        let includes_build = |builds: &[String]| builds.iter().any(|it| it == self.build.name());
+        if let Some(pending_builds) = &deployments.pending_job_builds {
+            if includes_build(pending_builds) {
+                if includes_build(&deployments.job_builds) {
+                    return Ok(());
+                } else if self.options.job.is_none() {
+                    return wait_for_takeover(self.client, last_number).await;
+                }
+            }
+            print_diagnostic(format_args!(
+                "Canceling deployment {last_number}, because --upgrade replaces it."
+            ));
             // It may wait for a binary that no longer runs. The request fails if it has taken over.
             let path = format!("/v1/deployments/{last_number}");
             _ = (self
@@ -153,7 +162,7 @@ impl Upgrade<'_> {
             .await;
             deployments = self.get_deployments().await?;
         }
-        if (deployments.job_builds.iter()).any(|it| it == self.build.name()) {
+        if includes_build(&deployments.job_builds) {
             return Ok(());
         }
         let job_path = self.options.job.as_deref();

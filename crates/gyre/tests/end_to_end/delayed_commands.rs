@@ -86,3 +86,22 @@ fn fence_ends_with_a_command_on_the_same_subject() {
     api.complete_epochs(3);
     send_request(Method::POST, &path).expect_error(409, "stale_fence");
 }
+
+#[test]
+fn cancellation_ends_the_fence_of_a_delayed_first_deployment() {
+    let cluster = start_single_node();
+    let api = cluster.get_api(0);
+    let reply = api.get_with_retries("/v1/command-fence").expect_json();
+    let path = format!(
+        "/v1/deployments/1?fence={}",
+        reply["fence"].as_str().unwrap()
+    );
+    let arguments = format!("deploy --cancel --url {}", api.url);
+    let error = run_gyre(cluster.path(), &arguments).unwrap_err();
+    assert!(error.contains("no deployment is in progress"), "{error}");
+
+    let layout = api.get_with_retries("/v1/deployments").expect_json()["layout"].take();
+    let request = api.create_request(Method::PUT, &path);
+    Reply::receive(request.body(json!({"layout": layout}).to_string()))
+        .expect_error(409, "stale_fence");
+}

@@ -286,3 +286,40 @@ fn invalid_and_canceled_deployments_change_nothing() {
     api.send_epoch((0..200).map(generate_event));
     assert_eq!(api.wait_for_summary(1)["units_per_seed"], 1024);
 }
+
+#[test]
+fn retry_of_a_job_change_succeeds_after_its_takeover() {
+    let cluster = Cluster::start(MANUAL_SEAL_JOB);
+    let api = cluster.get_api(0);
+    let put_job = |width, job| put_deployment(&api, 1, json!([create_region("base", width)]), job);
+    let create_job = |top_k: u64| json!({"trending": {"top_k": top_k}});
+    put_job(2, create_job(3)).expect_json();
+    cluster.run_client(0, "deploy");
+    let expected_deployments = get_deployments(&api);
+    assert_eq!(
+        put_job(2, create_job(3)).expect_json(),
+        expected_deployments
+    );
+    for (width, job) in [(3, create_job(3)), (2, create_job(4)), (2, Value::Null)] {
+        put_job(width, job).expect_error(400, "invalid_request");
+    }
+    assert_eq!(get_deployments(&api), expected_deployments);
+}
+
+#[test]
+fn offline_verification_uses_the_job_version_of_each_epoch() {
+    let cluster = Cluster::start_awaiting_load("epochs.interval_ms = 0\nrank.iterations = 3");
+    let run_bench = |name: &str| {
+        let options = "--edges 2000 --events-per-epoch 100 --epochs 3";
+        cluster.run_client(0, &format!("bench {options} --receipts {name}"));
+    };
+    cluster.run_client(0, "load --initial --generate 2000 --finish");
+    run_bench("first");
+    std::fs::write(cluster.path().join("new.toml"), "rank.iterations = 2").unwrap();
+    cluster.run_client(0, "deploy --job new.toml");
+    run_bench("second");
+    let arguments = "verify --epoch 3,6 --receipts first second";
+    let output = run_gyre(cluster.path(), arguments).unwrap();
+    let match_count = output.matches("matches the reference").count();
+    assert_eq!(match_count, 2, "{output}");
+}

@@ -8,14 +8,14 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use gyre_client::{Client, EpochSelector, Method};
-use gyre_model::api::Deployments;
+use gyre_client::{Client, EpochSelector};
 use gyre_model::{Epoch, EventBatch, JobSettings, Summary};
 use tokio::sync::mpsc;
 
 use self::checker::EpochVerifier;
 pub use self::extension::{ExtensionFactory, ExtensionReplay};
 use crate::connection::ConnectionArgs;
+use crate::job_versions::fetch_job_versions;
 use crate::parallel::run_blocking;
 
 /// The arguments of `gyre verify`.
@@ -69,14 +69,10 @@ impl VerifyArgs {
             let summary = client.get_summary(epoch).await?;
             summaries.insert(summary.epoch, summary);
         }
-        let deployments: Deployments = client.request(Method::GET, "/v1/deployments").await?;
         // Each version of the job's settings needs its own pass over the log.
-        for epoch in deployments.job_epochs.iter().rev() {
-            let summaries = summaries.split_off(epoch);
+        for (epoch, settings) in fetch_job_versions(&client).await?.into_iter().rev() {
+            let summaries = summaries.split_off(&epoch);
             if !summaries.is_empty() {
-                let settings = client
-                    .request(Method::GET, &format!("/v1/job?epoch={epoch}"))
-                    .await?;
                 self.check_log(&client, settings, summaries, start_extension.clone())
                     .await?;
             }

@@ -11,6 +11,7 @@ use rayon::prelude::*;
 
 use super::checker::EpochVerifier;
 use super::{ExtensionFactory, VerifyArgs};
+use crate::job_versions::JobVersions;
 use crate::parallel::split_range;
 use crate::receipts::Receipts;
 
@@ -34,20 +35,29 @@ impl VerifyArgs {
                 .unwrap_or(Epoch::MAX)
         });
         check_coverage(&files)?;
-        let mut checker = EpochVerifier::new(
-            &files[0].settings,
-            self.select_summaries(&files)?,
-            start_extension,
-            self.json,
-        )?;
-        for file in &files {
-            let summaries = file.summaries.iter();
-            checker.add_event_counts(summaries.map(|it| (it.epoch, it.content.event_count)))?;
-            checker.add_event_counts(file.announced_event_counts.clone())?;
+        let mut summaries = self.select_summaries(&files)?;
+        // Each version of the job's settings needs its own pass over the input.
+        for (first_epoch, settings) in list_job_versions(&files).iter().rev() {
+            let version_summaries = summaries.split_off(first_epoch);
+            if version_summaries.is_empty() {
+                continue;
+            }
+            let mut checker =
+                EpochVerifier::new(settings, version_summaries, start_extension, self.json)?;
+            for file in &files {
+                let summaries = file.summaries.iter();
+                checker.add_event_counts(summaries.map(|it| (it.epoch, it.content.event_count)))?;
+                checker.add_event_counts(file.announced_event_counts.clone())?;
+            }
+            apply_initial_graph(&mut checker, &files[0])?;
+            apply_streams(&mut checker, &files)?;
+            checker.finish()?;
         }
-        apply_initial_graph(&mut checker, &files[0])?;
-        apply_streams(&mut checker, &files)?;
-        checker.finish()
+        ensure!(
+            summaries.is_empty(),
+            "the receipts' job_versions must start at epoch 0"
+        );
+        Ok(())
     }
 
     fn select_summaries(&self, files: &[Receipts]) -> Result<BTreeMap<Epoch, Summary>> {
@@ -100,6 +110,14 @@ impl VerifyArgs {
     }
 }
 
+/// Returns the job versions of the file that knows the most. Deployments only append to them.
+fn list_job_versions(files: &[Receipts]) -> JobVersions {
+    (files.iter().map(|file| &file.job_versions))
+        .filter(|versions| !versions.is_empty())
+        .max_by_key(|versions| versions.len())
+        .map_or_else(|| vec![(0, files[0].settings.clone())], Clone::clone)
+}
+
 fn apply_initial_graph(checker: &mut EpochVerifier, file: &Receipts) -> Result<()> {
     let workload = Workload::new(file.workload.clone())?;
     let parts: Vec<_> = split_range(0..workload.initial_edge_count(), CHUNK_SIZE).collect();
@@ -133,19 +151,21 @@ fn apply_streams(checker: &mut EpochVerifier, files: &[Receipts]) -> Result<()> 
                 !receipts.has_unknown_outcome || last_epoch < known_epoch,
                 "stream {stream_index} has a batch with an unknown outcome, so only epochs before {known_epoch} can be checked offline",
             );
-            for (epoch, indexes) in receipts
-                .iter_epochs()
-                .take_while(|(epoch, _)| *epoch <= last_epoch)
+            // Only an extension can depend on the order of different streams within an epoch.
+            let ranges = match checker.has_extension() {
+                true => receipts.list_adjacent_ranges(),
+                false => Vec::from_iter(receipts.iter_epochs().map(|it| (it.0, None, it.1))),
+            };
+            for (epoch, position, indexes) in ranges.into_iter().take_while(|it| it.0 <= last_epoch)
             {
-                parts.extend(
-                    split_range(indexes, CHUNK_SIZE).map(|part| (epoch, streams.len(), part)),
-                );
+                let chunks = split_range(indexes, CHUNK_SIZE);
+                parts.extend(chunks.map(|chunk| (epoch, position, streams.len(), chunk)));
             }
             streams.push(workload.build_stream(stream_index));
         }
     }
-    parts.sort_by_key(|(epoch, ..)| *epoch);
-    apply_parts(checker, &parts, |(epoch, stream_index, indexes)| {
+    parts.sort_by_key(|&(epoch, position, ..)| (epoch, position));
+    apply_parts(checker, &parts, |(epoch, _, stream_index, indexes)| {
         let stream = &streams[*stream_index];
         let events = indexes.clone().map(|index| stream.get_event(index));
         (*epoch, events.map(Event::from))
