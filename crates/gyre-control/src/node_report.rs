@@ -178,7 +178,7 @@ impl Reporter {
             .flat_map(|stored| stored.epochs.iter().map(|&epoch| Some(epoch)));
         self.has_significant_change |= previous.is_restoring != report.is_restoring
             || previous.is_caught_up != is_caught_up
-            || previous.has_discarded_batches != report.has_discarded_batches
+            || (previous.unspilled_batch_bytes == 0) != (report.unspilled_batch_bytes == 0)
             || previous.refusal_reason != report.refusal_reason
             || previous.wait.is_some() != wait.is_some()
             || stored_epochs
@@ -194,7 +194,7 @@ impl Reporter {
             has_fallen_behind: is_same_run
                 && !is_caught_up
                 && (previous.is_caught_up || previous.has_fallen_behind),
-            has_discarded_batches: report.has_discarded_batches,
+            unspilled_batch_bytes: report.unspilled_batch_bytes,
             refusal_reason: report.refusal_reason.clone(),
             base_bytes_per_event: report.base_bytes_per_event,
             retired_epoch: report.retired_epoch,

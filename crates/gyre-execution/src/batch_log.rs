@@ -80,6 +80,11 @@ impl BatchLog {
         self.spill_files.count_bytes()
     }
 
+    /// See [`SpillFiles::has_failed_read`].
+    pub fn has_failed_read(&self) -> bool {
+        self.spill_files.has_failed_read()
+    }
+
     /// See [`SpillFiles::take_removed_files`].
     pub fn take_removed_files(&mut self) -> Vec<Box<dyn File>> {
         self.spill_files.take_removed_files()
@@ -139,9 +144,8 @@ impl BatchLog {
         Ok((batch.hop, payload))
     }
 
-    /// Moves the oldest batches to disk until the rest fit in memory, and returns whether the disk
-    /// had space for them.
-    pub fn spill_excess(&mut self) -> io::Result<bool> {
+    /// Moves the oldest batches to disk until the rest fit in memory, or the disk has no space.
+    pub fn spill_excess(&mut self) -> io::Result<()> {
         while self.resident_byte_count > self.max_resident_bytes {
             let payloads = self.resident.iter().map(|&(receiver, position, _)| {
                 match &self.batches.get(receiver, position).payload {
@@ -152,7 +156,7 @@ impl BatchLog {
                 }
             });
             let locations = match self.spill_files.write_payloads(payloads) {
-                Err(error) if error.kind() == io::ErrorKind::StorageFull => return Ok(false),
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => break,
                 result => result?,
             };
             let spilled = self.resident.drain(..locations.len());
@@ -163,7 +167,32 @@ impl BatchLog {
                 self.resident_byte_count -= length as u64;
             }
         }
-        Ok(true)
+        Ok(())
+    }
+
+    /// Returns the payload bytes in memory beyond `max_resident_bytes`.
+    pub fn count_excess_bytes(&self) -> u64 {
+        (self.resident_byte_count).saturating_sub(self.max_resident_bytes)
+    }
+
+    /// Moves all spilled batches back to memory, and removes their files.
+    pub fn load_spilled_batches(&mut self) -> io::Result<()> {
+        for receiver in Vec::from_iter(self.batches.0.keys().copied()) {
+            let positions =
+                Vec::from_iter(self.list_positions(receiver, RoundPosition::start_of(0)));
+            for position in positions.into_iter().rev() {
+                let rounds = self.batches.get_rounds_mut(receiver, position.epoch);
+                let batch = (rounds.get_mut(&position.round)).expect("a listed batch is retained");
+                if let Payload::Spilled(location) = batch.payload {
+                    batch.payload = Payload::Resident(self.spill_files.read_payload(location)?);
+                    self.spill_files.release_payload(location);
+                    self.resident
+                        .push_front((receiver, position, batch.length as usize));
+                    self.resident_byte_count += batch.length;
+                }
+            }
+        }
+        self.spill_files.remove_released_segments()
     }
 
     /// Removes each receiver's batches before `get_end(receiver)`, and returns the last removed

@@ -34,6 +34,9 @@ const MAX_STEP_COUNT: usize = 4096;
 /// The unsaved checkpoints at which the instance stops taking input, which bounds their memory.
 const MAX_UNSAVED_CHECKPOINTS: usize = 2;
 
+/// How long spilling stops after the store has run out of space. It covers several of its retries.
+const SPILL_SUSPENSION: Duration = Duration::from_secs(5);
+
 /// Why a poll stopped running the dataflow.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum RunOutcome {
@@ -72,6 +75,10 @@ pub struct Instance {
     progress: ProgressMonitor,
     flush_scheduler: FlushScheduler,
     unsaved_checkpoint_count: usize,
+    /// When batches may be spilled again.
+    spill_resume_time: Instant,
+    /// Whether the instance pauses, because its batches fit neither on the disk nor in memory.
+    is_out_of_space: bool,
     restored_byte_count: u64,
     activity: Activity,
     /// The statistics that `metrics` already include.
@@ -132,7 +139,7 @@ impl Instance {
             let max_resident_bytes = MemoryLimit::new(context, view)
                 .limit_buffer_bytes(context.settings.max_resident_batch_bytes);
             let log = BatchLog::new(spill_files, max_resident_bytes);
-            BatchRetention::new(log, context.settings.min_discarded_batch_bytes)
+            BatchRetention::new(log)
         };
         Ok(Self {
             context: context.clone(),
@@ -172,6 +179,8 @@ impl Instance {
             progress: ProgressMonitor::new(first_epoch, context.clock.now()),
             flush_scheduler: FlushScheduler::new(context),
             unsaved_checkpoint_count: 0,
+            spill_resume_time: Instant::ZERO,
+            is_out_of_space: false,
             restored_byte_count,
             activity: Activity::default(),
             reported_statistics: WorkerStatistics::default(),
@@ -264,15 +273,44 @@ impl Instance {
         self.unsaved_checkpoint_count -= 1;
     }
 
-    /// Gives up disk space, because the store cannot write a checkpoint.
-    pub fn handle_full_disk(&mut self) -> Result<(), Fatal> {
-        Ok(self
-            .publisher
-            .reclaim_space(self.progress.position(), true)?)
+    /// Moves the spilled batches to memory if they fit, because the store cannot write a checkpoint.
+    pub fn handle_full_disk(&mut self, now: Instant, view: &ClusterView) -> Result<(), Fatal> {
+        self.spill_resume_time = now + SPILL_SUSPENSION;
+        let worker_count = view.hosted_workers(self.context.node_id).count().max(1) as u64;
+        let usage = MemoryLimit::new(&self.context, view).measure_usage();
+        let spare_bytes = usage.map_or(u64::MAX, |it| {
+            it.threshold_bytes().saturating_sub(it.resident_bytes)
+        });
+        let log = &mut self.publisher.retention_mut().log;
+        if log.count_spilled_bytes() <= spare_bytes / worker_count {
+            log.load_spilled_batches()?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether a spilled batch is unreadable, so that only a new instance can send it.
+    pub fn has_lost_batches(&mut self) -> bool {
+        self.publisher.retention_mut().log.has_failed_read()
+    }
+
+    /// Moves the batches beyond `max_resident_batch_bytes` to disk, as far as it has space.
+    pub fn spill_batches(&mut self, now: Instant) -> Result<(), Fatal> {
+        if now >= self.spill_resume_time {
+            self.publisher.retention_mut().log.spill_excess()?;
+        }
+        Ok(())
+    }
+
+    /// Pauses the dataflow while unspilled batches take the node beyond its planned memory. Otherwise
+    /// it could come to wait inside an allocation, where it would not use newly freed disk space.
+    pub fn check_batch_space(&mut self, limit: MemoryLimit) {
+        let excess_bytes = self.publisher.retention_mut().log.count_excess_bytes();
+        self.is_out_of_space = excess_bytes > 0
+            && (limit.measure_usage()).is_some_and(|it| it.is_filled_by_batches(excess_bytes));
     }
 
     /// Handles a message from the instance `from`, and returns whether this instance can continue.
-    /// It cannot if `from` needs batches that it has discarded.
+    /// Only a rebuild cannot, if `from` needs batches that it has discarded.
     ///
     /// # Errors
     ///
@@ -452,7 +490,7 @@ impl Instance {
         self.metrics
             .sent_bytes
             .add(self.publisher.send_batches(flush_policy, outbox)?);
-        self.publisher.reclaim_space(position, false)?;
+        self.publisher.reclaim_space(position)?;
         let removed_files = self.publisher.retention_mut().log.take_removed_files();
         if !removed_files.is_empty() {
             self.store.close_files(removed_files, outbox);
@@ -461,7 +499,9 @@ impl Instance {
             || self.expected_digests.get_end_epoch() > replay_end_epoch;
         Ok(match outcome {
             RunOutcome::Interrupted => true,
-            RunOutcome::Waiting { has_idle_work } => has_idle_work || can_advance,
+            RunOutcome::Waiting { has_idle_work } => {
+                has_idle_work || (can_advance && !self.is_out_of_space)
+            }
         })
     }
 
@@ -511,7 +551,7 @@ impl Instance {
         WorkerReport {
             worker: self.index,
             generation,
-            has_discarded_batches: !self.publisher.retention_mut().is_complete(),
+            unspilled_batch_bytes: self.publisher.retention_mut().log.count_excess_bytes(),
             refusal_reason: self.worker.refusal_reason().map(str::to_owned),
             retired_epoch: self.get_retired_epoch(),
             restored_byte_count: self.restored_byte_count,
@@ -526,6 +566,11 @@ impl Instance {
 
     /// Advances the epochs in flight for a bounded time, or else does one unit of idle work.
     fn run_dataflow(&mut self, start_time: Instant) -> Result<RunOutcome, WorkerError> {
+        if self.is_out_of_space {
+            return Ok(RunOutcome::Waiting {
+                has_idle_work: false,
+            });
+        }
         let max_run_time = self.flush_scheduler.max_run_time;
         let mut step_count = 0;
         while self.advance_epochs()? {

@@ -44,11 +44,6 @@ impl ProgressMonitor {
         }
     }
 
-    /// Returns the position at the last update.
-    pub fn position(&self) -> RoundPosition {
-        self.position
-    }
-
     /// Returns the position before which `worker` needs no batch of `sender`.
     pub fn get_position_for(&self, sender: usize, worker: &Worker) -> RoundPosition {
         match worker.group().workers().contains(&sender) {

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_checkpoint::StoreClient;
-use gyre_dataflow::{Epoch, Job, QueryError, Worker, WorkerConfig, WorkerError, catch_panic};
+use gyre_dataflow::{
+    Epoch, Job, MAX_EPOCHS_IN_FLIGHT, QueryError, Worker, WorkerConfig, WorkerError, catch_panic,
+};
 use gyre_service::checkpoint::{RunInfo, StoreEvent};
 use gyre_service::control::{
     ClusterView, ControlMessage, DeploymentRole, MemoryUsage, WorkerReport, count_epochs,
@@ -40,6 +42,8 @@ pub struct WorkerService {
     job: Arc<dyn Job>,
     /// The projection for `generation`. The runtime delivers a view before anything else.
     view: Arc<ClusterView>,
+    /// The last epoch that this node has announced as complete.
+    complete_epoch: Option<Epoch>,
     store: StoreClient,
     /// `None` while the service waits for its checkpoint.
     instance: Option<Box<Instance>>,
@@ -67,6 +71,7 @@ impl WorkerService {
             index,
             job,
             view: Arc::default(),
+            complete_epoch: None,
             instance: None,
             comparison_gate: ComparisonGate::default(),
             failures: FailureState::default(),
@@ -156,6 +161,20 @@ impl WorkerService {
         action: impl FnOnce(&mut Self, &mut Outbox) -> Result<T, Fatal>,
     ) -> Result<Option<T>, Fatal> {
         match catch_panic(|| action(self, outbox)) {
+            // Spilled batches are read when another node has failed, so this one must not exit too.
+            Ok(Err(error))
+                if self
+                    .instance
+                    .as_mut()
+                    .is_some_and(|it| it.has_lost_batches()) =>
+            {
+                tracing::warn!(
+                    "worker {} restarts to regenerate its batches: {error}",
+                    self.index
+                );
+                self.discard_instance(outbox);
+                Ok(None)
+            }
             Ok(result) => result.map(Some),
             Err(message) => {
                 let epoch = self.get_next_epoch();
@@ -189,7 +208,21 @@ impl WorkerService {
     /// Returns the first epoch that an instance may not run.
     fn get_end_epoch(&self) -> Epoch {
         let end_epoch = (self.failures.get_limits().end_epoch).min(self.view.get_job_epochs().end);
-        (self.view.get_stop_epoch()).map_or(end_epoch, |it| end_epoch.min(it + 1))
+        // A greater lead would expire the history of complete epochs. Only the active workers
+        // answer for those, and a candidate must be able to pass a job that has stopped.
+        let max_lead_epoch = (self.complete_epoch)
+            .filter(|_| self.view.get_role() == DeploymentRole::Active)
+            .map(|epoch| epoch + MAX_EPOCHS_IN_FLIGHT as Epoch);
+        let last_epochs = [self.view.get_stop_epoch(), max_lead_epoch];
+        (last_epochs.into_iter().flatten()).fold(end_epoch, |end, last| end.min(last + 1))
+    }
+
+    fn record_completion(&mut self, epoch: Epoch) {
+        self.complete_epoch = Some(epoch);
+        let end_epoch = self.get_end_epoch();
+        if let Some(instance) = &mut self.instance {
+            instance.limit_epochs(end_epoch);
+        }
     }
 
     fn adopt_view(
@@ -200,6 +233,7 @@ impl WorkerService {
     ) -> Result<(), Fatal> {
         let was_hosted = self.is_hosted();
         let stop_epoch = self.view.get_stop_epoch();
+        let checkpoint_epoch = self.view.checkpoint_epoch();
         // After a restart with another binary, the view may still place workers here.
         let build = self.context.settings.get_job_build();
         self.view = (view.project(self.generation))
@@ -217,6 +251,10 @@ impl WorkerService {
             && stop_epoch.is_some_and(|it| it != deployment.first_exact_epoch)
         {
             // The second pass has started. It needs another variant of the job.
+            self.discard_instance(outbox);
+        } else if self.view.checkpoint_epoch() < checkpoint_epoch {
+            // The node has missed the views in which this generation was given up. It resumes from
+            // an older checkpoint, so the neighbors need batches that the instance has released.
             self.discard_instance(outbox);
         }
         let end_epoch = self.get_end_epoch();
@@ -268,7 +306,7 @@ impl WorkerService {
                 };
                 self.record_failure(now, error.into(), outbox)?;
             }
-            (StoreEvent::DiskFull, Some(instance)) => instance.handle_full_disk()?,
+            (StoreEvent::DiskFull, Some(instance)) => instance.handle_full_disk(now, &self.view)?,
             (StoreEvent::Closed { session }, _) if session == current => {
                 self.discard_instance(outbox)
             }
@@ -476,13 +514,7 @@ impl WorkerService {
         };
         match (message, &mut self.instance, from.service) {
             (WorkerMessage::Exchange(message), Some(instance), ServiceId::Worker(neighbor)) => {
-                if !instance.handle_exchange((neighbor.index, from.node), message)? {
-                    tracing::warn!(
-                        "worker {} restarts to regenerate the discarded batches that {from} needs",
-                        self.index
-                    );
-                    self.discard_instance(outbox);
-                }
+                instance.handle_exchange((neighbor.index, from.node), message)?;
             }
             (WorkerMessage::Input(delivery), Some(_), _)
                 if delivery.subscription_id == self.store.session() =>
@@ -561,6 +593,7 @@ impl WorkerService {
             if is_report_due {
                 instance.renew_stalled_subscriptions(now);
                 instance.check_convergence();
+                instance.check_batch_space(self.memory_limit);
                 instance.repeat_start_announcement(now, &self.view, outbox);
                 let next_epoch = count_epochs(instance.get_retired_epoch());
                 (self.recomputation).fetch_remaining_summaries(next_epoch, &self.view, outbox);
@@ -576,6 +609,8 @@ impl WorkerService {
                     .run(self.memory_limit, run)?
                     .then_some(now)
             };
+            // A paused instance spills too, so that freed disk space ends the pause.
+            instance.spill_batches(now)?;
             self.handle_job_failure(now, outbox)?;
         }
         if self.instance.is_none()
@@ -630,6 +665,7 @@ impl Service for WorkerService {
         let action = |it: &mut Self, outbox: &mut _| {
             match (notice, &mut it.instance) {
                 (Notice::View(view), _) => it.adopt_view(now, view, outbox)?,
+                (Notice::Complete(epoch), _) => it.record_completion(epoch),
                 (notice, Some(instance)) => instance.handle_notice(notice, it.generation),
                 _ => {}
             }

@@ -2,6 +2,7 @@
 //!
 //! The files are never synced, because a restarted instance regenerates its batches.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -59,6 +60,7 @@ pub struct SpillFiles {
     next_segment: u32,
     /// Files that have been unlinked, and whose space is freed when they are closed.
     removed_files: Vec<Box<dyn File>>,
+    has_failed_read: Cell<bool>,
 }
 
 impl SpillFiles {
@@ -81,6 +83,7 @@ impl SpillFiles {
             segments: BTreeMap::new(),
             next_segment: 0,
             removed_files: Vec::new(),
+            has_failed_read: Cell::new(false),
         })
     }
 
@@ -165,6 +168,16 @@ impl SpillFiles {
 
     /// Reads and verifies the payload at `location`.
     pub fn read_payload(&self, location: SpillLocation) -> io::Result<Bytes> {
+        self.read_frame(location)
+            .inspect_err(|_| self.has_failed_read.set(true))
+    }
+
+    /// Returns whether some payload was corrupt or unreadable.
+    pub fn has_failed_read(&self) -> bool {
+        self.has_failed_read.get()
+    }
+
+    fn read_frame(&self, location: SpillLocation) -> io::Result<Bytes> {
         let file = &self.segments[&location.segment].file;
         let frame = Bytes::from(file.read_range(location.offset, location.length as usize)?);
         let (payload, _) = split_frame(&frame)

@@ -110,7 +110,7 @@ pub enum Notice {
     View(Arc<ClusterView>),
     /// The members have changed. The view may be stale, so only the transport may act on it.
     Members(Arc<ClusterView>),
-    /// Every epoch up to this one is complete. Epochs may be skipped. Only the Log service gets it.
+    /// Every epoch up to this one is complete. Epochs may be skipped. Only the Log and Worker services get it.
     Complete(u64),
     /// A connection to the node was established. It precedes every message on that connection.
     PeerConnected(NodeId),
@@ -127,6 +127,7 @@ pub enum Notice {
 impl Notice {
     /// Returns whether `service` needs the notice. A delivery wakes the service's thread.
     pub fn concerns(&self, service: ServiceId) -> bool {
-        !matches!(self, Self::Complete(_)) || service == ServiceId::Log
+        !matches!(self, Self::Complete(_))
+            || matches!(service, ServiceId::Log | ServiceId::Worker(_))
     }
 }

@@ -55,8 +55,7 @@ pub struct Settings {
     pub realtime_workers: bool,
     /// The bytes of sent batches that a worker retains in memory. The rest goes to disk.
     pub max_resident_batch_bytes: u64,
-    /// The bytes of retained batches from which a worker discards them when its disk is short.
-    /// A failure then restarts that worker too, until the next checkpoint is committed.
+    /// Has no effect. It is accepted because a configuration of an earlier release may set it.
     pub min_discarded_batch_bytes: u64,
     /// The bytes that a worker may have to hold of one sender's batches that it cannot process yet.
     pub batch_window_bytes: u64,

@@ -1,13 +1,17 @@
 //! Faults that involve several machines in a fixed order.
 
+use std::path::Path;
+
 use gyre_service::NodeId;
 use gyre_service::control::ClusterView;
 use rand::seq::SliceRandom;
 
 use crate::Violation;
-use crate::faults::{list_pairs, mark_faulty, record_fault, restart_machines, set_blocked};
+use crate::faults::{
+    Fault, list_pairs, mark_faulty, record_fault, restart_machines, run_fault, set_blocked,
+};
 use crate::handle::WorldHandle;
-use crate::operator::{prune_history, wait_for_first_full_status};
+use crate::operator::{prune_history, wait_for_first_full_status, wait_for_health};
 use crate::scenario::choose;
 use crate::world::{MachineIndex, Shutdown};
 
@@ -137,4 +141,82 @@ fn shuffle_machines(handle: &WorldHandle, nodes: &[NodeId]) -> Vec<MachineIndex>
         .collect();
     machines.shuffle(&mut world.scheduler.random);
     machines
+}
+
+/// Restarts one machine while no disk has space to spill batches. All disks still accept input.
+pub async fn run_restart_with_short_disks(handle: &WorldHandle) -> Result<(), Violation> {
+    let machine = handle.draw_machine();
+    record_fault(handle, "ShortDisks".to_owned(), machine);
+    let free_bytes = handle.world().scenario.settings.min_free_disk_bytes / 2 * 3;
+    let disks = Vec::from_iter(handle.world().machines.iter().map(|it| it.disk.clone()));
+    for disk in &disks {
+        disk.set_capacity(disk.count_used_bytes() + free_bytes);
+    }
+    handle.sleep_millis(500..4000).await;
+    run_fault(handle, Fault::Restart(Shutdown::Crash), machine).await?;
+    wait_for_health(handle).await?;
+    disks.iter().for_each(|disk| disk.set_capacity(u64::MAX));
+    Ok(())
+}
+
+/// Corrupts spilled batches and checkpoints of one machine, and crashes another before any scrub.
+/// The workers of all remaining machines must continue.
+pub async fn run_restart_with_unscrubbed_corruption(handle: &WorldHandle) -> Result<(), Violation> {
+    let (corrupt, crashed) = (handle.draw_machine(), handle.draw_machine());
+    record_fault(handle, "UnscrubbedCorruption".to_owned(), corrupt);
+    mark_faulty(handle, corrupt);
+    mark_faulty(handle, crashed);
+    handle.world().has_damaged_disk = true;
+    let disk = handle.world().machines[corrupt].disk.clone();
+    for _ in 0..handle.draw_number(1..8) {
+        for directory in ["batches", "checkpoints"] {
+            disk.corrupt_random_file(Path::new(directory));
+        }
+    }
+    handle.world().stop_process(crashed, Shutdown::Crash);
+    handle.sleep_millis(0..8000).await;
+    handle.world().start_process(crashed);
+    let scrub_interval = handle.world().scenario.settings.checkpoint_scrub_interval;
+    handle.sleep(2 * scrub_interval).await;
+    wait_for_health(handle).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Scenario, audit_history, run_alongside, run_world, writers};
+
+    fn assert_confined_recovery(
+        fault: impl AsyncFn(&WorldHandle) -> Result<(), Violation> + Copy + 'static,
+    ) {
+        for seed in 0..4 {
+            let mut scenario = Scenario::for_scale_test(seed, 4, 4);
+            scenario.settings.max_resident_batch_bytes = 1 << 10;
+            scenario.settings.checkpoint_scrub_interval = std::time::Duration::from_secs(5);
+            let report = run_world(&scenario, async move |handle| {
+                (0..4).for_each(|machine| handle.world().start_process(machine));
+                let workload = async {
+                    writers::load_initial_graph(&handle).await?;
+                    writers::run_producer(&handle, "first").await
+                };
+                let faults = async {
+                    wait_for_health(&handle).await?;
+                    fault(&handle).await?;
+                    audit_history(&handle).await
+                };
+                run_alongside(workload, faults).await
+            });
+            assert!(report.violation.is_none(), "seed {seed}: {report}");
+        }
+    }
+
+    #[test]
+    fn recovery_is_confined_with_short_disks() {
+        assert_confined_recovery(run_restart_with_short_disks);
+    }
+
+    #[test]
+    fn recovery_is_confined_with_unscrubbed_corruption() {
+        assert_confined_recovery(run_restart_with_unscrubbed_corruption);
+    }
 }

@@ -171,10 +171,6 @@ impl Scenario {
         settings.batch_window_bytes = choose(random, &[256, 4 << 10, settings.batch_window_bytes]);
         settings.min_large_batch_bytes = choose(random, &[32, settings.min_large_batch_bytes]);
         settings.min_mirrored_bytes = 1;
-        // A worker that has discarded batches restarts with its receiver, which is not confined.
-        if self.profile == Profile::Overlapping && random.random_bool(0.5) {
-            settings.min_discarded_batch_bytes = 2 << 10;
-        }
     }
 
     /// Returns a cluster with default settings in which `worker_count` of `node_count` nodes run

@@ -6,7 +6,8 @@ use futures::future::try_join_all;
 use rand::seq::SliceRandom;
 
 use crate::compound_faults::{
-    run_long_outage, run_rolling_wipe, run_stale_quorum, run_worker_outage,
+    run_long_outage, run_restart_with_short_disks, run_restart_with_unscrubbed_corruption,
+    run_rolling_wipe, run_stale_quorum, run_worker_outage,
 };
 use crate::faults::{Fault, run_fault};
 use crate::handle::WorldHandle;
@@ -98,7 +99,20 @@ pub async fn inject_faults(handle: &WorldHandle) -> Result<(), Violation> {
             Profile::Overlapping => run_burst(handle, is_forming).await?,
         }
     }
-    wait_for_health(handle).await
+    wait_for_health(handle).await?;
+    // These faults come last, so that they do not change the earlier faults of a seed.
+    if scenario.profile == Profile::Sequential
+        && scenario.node_count >= 3
+        && scenario.fault_count > 0
+    {
+        handle.world().checker.faulty_nodes.clear();
+        let can_damage_disk = !has_failing_disk(&handle.world());
+        match can_damage_disk && handle.draw_bool(0.5) {
+            true => run_restart_with_unscrubbed_corruption(handle).await?,
+            false => run_restart_with_short_disks(handle).await?,
+        }
+    }
+    Ok(())
 }
 
 fn draw_single_fault(handle: &WorldHandle) -> Fault {

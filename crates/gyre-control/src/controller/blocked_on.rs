@@ -74,16 +74,23 @@ pub(super) fn list_failed_instances(
 }
 
 /// Explains the wait for a worker whose node has so little `memory` left that it may have stopped.
-fn explain_memory_wait(memory: Option<MemoryUsage>) -> Option<String> {
+fn explain_memory_wait(memory: Option<MemoryUsage>, unspilled_bytes: u64) -> Option<String> {
     let usage = memory
         .filter(|usage| usage.is_exhausted() || usage.resident_bytes >= usage.threshold_bytes())?;
     let demand = match usage.awaited_bytes >> 20 {
         0 => String::new(),
         mebibytes => format!(" and needs {mebibytes} MiB more"),
     };
+    let disk_remedy = match usage.is_filled_by_batches(unspilled_bytes) {
+        true => format!(
+            "free space on its disk for {} MiB of retained batches, ",
+            unspilled_bytes >> 20
+        ),
+        false => String::new(),
+    };
     Some(format!(
         "the node uses {} MiB of its memory limit of {} MiB{demand}, and the worker waits instead \
-         of exceeding it; restart the node with more memory, or add nodes",
+         of exceeding it; {disk_remedy}restart the node with more memory, or add nodes",
         usage.resident_bytes >> 20,
         usage.limit_bytes >> 20
     ))
@@ -185,6 +192,7 @@ pub(super) fn list_blocking_workers(
         let memory = observations
             .get_report(now, node)
             .and_then(|report| report.memory);
+        let unspilled_bytes = instance.map_or(0, |it| it.unspilled_batch_bytes);
         let is_stuck = observations.is_stuck(now, node, worker);
         let disk_fault = explain_disk_fault(now, observations, node);
         let is_disk_full = observations
@@ -232,6 +240,9 @@ pub(super) fn list_blocking_workers(
             }
             // A worker that waits inside an allocation sends no reports.
             _ if memory.is_some_and(MemoryUsage::is_exhausted) => BlockReason::Computing,
+            _ if memory.is_some_and(|it| it.is_filled_by_batches(unspilled_bytes)) => {
+                BlockReason::Computing
+            }
             (_, None) if is_awaited => BlockReason::BatchesMissing,
             _ => continue,
         };
@@ -262,7 +273,7 @@ pub(super) fn list_blocking_workers(
                         "a holder of its checkpoint has failed: {explanation}"
                     ))
                 }
-                true => explain_memory_wait(memory),
+                true => explain_memory_wait(memory, unspilled_bytes),
                 false => explain_missing_replacement(now, view, observations),
             }
             .or_else(|| own_wait?.explanation.clone())

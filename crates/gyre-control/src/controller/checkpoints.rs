@@ -12,7 +12,6 @@ use gyre_service::{Epoch, Instant, NodeId};
 use super::copies::choose_successor;
 use super::draft::Draft;
 use super::mirrors::place_mirrors;
-use super::workers::has_discarded_batches;
 
 /// How long to wait for a down node that holds the only copy of a checkpoint. Recomputing the
 /// state usually takes longer than a reboot.
@@ -200,8 +199,8 @@ fn resume_former_generation(draft: &mut Draft) {
 
 /// Returns the first epoch whose batches senders must keep for a copy that is behind the checkpoint.
 ///
-/// A worker that restores cannot regenerate those batches, and one that is short of disk space
-/// must release them. The copy then starts again from the committed checkpoint, if a live node has it.
+/// A worker that restores cannot regenerate those batches. The copy then starts again
+/// from the committed checkpoint, if a live node has it.
 fn find_replay_epoch(draft: &Draft) -> Option<Epoch> {
     let view = &draft.view;
     let checkpoint_epoch = view.checkpoint_epoch()?;
@@ -219,7 +218,7 @@ fn find_replay_epoch(draft: &Draft) -> Option<Epoch> {
     };
     let can_replay =
         (0..view.workers.len()).all(|worker| is_running(worker) || is_unreported(worker));
-    if has_discarded_batches(draft) || (!can_replay && (0..view.workers.len()).all(can_restore)) {
+    if !can_replay && (0..view.workers.len()).all(can_restore) {
         return None;
     }
     let mut needed_epoch = checkpoint_epoch + 1;

@@ -27,13 +27,11 @@ pub(super) struct CopyPlanner {
 }
 
 impl CopyPlanner {
-    /// Orders, evicts and, if `may_start_copy`, replaces the instances of `worker`.
-    pub fn plan_copies(&mut self, draft: &mut Draft, worker: usize, may_start_copy: bool) {
+    /// Orders, evicts and replaces the instances of `worker`.
+    pub fn plan_copies(&mut self, draft: &mut Draft, worker: usize) {
         order_instances(draft, worker);
         self.evict_copy(draft, worker);
-        if may_start_copy {
-            start_successor(draft, worker);
-        }
+        start_successor(draft, worker);
     }
 
     fn evict_copy(&mut self, draft: &mut Draft, worker: usize) {

@@ -30,6 +30,9 @@ const GATHERING_SHARE_COUNT: u64 = 5;
 const MIN_GATHERED_BYTES: u64 = 128 << 20;
 const GATHERED_DIVISOR: u64 = 5;
 
+/// Identifies the refusal of [`update_disk_refusal`] in a view.
+const DISK_REFUSAL_PREFIX: &str = "the batches that a recovery needs would not fit";
+
 /// `shared_at` holds when each node last ran two deployments. The inactive one leaves before the
 /// node's memory is short, so its usage must not stop the input.
 pub(super) fn plan_input_limits(
@@ -45,6 +48,7 @@ pub(super) fn plan_input_limits(
     update_shortage(draft, shared_at, pending_bytes_per_worker);
     update_max_pending_bytes(draft);
     update_job_refusal(draft);
+    update_disk_refusal(draft, shared_at, pending_bytes_per_worker);
     reserve.plan_refusal(draft, !shared_at.is_empty(), pending_bytes_per_worker);
     if is_recovering(draft) {
         keep_stricter_limits(draft);
@@ -101,6 +105,45 @@ fn list_instance_reports<'a>(draft: &'a Draft) -> impl Iterator<Item = &'a Insta
 fn update_job_refusal(draft: &mut Draft) {
     let reason = list_instance_reports(draft).find_map(|instance| instance.refusal_reason.clone());
     draft.view.job_refusal_reason = reason;
+}
+
+/// Refuses input whose retained batches would fit neither on some node's disk nor in its memory.
+///
+/// A worker's batches are estimated at `pending_bytes_per_worker`, like the growth of its state.
+fn update_disk_refusal(
+    draft: &mut Draft,
+    shared_at: &BTreeMap<NodeId, Instant>,
+    pending_bytes_per_worker: u64,
+) {
+    let previous_reason = (draft.state.view.job_refusal_reason.clone())
+        .filter(|reason| reason.starts_with(DISK_REFUSAL_PREFIX));
+    let percent = previous_reason.as_ref().map_or(100, |_| RESUME_PERCENT);
+    let is_short = |node| {
+        let report = draft.observations.get_report(draft.state.now, node)?;
+        let (usage, disk) = (report.memory?, report.disk?);
+        let batch_bytes = draft.view.hosted_workers(node).count() as u64 * pending_bytes_per_worker;
+        let memory_bytes = usage.projected_bytes() + batch_bytes;
+        // Spilling leaves twice `min_free_disk_bytes`, and the memory's size for checkpoints.
+        let spillable_bytes =
+            (disk.usable_bytes).saturating_sub(draft.settings.min_free_disk_bytes + memory_bytes);
+        let unspilled_bytes = batch_bytes.saturating_sub(spillable_bytes);
+        Some(
+            unspilled_bytes > draft.settings.max_resident_batch_bytes
+                && memory_bytes + unspilled_bytes >= usage.threshold_bytes() / 100 * percent,
+        )
+    };
+    let node = (draft.view.nodes.keys().copied())
+        .find(|&node| !shared_at.contains_key(&node) && is_short(node) == Some(true));
+    if let Some(node) = node {
+        // The text stays as first recorded, so that a refusal costs one view.
+        let reason = previous_reason.unwrap_or_else(|| {
+            format!(
+                "{DISK_REFUSAL_PREFIX} on the disk of node {node} or in its memory limit; free \
+                 space on that disk, add memory, or seal smaller epochs"
+            )
+        });
+        draft.view.job_refusal_reason.get_or_insert(reason);
+    }
 }
 
 /// Limits the pending input to what every worker could process without pausing. The log's leaders

@@ -13,7 +13,6 @@ use gyre_service::{Instant, NodeId};
 
 use super::capacity::WorkerSizes;
 use super::draft::Draft;
-use super::workers::has_discarded_batches;
 
 /// A shorter wait can end by itself, when a checkpoint is saved or free pages are returned.
 const MIN_EXHAUSTED_TIME: Duration = Duration::from_secs(5);
@@ -52,9 +51,7 @@ fn may_start_copy(draft: &Draft) -> bool {
         placement.instances().count() == draft.layout.copy_count
             && (placement.instances()).all(|host| draft.is_healthy(host, worker))
     };
-    (0..draft.view.workers.len()).all(is_healthy)
-        && !has_discarded_batches(draft)
-        && draft.view.get_other_computation().is_none()
+    (0..draft.view.workers.len()).all(is_healthy) && draft.view.get_other_computation().is_none()
 }
 
 impl MemoryRebalancer {

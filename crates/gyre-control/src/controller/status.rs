@@ -206,11 +206,6 @@ impl Controller {
             for (node, instance) in instances {
                 running_count +=
                     usize::from(instance.is_caught_up && get_incarnation(node).is_some());
-                if instance.has_discarded_batches {
-                    issues.push(format!(
-                        "worker {worker} has discarded retained batches for lack of disk space"
-                    ));
-                }
                 let explanation = instance
                     .wait
                     .as_ref()

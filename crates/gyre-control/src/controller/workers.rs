@@ -55,8 +55,7 @@ impl WorkerPlanner {
 
     pub fn plan_placements(&mut self, draft: &mut Draft, liveness: &LivenessPlanner) {
         let now = draft.state.now;
-        let may_start_copies = !has_discarded_batches(draft);
-        if draft.has_permanent_copies() && may_start_copies {
+        if draft.has_permanent_copies() {
             self.returns.plan_returns(draft, liveness);
         }
         for worker in 0..draft.view.workers.len() {
@@ -71,19 +70,17 @@ impl WorkerPlanner {
             }
             replace_failed_primary(draft, worker);
             if draft.has_permanent_copies() {
-                let is_urgent = draft.is_impaired(draft.view.workers[worker].primary);
-                (self.copies).plan_copies(draft, worker, is_urgent || may_start_copies);
+                self.copies.plan_copies(draft, worker);
                 continue;
             }
             self.advance_copy(draft, worker);
             // Completion waits for such a move, so no condition that delays it would ever end.
             let is_urgent = draft.is_impaired(draft.view.workers[worker].primary);
-            if is_urgent || (may_start_copies && now >= self.next_move_at) {
+            if is_urgent || now >= self.next_move_at {
                 start_required_copy(draft, worker);
             }
         }
-        if may_start_copies
-            && now >= self.next_move_at
+        if now >= self.next_move_at
             && draft.steady_time >= draft.settings.checkpoint_interval
             && draft.is_steady()
             && !is_any_copy_missing(draft)
@@ -138,13 +135,6 @@ fn is_stalled(draft: &Draft, node: NodeId, worker: usize) -> bool {
     draft.observations.is_stuck(draft.state.now, node, worker)
         || (draft.has_unusable_disk(node) && !draft.is_caught_up(node, worker))
         || (draft.get_instance(node, worker)).is_some_and(|instance| instance.is_restoring)
-}
-
-/// Returns whether some instance would have to restart in order to serve a new copy of a neighbor.
-pub(super) fn has_discarded_batches(draft: &Draft) -> bool {
-    (0..draft.view.workers.len())
-        .flat_map(|worker| draft.iterate_permanent_instances(worker))
-        .any(|(_, instance)| instance.has_discarded_batches)
 }
 
 /// Returns whether a permanent copy is behind or is being replaced.

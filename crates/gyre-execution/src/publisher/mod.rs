@@ -146,7 +146,7 @@ impl BatchPublisher {
     /// Released batches are skipped. A subscriber that needs them is behind the committed
     /// checkpoint, and restores it as soon as its view says so.
     ///
-    /// Returns `false` if the subscriber needs batches that were discarded for lack of space.
+    /// Returns `false` if the subscriber needs batches that a rebuild has discarded.
     pub fn subscribe(
         &mut self,
         subscriber: InstanceId,
@@ -206,24 +206,19 @@ impl BatchPublisher {
         self.retention.release_through(epoch)
     }
 
-    /// Bounds the memory and disk space of the retained batches. See [`BatchRetention::reclaim_space`].
+    /// Bounds the memory of a rebuild. See [`BatchRetention::discard_consumed_batches`].
     ///
     /// `position` is that of the instance's oldest epoch. Unsent and skipped batches are kept, and so are those that
     /// a receiver may request again after reconnecting.
-    pub fn reclaim_space(
-        &mut self,
-        position: RoundPosition,
-        is_disk_needed: bool,
-    ) -> io::Result<()> {
+    pub fn reclaim_space(&mut self, position: RoundPosition) -> io::Result<()> {
         let previous_round = RoundPosition {
             round: position.round.saturating_sub(1),
             ..position
         };
-        let is_transient = self.retention.is_transient();
         let get_first_needed = |receiver| {
             let subscriptions = self.subscriptions.range(list_instances(receiver));
             let subscriptions = subscriptions.map(|(_, subscription)| subscription);
-            if is_transient && subscriptions.clone().next().is_none() {
+            if subscriptions.clone().next().is_none() {
                 RoundPosition::start_of(0)
             } else if self.own_group.contains(&receiver) {
                 (subscriptions.filter_map(Subscription::get_first_withheld))
@@ -236,7 +231,7 @@ impl BatchPublisher {
                 .unwrap_or(RoundPosition::start_of(0))
             }
         };
-        (self.retention).reclaim_space(position.epoch, get_first_needed, is_disk_needed)
+        self.retention.discard_consumed_batches(get_first_needed)
     }
 
     /// Sends queued batches, oldest first, and returns the payload bytes that left the node.
@@ -285,7 +280,7 @@ impl BatchPublisher {
                 });
             }
             // Skipped batches cannot be discarded until the subscriber reports its position.
-            let needs_position = !self.retention.is_complete()
+            let needs_position = self.retention.is_transient()
                 && (subscription.skipped.as_ref()).is_some_and(|it| it.len() > 1);
             let needs_credit = !subscription.has_requested_credit
                 && (needs_position || subscription.outstanding_byte_count >= self.window_bytes / 2);

@@ -17,7 +17,7 @@ fn create_publisher() -> BatchPublisher {
         (0, NodeId(0)),
         0,
         0..2,
-        BatchRetention::new(BatchLog::new(spill_files, u64::MAX), u64::MAX),
+        BatchRetention::new(BatchLog::new(spill_files, u64::MAX)),
         &Settings {
             batch_window_bytes: WINDOW_BYTES,
             ..Settings::default()
@@ -138,17 +138,17 @@ fn skipped_batches_are_sent_once_the_subscriber_needs_them() {
 #[test]
 fn skipped_batches_are_discarded_only_once_the_subscriber_has_passed_them() {
     let mut publisher = create_publisher();
-    publisher.retention = BatchRetention::new(publisher.retention.log, 0);
+    publisher.retention = BatchRetention::new_transient(publisher.retention.log);
     let get_position = |round| RoundPosition { epoch: 0, round };
     publisher.subscribe(SUBSCRIBER, 0, get_position(0), true);
     (0..3).for_each(|round| publish(&mut publisher, 0, round, 1 << 20));
-    publisher.reclaim_space(get_position(9), true).unwrap();
+    publisher.reclaim_space(get_position(9)).unwrap();
     assert_eq!(
         send_batches(&mut publisher, FlushPolicy::Always),
         (vec![], true)
     );
     publisher.subscribe(SUBSCRIBER, 0, get_position(1), true);
-    publisher.reclaim_space(get_position(9), true).unwrap();
+    publisher.reclaim_space(get_position(9)).unwrap();
     assert!(
         publisher
             .retention
@@ -159,21 +159,19 @@ fn skipped_batches_are_discarded_only_once_the_subscriber_has_passed_them() {
         send_batches(&mut publisher, FlushPolicy::Always).0,
         [(0, 1), (0, 2)]
     );
-    // A restored subscriber needs the discarded batch, and thus a restart.
+    // A new session cannot get the discarded batch.
     assert!(!publisher.subscribe(SUBSCRIBER, 1, get_position(0), false));
 }
 
 #[test]
 fn skipped_link_batches_are_kept_until_the_subscriber_has_passed_them() {
     let mut publisher = create_publisher();
-    publisher.retention = BatchRetention::new(publisher.retention.log, 0);
+    publisher.retention = BatchRetention::new_transient(publisher.retention.log);
     let (subscriber, start) = ((2, NodeId(2)), RoundPosition::start_of(0));
     publisher.subscribe(subscriber, 0, start, true);
     publisher.publish(subscriber.0, start, 0, vec![0; 1 << 20].into());
     assert_eq!(send_batches(&mut publisher, FlushPolicy::Always).0, []);
-    publisher
-        .reclaim_space(RoundPosition::start_of(1), true)
-        .unwrap();
+    publisher.reclaim_space(RoundPosition::start_of(1)).unwrap();
     assert!(publisher.subscribe(subscriber, 0, start, false));
     assert_eq!(
         send_batches(&mut publisher, FlushPolicy::Always).0,
@@ -188,26 +186,26 @@ fn transient_batches_are_kept_until_their_receiver_has_subscribed() {
     publisher.retain_subscribers(|_| false);
     publish(&mut publisher, 0, 0, 8);
     let [start, end] = [0, 1].map(RoundPosition::start_of);
-    publisher.reclaim_space(end, false).unwrap();
+    publisher.reclaim_space(end).unwrap();
     assert!(publisher.subscribe(SUBSCRIBER, 0, start, false));
     assert_eq!(
         send_batches(&mut publisher, FlushPolicy::Always).0,
         [(0, 0)]
     );
-    publisher.reclaim_space(end, false).unwrap();
+    publisher.reclaim_space(end).unwrap();
     assert_eq!(publisher.retention.log.resident_byte_count(), 0);
 }
 
 #[test]
 fn link_batches_are_discarded_only_once_their_receiver_has_them() {
     let mut publisher = create_publisher();
-    publisher.retention = BatchRetention::new(publisher.retention.log, 0);
+    publisher.retention = BatchRetention::new_transient(publisher.retention.log);
     let [subscribed, unsubscribed] = [(2, NodeId(2)), (3, NodeId(3))];
     let get_position = |round| RoundPosition { epoch: 0, round };
     publisher.subscribe(subscribed, 0, get_position(0), false);
     // The group's rounds are far ahead of the links' batch numbers.
     for round in 0..4 {
-        publisher.reclaim_space(get_position(100), true).unwrap();
+        publisher.reclaim_space(get_position(100)).unwrap();
         for receiver in [subscribed.0, unsubscribed.0] {
             publisher.publish(receiver, get_position(round), 0, vec![0; 8].into());
         }
@@ -217,7 +215,7 @@ fn link_batches_are_discarded_only_once_their_receiver_has_them() {
             [(0, round)]
         );
     }
-    publisher.reclaim_space(get_position(100), true).unwrap();
+    publisher.reclaim_space(get_position(100)).unwrap();
     assert!(publisher.subscribe(unsubscribed, 0, get_position(0), false));
     assert!(publisher.subscribe(subscribed, 1, get_position(3), false));
     assert!(!publisher.subscribe(subscribed, 2, get_position(2), false));

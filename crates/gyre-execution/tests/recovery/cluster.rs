@@ -1,5 +1,6 @@
 //! Runs Worker and Store services under a seeded schedule, with models of Log and Control.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use gyre_service::control::{
 };
 use gyre_service::execution::{ExchangeMessage, WorkerMessage, WorkerReply};
 use gyre_service::input::{InputDelivery, LogMessage, SavedBatch};
+use gyre_service::memory::MemoryReading;
 use gyre_service::metrics::Registry;
 use gyre_service::testing::{Network, ServiceHost, build_cluster, create_context};
 use gyre_service::{
@@ -74,6 +76,11 @@ pub struct Cluster {
     pub wait_explanations: BTreeMap<usize, Option<String>>,
     /// The stored summaries.
     pub outputs: BTreeMap<Epoch, u64>,
+}
+
+thread_local! {
+    /// Whether all nodes measure 87% of their memory limit. Otherwise they measure nothing.
+    pub static IS_MEMORY_EXHAUSTED: Cell<bool> = const { Cell::new(false) };
 }
 
 impl Cluster {
@@ -302,6 +309,13 @@ impl Cluster {
         let context = ServiceContext {
             random_seed: self.random.random(),
             metrics: self.metrics[node_index].clone(),
+            measure_memory: || {
+                IS_MEMORY_EXHAUSTED.get().then_some(MemoryReading {
+                    resident_bytes: 87 << 20,
+                    available_bytes: 13 << 20,
+                    mappable_bytes: u64::MAX,
+                })
+            },
             ..create_context(
                 address.node,
                 &self.config,

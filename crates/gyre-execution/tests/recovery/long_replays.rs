@@ -57,3 +57,24 @@ fn former_generation_makes_space_for_the_first_new_checkpoint() {
     cluster.publish_view();
     cluster.commit_epochs(0);
 }
+
+/// Node 0 misses the views of the recomputation, so its instance outlives that generation.
+#[test]
+fn generation_resumes_from_a_checkpoint_before_the_released_batches() {
+    let mut cluster = crate::create_cluster(2, crate::SMALL, 0);
+    cluster.commit_epochs(5);
+    cluster.run_for(Duration::from_secs(1));
+    let older_checkpoint = cluster.view.committed_checkpoint.clone();
+    let images = [1, 2].map(|node| (node, cluster.disks[node].capture_image()));
+    cluster.commit_epochs(8);
+    cluster.run_for(Duration::from_secs(1));
+
+    for (node, image) in images {
+        cluster.crash_node(NodeId(node as u32));
+        cluster.disks[node].restore_image(&image);
+        cluster.set_node_state(NodeId(node as u32), gyre_service::control::NodeState::Up);
+    }
+    cluster.view.committed_checkpoint = older_checkpoint;
+    cluster.publish_view();
+    cluster.commit_epochs(4);
+}

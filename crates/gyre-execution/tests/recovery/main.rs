@@ -37,7 +37,6 @@ fn create_cluster(worker_count: usize, workload: Workload, seed: u64) -> Cluster
         shared_tick: seed.is_multiple_of(2),
         max_epochs_in_flight: 1 + seed as usize % 7,
         max_resident_batch_bytes: 1000,
-        min_discarded_batch_bytes: 4 << 20,
         checkpoint_scrub_interval: Duration::from_secs(5),
         ..Settings::default()
     };
@@ -323,8 +322,7 @@ fn checkpoints_leave_space_for_the_logs() {
     cluster.disks[1].check_free_space(reserved_bytes).unwrap();
 }
 
-/// Keeps the first checkpoint from committing, as a bulk load does, until `short_nodes` have had
-/// to discard batches.
+/// Keeps the first checkpoint from committing, as a bulk load does, while `short_nodes` cannot spill.
 fn run_out_of_space(seed: u64, short_nodes: &[usize]) -> Cluster {
     let mut cluster = create_cluster(4, LARGE, seed);
     for &node in short_nodes {
@@ -334,23 +332,25 @@ fn run_out_of_space(seed: u64, short_nodes: &[usize]) -> Cluster {
     cluster.complete_epochs(12);
     cluster.run_for(Duration::from_secs(1));
     for &node in short_nodes {
-        assert!(cluster.get_metric(node as u32, "worker_resident_batch_bytes") < 8 << 20);
+        assert_eq!(
+            cluster.get_metric(node as u32, "worker_spilled_batch_bytes"),
+            0
+        );
     }
     cluster
 }
 
 #[test]
-fn workers_that_discarded_batches_restart_with_a_failed_neighbor() {
+fn workers_with_short_disks_do_not_restart_with_a_failed_neighbor() {
     for (seed, short_nodes) in [(0, &[0, 1, 2, 3][..]), (1, &[0]), (2, &[0, 3]), (3, &[1])] {
         let mut cluster = run_out_of_space(seed, short_nodes);
         restart_node(&mut cluster, NodeId(1));
         cluster.complete_epochs(2);
         cluster.run_for(Duration::from_secs(1));
         for node in [0, 2, 3] {
-            let has_replayed = cluster.get_metric(node, "worker_retired_epochs") > 14;
             assert_eq!(
-                has_replayed,
-                short_nodes.contains(&(node as usize)),
+                cluster.get_metric(node, "worker_retired_epochs"),
+                14,
                 "node {node}"
             );
         }
@@ -360,16 +360,23 @@ fn workers_that_discarded_batches_restart_with_a_failed_neighbor() {
 }
 
 #[test]
-fn committed_checkpoint_restores_confined_recovery_after_a_discard() {
+fn workers_that_pause_with_unspilled_batches_resume_once_the_disks_have_space() {
     let mut cluster = run_out_of_space(0, &[0, 1, 2, 3]);
-    restart_node(&mut cluster, NodeId(4));
-    cluster.commit_epochs(1);
-    restart_node(&mut cluster, NodeId(1));
-    cluster.commit_epochs(4);
-    assert_eq!(
-        [0, 1, 2, 3].map(|node| cluster.get_metric(node, "worker_restores")),
-        [0, 1, 0, 0]
-    );
+    assert!(cluster.get_metric(0, "worker_resident_batch_bytes") > 4 << 20);
+    cluster::IS_MEMORY_EXHAUSTED.set(true);
+    cluster.epoch_count += 1;
+    cluster.run_for(Duration::from_secs(2));
+    cluster.epoch_count += 1;
+    cluster.run_for(Duration::from_secs(2));
+    assert!(!cluster.outputs.contains_key(&13));
+
+    cluster
+        .disks
+        .iter()
+        .for_each(|it| it.set_capacity(u64::MAX));
+    cluster.complete_epochs(1);
+    cluster.run_for(Duration::from_secs(1));
+    assert!(cluster.get_metric(0, "worker_resident_batch_bytes") <= 1000);
 }
 
 #[test]
@@ -382,6 +389,12 @@ fn spilled_batches_give_way_to_a_checkpoint() {
     cluster.disks[0].set_capacity(used_bytes + Settings::default().get_reserved_disk_bytes());
     cluster.complete_epochs(1);
     cluster.run_until(|cluster| cluster.is_stored(NodeId(0), 0, 48));
+
+    cluster.disks[0].set_capacity(u64::MAX);
+    restart_node(&mut cluster, NodeId(1));
+    cluster.complete_epochs(1);
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.get_metric(0, "worker_retired_epochs"), 50);
 }
 
 #[test]

@@ -31,6 +31,13 @@ impl MemoryUsage {
         self.limit_bytes / 100 * 85
     }
 
+    /// Returns whether a worker must pause until it can spill `unspilled_bytes` of retained batches.
+    /// Spilling less than 1/64 of the limit would not end a shortage.
+    pub fn is_filled_by_batches(self, unspilled_bytes: u64) -> bool {
+        unspilled_bytes > self.limit_bytes / 64
+            && self.resident_bytes + self.awaited_bytes >= self.max_planned_bytes()
+    }
+
     /// Returns whether the node's workers must pause.
     pub fn is_at_pause_level(self) -> bool {
         self.resident_bytes >= self.limit_bytes / 100 * PAUSE_PERCENT

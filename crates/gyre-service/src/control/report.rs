@@ -28,9 +28,8 @@ pub struct WorkerReport {
     pub generation: u64,
     /// Whether the instance is still fetching or loading its checkpoint.
     pub is_restoring: bool,
-    /// Whether the instance lacked the disk space to retain its batches since the committed
-    /// checkpoint, so that it restarts if a new instance of a neighbor subscribes.
-    pub has_discarded_batches: bool,
+    /// The bytes of retained batches that are in memory because the disk has no space for them.
+    pub unspilled_batch_bytes: u64,
     /// Why the job asks the cluster to refuse input, if it does.
     pub refusal_reason: Option<String>,
     /// See [`Job::estimate_base_bytes_per_event`](gyre_dataflow::Job::estimate_base_bytes_per_event).
@@ -309,7 +308,7 @@ pub struct InstanceReport {
     pub lag: u64,
     /// Whether the instance had caught up, has exceeded `MAX_COPY_LAG` and has not caught up again.
     pub has_fallen_behind: bool,
-    pub has_discarded_batches: bool,
+    pub unspilled_batch_bytes: u64,
     pub refusal_reason: Option<String>,
     pub base_bytes_per_event: u64,
     pub retired_epoch: Option<Epoch>,

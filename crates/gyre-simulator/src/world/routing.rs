@@ -269,8 +269,12 @@ impl World {
             if workers.contains(&id) {
                 if let Entry::Vacant(entry) = process.threads.entry(id) {
                     entry.insert(ServiceThread::default());
+                    let complete_epoch = process.complete_epoch;
                     self.checker.observe_worker_start(Address::new(node_id, id));
                     self.enqueue(index, id, Delivery::Notice(Notice::View(Arc::clone(view))));
+                    if let Some(epoch) = complete_epoch {
+                        self.enqueue(index, id, Delivery::Notice(Notice::Complete(epoch)));
+                    }
                 }
             } else if let Some(mut thread) = process.threads.remove(&id) {
                 if let Err(error) =

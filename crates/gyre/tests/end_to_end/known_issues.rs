@@ -1,7 +1,5 @@
 //! Expected failures. Each test asserts the promised behavior for a known issue of the README.
 
-use std::time::{Duration, Instant};
-
 use reqwest::Method;
 use serde_json::json;
 
@@ -11,39 +9,6 @@ use crate::support::*;
 
 fn start_single_node() -> Cluster {
     Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], "--job job.toml")
-}
-
-/// Workers retain the epochs before their own progress, not before the last announced epoch.
-#[test]
-#[should_panic(expected = "the latest complete epoch is unreadable")]
-fn latest_epoch_stays_readable_after_many_seals_without_a_quorum() {
-    // A cluster with tokens refuses seals without a quorum, and `gyre up` has no spares.
-    let mut deployment = spawn_with_edited_bundle(6, "--spares 3", |config| {
-        config["job_file"] = json!(MANUAL_SEAL_JOB);
-        config["server"]["access"]["tokens"] = json!([]);
-    });
-    let api = deployment.get_anonymous_api(0);
-    api.wait_until_ready();
-    let complete_epoch = api.complete_epochs(1);
-    api.wait_until_healthy(6);
-    // The spares hold the metadata, so the log and the workers stay healthy.
-    (3..6).for_each(|index| deployment.kill_node(index));
-    (1..=EXPIRY_EPOCH_COUNT).for_each(|offset| api.seal_epoch(complete_epoch + offset));
-
-    // Without a quorum, the status does not report when the workers have processed the seals.
-    let deadline = Instant::now() + TIMEOUT;
-    let reply = loop {
-        let reply = api.get("/v1/epochs/latest/accounts/2?allow_stale=true");
-        if reply.text.contains("not retained") || Instant::now() > deadline {
-            break reply;
-        }
-        std::thread::sleep(Duration::from_millis(50));
-    };
-    assert_eq!(
-        reply.status, 200,
-        "the latest complete epoch is unreadable: {}",
-        reply.text
-    );
 }
 
 /// While its connection is open, the late copy of a command equals a new command.

@@ -1,9 +1,11 @@
 //! Stopped, killed, paused and wiped nodes.
 
+use std::time::{Duration, Instant};
+
 use serde_json::json;
 
 use crate::queries::{EXAMPLE_EPOCH_1, assert_worked_example};
-use crate::support::{Cluster, Load, pause_process, send_signal, wait_for, wait_until};
+use crate::support::*;
 
 #[test]
 fn stopped_cluster_restarts_with_results_receipts_and_unsealed_input() {
@@ -133,4 +135,42 @@ fn node_without_a_quorum_refuses_latest_but_stays_ready() {
         api.post("/v1/epochs/seal?epoch=1", "").status == 200
     });
     assert_eq!(api.wait_for_summary(1)["edge_count"], json!(5));
+}
+
+#[test]
+fn latest_epoch_stays_readable_after_many_seals_without_a_quorum() {
+    // A cluster with tokens refuses seals without a quorum, and `gyre up` has no spares.
+    let mut deployment = spawn_with_edited_bundle(6, "--spares 3", |config| {
+        config["job_file"] = json!(MANUAL_SEAL_JOB);
+        config["server"]["access"]["tokens"] = json!([]);
+    });
+    let api = deployment.get_anonymous_api(0);
+    api.wait_until_ready();
+    let complete_epoch = api.complete_epochs(1);
+    api.wait_until_healthy(6);
+    // The spares hold the metadata, so the log and the workers stay healthy.
+    (3..6).for_each(|index| deployment.kill_node(index));
+    (1..=EXPIRY_EPOCH_COUNT).for_each(|offset| api.seal_epoch(complete_epoch + offset));
+
+    // Without a quorum, the status does not report when the workers have processed the seals.
+    wait_until("the workers to pass the complete epoch", || {
+        let metrics = api.get("/metrics").text;
+        let mut lines = metrics
+            .lines()
+            .filter(|it| it.starts_with("gyre_worker_retired_epochs"));
+        lines.any(|it| it.rsplit(' ').next().unwrap().parse::<u64>().unwrap() > 64)
+    });
+    let deadline = Instant::now() + Duration::from_secs(20);
+    let reply = loop {
+        let reply = api.get("/v1/epochs/latest/accounts/2?allow_stale=true");
+        if reply.text.contains("not retained") || Instant::now() > deadline {
+            break reply;
+        }
+        std::thread::sleep(Duration::from_millis(50));
+    };
+    assert_eq!(
+        reply.status, 200,
+        "the latest complete epoch is unreadable: {}",
+        reply.text
+    );
 }

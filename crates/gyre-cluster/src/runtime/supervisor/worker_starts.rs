@@ -80,7 +80,8 @@ impl Supervisor {
     }
 
     fn start_worker(self: &Arc<Self>, id: WorkerId, view: &Arc<ClusterView>) -> Result<(), String> {
-        let (service, notices) = (ServiceId::Worker(id), vec![Notice::View(Arc::clone(view))]);
+        let (service, mut notices) = (ServiceId::Worker(id), vec![Notice::View(Arc::clone(view))]);
+        notices.extend(self.complete_epoch.borrow().map(Notice::Complete));
         let result = self.spawn_service(service, self.router.open_mailbox(service, notices));
         result.map_err(|error| {
             self.router.close_mailbox(service);

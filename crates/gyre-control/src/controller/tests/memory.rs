@@ -397,3 +397,21 @@ fn brief_pauses_of_another_node_do_not_postpone_the_end_of_a_refusal() {
     }
     assert_eq!(model.view.workers[0].primary, node);
 }
+
+#[test]
+fn input_is_refused_if_its_batches_fit_neither_on_disk_nor_in_memory() {
+    let mut model = Model::from_cluster(&build_cluster(4, 0, 4), Settings::default());
+    model.run_until_healed();
+    model.short_disk_nodes.insert(NodeId(2));
+    let is_refused = |model: &mut Model, event_count| {
+        model.pending_event_count = event_count;
+        model.run_for_seconds(1);
+        assert_eq!(model.view.memory_shortage, None);
+        (model.view.job_refusal_reason.as_ref()).is_some_and(|it| it.contains("disk of node 2"))
+    };
+    // The state and the batches take 95 MiB each on a node of 1 GiB, and then 477 MiB each.
+    assert!(!is_refused(&mut model, 1_000_000));
+    assert!(is_refused(&mut model, 5_000_000));
+    model.short_disk_nodes.clear();
+    assert!(!is_refused(&mut model, 5_000_000));
+}

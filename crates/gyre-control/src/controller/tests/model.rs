@@ -81,6 +81,7 @@ pub struct Model {
     pub pending_event_count: u64,
     /// What the job estimates.
     pub base_bytes_per_event: u64,
+    pub unspilled_batch_bytes: u64,
     /// What all workers of a rebuild report, by its generation.
     pub rebuild_reports: BTreeMap<u64, RebuildReport>,
     pub job_builds: BTreeMap<NodeId, String>,
@@ -179,6 +180,7 @@ impl Model {
             awaited_bytes: BTreeMap::new(),
             pending_event_count: 0,
             base_bytes_per_event: 100,
+            unspilled_batch_bytes: 0,
             rebuild_reports: BTreeMap::new(),
             job_builds: BTreeMap::new(),
             incarnations: BTreeMap::new(),
@@ -655,7 +657,7 @@ impl Model {
             has_fallen_behind: lagging_epoch.is_some(),
             is_caught_up: is_running,
             lag: 0,
-            has_discarded_batches: false,
+            unspilled_batch_bytes: self.unspilled_batch_bytes,
             refusal_reason: self.refusal_reasons.get(&worker).cloned(),
             retired_epoch: (self.complete_epoch.filter(|_| is_running))
                 .map(|it| it - self.retired_epoch_lag)
