@@ -228,6 +228,14 @@ impl Client {
         }
     }
 
+    /// Returns a client that is [pinned](Self::pin_history) to the history of `other`, if that is pinned.
+    pub fn with_history_pin_of(&self, other: &Self) -> Self {
+        Self {
+            history_pin: other.history_pin.clone(),
+            ..self.clone()
+        }
+    }
+
     /// Sends an idempotent request without a body to `path`, which may have a query string, and
     /// parses the JSON reply. An empty reply parses as `null`.
     ///

@@ -68,9 +68,16 @@ impl ConnectionArgs {
         self.discover_cluster_through(self.connect()?).await
     }
 
-    /// Like [`Self::discover_cluster`], but waits up to `--retry-timeout` for a node to start.
+    /// Like [`Self::discover_cluster`], with clients that are pinned to one history. A command that
+    /// writes needs them, because a restored cluster can lack batches that it has receipts for.
+    pub(crate) async fn discover_pinned_cluster(&self) -> Result<ClusterClients> {
+        self.discover_cluster_through(self.connect()?.pin_history())
+            .await
+    }
+
+    /// Like [`Self::discover_pinned_cluster`], but waits up to `--retry-timeout` for a node to start.
     pub(crate) async fn wait_for_cluster(&self) -> Result<ClusterClients> {
-        match self.discover_cluster().await {
+        match self.discover_pinned_cluster().await {
             Err(error) if matches!(error.downcast_ref(), Some(ClientError::Unreachable { .. })) => {
                 let timeout = humantime::format_duration(self.retry_timeout);
                 print_diagnostic(format_args!("Retrying for {timeout}: {error}"));
@@ -78,7 +85,7 @@ impl ConnectionArgs {
                     waits_for_startup: true,
                     ..self.build_config()?
                 })?;
-                self.discover_cluster_through(client).await
+                self.discover_cluster_through(client.pin_history()).await
             }
             result => result,
         }

@@ -34,7 +34,8 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use gyre_client::ClientError;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
@@ -134,7 +135,9 @@ impl KafkaArgs {
         let mut terminate = signal(SignalKind::terminate())?;
         // Stopping at any point is as safe as a crash.
         let is_finished = tokio::select! {
-            result = self.copy_topic(Arc::clone(&progress)) => result.map(|()| true)?,
+            result = self.copy_topic(Arc::clone(&progress)) => {
+                result.map(|()| true).map_err(explain_history_change)?
+            }
             result = tokio::signal::ctrl_c() => result.map(|()| false)?,
             _ = terminate.recv() => false,
         };
@@ -155,7 +158,7 @@ impl KafkaArgs {
         let consumer = TopicConsumer::new(&config, topic)?;
         let dead_letters = self.dead_letter.as_deref().map(DeadLetterFile::open);
         let dead_letters = dead_letters.transpose()?;
-        let cluster = self.connection.discover_cluster().await?;
+        let cluster = self.connection.discover_pinned_cluster().await?;
         let epoch_interval = cluster.client.get_job_settings().await?.epochs.interval();
         let monitor = tokio::select! {
             monitor = TopicMonitor::connect(&config, topic) => monitor?,
@@ -210,7 +213,7 @@ impl KafkaArgs {
             let client = &destination.cluster.client;
             let cluster = tokio::select! {
                 result = self.copy_partitions(consumer, &destination) => return result,
-                cluster = wait_for_replacement_nodes(&self.connection, client) => cluster,
+                cluster = wait_for_replacement_nodes(&self.connection, client) => cluster?,
             };
             let urls = cluster.client.urls().join(", ");
             print_message(format_args!("continuing with the nodes {urls}"));
@@ -235,5 +238,19 @@ impl KafkaArgs {
                 copied_partition_count = partition_count;
             }
         }
+    }
+}
+
+/// Replaces the remedy in [`ClientError::HistoryChanged`], which is that of a reader.
+fn explain_history_change(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(ClientError::HistoryChanged {
+            expected_id,
+            actual_id,
+        }) => anyhow!(
+            "the cluster was restored or replaced: its history id is {actual_id} instead of \
+             {expected_id}, so it can lack saved records; run the command again to continue from its offsets"
+        ),
+        _ => error,
     }
 }
