@@ -1,8 +1,12 @@
 //! The join of two arrangements.
 //!
-//! When A changes by δA and B by δB, the join changes by δA ⋈ B + (A − δA) ⋈ δB, where A and B
-//! include the changes. A pair of updates takes effect at the upper bound of their iterations, so
-//! an update that meets an entry of a later iteration produces output for that iteration.
+//! A pair of updates takes effect at the upper bound of their iterations, so an update that meets
+//! an entry of a later iteration changes the join at that iteration.
+//!
+//! All changes to a pair of values at one timestamp are summed before a closure gets the pair. The
+//! sum is 0 for a pair that never exists, such as an old left value with a new right one.
+
+use std::ops::Range;
 
 use gyre_dataflow::Context;
 use hashbrown::HashMap;
@@ -10,9 +14,9 @@ use hashbrown::HashMap;
 use crate::collection::Partitioning;
 use crate::index::Index;
 use crate::time::{DelayQueue, get_time};
-use crate::{Arrangement, Collection, Data, Diff, Time};
+use crate::{Arrangement, Collection, Data, Diff, Time, consolidate};
 
-/// The updates of an [`Arrangement`] at one timestamp, or those of one of its keys.
+/// The updates of an [`Arrangement`] at one timestamp.
 type UpdateBatch<K, V> = [((K, V), Diff)];
 
 /// Builds the operator that emits `combine` of each match. Its output has `partitioning`.
@@ -25,95 +29,226 @@ pub(crate) fn build_join<K: Data, V: Data, W: Data, L: Time, I>(
 where
     I: IntoIterator<Item: Data>,
 {
+    build_operator(left, right, partitioning, combine, |_, _| {})
+}
+
+/// Builds the operators that keep the `pairs` whose key is not in `keys`, and emit no other pair.
+pub(crate) fn build_antijoin<K: Data, V: Data, L: Time>(
+    pairs: &Arrangement<K, V, L, impl Time>,
+    keys: &Arrangement<K, (), L>,
+) -> Collection<(K, V), L> {
+    let select_pair = |key: &K, value: &V, _: &()| [(key.clone(), value.clone())];
+    let subtract_pairs = |matches: &mut Vec<_>, batch: Vec<((K, V), Diff)>| {
+        let has_matches = !matches.is_empty();
+        matches.extend((batch.into_iter()).map(|(pair, diff)| (pair, diff.wrapping_neg())));
+        if has_matches {
+            consolidate(matches);
+        }
+    };
+    let negated = build_operator(
+        pairs,
+        keys,
+        Partitioning::ByKey,
+        select_pair,
+        subtract_pairs,
+    );
+    // Clusters store a hash of the graph, which must remain that of `pairs - semijoin`.
+    let empty = pairs.with_updates(pairs.updates.without_records(), Partitioning::ByKey);
+    empty.concat(&negated.negate())
+}
+
+/// Like [`build_join`]. `finish_output` gets the output and the left input of each run.
+fn build_operator<K: Data, V: Data, W: Data, L: Time, I>(
+    left: &Arrangement<K, V, L, impl Time>,
+    right: &Arrangement<K, W, L, impl Time>,
+    partitioning: Partitioning,
+    combine: impl Fn(&K, &V, &W) -> I + 'static,
+    finish_output: impl Fn(&mut Vec<(I::Item, Diff)>, Vec<((K, V), Diff)>) + 'static,
+) -> Collection<I::Item, L>
+where
+    I: IntoIterator<Item: Data>,
+{
     let mut builder = left.updates.scope().new_operator("join");
     let left_input = builder.new_input(&left.updates);
     let right_input = builder.new_input(&right.updates);
     let left_index = left.share_index(&mut builder);
     let right_index = right.share_index(&mut builder);
     let (output, updates) = builder.new_output();
-    let mut delayed = DelayQueue::new();
+    let mut delayed = DelayQueue::<L, ((K, V, W), Diff)>::new();
     builder.run_serially();
     builder.build(move |context: &mut Context| {
         let now: L = get_time(context);
         let (left_batch, right_batch) = (left_input.take(context), right_input.take(context));
-        let (left_index, right_index) = (left_index.borrow(), right_index.borrow());
-        let mut matches = Matches {
+        let mut records = Vec::new();
+        visit_net_changes(
+            (&left_batch, &left_index.borrow()),
+            (&right_batch, &right_index.borrow()),
             now,
-            current: delayed.take(now),
-            delayed: &mut delayed,
-        };
-        let combine_swapped = |key: &K, right: &W, left: &V| combine(key, left, right);
-        // The batch that is subtracted needs a hash table, so it should be the smaller one.
-        let (left_excluded, right_excluded) = if left_batch.len() <= right_batch.len() {
-            (&left_batch[..], &[][..])
-        } else {
-            (&[][..], &right_batch[..])
-        };
-        matches.probe_index(&left_batch, &right_index, right_excluded, &combine);
-        matches.probe_index(&right_batch, &left_index, left_excluded, combine_swapped);
-        output.send_all(matches.current);
+            &mut delayed,
+            |(key, left, right), diff| {
+                records.extend((combine(key, left, right).into_iter()).map(|it| (it, diff)));
+            },
+        );
+        finish_output(&mut records, left_batch);
+        output.send_all(records);
         delayed.request_notifications(context);
     });
     Collection::from_parts(updates, partitioning, 0)
 }
 
-/// The output of one run.
-struct Matches<'a, T, L> {
+/// Calls `visit` once for each match whose multiplicity changes at `now`, and adds the changes at
+/// later iterations to `delayed`. Each index includes its batch.
+fn visit_net_changes<K: Data, V: Data, W: Data, L: Time>(
+    (left_batch, left_index): (&UpdateBatch<K, V>, &Index<K, V, impl Time>),
+    (right_batch, right_index): (&UpdateBatch<K, W>, &Index<K, W, impl Time>),
     now: L,
-    current: Vec<(T, Diff)>,
-    delayed: &'a mut DelayQueue<L, (T, Diff)>,
+    delayed: &mut DelayQueue<L, ((K, V, W), Diff)>,
+    mut visit: impl FnMut((&K, &V, &W), Diff),
+) {
+    let due_updates = delayed.take(now);
+    let mut due_diffs = HashMap::<_, Diff>::with_capacity(due_updates.len());
+    for ((key, left, right), diff) in &due_updates {
+        let sum = due_diffs.entry((key, left, right)).or_default();
+        *sum = sum.wrapping_add(*diff);
+    }
+    let mut add_change = |time: L, key, left, right, mut diff: Diff| {
+        if time != now {
+            let owned = (K::clone(key), V::clone(left), W::clone(right));
+            return delayed.get_mut(time).push((owned, diff));
+        }
+        if !due_diffs.is_empty() {
+            diff = diff.wrapping_add(due_diffs.remove(&(key, left, right)).unwrap_or(0));
+        }
+        if diff != 0 {
+            visit((key, left, right), diff);
+        }
+    };
+
+    // A match has a change to its left value, to its right value, to both, or only a delayed one.
+    let (mut left, mut right) = (JoinInput::new(left_batch), JoinInput::new(right_batch));
+    let common_keys = if left_batch.len() <= right_batch.len() {
+        left.index_common_keys(&mut right)
+    } else {
+        right.index_common_keys(&mut left)
+    };
+    right.match_unchanged_values(right_index, left_batch, now, &mut add_change);
+    left.match_unchanged_values(
+        left_index,
+        right_batch,
+        now,
+        |time, key, right, left, diff| {
+            add_change(time, key, left, right, diff);
+        },
+    );
+    for key in common_keys {
+        let right_changes = &*right.get_changes(key);
+        for left in left.get_changes(key) {
+            for right in right_changes {
+                let diff = (left.new_count.wrapping_mul(right.new_count))
+                    .wrapping_sub(left.get_old_count().wrapping_mul(right.get_old_count()));
+                add_change(now, key, left.value, right.value, diff);
+            }
+        }
+    }
+    for ((key, left, right), _) in &due_updates {
+        add_change(now, key, left, right, 0);
+    }
 }
 
-impl<T: Data, L: Time> Matches<'_, T, L> {
-    /// Joins `batch` with `index` minus `excluded`, a batch that `index` received at this time.
-    fn probe_index<K: Data, V: Data, W: Data, I: IntoIterator<Item = T>>(
-        &mut self,
-        batch: &UpdateBatch<K, V>,
-        index: &Index<K, W, impl Time>,
-        excluded: &UpdateBatch<K, W>,
-        combine: impl Fn(&K, &V, &W) -> I,
-    ) {
-        if batch.is_empty() {
-            return;
+/// An update with the multiplicity that its value has after it.
+struct ValueChange<'a, V> {
+    value: &'a V,
+    diff: Diff,
+    new_count: Diff,
+}
+
+impl<V> ValueChange<'_, V> {
+    fn get_old_count(&self) -> Diff {
+        self.new_count.wrapping_sub(self.diff)
+    }
+}
+
+/// One input of one run.
+struct JoinInput<'a, K, V> {
+    batch: &'a UpdateBatch<K, V>,
+    /// The updates of the keys that both inputs have.
+    changes: Vec<ValueChange<'a, V>>,
+    /// The range of each such key in `changes`.
+    ranges: HashMap<&'a K, Range<usize>>,
+}
+
+impl<'a, K: Data, V: Data> JoinInput<'a, K, V> {
+    fn new(batch: &'a UpdateBatch<K, V>) -> Self {
+        Self {
+            batch,
+            changes: Vec::new(),
+            ranges: HashMap::new(),
         }
-        let excluded: HashMap<&K, &UpdateBatch<K, W>> = split_by_key(excluded).collect();
+    }
+
+    /// Fills `changes` of both inputs, and returns their keys. `other` should be the larger input.
+    fn index_common_keys<W: Data>(&mut self, other: &mut JoinInput<'a, K, W>) -> Vec<&'a K> {
+        let mut keys = Vec::new();
+        if self.batch.is_empty() {
+            return keys;
+        }
+        let groups: HashMap<_, _> = split_by_key(self.batch).collect();
+        for (key, other_group) in split_by_key(other.batch) {
+            if let Some(&group) = groups.get(key) {
+                self.add_changes(key, group);
+                other.add_changes(key, other_group);
+                keys.push(key);
+            }
+        }
+        keys
+    }
+
+    fn add_changes(&mut self, key: &'a K, group: &'a UpdateBatch<K, V>) {
+        let start = self.changes.len();
+        // `new_count` stays 0 if the update has cancelled the value's last entry.
+        (self.changes).extend(group.iter().map(|((_, value), diff)| ValueChange {
+            value,
+            diff: *diff,
+            new_count: 0,
+        }));
+        self.ranges.insert(key, start..self.changes.len());
+    }
+
+    fn get_changes(&mut self, key: &K) -> &mut [ValueChange<'a, V>] {
+        &mut self.changes[self.ranges.get(key).cloned().unwrap_or_default()]
+    }
+
+    /// Joins `other_batch` with this input's `index`, and passes each match with its time to `visit`.
+    /// A value in `changes` has no match at `now`; its `new_count` is set instead.
+    fn match_unchanged_values<W: Data, L: Time>(
+        &mut self,
+        index: &'a Index<K, V, impl Time>,
+        other_batch: &'a UpdateBatch<K, W>,
+        now: L,
+        mut visit: impl FnMut(L, &'a K, &'a W, &'a V, Diff),
+    ) {
         let (mut groups, mut slots) = (Vec::new(), Vec::new());
-        index.find_slots(split_by_key(batch), |group, slot| {
+        index.find_slots(split_by_key(other_batch), |group, slot| {
             groups.push(group);
             slots.push(slot);
         });
         for (position, (group, &slot)) in groups.into_iter().zip(&slots).enumerate() {
             index.prefetch_ahead(&slots, position);
             let key = &group[0].0.0;
-            let emit = |output: &mut Vec<(T, Diff)>, other: &W, count: Diff| {
-                for ((_, value), diff) in group {
-                    for record in combine(key, value, other) {
-                        output.push((record, diff.wrapping_mul(count)));
-                    }
+            let mut visit_entry = |value: &'a V, time: L, count: Diff| {
+                for ((_, other), diff) in group {
+                    visit(time, key, other, value, diff.wrapping_mul(count));
                 }
             };
-            let mut excluded = excluded.get(key).copied().unwrap_or_default();
+            let mut changes = self.get_changes(key).iter_mut().peekable();
             let mut cursor = index.get_cursor(slot);
-            while let Some((other, mut count)) = cursor.read_value(self.now, |other, time, diff| {
-                emit(self.delayed.get_mut(time), other, diff);
-            }) {
-                // An excluded value has no entry if its update cancelled the last one.
-                while let [((_, value), diff), remainder @ ..] = excluded
-                    && value <= other
-                {
-                    if value == other {
-                        count = count.wrapping_sub(*diff);
-                    } else {
-                        emit(&mut self.current, value, diff.wrapping_neg());
-                    }
-                    excluded = remainder;
+            while let Some((value, count)) = cursor.read_value(now, &mut visit_entry) {
+                while changes.next_if(|change| change.value < value).is_some() {}
+                match changes.next_if(|change| change.value == value) {
+                    Some(change) => change.new_count = count,
+                    None if count != 0 => visit_entry(value, now, count),
+                    None => {}
                 }
-                if count != 0 {
-                    emit(&mut self.current, other, count);
-                }
-            }
-            for ((_, value), diff) in excluded {
-                emit(&mut self.current, value, diff.wrapping_neg());
             }
         }
     }

@@ -1,7 +1,7 @@
 //! The operators on collections of key-value pairs.
 
 use crate::collection::Partitioning;
-use crate::join::build_join;
+use crate::join::{build_antijoin, build_join};
 use crate::reduce::build_reduce;
 use crate::{Arrangement, Collection, Data, Diff, Time, Values};
 
@@ -67,8 +67,7 @@ pub trait Keyed<K: Data, V: Data, L: Time> {
     /// assert_eq!(evaluate_program(program, [vec![((1, 2), 1), ((2, 3), 1)]]), [[(1, 2)]]);
     /// ```
     fn antijoin(&self, keys: &Collection<K, L>) -> Collection<(K, V), L> {
-        let pairs = self.arrange();
-        pairs.concat(&pairs.semijoin(keys).negate())
+        build_antijoin(&self.arrange(), &keys.map_to_keys().arrange())
     }
 
     /// Replaces the values of each key by those that `logic` appends, with their multiplicities.

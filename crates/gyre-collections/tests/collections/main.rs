@@ -2,6 +2,7 @@
 
 mod fixture;
 mod interpreter;
+mod join_closures;
 mod loops;
 mod random_programs;
 mod serde_attributes;

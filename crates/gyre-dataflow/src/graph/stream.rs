@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use super::Scope;
-use super::port::Producer;
+use super::port::{Output, Producer};
 use crate::Context;
 use crate::progress::PathSummary;
 
@@ -67,6 +67,18 @@ impl<T: Clone + 'static> Stream<T> {
         Self {
             scope: self.scope(),
             sources: [&self.sources[..], &other.sources[..]].concat(),
+        }
+    }
+
+    /// Returns an empty stream whose consumers get the same edges in the graph as those of this one.
+    #[doc(hidden)]
+    pub fn without_records(&self) -> Self {
+        let create_empty_source = |(producer, path): &(Rc<Producer<T>>, PathSummary)| {
+            (Output::new(producer.location).0, *path)
+        };
+        Self {
+            scope: self.scope(),
+            sources: self.sources.iter().map(create_empty_source).collect(),
         }
     }
 
