@@ -22,10 +22,12 @@ class NamedResult:
 
     def get_values(self, key: object) -> list[Any]:
         """Returns the values of `key` in ascending order, and none for an absent key."""
-        if isinstance(key, str) and self._is_literal_key(key):
-            text = key
-        else:
-            text = msgspec.json.encode(key).decode()
+        text = msgspec.json.encode(key).decode()
+        # UUIDs, dates and other types also encode as JSON strings, as they do in an event.
+        if text.startswith('"'):
+            string = msgspec.json.decode(text, type=str)
+            if self._is_literal_key(string):
+                text = string
         # A path segment cannot be empty.
         path = f"{self._path}/{encode_path_segment(text or '-')}"
         return list(self._transport.iter_pages(path, "values", None if text else {"key_text": ""}))
