@@ -55,18 +55,23 @@ impl BlockReader {
 
     fn read_block(&mut self) -> Result<Option<Block>> {
         let end = loop {
-            let byte_count = self
-                .fill_buffer()
-                .with_context(|| format!("cannot read {}", self.name))?;
+            // Lines that did not fit in the previous block must not wait for more input.
+            let has_live_lines = self.framing == Framing::LiveLines && self.buffer.contains(&b'\n');
+            let is_at_end = !has_live_lines
+                && (self.fill_buffer()).with_context(|| format!("cannot read {}", self.name))? == 0;
             if self.next_line_number == 1 {
                 self.check_file_type()?;
             }
             let end = match self.framing {
                 Framing::Rows {
                     has_quoted_newlines,
-                } => self.find_row_end(has_quoted_newlines, byte_count == 0),
-                _ if byte_count == 0 => Some(self.buffer.len()),
-                _ => memchr::memrchr(b'\n', &self.buffer).map(|index| index + 1),
+                } => self.find_row_end(has_quoted_newlines, is_at_end),
+                _ if is_at_end => Some(self.buffer.len()),
+                _ => {
+                    // A block of lines is the body of one request.
+                    let length = self.buffer.len().min(MAX_BATCH_BYTES);
+                    memchr::memrchr(b'\n', &self.buffer[..length]).map(|index| index + 1)
+                }
             };
             if let Some(end) = end {
                 break end;

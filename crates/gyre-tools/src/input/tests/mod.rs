@@ -3,9 +3,10 @@ mod misreadings;
 
 use std::io::Write;
 
-use gyre_model::GraphEvent;
+use gyre_model::{GraphEvent, MAX_BATCH_BYTES};
 use tempfile::NamedTempFile;
 
+use super::blocks::{BlockReader, Framing};
 use super::{EdgeListArgs, InputSource, Table, read_event_batches, read_job_settings};
 
 const EDGES: [(u64, u64); 2] = [(1, 2), (u64::MAX, 30)];
@@ -327,4 +328,28 @@ fn job_file_can_be_utf_16_with_any_line_end() {
             .iterations,
         5
     );
+}
+
+#[test]
+fn long_lines_never_give_a_block_above_the_batch_limit() {
+    let create_line = |length: usize| "x".repeat(length - 1) + "\n";
+    let short_lines = create_line(1000).repeat(300);
+    for framing in [Framing::Lines, Framing::LiveLines] {
+        let read_blocks = |text: &str| {
+            let file = create_file(text);
+            let blocks = BlockReader::open(InputSource::open(file.path())?, framing)?;
+            (blocks.map(|block| Ok(block?.text))).collect::<anyhow::Result<Vec<_>>>()
+        };
+        for length in [MAX_BATCH_BYTES - 1500, MAX_BATCH_BYTES] {
+            let line = create_line(length);
+            let text = format!("{short_lines}{line}{line}{short_lines}x");
+            let blocks = read_blocks(&text).unwrap();
+            assert!(blocks.iter().all(|block| block.len() <= MAX_BATCH_BYTES));
+            assert!((blocks.iter().rev().skip(1)).all(|block| block.ends_with(b"\n")));
+            assert!(blocks.concat() == text.as_bytes());
+        }
+        let text = short_lines.clone() + &create_line(MAX_BATCH_BYTES + 1);
+        let error = read_blocks(&text).map(drop).unwrap_err().to_string();
+        assert!(error.contains(":301: a line must have at most"), "{error}");
+    }
 }
