@@ -128,6 +128,15 @@ impl RetentionSettings {
     }
 }
 
+/// Returns whether `value` has a null at any depth. TOML's `inf` and `nan` deserialize as null.
+fn contains_null(value: &serde_json::Value) -> bool {
+    match value {
+        serde_json::Value::Array(elements) => elements.iter().any(contains_null),
+        serde_json::Value::Object(fields) => fields.values().any(contains_null),
+        value => value.is_null(),
+    }
+}
+
 /// A job file is invalid.
 #[derive(Debug, thiserror::Error)]
 pub enum SettingsError {
@@ -144,6 +153,9 @@ pub enum SettingsError {
         /// The accepted values.
         range: RangeInclusive<u64>,
     },
+    /// The parameter with this key has a value that TOML or JSON cannot represent.
+    #[error("parameters.{0} is invalid: it must not contain inf, nan or null")]
+    UnsupportedParameter(String),
 }
 
 impl JobSettings {
@@ -185,7 +197,8 @@ impl JobSettings {
     ///
     /// # Errors
     ///
-    /// Returns [`SettingsError::OutOfRange`] for the first value outside its range.
+    /// Returns [`SettingsError::OutOfRange`] for the first value outside its range, or
+    /// [`SettingsError::UnsupportedParameter`].
     pub fn validate(&self) -> Result<(), SettingsError> {
         let Self {
             epochs,
@@ -211,7 +224,10 @@ impl JobSettings {
                 return Err(SettingsError::OutOfRange { key, value, range });
             }
         }
-        Ok(())
+        match (self.parameters.iter()).find(|(_, value)| contains_null(value)) {
+            Some((key, _)) => Err(SettingsError::UnsupportedParameter(key.clone())),
+            None => Ok(()),
+        }
     }
 
     /// Checks the limits that apply to the new settings of a cluster. Existing ones may exceed them.

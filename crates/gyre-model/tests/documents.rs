@@ -39,6 +39,11 @@ fn job_file_errors_name_the_key() {
             "rank.damping_percent must be between 0 and 100, got 101",
         ),
         ("[retention]\nmax_age = \"soon\"", "max_age"),
+        ("parameters.limit = inf", "parameters.limit is invalid"),
+        (
+            "parameters.a = { b = [1.0, nan] }",
+            "parameters.a is invalid",
+        ),
     ];
     for (text, expected_message) in cases {
         let message = JobSettings::from_toml(text).unwrap_err().to_string();
