@@ -76,9 +76,11 @@ impl HistoryAccess {
         });
     }
 
-    /// Returns how far the cluster has got in freeing the input of the epochs that this node knows
-    /// to be pruned, and that precede `before_epoch`.
+    /// Returns how far the cluster has got in freeing the input of the epochs that were pruned
+    /// before the call, and that precede `before_epoch`.
     pub async fn get_prune_progress(&self, before_epoch: Epoch) -> Result<PruneProgress, ApiError> {
+        // After this linearizable read, the view has every committed prune.
+        self.node.get_latest(false).await?;
         let view = self.node.get_view().unwrap_or_default();
         let pruner = find_pruner(&view).ok_or_else(|| {
             ApiError::new(ErrorCode::Unavailable, "no metadata replica is reachable")

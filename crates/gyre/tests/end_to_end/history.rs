@@ -358,6 +358,22 @@ fn prune_waits_for_the_timer_to_seal_its_snapshot() {
     assert!(output.contains(&expected), "{output}");
 }
 
+#[test]
+fn prune_progress_is_not_reported_from_an_unconfirmed_view() {
+    let cluster = start_cluster("");
+    let api = cluster.get_api(0);
+    api.wait_until_healthy(3);
+    wait_until("an attempt of the pruner", || {
+        api.get_with_retries("/v1/prune").expect_json()["snapshot"] == "idle"
+    });
+    // Node 0 cannot tell whether the other two have committed a prune.
+    let pids = [1, 2].map(|index| cluster.get_pid(index));
+    pids.into_iter().for_each(pause_process);
+    let reply = api.get("/v1/prune");
+    pids.iter().for_each(|&pid| send_signal(pid, libc::SIGCONT));
+    reply.expect_error(503, "unavailable");
+}
+
 /// Expects `gyre prune` to fail with `expected_error` on full disks, and to succeed with 70% of
 /// `min_free_disk_bytes` free.
 fn check_prune_on_full_disks(has_checkpoint: bool, expected_error: &str) {
