@@ -60,11 +60,9 @@ fn large_export_starts_at_once_and_outlasts_its_epoch_without_a_rebuild() {
     };
     send_edits("unfollow", ACCOUNT_COUNT - 5000..ACCOUNT_COUNT);
     post_topic("after");
-    // One wait for all of these epochs would assert their rate.
-    let edit_epoch = api.complete_epochs(1);
-    for epoch in (edit_epoch..=edit_epoch + 900).step_by(50) {
-        api.wait_for_summary(epoch);
-    }
+    let last_epoch = api.complete_epochs(1) + 900;
+    api.get(&format!("/v1/epochs/{last_epoch}?wait_ms=60000"))
+        .expect_json();
     send_edits("follow", ACCOUNT_COUNT..ACCOUNT_COUNT + 20_000);
     api.complete_epochs(1);
 

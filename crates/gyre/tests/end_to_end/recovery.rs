@@ -66,10 +66,8 @@ fn killed_node_is_reported_and_returns_first_with_its_disk_then_wiped() {
         .up
         .wait_for_output("gyre node --data-dir data/node-1");
     load.wait_for_progress(&apis[0]);
-    let status = wait_for("a status from the metadata leader", || {
-        Some(apis[0].get("/v1/status").expect_json()).filter(|it| it["has_quorum"] == true)
-    });
-    assert_eq!(status["redundancy"], "degraded");
+    let status = apis[0].get("/v1/status").expect_json();
+    assert_eq!(status["redundancy"], "degraded", "{status}");
     let mut node = cluster.spawn_node(1, "");
     apis[0].wait_until_healthy(3);
     load.wait_for_progress(&apis[1]);
