@@ -15,6 +15,8 @@ const RECORD_OVERHEAD: usize = 16;
 /// A merge in progress. It holds one block per input run in memory.
 pub struct Compaction {
     output: RunId,
+    /// The length of all inputs, which bounds that of the output.
+    pub input_bytes: u64,
     inputs: Vec<Arc<RunReader>>,
     /// The unmerged tables, in descending order of id. The last one is being merged.
     tables: Vec<TableId>,
@@ -24,15 +26,9 @@ pub struct Compaction {
 
 impl Compaction {
     /// Starts to merge `runs`, which are consecutive, oldest first and not empty.
-    ///
-    /// It fails if the disk might be left with less than `min_free_disk_bytes`.
-    pub fn new(
-        directory: &RunDirectory,
-        runs: &[RunInfo],
-        min_free_disk_bytes: u64,
-    ) -> Result<Self, RunError> {
+    pub fn new(directory: &RunDirectory, runs: &[RunInfo]) -> Result<Self, RunError> {
         let input_bytes: u64 = runs.iter().map(|run| run.byte_count).sum();
-        let file = directory.create_file("compaction", input_bytes + min_free_disk_bytes)?;
+        let file = directory.create_file("compaction", 0)?;
         let checkpoint = runs[runs.len() - 1].id.checkpoint;
         let output = RunId {
             checkpoint,
@@ -44,6 +40,7 @@ impl Compaction {
         let writer = RunWriter::new(file, output.parent.is_some());
         Ok(Self {
             output,
+            input_bytes,
             inputs,
             tables,
             merger: None,

@@ -44,7 +44,17 @@ impl File for ReopenedFile {
     }
 }
 
+/// Returns the names in the directory `path`, or none if it has not been created yet.
+pub(crate) fn list_names(file_system: &dyn FileSystem, path: &Path) -> io::Result<Vec<String>> {
+    match file_system.list_directory(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        result => result,
+    }
+}
+
 /// The directory with the runs of one worker in one generation.
+///
+/// It is created with its first file, because that needs disk space and only writes are retried.
 #[derive(Clone)]
 pub struct RunDirectory {
     file_system: Arc<dyn FileSystem>,
@@ -91,11 +101,10 @@ impl RunDirectory {
         self.owner
     }
 
-    /// Creates the directory if necessary, removes temporary files, and returns the runs.
+    /// Removes temporary files, and returns the runs.
     pub fn recover_runs(&self) -> io::Result<Vec<RunInfo>> {
-        self.file_system.create_directory(&self.path)?;
         let mut runs = Vec::new();
-        for name in self.file_system.list_directory(&self.path)? {
+        for name in list_names(&*self.file_system, &self.path)? {
             let path = self.path.join(&name);
             if let Some(id) = RunId::parse_file_name(&name) {
                 let byte_count = self.file_system.open_file(&path)?.get_length()?;
@@ -105,8 +114,24 @@ impl RunDirectory {
             }
         }
         // The previous process may have stopped between a rename and the sync that follows it.
-        self.file_system.sync_directory(&self.path)?;
+        if !runs.is_empty() {
+            self.file_system.sync_directory(&self.path)?;
+        }
         Ok(runs)
+    }
+
+    /// Returns this directory with twice the reserve, so that a merge leaves space for deltas.
+    pub fn with_merge_reserve(&self) -> Self {
+        Self {
+            reserved_bytes: 2 * self.reserved_bytes,
+            ..self.clone()
+        }
+    }
+
+    /// Returns the free bytes beyond the reserve.
+    pub fn get_usable_bytes(&self) -> io::Result<u64> {
+        let space = self.file_system.get_disk_space()?;
+        Ok(space.available_bytes.saturating_sub(self.reserved_bytes))
     }
 
     /// Fails unless the disk has `required_bytes` of free space.
@@ -119,6 +144,7 @@ impl RunDirectory {
     /// from others that exist at the same time.
     pub fn create_file(&self, name: &str, required_bytes: u64) -> io::Result<PendingFile> {
         self.check_free_space(required_bytes)?;
+        self.file_system.create_directory(&self.path)?;
         PendingFile::create(
             self.file_system.clone(),
             self.reserved_bytes,

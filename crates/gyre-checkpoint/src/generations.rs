@@ -11,7 +11,7 @@ use gyre_service::control::StoredCheckpoints;
 use gyre_service::{ServiceContext, is_format_key};
 
 use super::catalog::Catalog;
-use super::directory::RunDirectory;
+use super::directory::{RunDirectory, list_names};
 
 const ROOT_DIRECTORY: &str = "checkpoints";
 
@@ -36,15 +36,13 @@ pub fn build_generation_path(context: &ServiceContext, generation: u64) -> PathB
 
 /// Returns the workers that have a directory in the generation at `path`.
 fn list_workers(context: &ServiceContext, path: &Path) -> io::Result<Vec<usize>> {
-    let names = context.file_system.list_directory(path)?;
+    let names = list_names(&*context.file_system, path)?;
     Ok(names.iter().filter_map(|name| name.parse().ok()).collect())
 }
 
-/// Creates the directory of `generation`, and returns the workers that have one in it.
+/// Returns the workers that have a directory in `generation`.
 pub fn open_generation(context: &ServiceContext, generation: u64) -> io::Result<Vec<usize>> {
-    let path = build_generation_path(context, generation);
-    context.file_system.create_directory(&path)?;
-    list_workers(context, &path)
+    list_workers(context, &build_generation_path(context, generation))
 }
 
 /// Returns whether all runs behind `checkpoints` name this cluster and history as their owner.
@@ -72,7 +70,7 @@ impl FormerGenerations {
     pub fn open(context: &ServiceContext, running_generations: &[u64]) -> io::Result<Self> {
         let (root, suffix) = (Path::new(ROOT_DIRECTORY), format_suffix(context));
         let mut generations = Vec::new();
-        for name in context.file_system.list_directory(root)? {
+        for name in list_names(&*context.file_system, root)? {
             let (number, name_suffix) = name.split_at(name.find('.').unwrap_or(name.len()));
             let (Ok(generation), is_readable) = (number.parse(), name_suffix == suffix) else {
                 continue;

@@ -65,7 +65,7 @@ pub fn save_delta(
 
 /// Merges consecutive `runs` into one.
 pub fn merge_runs(directory: &RunDirectory, runs: &[RunInfo], slice_length: usize) -> RunInfo {
-    let mut compaction = Compaction::new(directory, runs, 0).unwrap();
+    let mut compaction = Compaction::new(directory, runs).unwrap();
     while !compaction.merge_slice(slice_length).unwrap() {}
     compaction.commit().unwrap()
 }

@@ -51,7 +51,8 @@ pub struct WorkerStore {
     /// When the last delta was saved.
     saved_at: Instant,
 
-    /// A compaction must leave this much space, so that it never causes input to be refused.
+    /// The usable space that the next merge needs, if the last one ran out of it.
+    min_merge_bytes: u64,
     min_free_disk_bytes: u64,
     metrics: StoreMetrics,
 }
@@ -85,6 +86,7 @@ impl WorkerStore {
             save_time: Instant::ZERO,
             saved_at: Instant::ZERO,
             save_delay: select_save_delay(context.node_id, context.settings.checkpoint_interval),
+            min_merge_bytes: 0,
             min_free_disk_bytes: context.settings.min_free_disk_bytes,
             metrics,
         })
@@ -276,7 +278,14 @@ impl WorkerStore {
                 else {
                     return Ok(false);
                 };
-                match Compaction::new(&self.directory, &runs, self.min_free_disk_bytes) {
+                let directory = self.directory.with_merge_reserve();
+                // Later runs overwrite earlier ones, so the output is often near the longest input.
+                let lengths = runs.iter().map(|run| run.byte_count);
+                let expected_bytes = lengths.clone().fold(self.min_merge_bytes, u64::max);
+                if directory.get_usable_bytes()? < expected_bytes.min(lengths.sum()) {
+                    return Ok(false);
+                }
+                match Compaction::new(&directory, &runs) {
                     // Deltas need less space, so they are not delayed.
                     Err(RunError::Io(error)) if error.kind() == io::ErrorKind::StorageFull => {
                         return Ok(false);
@@ -285,7 +294,24 @@ impl WorkerStore {
                 }
             }
         };
-        if compaction.merge_slice(SLICE_LENGTH)? {
+        let is_finished = match compaction.merge_slice(SLICE_LENGTH) {
+            Err(RunError::Io(error)) if error.kind() == io::ErrorKind::StorageFull => {
+                let input_bytes = compaction.input_bytes;
+                drop(compaction);
+                let usable_bytes = self.directory.with_merge_reserve().get_usable_bytes()?;
+                // The free space does not show a quota.
+                if usable_bytes >= input_bytes {
+                    return Err(error.into());
+                }
+                tracing::warn!("a merge of worker {} waits for space: {error}", self.worker);
+                let failed_bytes = usable_bytes.max(self.min_merge_bytes).min(input_bytes);
+                self.min_merge_bytes = failed_bytes + failed_bytes / 4;
+                return Ok(false);
+            }
+            result => result?,
+        };
+        if is_finished {
+            self.min_merge_bytes = 0;
             let run = compaction.commit()?;
             self.metrics.compacted_bytes.add(run.byte_count);
             self.catalog.insert(run);
@@ -509,22 +535,82 @@ mod tests {
     use super::*;
     use crate::testing::{build_delta, save_delta};
 
-    #[test]
-    fn merged_runs_stay_until_the_instance_has_loaded_them() {
-        let (node, now, cluster) = (NodeId(0), Instant::ZERO, Arc::new(build_cluster(1, 0, 1)));
-        let context = create_context(
-            node,
-            &cluster,
-            &Arc::default(),
-            &SimulatedFileSystem::new(0),
-        );
+    /// Returns the context of a sole node on `disk`, and a view that has committed `epoch`.
+    fn create_node(disk: &SimulatedFileSystem, epoch: Epoch) -> (ServiceContext, ClusterView) {
+        let cluster = Arc::new(build_cluster(1, 0, 1));
         let view = ClusterView {
             committed_checkpoint: Some(CommittedCheckpoint {
-                epoch: 4,
-                holders: vec![vec![node]],
+                epoch,
+                holders: vec![vec![NodeId(0)]],
             }),
             ..build_initial_view(&cluster)
         };
+        (
+            create_context(NodeId(0), &cluster, &Arc::default(), disk),
+            view,
+        )
+    }
+
+    #[test]
+    fn new_generation_does_not_stop_a_node_without_space_for_a_directory() {
+        use gyre_service::{Notice, Service};
+
+        let disk = SimulatedFileSystem::new(0);
+        let (context, view) = create_node(&disk, 0);
+        let directory = RunDirectory::for_worker(&context, view.generation, 0);
+        let mut service = crate::StoreService::new(context).unwrap();
+        let (notice, mut outbox) = (Notice::View(Arc::new(view)), Outbox::default());
+        disk.set_capacity(0);
+        service
+            .handle_notice(Instant::ZERO, notice, &mut outbox)
+            .unwrap();
+        service.poll(Instant::ZERO, &mut outbox).unwrap();
+
+        disk.set_capacity(u64::MAX);
+        save_delta(
+            &directory,
+            &mut Vec::new(),
+            &build_delta(0, []),
+            SLICE_LENGTH,
+        );
+        assert_eq!(directory.recover_runs().unwrap().len(), 1);
+    }
+
+    #[test]
+    fn merge_needs_space_only_for_its_output_and_is_not_repeated_without_more() {
+        const VALUE_BYTES: u64 = 1 << 20;
+        for key_count in [1, 8] {
+            let (disk, now) = (SimulatedFileSystem::new(0), Instant::ZERO);
+            let (context, view) = create_node(&disk, 7);
+            let directory = RunDirectory::for_worker(&context, view.generation, 0);
+            let mut runs = directory.recover_runs().unwrap();
+            for epoch in 0..8 {
+                let value = vec![epoch; VALUE_BYTES as usize];
+                let delta = build_delta(epoch.into(), [(0, vec![epoch % key_count], Some(value))]);
+                save_delta(&directory, &mut runs, &delta, SLICE_LENGTH);
+            }
+            // Input is refused, and three of the eight runs would fit.
+            let free_bytes = context.settings.min_free_disk_bytes / 2 + 3 * runs[0].byte_count;
+            disk.set_capacity(disk.count_used_bytes() + free_bytes);
+            let metrics = StoreMetrics::new(&context.metrics);
+            let mut store = WorkerStore::open(&context, &view, 0, metrics).unwrap();
+            let mut run_merges = || {
+                assert!((0..1000).any(|_| !store.compact_slice(now, &view).unwrap()));
+                assert!(!store.compact_slice(now, &view).unwrap());
+                assert!(!store.is_waiting_for_space(now));
+                store.poll(now, &view, &mut Outbox::default()).unwrap();
+                directory.recover_runs().unwrap().len()
+            };
+            assert_eq!(run_merges(), usize::from(key_count));
+            disk.set_capacity(u64::MAX);
+            assert_eq!(run_merges(), 1);
+        }
+    }
+
+    #[test]
+    fn merged_runs_stay_until_the_instance_has_loaded_them() {
+        let now = Instant::ZERO;
+        let (context, view) = create_node(&SimulatedFileSystem::new(0), 4);
         let directory = RunDirectory::for_worker(&context, view.generation, 0);
         let mut runs = directory.recover_runs().unwrap();
         for epoch in 0..=4 {

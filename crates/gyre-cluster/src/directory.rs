@@ -195,23 +195,29 @@ impl DataDirectory {
             join_view: None,
         };
         if file_checksums.is_empty() {
-            create_marker_file(path, UPGRADED_MARKER_PREFIX)?;
+            postpone_if_disk_is_full(create_marker_file(path, false).map(drop))?;
         }
         move_outdated_data(path).map_err(attach_path(path))?;
         for name in [gyre_service::input::DIRECTORY, METADATA_DIRECTORY] {
             claim_log_directory(&path.join(name), &config)?;
         }
         if let Some(credentials) = &next_credentials {
-            write_credentials(path, credentials)?;
-            write_config_file(path, &config, true)?;
-            fs::remove_file(&next_path).map_err(attach_path(&next_path))?;
+            postpone_if_disk_is_full(
+                write_credentials(path, credentials)
+                    .and_then(|()| create_marker_file(path, !file_checksums.is_empty()))
+                    .and_then(|_| write_config_file(path, &config, true))
+                    .and_then(|()| fs::remove_file(&next_path).map_err(attach_path(&next_path))),
+            )?;
         }
         Ok(Self {
             path: path.to_owned(),
             config,
             has_checksums: !file_checksums.is_empty(),
             job_file: read_file(&path.join(JOB_FILE))?,
-            credentials: read_credentials(path)?,
+            credentials: match next_credentials {
+                None => read_credentials(path)?,
+                staged => staged,
+            },
             _lock: lock,
         })
     }
@@ -233,7 +239,7 @@ impl DataDirectory {
 
     /// Returns what tells this directory from its copies. The first call creates a file.
     pub(crate) fn load_marker(&self) -> Result<DirectoryMarker, DirectoryError> {
-        let path = create_marker_file(&self.path, "")?;
+        let path = create_marker_file(&self.path, self.has_checksums)?;
         let contents = fs::read(&path).map_err(attach_path(&path))?;
         let metadata = path.metadata().map_err(attach_path(&path))?;
         let birth_time = metadata.created().unwrap_or(UNIX_EPOCH);
@@ -278,14 +284,36 @@ impl DataDirectory {
 
     /// Rewrites the configuration in the current format.
     pub fn write_checksums(&self) -> Result<(), DirectoryError> {
+        // The missing checksums are the only other sign that the directory predates its marker.
+        create_marker_file(&self.path, self.has_checksums)?;
         write_config_file(&self.path, &self.config, self.credentials.is_some())
     }
 }
 
-/// Returns the path of the [`MARKER_FILE`] in `directory`. A missing one is created with `prefix`.
-fn create_marker_file(directory: &Path, prefix: &str) -> Result<PathBuf, DirectoryError> {
+/// Ignores a lack of space in the `result` of a write that the next start repeats.
+fn postpone_if_disk_is_full(result: Result<(), DirectoryError>) -> Result<(), DirectoryError> {
+    use io::ErrorKind::{QuotaExceeded, StorageFull};
+
+    match result {
+        Err(DirectoryError::Io { path, error })
+            if matches!(error.kind(), StorageFull | QuotaExceeded) =>
+        {
+            tracing::warn!(%error, ?path, "postponing a write until the next start");
+            Ok(())
+        }
+        result => result,
+    }
+}
+
+/// Returns the path of the [`MARKER_FILE`] in `directory`. A missing one is created.
+fn create_marker_file(directory: &Path, has_checksums: bool) -> Result<PathBuf, DirectoryError> {
     let path = directory.join(MARKER_FILE);
     if !path.exists() {
+        let prefix = if has_checksums {
+            ""
+        } else {
+            UPGRADED_MARKER_PREFIX
+        };
         let text = format!("{prefix}{:032x}\n", rand::random::<u128>());
         write_file(directory, MARKER_FILE, &text)?;
     }
@@ -300,7 +328,7 @@ fn claim_log_directory(directory: &Path, config: &NodeConfig) -> Result<(), Dire
     let owner = format!("node {node_id} of cluster {cluster_id:016x}");
     let path = directory.join(OWNER_FILE);
     if !path.exists() {
-        return write_file(directory, OWNER_FILE, &owner);
+        return postpone_if_disk_is_full(write_file(directory, OWNER_FILE, &owner));
     }
     let stored_owner = read_file(&path)?;
     if stored_owner == owner {

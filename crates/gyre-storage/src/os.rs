@@ -82,9 +82,16 @@ impl FileSystem for OsFileSystem {
     fn get_disk_space(&self) -> io::Result<DiskSpace> {
         self.run_operation("measure free space of", Path::new(""), |path| {
             let statistics = rustix::fs::statvfs(path)?;
+            // A file system without a limit on inodes reports none at all.
+            let has_free_inode = statistics.f_files == 0 || statistics.f_favail > 0;
+            let block_count = if has_free_inode {
+                statistics.f_bavail
+            } else {
+                0
+            };
             Ok(DiskSpace {
                 total_bytes: statistics.f_blocks * statistics.f_frsize,
-                available_bytes: statistics.f_bavail * statistics.f_frsize,
+                available_bytes: block_count * statistics.f_frsize,
             })
         })
     }

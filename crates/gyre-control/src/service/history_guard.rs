@@ -4,6 +4,7 @@
 //! services, so only its pings and pongs arrive here.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::path::Path;
 
 use gyre_service::control::ControlPeerMessage;
@@ -59,13 +60,15 @@ impl HistoryGuard {
                 context.node_id
             )));
         }
-        if !std::mem::replace(&mut self.is_stored, true) {
-            label_view(
-                &*context.file_system,
-                context.cluster.cluster_id,
-                history_id,
-            )?;
-            store_history_id(&*context.file_system, history_id)?;
+        if !self.is_stored {
+            let file_system = &*context.file_system;
+            let result = label_view(file_system, context.cluster.cluster_id, history_id)
+                .and_then(|()| store_history_id(file_system, history_id));
+            // Every log, view and checkpoint that is written before the retry holds the id itself.
+            self.is_stored = match result {
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => false,
+                result => result.map(|()| true)?,
+            };
         }
         Ok(())
     }
@@ -201,6 +204,32 @@ impl ControlService {
         match create_marker(&*self.context.file_system, DIVERGED_MARKER) {
             Ok(()) => create_second_cluster_error(self.context.node_id),
             Err(error) => error.into(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use gyre_service::testing::{build_cluster, create_context};
+    use gyre_storage::SimulatedFileSystem;
+
+    use super::*;
+
+    #[test]
+    fn history_id_is_stored_once_a_full_disk_has_space() {
+        let (disk, cluster) = (
+            SimulatedFileSystem::new(0),
+            Arc::new(build_cluster(1, 0, 1)),
+        );
+        let context = create_context(NodeId(0), &cluster, &Arc::default(), &disk);
+        let mut guard = HistoryGuard::open(&context).unwrap();
+        for (capacity_bytes, expected) in [(0, None), (u64::MAX, Some(7))] {
+            disk.set_capacity(capacity_bytes);
+            guard.check_history(&context, 7).unwrap();
+            assert!(guard.check_history(&context, 8).is_err());
+            assert_eq!(load_history_id(&disk).unwrap(), expected);
         }
     }
 }

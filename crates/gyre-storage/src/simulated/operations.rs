@@ -103,6 +103,10 @@ impl FileSystem for SimulatedFileSystem {
     fn create_directory(&self, path: &Path) -> io::Result<()> {
         let mut disk = self.lock_disk();
         disk.begin_mutation()?;
+        // On ext4, a new directory takes a block.
+        if disk.require_directory(path).is_err() && disk.count_used_bytes() >= disk.capacity_bytes {
+            return Err(create_error(ErrorKind::StorageFull, path));
+        }
         let ancestors = path.ancestors().map(Path::to_owned);
         disk.image.directories.extend(ancestors);
         Ok(())
