@@ -2,7 +2,7 @@
 
 use super::columns::{Column, Columns, split_headers};
 use super::declaration::Declaration;
-use super::edge_type::{TYPE_HEADER, TypeColumn};
+use super::edge_type::{DirectionReader, TYPE_HEADERS};
 use super::fields::{
     Row, RowError, Separator, describe_invalid_id, is_grouped_integer, is_numeric, parse_id,
     split_rows, starts_with_id_pair,
@@ -59,7 +59,7 @@ impl<const N: usize> ColumnLayout<N> {
             quoted_newlines,
             declaration: Declaration::parse(text)?,
             shape: None,
-            type_column: None,
+            direction_reader: None,
             data_offset: text.len(),
             skipped_offsets: Vec::new(),
         };
@@ -302,11 +302,11 @@ impl<const N: usize> ColumnLayout<N> {
             }
             // A header that does not line up with the first row still announces a type.
             headers = (header_row.map(|(row, separator)| split_headers(separator, row.text)))
-                .filter(|headers| headers.iter().any(|header| header == TYPE_HEADER))
+                .filter(|headers| headers.iter().any(|it| TYPE_HEADERS.contains(&it.as_str())))
                 .or_else(|| self.find_commented_headers(preamble))
                 .unwrap_or_default();
         }
-        self.type_column = TypeColumn::detect(&headers, &sample).filter(|_| N > 1);
+        self.direction_reader = (N > 1).then(|| DirectionReader::new(&headers, &sample));
         Ok(())
     }
 

@@ -1,26 +1,25 @@
 //! Gephi's column `Type`, which gives the direction of each row.
 //!
-//! Other tools use the same header for the name of a relation, such as `FOLLOWS`.
+//! Only a header makes a column the type column; values never do. `Undirected` in any other column
+//! is refused, unless that column has its own header and holds mostly other text. Other tools use
+//! the header `Type` for the name of a relation, such as `FOLLOWS`.
 
 use super::fields::{Row, RowError, Separator, quote_excerpt};
 
-pub(super) const TYPE_HEADER: &str = "type";
+/// The normalized headers of the type column.
+pub(super) const TYPE_HEADERS: [&str; 3] = ["type", "edgetype", "direction"];
 
 /// The starts of other words for `Undirected`, in lowercase letters.
-const SYNONYM_PREFIXES: [&str; 9] = [
-    "undir",
-    "nondir",
-    "notdir",
-    "bidir",
+const SYNONYM_PREFIXES: [&str; 4] = ["undir", "nondir", "notdir", "bidir"];
+
+const SYNONYMS: [&str; 6] = [
     "mutual",
     "reciprocal",
     "symmetric",
     "twoway",
     "both",
+    "bothways",
 ];
-
-/// The edit distance up to which a value is a misspelling of `Undirected`.
-const MAX_EDIT_DISTANCE: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum EdgeType {
@@ -35,91 +34,129 @@ fn parse_edge_type(field: &[u8]) -> Option<EdgeType> {
     (field.eq_ignore_ascii_case(b"undirected")).then_some(EdgeType::Undirected)
 }
 
+/// Returns whether `field` is `Undirected`, a misspelling of it, or a synonym.
 fn resembles_undirected(field: &[u8]) -> bool {
     let letters = field.iter().filter(|byte| byte.is_ascii_alphabetic());
     let word = String::from_iter(letters.map(|byte| char::from(byte.to_ascii_lowercase())));
-    SYNONYM_PREFIXES
-        .iter()
-        .any(|prefix| word.starts_with(prefix))
-        || word.len().abs_diff("undirected".len()) <= MAX_EDIT_DISTANCE
-            && strsim::osa_distance(&word, "undirected") <= MAX_EDIT_DISTANCE
+    // Two edits of the prefix give other words, such as `redirected`.
+    let max_edit_distance = if word.starts_with('u') { 2 } else { 1 };
+    SYNONYMS.contains(&word.as_str())
+        || (SYNONYM_PREFIXES.iter()).any(|prefix| word.starts_with(prefix))
+        || word.len().abs_diff("undirected".len()) <= max_edit_distance
+            && strsim::osa_distance(&word, "undirected") <= max_edit_distance
 }
 
-#[derive(Clone, Copy)]
-pub(super) struct TypeColumn {
+struct TypeColumn {
     index: usize,
-    /// The number of fields of the header, or else of the first row.
-    field_count: usize,
     /// Whether the first rows have a direction in this column, so that it holds no relation names.
     has_directions: bool,
 }
 
-impl TypeColumn {
-    /// Finds the column by its name in `headers`, which may be empty, or by its values in `sample`.
-    pub fn detect(headers: &[String], sample: &[Vec<&[u8]>]) -> Option<Self> {
-        let count_directions = |index: usize| {
-            let fields = sample.iter().filter_map(|row| row.get(index));
-            fields.filter_map(|field| parse_edge_type(field)).count()
+/// Reads the direction of each row of an edge list.
+pub(super) struct DirectionReader {
+    type_column: Option<TypeColumn>,
+    /// For each header, whether at least half of the first values of its column are not directions.
+    is_text_column: Vec<bool>,
+}
+
+impl DirectionReader {
+    /// `headers` are normalized and may be empty. `sample` has the fields of the first rows.
+    pub fn new(headers: &[String], sample: &[Vec<&[u8]>]) -> Self {
+        let list_values = |index: usize| {
+            let fields = sample.iter().filter_map(move |row| row.get(index).copied());
+            fields.filter(|field| !field.is_empty())
         };
-        // Under another header, a few such words may be labels.
-        let holds_directions = |&index: &usize| match headers.get(index) {
-            Some(_) => 2 * count_directions(index) > sample.len(),
-            None => count_directions(index) > 0,
+        // `DIRECTED` is also the name of a relation, beside `ACTED_IN`.
+        let is_direction = |field: &[u8]| parse_edge_type(field).is_some() && field != b"DIRECTED";
+        let type_column = (0..headers.len())
+            .filter(|&index| TYPE_HEADERS.contains(&headers[index].as_str()))
+            .map(|index| TypeColumn {
+                index,
+                has_directions: list_values(index).any(is_direction),
+            })
+            .min_by_key(|column| !column.has_directions);
+        let holds_text = |index| {
+            let is_text =
+                |field: &&[u8]| parse_edge_type(field).is_none() && !resembles_undirected(field);
+            2 * list_values(index).filter(is_text).count() >= list_values(index).count().max(1)
         };
-        let named_index = headers.iter().position(|header| header == TYPE_HEADER);
-        let field_count = match headers.len() {
-            0 => sample[0].len(),
-            header_count => header_count,
+        Self {
+            type_column,
+            is_text_column: (0..headers.len()).map(holds_text).collect(),
+        }
+    }
+
+    /// Returns whether `row` stands for both directions, and refuses it if that is uncertain.
+    pub fn is_undirected(&self, separator: Separator, row: Row) -> Result<bool, RowError> {
+        let fields = Vec::from_iter(separator.split_fields(row.text));
+        let comment_index = (fields.iter())
+            .position(|field| separator == Separator::Whitespace && matches!(*field, b"#" | b"%"));
+        let (fields, comment) = fields.split_at(comment_index.unwrap_or(fields.len()));
+        let Some(column) = &self.type_column else {
+            return self.check_other_columns(fields, row).map(|()| false);
         };
-        // Beside a column `Type`, directions in a later or unnamed column may have shifted there.
-        let max_field_count = sample.iter().map(Vec::len).max()?;
-        let index = (named_index.filter(|&index| count_directions(index) > 0))
-            .or_else(|| (0..named_index.unwrap_or(max_field_count)).find(holds_directions))
-            .or(named_index)?;
-        Some(Self {
-            index,
-            field_count,
-            has_directions: count_directions(index) > 0,
+        if column.index >= fields.len() && comment.iter().any(|word| resembles_undirected(word)) {
+            return Err(row.reject(
+                "the text after # or % may be a comment or hold the edge type; \
+                 write the type before a comment, and quote a label that has spaces",
+            ));
+        }
+        let field = fields.get(column.index).copied().unwrap_or_default();
+        let Some(edge_type) = parse_edge_type(field) else {
+            column.check_shift(fields, EdgeType::Undirected, row)?;
+            if !field.is_empty() && (column.has_directions || resembles_undirected(field)) {
+                return Err(row.reject(format!(
+                    "the edge type in column {} must be Directed or Undirected, got {}; correct it, \
+                     or rename the column if it does not hold directions",
+                    column.index + 1,
+                    quote_excerpt(field)
+                )));
+            }
+            return self.check_other_columns(fields, row).map(|()| false);
+        };
+        if fields.len() != self.is_text_column.len() {
+            let opposite_type = match edge_type {
+                EdgeType::Directed => EdgeType::Undirected,
+                EdgeType::Undirected => EdgeType::Directed,
+            };
+            column.check_shift(fields, opposite_type, row)?;
+        }
+        Ok(edge_type == EdgeType::Undirected)
+    }
+
+    /// Refuses a `row` without a type if one of its `fields` may declare it undirected.
+    fn check_other_columns(&self, fields: &[&[u8]], row: Row) -> Result<(), RowError> {
+        // Fields beyond the header continue the text of the last column.
+        let is_text = |index| (self.is_text_column.get(index)).or(self.is_text_column.last());
+        let may_be_type =
+            |&index: &usize| is_text(index) != Some(&true) && resembles_undirected(fields[index]);
+        (0..fields.len()).find(may_be_type).map_or(Ok(()), |index| {
+            Err(row.reject(format!(
+                "{} in column {} may be an edge type; name that column Type in a header row and write \
+                 Directed or Undirected in it, or delete the value, or pass --undirected if every row is undirected",
+                quote_excerpt(fields[index]),
+                index + 1
+            )))
         })
     }
+}
 
-    pub fn is_undirected(self, separator: Separator, row: Row) -> bool {
-        let field = separator.split_fields(row.text).nth(self.index);
-        field.and_then(parse_edge_type) == Some(EdgeType::Undirected)
-    }
-
-    /// Refuses a `row` whose type is misspelled, or may have shifted to another column.
-    pub fn check_row(self, separator: Separator, row: Row) -> Result<(), RowError> {
-        let split_fields = || separator.split_fields(row.text);
-        let field = split_fields().nth(self.index).unwrap_or_default();
-        let edge_type = parse_edge_type(field);
-        if edge_type.is_some() && split_fields().count() == self.field_count {
-            return Ok(());
-        }
-        let opposite_type = match edge_type {
-            Some(EdgeType::Undirected) => EdgeType::Directed,
-            _ => EdgeType::Undirected,
-        };
-        let column = self.index + 1;
-        if let Some(index) =
-            split_fields().position(|it| parse_edge_type(it) == Some(opposite_type))
-        {
-            return Err(row.reject(format!(
-                "\"{opposite_type:?}\" is in column {} while Type is column {column}; quote each field \
+impl TypeColumn {
+    /// Refuses `row` if one of its `fields` is `other_type`, which this column does not have.
+    fn check_shift(
+        &self,
+        fields: &[&[u8]],
+        other_type: EdgeType,
+        row: Row,
+    ) -> Result<(), RowError> {
+        let index = (fields.iter()).position(|field| parse_edge_type(field) == Some(other_type));
+        index.map_or(Ok(()), |index| {
+            Err(row.reject(format!(
+                "\"{other_type:?}\" is in column {} while Type is column {}; quote each field \
                  that is empty or holds a separator, and name only the column of directions Type",
-                index + 1
-            )));
-        }
-        if edge_type.is_none()
-            && !field.is_empty()
-            && (self.has_directions || resembles_undirected(field))
-        {
-            return Err(row.reject(format!(
-                "the edge type in column {column} must be Directed or Undirected, got {}; correct it, \
-                 or delete the column if every row is directed",
-                quote_excerpt(field)
-            )));
-        }
-        Ok(())
+                index + 1,
+                self.index + 1
+            )))
+        })
     }
 }

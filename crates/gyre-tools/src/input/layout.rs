@@ -4,7 +4,7 @@ use gyre_model::AccountId;
 
 use super::columns::Columns;
 use super::declaration::Declaration;
-use super::edge_type::TypeColumn;
+use super::edge_type::DirectionReader;
 use super::fields::{
     Row, RowError, Separator, describe_invalid_id, is_formatted_number, parse_id, split_rows,
 };
@@ -21,7 +21,7 @@ pub(super) struct ColumnLayout<const N: usize> {
     pub declaration: Declaration,
     /// Absent if indexes in options or the format define the columns.
     pub shape: Option<Shape>,
-    pub type_column: Option<TypeColumn>,
+    pub direction_reader: Option<DirectionReader>,
     /// The position of the first data row in the first block.
     pub data_offset: usize,
     /// The positions of the rows that were taken for titles or for headers with unknown names.
@@ -63,10 +63,15 @@ impl<const N: usize> ColumnLayout<N> {
         self.parse_fields(self.separator, row).is_ok() || self.check_quoted_lines(row, 0).is_err()
     }
 
-    /// Returns whether `row` stands for both directions.
-    pub fn is_undirected(&self, row: Row) -> bool {
-        self.declaration.is_symmetric
-            || (self.type_column).is_some_and(|column| column.is_undirected(self.separator, row))
+    /// Returns whether `row` stands for both directions, and refuses it if that is uncertain.
+    pub fn is_undirected(&self, row: Row) -> Result<bool, RowError> {
+        let is_symmetric = self.declaration.is_symmetric;
+        match &self.direction_reader {
+            Some(reader) if !is_symmetric && row.text.iter().any(u8::is_ascii_alphabetic) => {
+                reader.is_undirected(self.parse_ids(row)?.0, row)
+            }
+            _ => Ok(is_symmetric),
+        }
     }
 
     /// Returns the ids of a data row.
@@ -81,9 +86,6 @@ impl<const N: usize> ColumnLayout<N> {
         let (separator, ids) = self.parse_ids(row)?;
         if let Some(shape) = &self.shape {
             self.check_shape(shape, separator, row)?;
-        }
-        if let Some(column) = self.type_column.filter(|_| !self.declaration.is_symmetric) {
-            column.check_row(self.separator, row)?;
         }
         if let Some(size) = self.declaration.matrix_size
             && ids

@@ -229,9 +229,10 @@ impl<const N: usize> Table<N> {
             let block = block?;
             let (mut rows, mut events) = (Vec::new(), Vec::new());
             for row in layout.split_data_rows(&block.text, index == 0) {
-                let ids =
-                    (layout.parse_row(row)).map_err(|error| locate_error(&name, &block, error))?;
-                append_events(ids, layout.is_undirected(row), &mut events);
+                let add_location = |error| locate_error(&name, &block, error);
+                let ids = layout.parse_row(row).map_err(add_location)?;
+                let is_undirected = layout.is_undirected(row).map_err(add_location)?;
+                append_events(ids, is_undirected, &mut events);
                 rows.push(ids);
             }
             for column in (0..N).filter(|_| !accepts_round_ids) {

@@ -206,9 +206,7 @@ fn edge_type_is_read_without_a_plain_header() {
     for header in [
         "# Source,Target,Type\n",
         "% Source Target Type Weight\n% exported today\n",
-        "Source,Target,Tpye\n",
         "Source,Target,Direction,Type\n",
-        "",
     ] {
         for args in [EdgeListArgs::default(), select_columns("1", "2")] {
             let edges = read_edges(&format!("{header}1,2,Directed\n3,4,Undirected\n"), &args);
@@ -221,6 +219,71 @@ fn edge_type_is_read_without_a_plain_header() {
     );
     let edges = read_edges(&text, &EdgeListArgs::default()).unwrap();
     assert_eq!(edges[2000..], [(3, 4), (4, 3)]);
+}
+
+#[test]
+fn mostly_empty_column_of_edge_types_is_read() {
+    for empty_row_count in [3, 2000] {
+        let rows = "1,2,\n".repeat(empty_row_count) + "3,4,Undirected\n";
+        let text = format!("Source,Target,Edge Type\n{rows}");
+        let edges = read_edges(&text, &EdgeListArgs::default()).unwrap();
+        assert_eq!(edges[empty_row_count..], [(3, 4), (4, 3)]);
+    }
+}
+
+#[test]
+fn edge_type_outside_a_type_column_is_refused() {
+    let later_row = |row: &str| row.repeat(2000) + "3,4,Undirected\n";
+    for rows in [
+        "1,2,Directed\n3,4,Undirected\n",
+        "1,2,Undirectd\n3,4,Directed\n5,6,Undirected\n",
+        "1,2,Directed\n3,4,Undirectd\n",
+        "1,2,Directed\n3,4,Mutual\n",
+        "1,2,\n3,4,undirected\n",
+        &later_row("1,2,\n"),
+        &later_row("1,2,DIRECTED\n"),
+    ] {
+        for header in ["", "Source,Target,Tpye\n", "source,target,note\n"] {
+            let text = format!("{header}{rows}");
+            for mut args in [EdgeListArgs::default(), select_columns("1", "2")] {
+                assert_error(&text, &args, "in column 3 may be an edge type");
+                args.undirected = true;
+                let edge_count = read_edges(&text, &args).unwrap().len();
+                assert_eq!(edge_count, 2 * rows.lines().count());
+            }
+        }
+    }
+}
+
+#[test]
+fn comments_and_notes_add_no_edges() {
+    for text in [
+        "1 2\n3 4 # not undirected\n",
+        "source target note\n1 2 checked\n3 4 not undirected\n",
+        "source,target,note\n1,2,checked\n3,4,graphs, undirected\n",
+        "Source Target Type\n1 2 Directed\n3 4 Directed # not undirected\n",
+    ] {
+        let edges = read_edges(text, &EdgeListArgs::default());
+        assert_eq!(edges, Ok(vec![(1, 2), (3, 4)]), "{text}");
+    }
+    let text = "Source Target Label Type\n3 4 # undirected\n";
+    assert_error(text, &EdgeListArgs::default(), "may be a comment");
+}
+
+#[test]
+fn relation_named_directed_is_not_an_edge_type() {
+    for header in [":START_ID,:END_ID,:TYPE\n", "source,target,type\n", ""] {
+        let rows = "1,2,DIRECTED\n".repeat(2000) + "3,4,ACTED_IN\n5,6,REDIRECTED\n7,8,BOTHERS\n";
+        let edges = read_edges(&format!("{header}{rows}"), &EdgeListArgs::default()).unwrap();
+        assert_eq!(edges[1999..], [(1, 2), (3, 4), (5, 6), (7, 8)]);
+    }
+}
+
+#[test]
+fn edge_type_is_read_in_a_row_with_another_separator() {
+    let text = "Source,Target,Type\n1,2,Directed\n3 4 Undirected\n";
+    let edges = read_edges(text, &EdgeListArgs::default());
+    assert_eq!(edges, Ok(vec![(1, 2), (3, 4), (4, 3)]));
 }
 
 #[test]

@@ -1,0 +1,16 @@
+# Edge types were inferred from values
+
+An independent model tester found regressions of the [search for an unnamed type column](bug-edge-list-direction.md).
+
+| File | Symptom | Test |
+|---|---|---|
+| `3 4 # not undirected`, or such words under the header `note` | The edge from 4 to 3 was added | `comments_and_notes_add_no_edges` |
+| Neo4j's `:TYPE` with `ACTED_IN`, `DIRECTED` and `REDIRECTED` | Refused | `relation_named_directed_is_not_an_edge_type` |
+| A mostly empty column `Edge Type` | `Undirected` loaded as directed | `mostly_empty_column_of_edge_types_is_read` |
+| `Undirectd` without a header | Reported to load as directed | `edge_type_outside_a_type_column_is_refused` |
+
+The cause was that the first rows' values chose the column. Now only a header does, so values can cause a refusal but never an edge. In a row without a type,
+any field that resembles `Undirected` is refused, unless it is in a comment or in a column of text that has a header. The type of a row with another separator than
+the file's was ignored too (`edge_type_is_read_in_a_row_with_another_separator`).
+
+**Cost:** directions under a missing or misspelled header are refused instead of read. Each row that has a letter is split once more.
