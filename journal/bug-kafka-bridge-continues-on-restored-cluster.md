@@ -6,8 +6,9 @@ lag 0 with 30 of 40 records saved. It kept its offsets in memory, and noticed th
 All clients of the bridge now share one history pin, including those of rediscovery, whose probe every 3 s covers an idle topic. Another history
 stops the bridge with the cause, and the next run starts at the restored offsets. `send` and `load` also rely on earlier receipts, and are pinned too.
 
-The client checks replies, so batches that are in flight at the restore can still be saved, once and with their offsets. During a merge, such a batch
-could precede an earlier record of its key in another partition, which the next run copies again. That has not been reproduced.
+At first the client checked only replies, so the restored cluster saved one batch before the bridge stopped. During a merge, such a batch could precede an
+earlier record of its key in another partition. A pinned client now sends `Gyre-History-Id`, and a node of another history refuses the request before its handler runs.
+A node that has no history id yet waits for it. `restored_cluster_does_not_save_a_batch_of_a_pinned_client` failed without that.
 
 Tests: `idle_bridge_stops_at_a_restored_cluster` and `bridge_with_records_of_another_partition_stops_at_a_restored_cluster`.
 Cost: a bridge needs a restart after a restore.

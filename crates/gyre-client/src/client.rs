@@ -220,7 +220,8 @@ impl Client {
     /// Returns a client whose replies all come from one history: that of its first reply, or the one
     /// that this client is pinned to. After a restore, it fails with [`ClientError::HistoryChanged`].
     ///
-    /// Use it for reads that span several requests, such as the pages of a listing.
+    /// Use it for reads that span several requests, such as the pages of a listing, and for writes
+    /// that rely on earlier replies. Another history does not execute them.
     pub fn pin_history(&self) -> Self {
         Self {
             history_pin: Some(self.history_pin.clone().unwrap_or_default()),
@@ -379,6 +380,9 @@ impl Client {
                         .await?
                 {
                     return Ok(Err(error));
+                }
+                if let Some(history_pin) = &self.history_pin {
+                    history_pin.add_header(&mut request);
                 }
                 let response = self.http.execute(request).await?;
                 self.retries_unreachable.store(true, Relaxed);

@@ -1,9 +1,9 @@
-//! Detects that a restored or new cluster has replaced the one that a reader started with.
+//! Detects that a restored or new cluster has replaced the one that a client started with.
 
 use std::sync::{Arc, OnceLock};
 
 use gyre_model::api::HISTORY_ID_HEADER;
-use reqwest::Response;
+use reqwest::{Request, Response};
 
 use crate::ClientError;
 
@@ -12,6 +12,14 @@ use crate::ClientError;
 pub(crate) struct HistoryPin(Arc<OnceLock<String>>);
 
 impl HistoryPin {
+    /// Adds the history id, once it is known, so that a node of another history refuses `request`.
+    pub fn add_header(&self, request: &mut Request) {
+        if let Some(history_id) = self.0.get() {
+            let value = history_id.parse().expect("the id is a header of a reply");
+            request.headers_mut().insert(HISTORY_ID_HEADER, value);
+        }
+    }
+
     /// Fails if `response` has another history id. Errors of proxies and of starting nodes have none.
     pub fn check_response(&self, response: &Response) -> Result<(), ClientError> {
         let Some(value) = response.headers().get(HISTORY_ID_HEADER) else {

@@ -5,6 +5,7 @@ mod changes;
 mod command_fences;
 mod deployment_history;
 mod deployments;
+mod history_fence;
 mod input;
 mod membership;
 mod monitoring;
@@ -24,7 +25,9 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::FromRef;
 use axum::http::{HeaderValue, Method, Uri, header};
-use axum::middleware::{from_fn, from_fn_with_state, map_response, map_response_with_state};
+use axum::middleware::{
+    from_fn, from_fn_with_state, map_request_with_state, map_response, map_response_with_state,
+};
 use axum::response::Response;
 use axum::routing::get;
 use bytes::Bytes;
@@ -113,6 +116,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
         body_budget: body_budget.clone(),
         download_limit: Arc::new(Semaphore::new(MAX_CONCURRENT_DOWNLOADS)),
     };
+    let history_layer = map_request_with_state(node.clone(), history_fence::check_history_id);
     let header_layer = map_response_with_state(node.clone(), reply_headers::add_node_headers);
     let history = Arc::clone(&context.history);
     let change_feed = ChangeFeed::start(context.clone());
@@ -191,6 +195,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
             .routes(routes!(membership::start_drain, membership::cancel_drain))
             .with_state(server)
             .merge(read_routes)
+            .route_layer(history_layer)
             .route_layer(from_fn(access::enforce_revocations))
             .reject_undeclared_input()
             .route_layer(from_fn_with_state(

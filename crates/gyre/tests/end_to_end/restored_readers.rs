@@ -1,6 +1,6 @@
-//! Readers that reach a restored cluster at the address of the original one.
+//! Clients that reach a restored cluster at the address of the original one.
 
-use gyre_client::{Client, ClientConfig, ClientError, SubscriptionOptions};
+use gyre_client::{Client, ClientConfig, ClientError, EventBatch, SubscriptionOptions};
 
 use crate::support::{Cluster, MANUAL_SEAL_JOB};
 
@@ -43,4 +43,33 @@ fn subscription_and_page_cursor_fail_after_a_restore_but_not_after_a_restart() {
     runtime.block_on(client.open_producer("a")).unwrap();
     let mut subscription = client.subscribe(SubscriptionOptions::default());
     runtime.block_on(subscription.read_next()).unwrap();
+}
+
+/// The restored cluster expects the same sequence, so only the history id identifies the batch as stale.
+#[test]
+fn restored_cluster_does_not_save_a_batch_of_a_pinned_client() {
+    let mut cluster = Cluster::start_with_files(1, &[], "");
+    cluster.run_client(0, "backup copy");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = Client::new(ClientConfig::new([cluster.ports.get_address(0)])).unwrap();
+    let open_producer = || {
+        runtime
+            .block_on(client.pin_history().open_producer("a"))
+            .unwrap()
+    };
+    let mut stale_producer = open_producer();
+    cluster.stop();
+    cluster.up_arguments =
+        (cluster.up_arguments).replace("--data-dir data", "--data-dir restored --restore copy");
+    cluster.restart();
+
+    let batch = EventBatch::from_json_lines(r#"{"type":"follow","source":1,"target":2}"#);
+    let error = runtime.block_on(stale_producer.send(&batch)).unwrap_err();
+    assert!(
+        matches!(error, ClientError::HistoryChanged { .. }),
+        "{error}"
+    );
+    let mut producer = open_producer();
+    assert_eq!(producer.next_sequence(), 0, "the stale batch was saved");
+    runtime.block_on(producer.send(&batch)).unwrap();
 }
