@@ -360,6 +360,19 @@ fn workers_with_short_disks_do_not_restart_with_a_failed_neighbor() {
 }
 
 #[test]
+fn recovery_is_confined_after_the_first_checkpoint_on_short_disks() {
+    let mut cluster = run_out_of_space(0, &[0, 1, 2, 3]);
+    restart_node(&mut cluster, NodeId(4));
+    cluster.commit_epochs(1);
+    restart_node(&mut cluster, NodeId(1));
+    cluster.commit_epochs(4);
+    assert_eq!(
+        [0, 1, 2, 3].map(|node| cluster.get_metric(node, "worker_restores")),
+        [0, 1, 0, 0]
+    );
+}
+
+#[test]
 fn workers_that_pause_with_unspilled_batches_resume_once_the_disks_have_space() {
     let mut cluster = run_out_of_space(0, &[0, 1, 2, 3]);
     assert!(cluster.get_metric(0, "worker_resident_batch_bytes") > 4 << 20);
