@@ -56,7 +56,7 @@ Single runs of a development build on an overloaded machine, with the scripts' m
 | Prune of 210 million events in 5,000 epochs | 99 MiB | 109 MiB |
 | Deployment of two workers with 840,000 epochs in the window | 86 MiB | 93 MiB |
 
-A restore without a snapshot also peaks at 214 MiB, so that peak is probably the import's, which reads eight files of the backup at a time.
+The restores' peak was [the import's](bug-import-exceeds-memory-limit.md).
 An upgrade from 0.1.0 and a recomputation after a deployment also finished with 200 million events.
 
 ## Cost

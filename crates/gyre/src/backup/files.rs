@@ -277,13 +277,14 @@ impl Backup {
         }
     }
 
-    /// Passes each item of `stream` to `consume_item`, in order.
+    /// Passes each item of `stream` to `consume_item`, in order. It reads one file at a time, because
+    /// a node runs it within its memory limit.
     pub(super) async fn read_stream(
         &self,
         stream: BackupStream,
         consume_item: impl FnMut(Bytes) -> Result<()>,
     ) -> Result<()> {
-        self.read_streams(|other| other == stream, consume_item)
+        self.read_streams(|other| other == stream, 1, consume_item)
             .await
     }
 
@@ -293,12 +294,14 @@ impl Backup {
             bar.inc(item.len() as u64);
             Ok(())
         };
-        self.read_streams(|_| true, count_item).await
+        self.read_streams(|_| true, MAX_CONCURRENT_READS, count_item)
+            .await
     }
 
     async fn read_streams(
         &self,
         is_selected: impl Fn(BackupStream) -> bool,
+        max_concurrent_reads: usize,
         mut consume_item: impl FnMut(Bytes) -> Result<()>,
     ) -> Result<()> {
         let paths = (self.manifest.file_counts.iter())
@@ -308,7 +311,7 @@ impl Backup {
             });
         let mut files = stream::iter(paths)
             .map(|path| self.read_items(path))
-            .buffered(MAX_CONCURRENT_READS);
+            .buffered(max_concurrent_reads);
         while let Some(items) = files.try_next().await? {
             items.into_iter().try_for_each(&mut consume_item)?;
         }

@@ -11,7 +11,7 @@ use reqwest::Method;
 use rlimit::Resource;
 
 use crate::environment::RestartedNode;
-use crate::support::{Api, Cluster};
+use crate::support::{Api, Cluster, Deployment, MANUAL_SEAL_JOB};
 
 pub const LIMIT_BYTES: u64 = 256 << 20;
 const EDGES_PER_BATCH: u64 = 5_000;
@@ -276,4 +276,31 @@ fn deployment_whose_threads_exceed_the_data_limit_is_aborted() {
     assert!(error.contains("cannot start its thread"), "{error}");
     api.wait_until_healthy(CLUSTER_SIZE);
     api.wait_for_summary(select_future_epoch(&api));
+}
+
+#[test]
+fn import_of_a_large_backup_stays_within_a_small_limit() {
+    let files = [("job.toml", MANUAL_SEAL_JOB)];
+    let mut original = Cluster::start_with_files(1, &files, "--job job.toml");
+    let (api, batch) = (original.get_api(0), build_batch("unfollow", 0).repeat(20));
+    // One partition gets over 100 MiB, which are more than ten files of the backup.
+    for sequence in 0..70 {
+        let path = format!("/v1/events?producer=test&sequence={sequence}");
+        wait_until("a receipt", || api.post(&path, &batch).status == 200);
+        api.complete_epoch();
+    }
+    let epoch = api.complete_epochs(1);
+    let summary = api.wait_for_summary(epoch);
+    original.run_client(0, "backup copy");
+    original.stop();
+
+    let max_bytes = 150 << 20;
+    let command = format!("restore {}", original.path().join("copy").display());
+    let options = format!("--set memory_limit_bytes={max_bytes}");
+    let restored = Deployment::start_with_command(1, &command, &options);
+    let api = restored.get_api(0);
+    api.complete_epoch();
+    assert_eq!(api.wait_for_summary(epoch), summary);
+    let pid = restored.processes[&0].pid();
+    assert_peaks_below(&[pid], max_bytes);
 }
