@@ -1,15 +1,29 @@
-# A candidate as fast as its input stays pending (open)
+# A candidate as fast as its input stayed pending
 
-**Found by** the simulator: `--seed 330035 --profile sequential --deploy` waited 90 s for the end of a deployment. Any change of the schedule may
-move the failure to another seed.
+**Found by** the simulator: `--deploy` seeds 330035 and 5200017 waited 90 s for the end of a deployment. In the second, the candidate trailed by about
+190 epochs throughout. `layouts_replace_each_other_under_load_and_failures` hid the same on a busy machine by lengthening its own epochs.
 
 ## Cause
 
-With epochs of 20 ms and two in flight, the candidate's checkpoints trailed the active ones by about 300 to 340 epochs throughout.
-`ProgressMonitor` aborts only after two successive periods that do not reduce the lag, so a lag that fluctuates can outlast `catch_up_timeout`,
-here 25 s, many times. 0.2.0 has the same rule. The active deployment continued.
+An epoch has a fixed cost in rounds. The seal timer slows down for the active workers, but did not for a candidate. `ProgressMonitor` aborted only
+after two successive periods that did not reduce the lag, so a fluctuating lag outlasted `catch_up_timeout`.
 
-## State
+## Fix
 
-No fix was tried. A minimum reduction per period would abort slow candidates that do catch up, and a comparison with the lowest lag so far would
-abort a fast one after an outage. The expected failure is `candidate_whose_lag_only_oscillates_is_aborted`.
+`EpochThrottle` doubles the epoch interval, up to 16 times, while the candidate gains too little. The metadata leader sends the factor to partition 0
+as a lease, so no stored format changes. The lag that a takeover allows shrinks by the same factor. A third failed period before the lag has
+returned below its value at the first one aborts the deployment.
+
+The simulator again requires that its last deployment takes over, and the real-process test no longer changes the interval.
+
+## Tests
+
+`layout_that_is_slower_than_the_epoch_rate_takes_over` and `candidate_whose_lag_only_oscillates_is_aborted` fail without the fix.
+
+## Cost
+
+Results are less fresh during such a deployment, and a layout that is slower than the epoch rate can take over. The wire protocol has a new message.
+
+## Open
+
+A candidate that retires no epoch at all is not aborted, because a load can take any time. Neither is one that has caught up but lacks a checkpoint.

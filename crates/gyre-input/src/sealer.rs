@@ -50,6 +50,8 @@ pub(super) struct Sealer {
     settings_version: u64,
     /// The highest version known to have changed the interval. The timer waits for those settings.
     interval_version: u64,
+    /// The factor that a deployment applies to `interval`, and when it expires.
+    throttle: Option<(u32, Instant)>,
     max_epochs_in_flight: u64,
     /// The last epoch that this node knows some partition to have sealed.
     sealed_epoch: Option<Epoch>,
@@ -73,6 +75,7 @@ impl Sealer {
             interval: settings.epoch_interval,
             settings_version: 0,
             interval_version: 0,
+            throttle: None,
             max_epochs_in_flight: settings.max_epochs_in_flight as u64,
             sealed_epoch: None,
             reported_epoch: None,
@@ -91,6 +94,11 @@ impl Sealer {
             (self.next_seal_at, self.idle_delay) = (None, Duration::ZERO);
             self.record_interval_version(settings_version);
         }
+    }
+
+    /// Multiplies the interval by `interval_factor` until `expires_at`.
+    pub fn set_throttle(&mut self, interval_factor: u32, expires_at: Instant) {
+        self.throttle = Some((interval_factor, expires_at));
     }
 
     pub fn interval_version(&self) -> u64 {
@@ -203,21 +211,26 @@ impl Sealer {
         if view.find_rollout_seal_epoch() >= Some(open_epoch) {
             return Some(open_epoch);
         }
-        let seal_at = *self.next_seal_at.get_or_insert(now);
+        self.throttle
+            .take_if(|&mut (_, expires_at)| now >= expires_at);
+        let interval = self.interval * self.throttle.map_or(1, |(factor, _)| factor.max(1));
+        // The end of a throttle also shortens the open epoch.
+        let seal_at = self.next_seal_at.unwrap_or(now).min(now + interval);
+        self.next_seal_at = Some(seal_at);
         let committed_state = partitions.groups().get_state(0);
         let committed_open_epoch = committed_state.map_or(0, |state| state.open_epoch());
         let run_length = match open_epoch >= self.active_epoch + IDLE_EPOCH_COUNT {
-            true => ((MAX_IDLE_INTERVAL.as_nanos() / self.interval.as_nanos()) as u64)
+            true => ((MAX_IDLE_INTERVAL.as_nanos() / interval.as_nanos()) as u64)
                 .min(self.max_epochs_in_flight / 2),
             false => 1,
         };
         // The first batch ends the delay, but the epochs that were postponed are still due.
         let postponed_time = std::mem::replace(
             &mut self.idle_delay,
-            self.interval * run_length.saturating_sub(1) as u32,
+            interval * run_length.saturating_sub(1) as u32,
         );
         let due_count =
-            1 + ((now - seal_at).min(postponed_time).as_nanos() / self.interval.as_nanos()) as u64;
+            1 + ((now - seal_at).min(postponed_time).as_nanos() / interval.as_nanos()) as u64;
         let end_epoch =
             (open_epoch + due_count).min(first_incomplete_epoch + self.max_epochs_in_flight);
         if now >= seal_at + self.idle_delay
@@ -225,10 +238,10 @@ impl Sealer {
             && open_epoch < committed_open_epoch + MAX_UNCOMMITTED_SEALS
             && !committed_state.is_some_and(|state| is_overloaded(state, first_incomplete_epoch))
         {
-            let seal_at = seal_at + self.interval * (due_count - 1) as u32;
+            let seal_at = seal_at + interval * (due_count - 1) as u32;
             // Keep the rate despite late wake-ups, but do not make up for a long delay.
-            let is_on_time = now - seal_at < self.interval / 2;
-            self.next_seal_at = Some(if is_on_time { seal_at } else { now } + self.interval);
+            let is_on_time = now - seal_at < interval / 2;
+            self.next_seal_at = Some(if is_on_time { seal_at } else { now } + interval);
             return Some(end_epoch - 1);
         }
         None

@@ -1,7 +1,6 @@
 //! An operator who keeps replacing the layout and the job's settings.
 
 use std::convert::Infallible;
-use std::time::Duration;
 
 use gyre_dataflow::Job;
 use gyre_dataflow::testing::draw_layout;
@@ -11,20 +10,11 @@ use gyre_service::control::{
 };
 use gyre_social::SocialJob;
 
+use crate::Violation;
 use crate::handle::WorldHandle;
 use crate::operator::{administer, wait_for_health, wait_until};
 use crate::rebuilds::get_view;
 use crate::scenario::choose;
-use crate::settings::change_epoch_interval;
-use crate::{Scenario, Violation};
-
-/// The longest epoch, in network delays. It has about 35 rounds, each of which waits for the slowest of
-/// about 36 batches.
-const MAX_DELAYS_PER_EPOCH: u32 = 300;
-
-/// How many times as many epochs a layout may compute after its takeover as it did as a candidate.
-/// Its placement differs, and shorter epochs have fewer events.
-const MAX_SPEED_RATIO: f64 = 1.5;
 
 fn count_deployments(view: &ClusterView) -> u64 {
     view.deployments
@@ -52,68 +42,15 @@ pub async fn run_deployer(handle: &WorldHandle) -> Result<Infallible, Violation>
 }
 
 /// Expects the pending deployment of a healthy cluster to end, and a further one to take over.
-///
-/// That repeats the last request if it was too slow, because a fault may have been the cause.
 pub async fn finish_deployments(handle: &WorldHandle) -> Result<(), Violation> {
     wait_for_outcome(handle).await?;
-    match find_slow_epoch_time(&get_view(handle)) {
-        Some(_) => repeat_deployment(handle).await?,
-        None => start_deployment(handle).await?,
-    }
-    wait_for_outcome(handle).await?;
-    let can_be_slow = can_layout_be_slow(&handle.world().scenario);
-    if let Some(epoch_time) = find_slow_epoch_time(&get_view(handle)).filter(|_| can_be_slow) {
-        confirm_slow_layout(handle, epoch_time).await?;
-    }
+    start_deployment(handle).await?;
     expect_takeover(handle).await?;
     wait_for_health(handle).await
 }
 
-/// Returns whether the limits of `scenario` keep the rounds of successive epochs from overlapping enough.
-fn can_layout_be_slow(scenario: &Scenario) -> bool {
-    let settings = &scenario.settings;
-    let pipeline_time = settings.epoch_interval * settings.max_epochs_in_flight as u32;
-    !pipeline_time.is_zero()
-        && (pipeline_time <= scenario.network_delay * MAX_DELAYS_PER_EPOCH
-            || settings.batch_window_bytes < 1 << 10)
-}
-
-/// Checks that the aborted candidate, which needed `epoch_time` per epoch, takes over if epochs are
-/// much longer, and is then about as slow as the active deployment.
-async fn confirm_slow_layout(handle: &WorldHandle, epoch_time: Duration) -> Result<(), Violation> {
-    let settings = handle.world().scenario.settings.clone();
-    change_epoch_interval(handle, epoch_time * 3 + Duration::from_millis(300)).await?;
-    repeat_deployment(handle).await?;
-    expect_takeover(handle).await?;
-
-    change_epoch_interval(handle, epoch_time / 2).await?;
-    let get_epoch = || handle.world().checker.announced_epoch.unwrap_or(0);
-    let start_epoch = get_epoch();
-    handle.sleep(settings.catch_up_timeout).await;
-    let active_time = settings.catch_up_timeout / (get_epoch() - start_epoch).max(1) as u32;
-    let message = format!(
-        "an epoch took {epoch_time:?} on a candidate, and {active_time:?} after its takeover"
-    );
-    tracing::info!("{message}");
-    if epoch_time > active_time.mul_f64(MAX_SPEED_RATIO) {
-        return Err(Violation::Stall(message));
-    }
-    change_epoch_interval(handle, settings.epoch_interval).await
-}
-
 async fn start_deployment(handle: &WorldHandle) -> Result<(), Violation> {
     send_request(handle, || draw_request(handle)).await
-}
-
-async fn repeat_deployment(handle: &WorldHandle) -> Result<(), Violation> {
-    let mut request = get_view(handle)
-        .deployments
-        .rollout
-        .clone()
-        .unwrap()
-        .request;
-    request.number += 1;
-    send_request(handle, || request.clone()).await
 }
 
 async fn send_request(
@@ -165,19 +102,6 @@ fn check_deployment(handle: &WorldHandle) -> Result<bool, Violation> {
     Ok(view.get_pending_rollout().is_some())
 }
 
-/// Returns the mean time of an epoch in the latest deployment, if it was aborted as too slow.
-fn find_slow_epoch_time(view: &ClusterView) -> Option<Duration> {
-    let RolloutPhase::Aborted(reason) = &view.deployments.rollout.as_ref()?.phase else {
-        return None;
-    };
-    let figures = reason.strip_prefix("it cannot keep up with the input: it computed ")?;
-    let (epoch_count, seconds) = figures
-        .split_once(" s while")?
-        .0
-        .split_once(" epochs in ")?;
-    Some(Duration::from_secs_f64(seconds.parse().ok()?) / epoch_count.parse::<u32>().ok()?)
-}
-
 fn describe_job(job: &JobSettings) -> NewJob {
     NewJob {
         job_file: job.to_toml(),
@@ -214,13 +138,16 @@ fn draw_request(handle: &WorldHandle) -> DeploymentRequest {
 
 #[cfg(test)]
 pub(crate) mod tests {
+    use std::time::Duration;
+
     use gyre_dataflow::Grid;
 
     use super::*;
     use crate::faults::record_fault;
     use crate::operator::{replace_node, wait_for_progress};
+    use crate::settings::change_epoch_interval;
     use crate::world::Shutdown;
-    use crate::{Report, run_alongside, run_world, writers};
+    use crate::{Report, Scenario, run_alongside, run_world, writers};
 
     /// Starts or restarts the node on `machine` with `job_build`.
     fn install_build(handle: &WorldHandle, machine: usize, job_build: Option<&str>) {
@@ -373,14 +300,17 @@ pub(crate) mod tests {
             .await?;
             wait_for_outcome(handle).await?;
             let view = get_view(handle);
-            let rollout = &view.deployments.rollout;
-            assert!(find_slow_epoch_time(&view).is_some(), "{rollout:?}");
+            let phase = &view.deployments.rollout.as_ref().unwrap().phase;
+            assert!(
+                matches!(phase, RolloutPhase::Aborted(it) if it.starts_with("it cannot keep up")),
+                "{phase:?}"
+            );
             Ok(())
         });
     }
 
     #[test]
-    fn abort_is_accepted_only_if_the_layout_is_as_slow_after_a_takeover() {
+    fn layout_that_is_slower_than_the_epoch_rate_takes_over() {
         let mut scenario = create_scenario(0);
         scenario.layout = Grid::new(&[1]).into();
         scenario.job.epochs.interval_ms = 40;
@@ -397,13 +327,16 @@ pub(crate) mod tests {
                 ..draw_request(handle)
             };
             send_request(handle, || request.clone()).await?;
-            wait_for_outcome(handle).await?;
-            let view = get_view(handle);
-            let epoch_time = find_slow_epoch_time(&view)
-                .unwrap_or_else(|| panic!("{:?}", view.deployments.rollout));
-            confirm_slow_layout(handle, epoch_time).await?;
-            let error = (confirm_slow_layout(handle, epoch_time * 8).await).unwrap_err();
-            assert!(error.to_string().contains("after its takeover"), "{error}");
+            expect_takeover(handle).await?;
+
+            // The timer returns to the cluster's interval.
+            change_epoch_interval(handle, Duration::from_millis(500)).await?;
+            handle.sleep(Duration::from_secs(3)).await;
+            let get_epoch = || handle.world().checker.announced_epoch.unwrap();
+            let start_epoch = get_epoch();
+            handle.sleep(Duration::from_secs(10)).await;
+            let epoch_count = get_epoch() - start_epoch;
+            assert!((19..=21).contains(&epoch_count), "{epoch_count} epochs");
             Ok(())
         });
     }

@@ -143,3 +143,34 @@ fn drain_finishes_if_all_disks_are_slow() {
         replace_node(handle, NODE_COUNT - 1).await
     });
 }
+
+/// Deploys two copies whose checkpoints saturate all disks, stops machine 0, and then runs `script`.
+fn run_deployment_on_slow_disks(
+    script: impl AsyncFnOnce(&WorldHandle) -> Result<(), Violation> + 'static,
+) {
+    let mut scenario = create_scenario(NODE_COUNT);
+    scenario.sync_delay = Duration::from_millis(10);
+    scenario.settings.checkpoint_interval = Duration::from_millis(300);
+    run_script(&scenario, async move |handle| {
+        handle.sleep(Duration::from_secs(10)).await;
+        start_deployment(handle, 1, create_layout(4).with_region("rank", 3, 4), 2).await?;
+        wait_until(handle, "a checkpoint of the candidate", async || {
+            Ok(get_view(handle)
+                .project_other()
+                .and_then(|it| it.checkpoint_epoch()))
+        })
+        .await?;
+        handle.world().stop_process(0, Shutdown::PowerLoss);
+        script(handle).await
+    });
+}
+
+/// The takeover must succeed, because its timeout has another message.
+/// See `journal/bug-candidate-copy-never-starts.md`.
+#[test]
+#[should_panic(expected = "waited for an answer to a query")]
+fn primaries_answer_queries_after_a_takeover_on_slow_disks() {
+    run_deployment_on_slow_disks(async |handle| wait_for_takeover(handle, 16).await);
+    // The bug depends on the schedule, which any commit can change.
+    panic!("the bug did not show: this schedule has not waited for an answer to a query");
+}

@@ -52,6 +52,7 @@ pub async fn change_max_age(handle: &WorldHandle) -> Result<(), Violation> {
 }
 
 /// Sets the cluster's time between seals, rounded down to milliseconds.
+#[cfg(test)]
 pub async fn change_epoch_interval(
     handle: &WorldHandle,
     interval: Duration,

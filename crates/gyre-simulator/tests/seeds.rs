@@ -20,6 +20,18 @@ fn fixed_seeds_keep_every_promise() {
 }
 
 #[test]
+fn seeds_with_formerly_stalled_deployments_keep_every_promise() {
+    let seeds = [5200017, 5200057, 5200084, 92000058, 92000168, 330035];
+    let scenarios = seeds.into_iter().map(|seed| Scenario {
+        has_deployments: true,
+        ..Scenario::generate(seed, None)
+    });
+    run_simulations(scenarios, 4, |Scenario { seed, .. }, report| {
+        assert!(report.violation.is_none(), "seed {seed}: {report}");
+    });
+}
+
+#[test]
 fn seed_determines_the_whole_run() {
     for seed in [21, 22] {
         let scenario = Scenario {

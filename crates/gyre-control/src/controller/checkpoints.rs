@@ -154,8 +154,25 @@ fn commit_newest_checkpoint(draft: &mut Draft) {
 ///
 /// With two copies, no commit waits for a second holder that is down, is still fetching the committed
 /// checkpoint, or is a whole checkpoint interval behind.
+///
+/// A candidate does wait for one that is fetching. A copy starts only from the committed checkpoint,
+/// which a candidate with a backlog would replace faster than any transfer.
 fn may_commit_alone(draft: &Draft, writer: NodeId, worker: usize, epoch: Epoch) -> bool {
     let view = &draft.view;
+    let is_fetching = |&node: &NodeId| {
+        node != writer
+            && view.is_up(node)
+            && (draft.get_instance(node, worker)).is_none_or(|it| it.retired_epoch.is_none())
+    };
+    if view.get_role() == DeploymentRole::Candidate
+        && view.committed_checkpoint.is_some()
+        && view.workers[worker]
+            .checkpoint_holders
+            .iter()
+            .any(is_fetching)
+    {
+        return false;
+    }
     let is_only_holder = view.committed_checkpoint.is_some()
         && (view.committed_holders(worker).iter())
             .all(|&node| node == writer || !view.is_live(node));

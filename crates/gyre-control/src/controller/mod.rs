@@ -26,6 +26,7 @@
 mod admin;
 mod blocked_on;
 mod capacity;
+mod catch_up;
 mod checkpoints;
 mod copies;
 mod crash_loops;
@@ -186,6 +187,11 @@ impl Controller {
     /// Returns whether no summary may be proposed, because a candidate is about to take over.
     pub fn are_summaries_paused(&self, now: Instant) -> bool {
         self.rollouts.summary_pause.is_active(now)
+    }
+
+    /// Returns by how much the epoch interval must be multiplied, so that a candidate can catch up.
+    pub fn get_interval_factor(&self) -> u32 {
+        self.rollouts.throttle.get_interval_factor()
     }
 
     /// Decides the next step. The caller commits its view before it plans again.

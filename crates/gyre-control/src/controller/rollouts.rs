@@ -9,6 +9,7 @@ use gyre_service::control::{
 };
 use gyre_service::{Epoch, Instant, NodeId};
 
+use super::catch_up::{EpochThrottle, Progress, ProgressMonitor};
 use super::checkpoints::CheckpointPlanner;
 use super::copies::COPY_CATCH_UP_TIMEOUT;
 use super::crash_loops::MAX_FAILED_HOST_COUNT;
@@ -42,73 +43,12 @@ pub(super) struct RolloutPlanner {
     /// The workers that have been [redundant](is_redundant) at some time since that moment.
     redundant_workers: BTreeSet<usize>,
     pub summary_pause: SummaryPause,
+    pub throttle: EpochThrottle,
     progress_monitor: Option<ProgressMonitor>,
     short_of_memory_since: BTreeMap<NodeId, Instant>,
     superseded_since: Option<Instant>,
     /// Since when a base worker of the replaced deployment has been unable to answer queries.
     unavailable_since: Option<Instant>,
-}
-
-/// How far the slowest worker of a candidate had got at `time`.
-#[derive(Clone, Copy)]
-struct Progress {
-    time: Instant,
-    retired_epoch: Epoch,
-    complete_epoch: Epoch,
-}
-
-impl Progress {
-    fn get_lag(self) -> u64 {
-        self.complete_epoch - self.retired_epoch
-    }
-}
-
-/// Divides a candidate's time into periods, in each of which it should reduce its lag.
-///
-/// A period ends only when an epoch is retired, so a load or an outage of any length is within one.
-struct ProgressMonitor {
-    period_start: Progress,
-    /// The start of the previous period, if that did not reduce the lag.
-    failed_period_start: Option<Progress>,
-    retired_epoch: Epoch,
-}
-
-impl ProgressMonitor {
-    fn new(progress: Progress) -> Self {
-        Self {
-            period_start: progress,
-            failed_period_start: None,
-            retired_epoch: progress.retired_epoch,
-        }
-    }
-
-    /// Fails if two successive periods of at least half of `timeout` have not reduced the lag.
-    fn check_progress(&mut self, progress: Progress, timeout: Duration) -> Result<(), String> {
-        let previous_epoch = std::mem::replace(&mut self.retired_epoch, progress.retired_epoch);
-        if progress.retired_epoch < previous_epoch {
-            *self = Self::new(progress);
-        }
-        if progress.retired_epoch == previous_epoch
-            || progress.time - self.period_start.time < timeout / 2
-        {
-            return Ok(());
-        }
-        let start = std::mem::replace(&mut self.period_start, progress);
-        if progress.get_lag() < start.get_lag() {
-            self.failed_period_start = None;
-        } else if let Some(start) = self.failed_period_start.replace(start) {
-            return Err(format!(
-                "it cannot keep up with the input: it computed {} epochs in {:.1} s while {} were \
-                 completed, and is {} behind; choose another layout, give it nodes of its own, or \
-                 raise the catch_up_timeout of {timeout:?}",
-                progress.retired_epoch - start.retired_epoch,
-                (progress.time - start.time).as_secs_f64(),
-                progress.complete_epoch - start.complete_epoch,
-                progress.get_lag()
-            ));
-        }
-        Ok(())
-    }
 }
 
 impl RolloutPlanner {
@@ -120,6 +60,7 @@ impl RolloutPlanner {
             target_epochs: None,
             redundant_workers: BTreeSet::new(),
             summary_pause: SummaryPause::new(),
+            throttle: EpochThrottle::new(),
             progress_monitor: None,
             short_of_memory_since: BTreeMap::new(),
             superseded_since: None,
@@ -149,6 +90,7 @@ impl RolloutPlanner {
         }
         if draft.view.get_pending_rollout().is_none() {
             self.summary_pause = SummaryPause::new();
+            self.throttle = EpochThrottle::new();
         }
     }
 
@@ -199,9 +141,7 @@ impl RolloutPlanner {
     /// quickly as the deployment with `active_checkpoint_epoch`. It must also have finished the first
     /// incomplete epoch if that is sealed, because the active job may have failed in it.
     fn is_caught_up(&mut self, draft: &Draft, active_checkpoint_epoch: Option<Epoch>) -> bool {
-        let max_lag = get_max_lag(&draft.view, MAX_TAKEOVER_DELAY);
-        let instances = list_leading_instances(draft);
-        let Some(instances) = instances.filter(|it| it.iter().all(|it| it.lag <= max_lag)) else {
+        let Some(instances) = self.list_current_instances(draft) else {
             return false;
         };
         let (complete_epoch, checkpoint_epoch) = *(self.target_epochs)
@@ -223,16 +163,30 @@ impl RolloutPlanner {
             && (instances.iter()).all(|it| it.retired_epoch >= target_epoch)
     }
 
-    /// Fails if the candidate has run for `catch_up_timeout` without reducing its lag.
+    /// Returns the leading instances, if all trail little enough to take over.
+    fn list_current_instances<'a>(&self, draft: &Draft<'a>) -> Option<Vec<&'a InstanceReport>> {
+        let max_lag = get_max_lag(&draft.view, MAX_TAKEOVER_DELAY)
+            .div_ceil(self.throttle.get_interval_factor().into());
+        list_leading_instances(draft).filter(|it| it.iter().all(|it| it.lag <= max_lag))
+    }
+
+    /// Adapts the epoch rate to the candidate, and fails if that has run for `catch_up_timeout` without
+    /// reducing its lag.
     fn check_progress(&mut self, draft: &Draft) -> Result<(), String> {
-        let Some(progress) = measure_progress(draft) else {
+        let (progress, timeout) = (measure_progress(draft), draft.settings.catch_up_timeout);
+        let is_behind = self.list_current_instances(draft).is_none();
+        match draft.view.has_seal_timer() {
+            true => self.throttle.record_progress(progress, is_behind, timeout),
+            false => self.throttle = EpochThrottle::new(),
+        }
+        let Some(progress) = progress.filter(|_| is_behind) else {
             self.progress_monitor = None;
             return Ok(());
         };
         (self
             .progress_monitor
             .get_or_insert(ProgressMonitor::new(progress)))
-        .check_progress(progress, draft.settings.catch_up_timeout)
+        .check_progress(progress, timeout)
     }
 
     /// Returns whether the candidate's nodes have enough memory, and fails if waiting cannot help.
@@ -326,13 +280,11 @@ fn get_max_lag(view: &ClusterView, max_delay: Duration) -> u64 {
     MAX_TAKEOVER_LAG.max(epoch_count.unwrap_or(0) as u64)
 }
 
-/// Returns the progress of a candidate that computes every epoch, and trails too far
-/// to take over.
+/// Returns the progress of a candidate that computes every epoch.
 fn measure_progress(draft: &Draft) -> Option<Progress> {
     let epochs = (list_leading_instances(draft)?.into_iter()).map(|it| it.retired_epoch);
     let (retired_epoch, complete_epoch) = (epochs.min()??, draft.state.complete_epoch?);
-    let max_lag = get_max_lag(&draft.view, MAX_TAKEOVER_DELAY);
-    (!is_coalescing(&draft.view) && retired_epoch + max_lag < complete_epoch).then_some(Progress {
+    (!is_coalescing(&draft.view)).then_some(Progress {
         time: draft.state.now,
         retired_epoch,
         complete_epoch,
@@ -508,51 +460,4 @@ fn check_job(draft: &Draft) -> Result<(), String> {
         Some(format!("its worker {} failed: {reason}", instance.worker))
     };
     (iterate_instances(draft).find_map(|(_, instance)| find_reason(instance?))).map_or(Ok(()), Err)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Returns the second at which a candidate is aborted that computes `get_rate(second)` epochs in
-    /// each second, while 10 are completed.
-    fn find_abort_second(get_rate: impl Fn(u64) -> u64) -> Option<u64> {
-        let mut progress = Progress {
-            time: Instant::ZERO,
-            retired_epoch: 0,
-            complete_epoch: 100_000,
-        };
-        let mut monitor = ProgressMonitor::new(progress);
-        (1..5000).find(|&second| {
-            progress.time = Instant::ZERO + Duration::from_secs(second);
-            progress.retired_epoch += get_rate(second);
-            progress.complete_epoch += 10;
-            (monitor.check_progress(progress, Duration::from_secs(600))).is_err()
-        })
-    }
-
-    #[test]
-    fn candidate_that_does_not_reduce_its_lag_is_aborted_after_the_timeout() {
-        assert_eq!(find_abort_second(|_| 11), None);
-        assert_eq!(find_abort_second(|_| 10), Some(600));
-        assert_eq!(find_abort_second(|it| u64::from(it % 400 == 0)), Some(800));
-    }
-
-    /// Any reduction of the lag restarts the timeout, even one that only undoes the previous increase.
-    #[test]
-    #[should_panic(expected = "the candidate was never aborted")]
-    fn candidate_whose_lag_only_oscillates_is_aborted() {
-        let get_rate = |second| if (second - 1) / 300 % 2 == 0 { 9 } else { 11 };
-        find_abort_second(get_rate).expect("the candidate was never aborted");
-    }
-
-    #[test]
-    fn outage_does_not_abort_a_candidate_that_is_otherwise_fast_enough() {
-        for start in (0..700).step_by(7) {
-            for duration in [20, 100, 290, 590, 2000] {
-                let get_rate = |it| 15 * u64::from(!(start..start + duration).contains(&it));
-                assert_eq!(find_abort_second(get_rate), None, "{duration} s at {start}");
-            }
-        }
-    }
 }

@@ -90,6 +90,11 @@ impl MetadataReplica {
         (self.groups.get_status(GROUP)).is_some_and(|status| !status.is_current)
     }
 
+    /// Returns whether this node has a replica.
+    pub fn is_present(&self) -> bool {
+        self.groups.get_status(GROUP).is_some()
+    }
+
     /// Lets the local replica continue without `node` until `expires_at`.
     pub fn declare_lost(&mut self, node: NodeId, expires_at: Instant) {
         self.loss_declarations.insert(node, expires_at);

@@ -8,7 +8,8 @@ use gyre_service::control::{
     AdminCommand, ClusterStatus, ClusterView, ControlPeerMessage, ControlReply, NodeReport,
     SettingsProposal, ViewDelta, send_to_peer,
 };
-use gyre_service::{Fatal, Instant, NodeId, Outbox};
+use gyre_service::input::LogMessage;
+use gyre_service::{Address, Fatal, Instant, NodeId, Outbox};
 
 use super::ControlService;
 use super::commands::CommandTable;
@@ -21,6 +22,9 @@ use crate::tree::Tree;
 
 /// Planning takes time proportional to the cluster's size, so a burst of reports shares one step.
 const MIN_PLAN_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The heartbeat intervals for which a [`LogMessage::ThrottleSeals`] is valid. One is sent in each.
+const THROTTLE_LIFETIME_HEARTBEATS: u32 = 5;
 
 /// The state of one uninterrupted period of leadership.
 pub(super) struct Leadership {
@@ -38,6 +42,7 @@ pub(super) struct Leadership {
     max_age_checked_at: Instant,
     planned_at: Instant,
     next_plan_at: Instant,
+    next_throttle_at: Instant,
     /// The replica to which the controller wants the leadership transferred.
     next_leader: Option<NodeId>,
 }
@@ -141,6 +146,18 @@ impl ControlService {
                 send_to_peer(outbox, node, ControlPeerMessage::SlowCommits(latency));
             }
         }
+        let interval_factor = leadership.controller.get_interval_factor();
+        if interval_factor > 1 && now >= leadership.next_throttle_at {
+            let heartbeat_interval = self.context.settings.heartbeat_interval;
+            leadership.next_throttle_at = now + heartbeat_interval;
+            for &node in &self.feed.view().partitions[0].replicas {
+                let message = LogMessage::ThrottleSeals {
+                    interval_factor,
+                    lifetime: heartbeat_interval * THROTTLE_LIFETIME_HEARTBEATS,
+                };
+                outbox.send(Address::log(node), message);
+            }
+        }
         let is_view_committed = self.feed.view().version >= leadership.proposed_view_version;
         let deadline = match self.feed.view().version != view_version {
             true => Some(now),
@@ -239,6 +256,7 @@ impl ControlService {
             max_age_checked_at: now,
             planned_at: now,
             next_plan_at: now,
+            next_throttle_at: now,
             next_leader: None,
         })
     }

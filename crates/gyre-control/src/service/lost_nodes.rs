@@ -37,8 +37,9 @@ impl ControlService {
                 accepts_data_loss: matches!(command, AdminCommand::ForceRemove(_)),
                 settings_version,
             };
-            for &replica in &self.feed.view().metadata_replicas {
-                send_to_peer(outbox, replica, message.clone());
+            // A node that the view no longer lists as a replica votes until the group has replaced it.
+            for &member in self.feed.view().nodes.keys() {
+                send_to_peer(outbox, member, message.clone());
             }
         } else if let Some((refused_node, refused_at)) = self.last_loss_refusal
             && refused_node == node
@@ -57,6 +58,10 @@ impl ControlService {
         accepts_data_loss: bool,
         outbox: &mut Outbox,
     ) {
+        let replicas = &self.feed.view().metadata_replicas;
+        if !self.replica.is_present() && !replicas.contains(&self.context.node_id) {
+            return;
+        }
         if !self.monitor.is_unreachable(now, node) {
             self.monitor.suspect_node(now, node);
         } else if self.replica.may_lack_entries() && !accepts_data_loss {

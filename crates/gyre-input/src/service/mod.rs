@@ -313,6 +313,13 @@ impl Service for LogService {
                 worker @ ServiceId::Worker(_),
             ) => self.update_feeds(worker, message),
             (
+                Message::Log(LogMessage::ThrottleSeals {
+                    interval_factor,
+                    lifetime,
+                }),
+                ServiceId::Control,
+            ) => self.sealer.set_throttle(interval_factor, now + lifetime),
+            (
                 Message::Reply {
                     reply: Reply::Control(result),
                     ..

@@ -57,6 +57,13 @@ pub enum LogMessage {
     Unsubscribe,
     /// A message from another node's Log service.
     Peer(LogPeerMessage),
+    /// The metadata leader's request to seal less often, so that a candidate can catch up.
+    ThrottleSeals {
+        /// The number of epoch intervals between two seals of the timer.
+        interval_factor: u32,
+        /// The time after which the request expires, unless it is repeated.
+        lifetime: Duration,
+    },
 }
 
 impl LogMessage {

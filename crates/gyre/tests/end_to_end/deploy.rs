@@ -1,6 +1,5 @@
 //! `gyre deploy`.
 
-use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use gyre_model::JobSettings;
@@ -25,33 +24,6 @@ fn create_region(name: &str, width: u64) -> Value {
     json!({"name": name, "group_count": 1, "grid": [width]})
 }
 
-/// Runs `deploy` at the default epoch interval, which is quadrupled after 10 s and after 20 s.
-///
-/// A candidate takes over only if it outruns the epochs, which a busy machine may not allow. The
-/// simulator's `layout_changes` runs the same steps at the default interval throughout.
-fn run_with_interval_backoff<T>(api: &Api, deploy: impl FnOnce() -> T) -> T {
-    let set_interval = |interval_ms: u64| {
-        let path = format!("/v1/settings/epochs.interval_ms?value={interval_ms}");
-        api.send_with_retries(Method::PUT, &path).expect_json();
-    };
-    std::thread::scope(|scope| {
-        let (_sender, receiver) = mpsc::channel::<()>();
-        scope.spawn(move || {
-            let default_ms = JobSettings::default().epochs.interval_ms;
-            let mut interval_ms = default_ms;
-            while receiver.recv_timeout(Duration::from_secs(10)) == Err(RecvTimeoutError::Timeout) {
-                interval_ms = (4 * interval_ms).min(16 * default_ms);
-                println!("setting epochs.interval_ms to {interval_ms}");
-                set_interval(interval_ms);
-            }
-            if interval_ms != default_ms {
-                set_interval(default_ms);
-            }
-        });
-        deploy()
-    })
-}
-
 #[test]
 fn layouts_replace_each_other_under_load_and_failures() {
     let mut cluster = Cluster::start_with_files(4, &[], "");
@@ -65,8 +37,7 @@ fn layouts_replace_each_other_under_load_and_failures() {
         ("--ungroup rank --copies 1 --workers-per-node 3", 12),
     ] {
         load.wait_for_progress(&apis[0]);
-        let deploy = || cluster.run_client(0, &format!("deploy {options}"));
-        let output = run_with_interval_backoff(&apis[1], deploy);
+        let output = cluster.run_client(0, &format!("deploy {options}"));
         assert!(output.contains("is active from epoch"), "{output}");
         assert_eq!(count_workers(), expected_count);
         apis[1].get("/v1/epochs/latest/accounts/1").expect_json();
@@ -76,7 +47,7 @@ fn layouts_replace_each_other_under_load_and_failures() {
     put_deployment(&apis[1], 4, json!([create_region("base", 5)]), Value::Null).expect_json();
     cluster.kill_node(0);
     let is_active = || get_deployments(&apis[1])["latest"]["phase"] == "active";
-    run_with_interval_backoff(&apis[1], || wait_until("the takeover", is_active));
+    wait_until("the takeover", is_active);
     load.wait_for_progress(&apis[1]);
 
     cluster.stop();

@@ -1,0 +1,246 @@
+//! Lowers the epoch rate for a candidate that does not catch up, and detects when that does not suffice.
+
+use std::time::Duration;
+
+use gyre_service::{Epoch, Instant};
+
+/// The longest epoch during a deployment, in epoch intervals.
+const MAX_INTERVAL_FACTOR: u32 = 16;
+
+/// The time and the number of completions over which an [`EpochThrottle`] compares the rates.
+const THROTTLE_PERIOD: Duration = Duration::from_secs(4);
+const MIN_THROTTLE_PERIOD_EPOCHS: u64 = 4;
+
+/// A short `catch_up_timeout` has this many such periods, so that its second half has the longest epochs.
+const MIN_THROTTLE_PERIOD_COUNT: u32 = 10;
+
+/// Epochs are lengthened for a candidate that retires fewer than this many per completion.
+const MIN_RELATIVE_RATE: f64 = 1.25;
+
+/// From this many on, no interval could save more than a third of the remaining time.
+const MAX_RELATIVE_RATE: f64 = 3.0;
+
+/// The periods that may fail to reduce the lag before it is lower than at the start of the first.
+const MAX_FAILED_PERIODS: usize = 2;
+
+/// How far the slowest worker of a candidate had got at `time`.
+#[derive(Clone, Copy)]
+pub(super) struct Progress {
+    pub time: Instant,
+    pub retired_epoch: Epoch,
+    pub complete_epoch: Epoch,
+}
+
+impl Progress {
+    fn get_lag(self) -> u64 {
+        self.complete_epoch.saturating_sub(self.retired_epoch)
+    }
+}
+
+/// Divides a candidate's time into periods, in each of which it should reduce its lag.
+///
+/// A period ends only when an epoch is retired, so a load or an outage of any length is within one.
+pub(super) struct ProgressMonitor {
+    period_start: Progress,
+    /// Whether the previous period did not reduce the lag.
+    has_previous_period_failed: bool,
+    /// The starts of all such periods since the lag was last lower than at the first of them.
+    failed_period_starts: Vec<Progress>,
+    retired_epoch: Epoch,
+}
+
+impl ProgressMonitor {
+    pub fn new(progress: Progress) -> Self {
+        Self {
+            period_start: progress,
+            has_previous_period_failed: false,
+            failed_period_starts: Vec::new(),
+            retired_epoch: progress.retired_epoch,
+        }
+    }
+
+    /// Fails if two successive periods of at least half of `timeout` have not reduced the lag, or if
+    /// the other periods only undo the increases.
+    pub fn check_progress(&mut self, progress: Progress, timeout: Duration) -> Result<(), String> {
+        let previous_epoch = std::mem::replace(&mut self.retired_epoch, progress.retired_epoch);
+        if progress.retired_epoch < previous_epoch {
+            *self = Self::new(progress);
+        }
+        if progress.retired_epoch == previous_epoch
+            || progress.time - self.period_start.time < timeout / 2
+        {
+            return Ok(());
+        }
+        let start = std::mem::replace(&mut self.period_start, progress);
+        let has_failed = progress.get_lag() >= start.get_lag();
+        let had_failed = std::mem::replace(&mut self.has_previous_period_failed, has_failed);
+        let starts = &mut self.failed_period_starts;
+        if starts
+            .first()
+            .is_some_and(|it| progress.get_lag() < it.get_lag())
+        {
+            starts.clear();
+        }
+        starts.extend(has_failed.then_some(start));
+        if (has_failed && had_failed) || starts.len() > MAX_FAILED_PERIODS {
+            let start = starts[0];
+            return Err(format!(
+                "it cannot keep up with the input: it computed {} epochs in {:.1} s while {} were \
+                 completed, and is {} behind; choose another layout, give it nodes of its own, or \
+                 raise the catch_up_timeout of {timeout:?}",
+                progress.retired_epoch - start.retired_epoch,
+                (progress.time - start.time).as_secs_f64(),
+                progress.complete_epoch - start.complete_epoch,
+                progress.get_lag()
+            ));
+        }
+        Ok(())
+    }
+}
+
+/// Doubles the epoch interval after each period in which a candidate has gained too little.
+///
+/// An epoch has a fixed cost in rounds, so the same events cost less in fewer epochs. The seal timer
+/// does the same for an active deployment, by holding an epoch open at `max_epochs_in_flight`.
+pub(super) struct EpochThrottle {
+    period_start: Option<Progress>,
+    interval_factor: u32,
+}
+
+impl EpochThrottle {
+    pub fn new() -> Self {
+        Self {
+            period_start: None,
+            interval_factor: 1,
+        }
+    }
+
+    /// Returns the number of epoch intervals between two seals. It never decreases.
+    pub fn get_interval_factor(&self) -> u32 {
+        self.interval_factor
+    }
+
+    /// Records the `progress` of a candidate, which `is_behind` if it trails too far to take over.
+    pub fn record_progress(
+        &mut self,
+        progress: Option<Progress>,
+        is_behind: bool,
+        timeout: Duration,
+    ) {
+        let previous_start = std::mem::replace(&mut self.period_start, progress);
+        let Some((start, end)) = (previous_start.zip(progress))
+            .filter(|(start, end)| start.retired_epoch <= end.retired_epoch)
+        else {
+            return;
+        };
+        let duration = end.time - start.time;
+        let retired_count = end.retired_epoch - start.retired_epoch;
+        let complete_count = end.complete_epoch - start.complete_epoch;
+        if duration < THROTTLE_PERIOD.min(timeout / MIN_THROTTLE_PERIOD_COUNT)
+            || complete_count < MIN_THROTTLE_PERIOD_EPOCHS
+            || retired_count == 0
+        {
+            self.period_start = Some(start);
+            return;
+        }
+        let relative_rate = retired_count as f64 / complete_count as f64;
+        // The rate that removes the lag within `timeout`.
+        let required_gain = end.get_lag() as f64 * duration.div_duration_f64(timeout);
+        let required_rate = 1.0 + required_gain / complete_count as f64;
+        if is_behind
+            && relative_rate < required_rate.clamp(MIN_RELATIVE_RATE, MAX_RELATIVE_RATE)
+            && self.interval_factor < MAX_INTERVAL_FACTOR
+        {
+            self.interval_factor *= 2;
+            tracing::info!(
+                interval_factor = self.interval_factor,
+                retired_count,
+                complete_count,
+                lag = end.get_lag(),
+                "lengthening epochs until the new deployment takes over"
+            );
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the second at which a candidate is aborted that computes `get_rate(second)` epochs in
+    /// each second, while 10 are completed.
+    fn find_abort_second(get_rate: impl Fn(u64) -> u64) -> Option<u64> {
+        let mut progress = Progress {
+            time: Instant::ZERO,
+            retired_epoch: 0,
+            complete_epoch: 100_000,
+        };
+        let mut monitor = ProgressMonitor::new(progress);
+        (1..5000).find(|&second| {
+            progress.time = Instant::ZERO + Duration::from_secs(second);
+            progress.retired_epoch += get_rate(second);
+            progress.complete_epoch += 10;
+            (monitor.check_progress(progress, Duration::from_secs(600))).is_err()
+        })
+    }
+
+    #[test]
+    fn candidate_that_does_not_reduce_its_lag_is_aborted_after_the_timeout() {
+        assert_eq!(find_abort_second(|_| 11), None);
+        assert_eq!(find_abort_second(|_| 10), Some(600));
+        assert_eq!(find_abort_second(|it| u64::from(it % 400 == 0)), Some(800));
+    }
+
+    /// Returns the final interval factor and the duration in seconds of the catch-up of a candidate that
+    /// starts `lag` epochs behind and computes `rate` epochs per second, at an interval of 100 ms.
+    fn simulate_catch_up(lag: u64, rate: f64) -> (u32, u64) {
+        let mut throttle = EpochThrottle::new();
+        let mut complete_epoch = lag as f64;
+        let second = (0..10_000).find(|&second| {
+            complete_epoch += 10.0 / f64::from(throttle.get_interval_factor());
+            let progress = Progress {
+                time: Instant::ZERO + Duration::from_secs(second),
+                retired_epoch: (second as f64 * rate) as Epoch,
+                complete_epoch: complete_epoch as Epoch,
+            };
+            throttle.record_progress(Some(progress), true, Duration::from_secs(600));
+            progress.get_lag() == 0
+        });
+        (throttle.get_interval_factor(), second.unwrap_or(u64::MAX))
+    }
+
+    #[test]
+    fn epochs_are_lengthened_only_as_far_as_the_candidate_requires() {
+        for (lag, rate, expected_factor, max_seconds) in [
+            (1000, 15.0, 1, 210),
+            (1000, 10.0, 2, 210),
+            (100, 2.0, 8, 220),
+            (4000, 15.0, 2, 410),
+            (100_000, 40.0, 1, 3400),
+            (100, 0.1, MAX_INTERVAL_FACTOR, u64::MAX),
+        ] {
+            let (factor, seconds) = simulate_catch_up(lag, rate);
+            assert_eq!(factor, expected_factor, "lag {lag}, rate {rate}");
+            assert!(
+                seconds <= max_seconds,
+                "lag {lag}, rate {rate}: {seconds} s"
+            );
+        }
+    }
+
+    #[test]
+    fn candidate_whose_lag_only_oscillates_is_aborted() {
+        let get_rate = |second| if (second - 1) / 300 % 2 == 0 { 9 } else { 11 };
+        find_abort_second(get_rate).expect("the candidate was never aborted");
+    }
+
+    #[test]
+    fn outage_does_not_abort_a_candidate_that_is_otherwise_fast_enough() {
+        for start in (0..700).step_by(7) {
+            for duration in [20, 100, 290, 590, 2000] {
+                let get_rate = |it| 15 * u64::from(!(start..start + duration).contains(&it));
+                assert_eq!(find_abort_second(get_rate), None, "{duration} s at {start}");
+            }
+        }
+    }
+}
