@@ -10,7 +10,7 @@ after two successive periods that did not reduce the lag, so a fluctuating lag o
 
 ## Fix
 
-`EpochThrottle` doubles the epoch interval, up to 16 times, while the candidate gains too little. The metadata leader sends the factor to partition 0
+`EpochThrottle` doubles the epoch interval, up to 16 times and 800 ms, while the candidate gains too little. The metadata leader sends the factor to partition 0
 as a lease, so no stored format changes. The lag that a takeover allows shrinks by the same factor. A third failed period before the lag has
 returned below its value at the first one aborts the deployment.
 
@@ -23,6 +23,9 @@ The simulator again requires that its last deployment takes over, and the real-p
 ## Cost
 
 Results are less fresh during such a deployment, and a layout that is slower than the epoch rate can take over. The wire protocol has a new message.
+
+A second reader added the bound of 800 ms. With only the factor of 16, default epochs lasted 1.6 s, which misses the freshness goal, and epochs of a
+minute lasted 16. `lengthened_epochs_stay_below_one_second_at_any_interval` checks it.
 
 ## Open
 

@@ -7,6 +7,9 @@ use gyre_service::{Epoch, Instant};
 /// The longest epoch during a deployment, in epoch intervals.
 const MAX_INTERVAL_FACTOR: u32 = 16;
 
+/// No epoch is lengthened beyond this duration, so that results stay fresh within about a second.
+const MAX_THROTTLED_INTERVAL: Duration = Duration::from_millis(800);
+
 /// The time and the number of completions over which an [`EpochThrottle`] compares the rates.
 const THROTTLE_PERIOD: Duration = Duration::from_secs(4);
 const MIN_THROTTLE_PERIOD_EPOCHS: u64 = 4;
@@ -115,18 +118,26 @@ impl EpochThrottle {
         }
     }
 
-    /// Returns the number of epoch intervals between two seals. It never decreases.
+    /// Returns the number of epoch intervals between two seals.
     pub fn get_interval_factor(&self) -> u32 {
         self.interval_factor
     }
 
     /// Records the `progress` of a candidate, which `is_behind` if it trails too far to take over.
+    /// The factor decreases only if the cluster's `epoch_interval` has grown.
     pub fn record_progress(
         &mut self,
         progress: Option<Progress>,
         is_behind: bool,
+        epoch_interval: Duration,
         timeout: Duration,
     ) {
+        let is_allowed = |factor: u32| {
+            factor <= MAX_INTERVAL_FACTOR && epoch_interval * factor <= MAX_THROTTLED_INTERVAL
+        };
+        while self.interval_factor > 1 && !is_allowed(self.interval_factor) {
+            self.interval_factor /= 2;
+        }
         let previous_start = std::mem::replace(&mut self.period_start, progress);
         let Some((start, end)) = (previous_start.zip(progress))
             .filter(|(start, end)| start.retired_epoch <= end.retired_epoch)
@@ -149,10 +160,10 @@ impl EpochThrottle {
         let required_rate = 1.0 + required_gain / complete_count as f64;
         if is_behind
             && relative_rate < required_rate.clamp(MIN_RELATIVE_RATE, MAX_RELATIVE_RATE)
-            && self.interval_factor < MAX_INTERVAL_FACTOR
+            && is_allowed(self.interval_factor * 2)
         {
             self.interval_factor *= 2;
-            tracing::info!(
+            tracing::warn!(
                 interval_factor = self.interval_factor,
                 retired_count,
                 complete_count,
@@ -203,7 +214,8 @@ mod tests {
                 retired_epoch: (second as f64 * rate) as Epoch,
                 complete_epoch: complete_epoch as Epoch,
             };
-            throttle.record_progress(Some(progress), true, Duration::from_secs(600));
+            let interval = Duration::from_millis(100);
+            throttle.record_progress(Some(progress), true, interval, Duration::from_secs(600));
             progress.get_lag() == 0
         });
         (throttle.get_interval_factor(), second.unwrap_or(u64::MAX))
@@ -217,7 +229,7 @@ mod tests {
             (100, 2.0, 8, 220),
             (4000, 15.0, 2, 410),
             (100_000, 40.0, 1, 3400),
-            (100, 0.1, MAX_INTERVAL_FACTOR, u64::MAX),
+            (100, 0.1, 8, u64::MAX),
         ] {
             let (factor, seconds) = simulate_catch_up(lag, rate);
             assert_eq!(factor, expected_factor, "lag {lag}, rate {rate}");
@@ -225,6 +237,25 @@ mod tests {
                 seconds <= max_seconds,
                 "lag {lag}, rate {rate}: {seconds} s"
             );
+        }
+    }
+
+    #[test]
+    fn lengthened_epochs_stay_below_one_second_at_any_interval() {
+        let mut throttle = EpochThrottle::new();
+        let mut steps = 0..;
+        for (interval_ms, expected_factor) in [(10, 16), (100, 8), (400, 2), (60_000, 1)] {
+            for step in steps.by_ref().take(10) {
+                let progress = Progress {
+                    time: Instant::ZERO + Duration::from_secs(10 * step),
+                    retired_epoch: step,
+                    complete_epoch: 10 * step,
+                };
+                let interval = Duration::from_millis(interval_ms);
+                throttle.record_progress(Some(progress), true, interval, Duration::from_secs(600));
+            }
+            let factor = throttle.get_interval_factor();
+            assert_eq!(factor, expected_factor, "{interval_ms} ms");
         }
     }
 

@@ -175,8 +175,9 @@ impl RolloutPlanner {
     fn check_progress(&mut self, draft: &Draft) -> Result<(), String> {
         let (progress, timeout) = (measure_progress(draft), draft.settings.catch_up_timeout);
         let is_behind = self.list_current_instances(draft).is_none();
+        let interval = get_epoch_interval(&draft.view);
         match draft.view.has_seal_timer() {
-            true => self.throttle.record_progress(progress, is_behind, timeout),
+            true => (self.throttle).record_progress(progress, is_behind, interval, timeout),
             false => self.throttle = EpochThrottle::new(),
         }
         let Some(progress) = progress.filter(|_| is_behind) else {
@@ -273,9 +274,13 @@ fn is_coalescing(view: &ClusterView) -> bool {
     view.get_stop_epoch().or(view.get_resume_epoch()).is_some()
 }
 
+fn get_epoch_interval(view: &ClusterView) -> Duration {
+    (view.settings.as_ref()).map_or(Duration::ZERO, |it| it.get_epoch_interval())
+}
+
 /// Returns the number of epochs by which an instance may trail at a takeover, given its `max_delay`.
 fn get_max_lag(view: &ClusterView, max_delay: Duration) -> u64 {
-    let interval = (view.settings.as_ref()).map_or(Duration::ZERO, |it| it.get_epoch_interval());
+    let interval = get_epoch_interval(view);
     let epoch_count = max_delay.as_millis().checked_div(interval.as_millis());
     MAX_TAKEOVER_LAG.max(epoch_count.unwrap_or(0) as u64)
 }
