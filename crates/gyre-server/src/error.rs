@@ -140,6 +140,7 @@ impl From<ControlError> for ApiError {
             ControlError::Unavailable(_) | ControlError::Postponed(_) => ErrorCode::Unavailable,
             ControlError::Pruned { .. } => ErrorCode::EpochPruned,
             ControlError::ConfirmationRequired(_) => ErrorCode::ConfirmationRequired,
+            ControlError::Overloaded(_) => ErrorCode::Overloaded,
             ControlError::StaleFence => ErrorCode::StaleFence,
             ControlError::Invalid(_) => ErrorCode::InvalidRequest,
         };

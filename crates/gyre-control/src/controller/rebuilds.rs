@@ -58,7 +58,8 @@ impl RebuildPlanner {
         (self.stages)
             .retain(|number, (stage, _)| rebuilds.get(number).is_some_and(|it| it.stage == *stage));
         // The idle time and the number of each ready replica that covers no pin.
-        let (mut unpinned, mut is_stalled) = (Vec::new(), false);
+        let mut unpinned = Vec::new();
+        let mut stalled_numbers = Vec::new();
         for (&number, rebuild) in rebuilds {
             self.stages
                 .entry(number)
@@ -68,7 +69,9 @@ impl RebuildPlanner {
                     || merge_reports(draft.observations, now, &draft.view, rebuild, attempt),
                 )
             });
-            is_stalled |= matches!(report, Some(RebuildReport::Stalled(_)));
+            if matches!(report, Some(RebuildReport::Stalled(_))) {
+                stalled_numbers.push(number);
+            }
             match (&rebuild.stage, report) {
                 _ if self.has_expired(draft, number, rebuild) => {
                     draft.view.rebuilds.remove(&number);
@@ -95,9 +98,9 @@ impl RebuildPlanner {
                 draft.view.rebuilds.remove(&number);
             }
         }
-        plan_rollout_snapshot(draft, is_stalled);
+        plan_rollout_snapshot(draft, !stalled_numbers.is_empty());
         self.request_pinned_replicas(draft);
-        self.start_attempt(draft, liveness, &unpinned);
+        self.start_attempt(draft, liveness, &unpinned, &stalled_numbers);
     }
 
     /// Queues a rebuild of each pin that has none, unless one has failed within [`PIN_ERROR_TIMEOUT`].
@@ -202,17 +205,27 @@ impl RebuildPlanner {
         draft.view.rebuilds.insert(number, Arc::new(rebuild));
     }
 
-    /// Places the oldest pending rebuild if it is queued, after evicting `unpinned` if it needs that.
+    /// Places the oldest queued rebuild if no other runs, after evicting `unpinned` if it needs that.
+    ///
+    /// The snapshots in `stalled_numbers` can wait for the log indefinitely, so they block only other
+    /// snapshots. They keep their attempts, since a new one would append the saved parts again.
     fn start_attempt(
         &mut self,
         draft: &mut Draft,
         liveness: &LivenessPlanner,
         unpinned: &[(Duration, u64)],
+        stalled_numbers: &[u64],
     ) {
         let (now, view) = (draft.state.now, &mut draft.view);
-        let Some((&number, rebuild)) = (view.rebuilds.iter().find(|(_, it)| it.is_pending()))
-            .filter(|(_, it)| it.stage == RebuildStage::Queued)
-            .filter(|_| self.next_start_time.is_none_or(|time| now >= time))
+        let is_any_running = (view.rebuilds.iter()).any(|(number, it)| {
+            it.stage == RebuildStage::Running && !stalled_numbers.contains(number)
+        });
+        let can_start = |rebuild: &Rebuild| {
+            let is_writer = matches!(rebuild.goal, RebuildGoal::WriteSnapshot { .. });
+            rebuild.stage == RebuildStage::Queued && (!is_writer || stalled_numbers.is_empty())
+        };
+        let Some((&number, rebuild)) = (view.rebuilds.iter().find(|(_, it)| can_start(it)))
+            .filter(|_| !is_any_running && self.next_start_time.is_none_or(|time| now >= time))
         else {
             return;
         };

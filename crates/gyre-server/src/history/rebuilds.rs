@@ -117,3 +117,20 @@ impl HistoryAccess {
 fn describe_dropped_rebuild() -> ApiError {
     ApiError::new(ErrorCode::Unavailable, "the rebuild has just been dropped")
 }
+
+#[cfg(test)]
+mod tests {
+    use gyre_service::control::ClusterView;
+
+    use super::*;
+
+    #[test]
+    fn full_rebuild_queue_on_the_leader_is_reported_as_overloaded() {
+        let mut view = ClusterView::default();
+        let error = (0..=MAX_PENDING_REBUILDS as Epoch).find_map(|epoch| {
+            view.version += 1;
+            (view.request_rebuild(RebuildGoal::Replay(epoch), 0, Some(epoch))).err()
+        });
+        assert_eq!(ApiError::from(error.unwrap()).code(), ErrorCode::Overloaded);
+    }
+}

@@ -283,4 +283,7 @@ pub enum ControlError {
          get another from /v1/command-fence"
     )]
     StaleFence,
+    /// The request changed nothing, because a queue is full.
+    #[error("{0}")]
+    Overloaded(String),
 }

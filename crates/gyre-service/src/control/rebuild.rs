@@ -268,7 +268,7 @@ impl ClusterView {
         }
         if self.is_rebuild_queue_full() || self.rebuilds.contains_key(&(self.version + 1)) {
             let message = "too many epochs wait for a rebuild";
-            return Err(ControlError::Postponed(message.to_owned()));
+            return Err(ControlError::Overloaded(message.to_owned()));
         }
         let rebuild = Rebuild {
             goal,

@@ -258,3 +258,33 @@ fn candidate_replays_the_log_if_the_timer_stops_before_that_seal() {
     set_epoch_interval(&mut model, 0);
     assert_eq!(wait_for_candidate(&mut model), None);
 }
+
+#[test]
+fn stalled_snapshot_keeps_its_attempt_and_does_not_block_the_queue() {
+    let mut model = Model::start(3, 0, 3);
+    let goal = RebuildGoal::WriteSnapshot {
+        next_epoch: 1,
+        is_for_rollout: false,
+    };
+    let after_number = 0;
+    (model.administer(AdminCommand::Rebuild { goal, after_number })).unwrap();
+    (1..=2).for_each(|epoch| request_replica(&mut model, epoch));
+    let get_attempt = |model: &Model| model.view.find_rebuild(goal, 0).unwrap().attempt.clone();
+    model.run_for_seconds(5);
+    let generation = get_attempt(&model).unwrap().generation;
+    let report = RebuildReport::Stalled("a disk is nearly full".to_owned());
+    model.rebuild_reports.insert(generation, report);
+    model.run_for_seconds(5);
+    assert_eq!(get_stage(&model, 1), Some(&RebuildStage::Running));
+    assert_eq!(get_stage(&model, 2), Some(&RebuildStage::Queued));
+    assert_eq!(get_attempt(&model).unwrap().generation, generation);
+
+    // The snapshot's next attempt waits for the running rebuild.
+    let error = RebuildError::Interrupted("a batch is lost".to_owned());
+    (model.rebuild_reports).insert(generation, RebuildReport::Failed(error));
+    model.run_for_seconds(5);
+    assert_eq!(get_attempt(&model), None);
+    end_attempt(&mut model, 1, RebuildReport::Ready(Duration::ZERO));
+    model.run_until(|model| get_attempt(model).is_some());
+    assert_eq!(get_stage(&model, 2), Some(&RebuildStage::Queued));
+}
