@@ -7,8 +7,7 @@
 use gyre_archive::{Archive, ArchiveId, Task};
 use gyre_log::partition::ObjectId;
 use gyre_service::control::{
-    AdminCommand, ClusterSettings, ClusterView, ControlMessage, ControlReply, ControlRequest,
-    ControlResult,
+    AdminCommand, ClusterSettings, ClusterView, CommandTicket, ControlMessage, ControlRequest,
 };
 use gyre_service::{Address, Instant, NodeId, Outbox, RequestId, ServiceContext};
 
@@ -21,13 +20,6 @@ pub(super) fn get_archive_id(view: &ClusterView) -> Option<ArchiveId> {
 
 fn parse_archive_id(settings: &ClusterSettings, key: &str) -> Option<ArchiveId> {
     settings.get_value(key).parse().ok().map(ArchiveId)
-}
-
-/// Continues a proposal of `node`. Its outcome arrives as a view, and a failed one is repeated.
-pub(crate) fn handle_control_reply(node: NodeId, result: ControlResult, outbox: &mut Outbox) {
-    if let Ok(ControlReply::Ticket(ticket)) = result {
-        send_request(node, ControlRequest::RedeemTicket(ticket), outbox);
-    }
 }
 
 fn send_request(node: NodeId, request: ControlRequest, outbox: &mut Outbox) {
@@ -62,6 +54,11 @@ impl ArchiveBinder {
     /// Returns whether the last attempt could not store an id.
     pub fn has_failed(&self) -> bool {
         self.has_failed
+    }
+
+    /// Continues a proposal. Its outcome arrives as a view.
+    pub fn redeem_ticket(&self, ticket: CommandTicket, outbox: &mut Outbox) {
+        send_request(self.node, ControlRequest::RedeemTicket(ticket), outbox);
     }
 
     /// Starts or continues an attempt. `heads` are the last objects of the led partitions.

@@ -2,34 +2,52 @@
 //!
 //! A copy of the bucket has the archive's id and all earlier objects, so only a new object tells the
 //! two apart. It is committed once most metadata replicas have found it through their own endpoints.
+//!
+//! The operator copies the store once a change of `archive_url` is committed, which the views of the
+//! uploader and of its witnesses may not show yet. So a linearizable read follows the upload. A view
+//! with a change precedes its reply and drops the confirmation. Otherwise the copy will have the object.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::time::Duration;
 
 use gyre_archive::{Archive, ArchiveError, Task};
 use gyre_log::partition::ObjectId;
+use gyre_service::control::{ControlMessage, ControlRequest};
 use gyre_service::input::{PeerBody, PeerQueue};
-use gyre_service::{Instant, NodeId};
+use gyre_service::{Address, Instant, NodeId, Outbox, RequestId};
 
 const RESEND_INTERVAL: Duration = Duration::from_secs(1);
 /// The time after which an unconfirmed upload counts as failed.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// An uploaded object that waits for its witnesses.
+/// Returns the id of a read that starts at `now`. Ids keep increasing when the archive is replaced.
+fn create_read_id(now: Instant) -> RequestId {
+    RequestId(now.since_origin().as_nanos() as u64)
+}
+
+/// An uploaded object that waits for its witnesses, and for a linearizable read.
 pub(super) struct Confirmation {
+    uploader: NodeId,
     partition: usize,
     pub id: ObjectId,
     witnesses: BTreeSet<NodeId>,
+    uploaded_at: Instant,
+    /// Whether the uploader's view includes every change that was committed before `uploaded_at`.
+    is_view_current: bool,
     resend_at: Instant,
     deadline: Instant,
 }
 
 impl Confirmation {
-    pub fn new(now: Instant, partition: usize, id: ObjectId) -> Self {
+    pub fn new(now: Instant, uploader: NodeId, partition: usize, id: ObjectId) -> Self {
         Self {
+            uploader,
             partition,
             id,
             witnesses: BTreeSet::new(),
+            uploaded_at: now,
+            is_view_current: false,
             resend_at: now,
             deadline: now + CONFIRMATION_TIMEOUT,
         }
@@ -41,17 +59,29 @@ impl Confirmation {
         }
     }
 
-    /// Asks the metadata `replicas` that have not found the object, and returns the result once there is one.
+    /// Records the success of the linearizable read `read_id`.
+    pub fn record_read(&mut self, read_id: RequestId) {
+        self.is_view_current |= read_id > create_read_id(self.uploaded_at);
+    }
+
+    /// Repeats the read, and the lookups of the metadata `replicas`, until they succeed. Returns the
+    /// result once there is one.
     pub fn poll(
         &mut self,
         now: Instant,
         replicas: &[NodeId],
         peers: &mut PeerQueue,
+        outbox: &mut Outbox,
     ) -> Option<Result<(), ArchiveError>> {
         let silent_nodes = replicas.iter().filter(|it| !self.witnesses.contains(it));
         let witness_count = replicas.len() - silent_nodes.clone().count();
-        if 2 * witness_count > replicas.len() {
+        let has_majority = 2 * witness_count > replicas.len();
+        if has_majority && self.is_view_current {
             return Some(Ok(()));
+        }
+        if has_majority && now >= self.deadline {
+            let message = "the metadata group has not confirmed that archive_url is unchanged";
+            return Some(Err(io::Error::new(io::ErrorKind::TimedOut, message).into()));
         }
         if now >= self.deadline {
             return Some(Err(ArchiveError::InvalidConfig(format!(
@@ -64,6 +94,13 @@ impl Confirmation {
             self.resend_at = now + RESEND_INTERVAL;
             let (partition, id) = (self.partition, self.id);
             peers.extend(silent_nodes.map(|&node| (node, PeerBody::FindObject { partition, id })));
+            if !self.is_view_current {
+                let message = ControlMessage::Request {
+                    request_id: create_read_id(now),
+                    request: ControlRequest::GetLatest { allow_stale: false },
+                };
+                outbox.send(Address::control(self.uploader), message);
+            }
         }
         None
     }

@@ -7,7 +7,6 @@ mod writer;
 
 use std::time::Duration;
 
-pub(super) use binding::handle_control_reply;
 pub(super) use reader::ArchiveReader;
 pub(super) use writer::ArchiveWriter;
 

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use gyre_archive::{Archive, ArchiveError, ArchiveId, MAX_OBJECT_BYTES, Task};
 use gyre_log::partition::{ObjectBuilder, ObjectId, Partitions};
-use gyre_service::control::{ClusterSettings, ClusterView};
+use gyre_service::control::{ClusterSettings, ClusterView, ControlReply, ControlResult};
 use gyre_service::input::PeerQueue;
 use gyre_service::metrics::Metric;
-use gyre_service::{Epoch, Instant, NodeId, Outbox, ServiceContext};
+use gyre_service::{Epoch, Instant, NodeId, Outbox, RequestId, ServiceContext};
 
 use super::binding::{ArchiveBinder, get_archive_id};
 use super::confirmation::{Confirmation, ObjectLookups};
@@ -26,6 +26,7 @@ enum Operation {
 }
 
 struct LedPartition {
+    partition: usize,
     builder: ObjectBuilder,
     operation: Option<Operation>,
     /// The store has no object that precedes this epoch.
@@ -38,6 +39,7 @@ struct LedPartition {
 }
 
 pub(crate) struct ArchiveWriter {
+    node: NodeId,
     archive: Option<Arc<Archive>>,
     binder: ArchiveBinder,
     lookups: ObjectLookups,
@@ -59,6 +61,7 @@ impl ArchiveWriter {
             &[],
         );
         Self {
+            node: context.node_id,
             archive: context.archive.clone(),
             binder: ArchiveBinder::new(context),
             lookups: ObjectLookups::default(),
@@ -94,6 +97,26 @@ impl ArchiveWriter {
         }
     }
 
+    /// Handles a reply of this node's Control service. A request that has failed is repeated later.
+    pub fn handle_control_reply(
+        &mut self,
+        request_id: RequestId,
+        result: ControlResult,
+        outbox: &mut Outbox,
+    ) {
+        match result {
+            Ok(ControlReply::Ticket(ticket)) => self.binder.redeem_ticket(ticket, outbox),
+            Ok(ControlReply::Latest(_)) => {
+                for state in self.led_partitions.values_mut() {
+                    if let Some(Operation::Confirm(confirmation, _)) = &mut state.operation {
+                        confirmation.record_read(request_id);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
     /// Advances each partition by one step, and returns when to call it again.
     pub fn poll<Ticket>(
         &mut self,
@@ -126,6 +149,7 @@ impl ArchiveWriter {
             let mut state = previous_states
                 .remove(&partition)
                 .unwrap_or_else(|| LedPartition {
+                    partition,
                     builder: ObjectBuilder::new(partition, head),
                     operation: None,
                     pruned_epoch: 0,
@@ -137,7 +161,7 @@ impl ArchiveWriter {
             }
             if state.operation.is_some() {
                 if let Some(result) =
-                    self.finish_operation(now, partition, &mut state, partitions, view, peers)
+                    self.finish_operation(now, &mut state, partitions, view, peers, outbox)
                 {
                     state.operation = None;
                     state.retry_at = result.err().map(|error| {
@@ -213,23 +237,24 @@ impl ArchiveWriter {
     fn finish_operation<Ticket>(
         &self,
         now: Instant,
-        partition: usize,
         state: &mut LedPartition,
         partitions: &mut Partitions<Ticket>,
         view: &ClusterView,
         peers: &mut PeerQueue,
+        outbox: &mut Outbox,
     ) -> Option<Result<(), ArchiveError>> {
+        let partition = state.partition;
         Some(match state.operation.as_mut()? {
             Operation::Upload(task) => match task.take_result()? {
                 Ok((id, byte_count)) => {
-                    let confirmation = Confirmation::new(now, partition, id);
+                    let confirmation = Confirmation::new(now, self.node, partition, id);
                     state.operation = Some(Operation::Confirm(confirmation, byte_count));
                     return None;
                 }
                 Err(error) => Err(error),
             },
             Operation::Confirm(confirmation, byte_count) => {
-                let result = confirmation.poll(now, &view.metadata_replicas, peers)?;
+                let result = confirmation.poll(now, &view.metadata_replicas, peers, outbox)?;
                 result.map(|()| {
                     self.uploaded_bytes.add(*byte_count);
                     partitions.commit_object(partition, confirmation.id);

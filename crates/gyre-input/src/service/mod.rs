@@ -24,7 +24,7 @@ use gyre_service::{
 
 use self::feeds::FeedKey;
 use self::seal_claims::ClaimVote;
-use crate::archive::{ArchiveReader, ArchiveWriter, handle_control_reply};
+use crate::archive::{ArchiveReader, ArchiveWriter};
 use crate::clients::{Action, Clients};
 use crate::feed::PartitionFeed;
 use crate::health::Health;
@@ -321,11 +321,11 @@ impl Service for LogService {
             ) => self.sealer.set_throttle(interval_factor, now + lifetime),
             (
                 Message::Reply {
+                    request_id,
                     reply: Reply::Control(result),
-                    ..
                 },
                 ServiceId::Control,
-            ) => handle_control_reply(self.context.node_id, result, outbox),
+            ) => (self.archive_writer).handle_control_reply(request_id, result, outbox),
             _ => tracing::warn!(%from, "the log service ignored an unexpected message"),
         }
         Ok(())

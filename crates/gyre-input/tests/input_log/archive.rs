@@ -1,14 +1,14 @@
 //! Moving old records to the archive, and reading them back.
 
 use gyre_service::Settings;
-use gyre_service::control::{CommittedCheckpoint, InputSnapshot};
+use gyre_service::control::{ClusterSettings, CommittedCheckpoint, InputSnapshot};
 use gyre_service::input::LogError;
 
 use crate::cluster::Cluster;
 use crate::contract::{create_manual_settings, create_read, fill_epochs, read_batches};
 
-/// Returns a cluster whose only partition has 40 epochs, most of the first 35 in the archive.
-fn start_archived_cluster() -> Cluster {
+/// Returns a cluster with an empty archive, whose only partition has 40 epochs.
+fn start_filled_cluster() -> Cluster {
     let settings = Settings {
         archive_url: "memory".into(),
         archive_object_bytes: 2_500_000,
@@ -16,6 +16,12 @@ fn start_archived_cluster() -> Cluster {
     };
     let mut cluster = Cluster::start(1, 4, 1, settings);
     fill_epochs(&mut cluster, 40);
+    cluster
+}
+
+/// Returns a cluster whose only partition has 40 epochs, most of the first 35 in the archive.
+fn start_archived_cluster() -> Cluster {
+    let mut cluster = start_filled_cluster();
     let segment_count = cluster.list_segments(0).len();
     cluster.commit_checkpoint(35);
     cluster.run_for(3000);
@@ -109,4 +115,20 @@ fn unreachable_archive_does_not_make_an_epoch_count_as_pruned() {
     cluster.start_node(1);
     let result = read_batches(&mut cluster, create_read(1, 40));
     assert!(matches!(result, Err(LogError::Refused(_))), "{result:?}");
+}
+
+#[test]
+fn object_uploaded_after_a_change_of_archive_url_is_not_committed() {
+    let mut cluster = start_filled_cluster();
+    cluster.commit_checkpoint(35);
+    // The metadata group commits the change before the first upload, but no node has its view yet.
+    let mut settings = ClusterSettings::default();
+    for url in ["memory", ""] {
+        settings.set_value(ClusterSettings::ARCHIVE_URL, url);
+    }
+    cluster.view.settings = Some(settings.into());
+    cluster.view.version += 1;
+    cluster.run_for(3000);
+    cluster.publish_view();
+    assert_epochs_readable(&mut cluster, 1, 40);
 }

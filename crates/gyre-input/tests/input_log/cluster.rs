@@ -9,7 +9,8 @@ use std::time::Duration;
 use gyre_archive::Archive;
 use gyre_input::LogService;
 use gyre_service::control::{
-    ClusterView, CommittedCheckpoint, ControlMessage, PartitionReport, build_initial_view,
+    ClusterView, CommittedCheckpoint, ControlMessage, ControlReply, ControlRequest,
+    PartitionReport, build_initial_view,
 };
 use gyre_service::execution::WorkerMessage;
 use gyre_service::input::{LogMessage, LogReply, LogRequest};
@@ -421,6 +422,22 @@ impl Cluster {
                 ServiceId::Control,
             ) => {
                 self.seal_times.entry(epoch).or_insert(since_origin);
+            }
+            (
+                Message::Control(ControlMessage::Request {
+                    request_id,
+                    request: ControlRequest::GetLatest { allow_stale: false },
+                }),
+                ServiceId::Control,
+            ) => {
+                // The Control service publishes its view before it answers a linearizable read.
+                self.notify(node, Notice::View(Arc::new(self.view.clone())));
+                let reply = Reply::Control(Ok(ControlReply::Latest(None)));
+                let from = Address::control(NodeId(node as u32));
+                self.deliver(
+                    node,
+                    Delivery::Message(from, Message::Reply { request_id, reply }),
+                );
             }
             (Message::Worker(WorkerMessage::Input(delivery)), ServiceId::Worker(id)) => {
                 let worker = id.index;
