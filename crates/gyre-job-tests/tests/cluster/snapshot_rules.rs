@@ -116,3 +116,33 @@ fn pruning_uses_the_window_of_a_build_that_is_accepted_after_a_deployment() {
         assert_eq!(list_pages(&cluster), [22]);
     }
 }
+
+#[test]
+fn pruning_uses_the_window_of_the_build_that_has_restored_a_backup() {
+    for first_window in ["WINDOW_EPOCHS=0", "WINDOW_EPOCHS=1"] {
+        let mut cluster =
+            Cluster::start_program_with_options(LAST_PAGE, 1, MANUAL_SEAL_JOB, first_window);
+        let api = cluster.get_api(0);
+        api.wait_for_summary(api.send_epoch([json!(["user", "tablet", 2])]));
+        deploy_job(&cluster, "parameters.offset = 10", "").unwrap();
+        api.complete_epoch();
+        cluster.run_client(0, "backup copy");
+
+        cluster.stop();
+        std::fs::remove_dir_all(cluster.path().join("data")).unwrap();
+        cluster.up_arguments = (cluster.up_arguments)
+            .replace(first_window, "WINDOW_EPOCHS=3")
+            .replace("--job job.toml", "--restore copy");
+        cluster.restart();
+        api.complete_epochs(10);
+        cluster.run_client(0, "prune --before-epoch 10");
+        let progress = wait_for("an idle pruner", || {
+            api.complete_epoch();
+            let progress = api.get_with_retries("/v1/prune").expect_json();
+            assert_ne!(progress["snapshot"], "failed", "{progress}");
+            (progress["snapshot"] == "idle").then_some(progress)
+        });
+        assert_eq!(progress["first_log_epoch"], 8, "{first_window}: {progress}");
+        assert_eq!(list_pages(&cluster), [12]);
+    }
+}

@@ -304,7 +304,7 @@ impl Snapshotter<'_> {
         for version in first_version..=view.get_current_job_version().max(first_version) {
             let job = view.deployments.job_versions[..version].last();
             let mut window_epochs = job.map(|it| it.window_epochs);
-            if job.is_none() || view.has_accepted_build(version) {
+            if job.is_none() || view.may_have_other_build(version) {
                 window_epochs =
                     (self.history.jobs.find_window(view, version).await?).or(window_epochs);
             }

@@ -181,18 +181,18 @@ impl ClusterView {
         let versions = (1..).zip(&self.deployments.job_versions);
         let window_epochs = (versions.skip(self.find_job_version(epoch).saturating_sub(1)))
             .filter(|&(version, job)| {
-                job.window_epochs < Epoch::MAX || !self.has_accepted_build(version)
+                job.window_epochs < Epoch::MAX || !self.may_have_other_build(version)
             })
             .map(|(_, job)| job.window_epochs)
             .max();
         (epoch + 1).saturating_sub(window_epochs.unwrap_or(1))
     }
 
-    /// Returns whether job `version` is of the active binary, and that has several builds. Their
-    /// snapshot declarations can differ from the stored `window_epochs`.
-    pub fn has_accepted_build(&self, version: usize) -> bool {
+    /// Returns whether job `version` is of the active binary, and that is a user's. `--accept-build`
+    /// or a restore can bring a build whose snapshot declaration differs from the stored `window_epochs`.
+    pub fn may_have_other_build(&self, version: usize) -> bool {
         self.deployments.get_binary_index(version) == self.get_active_binary_index()
-            && self.list_job_builds(version).len() > 1
+            && !self.list_job_builds(version).is_empty()
     }
 
     /// Returns the first epoch whose summary is stored: `oldest_epoch`, or an earlier pin.
