@@ -15,4 +15,6 @@ nodes, so two stores cannot both be confirmed while the endpoints stay as they a
 
 **Cost.** One HEAD request per metadata replica and object, and two messages within the unreleased wire version. Uploads wait while most metadata replicas cannot reach the store.
 
+The witnesses are now [all members](bug-minority-splits-archive.md).
+
 **Remaining.** If most nodes are pointed at the copy, it becomes the archive. It then lacks the objects that were uploaded after it was made, and reads of those fail with their names until they are copied too.

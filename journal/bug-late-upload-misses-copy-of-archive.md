@@ -13,6 +13,7 @@ the reply and drops the upload. Otherwise the object was stored before the chang
 
 **Elsewhere.** A late deletion removes only pruned objects. A late id is refused by its `settings_version`.
 
-**Test.** `object_uploaded_after_a_change_of_archive_url_is_not_committed`, which failed before.
+**Test.** `object_uploaded_after_a_change_of_archive_url_is_not_committed`, which failed before. On three processes, two of which were blocked in writing their views, the moved
+archive lacked a committed object without the read, and was complete with it.
 
 **Cost.** One read of the metadata group per object. Uploads wait while it has no quorum. No format or protocol changes.

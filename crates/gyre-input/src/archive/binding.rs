@@ -18,6 +18,11 @@ pub(super) fn get_archive_id(view: &ClusterView) -> Option<ArchiveId> {
     parse_archive_id(view.settings.as_ref()?, ClusterSettings::ARCHIVE_ID)
 }
 
+/// Returns the number of nodes, down ones included, whose majority determines the archive's store.
+pub(super) fn count_members(view: &ClusterView) -> usize {
+    view.next_node_id as usize - view.removed_nodes().count()
+}
+
 fn parse_archive_id(settings: &ClusterSettings, key: &str) -> Option<ArchiveId> {
     settings.get_value(key).parse().ok().map(ArchiveId)
 }
@@ -85,7 +90,7 @@ impl ArchiveBinder {
             // Another endpoint implies another process, and another URL another version. So an id that
             // a failed attempt has left in a store is never committed for a different store.
             let id = ArchiveId(self.incarnation.wrapping_add(settings.version));
-            let member_count = view.next_node_id as usize - view.removed_nodes().count();
+            let member_count = count_members(view);
             let first_epoch = view.get_first_required_input_epoch();
             let command = AdminCommand::ChangeSetting {
                 key: ClusterSettings::ARCHIVE_ID.to_owned(),

@@ -1,7 +1,7 @@
 //! Confirms that an uploaded object is in the store that the cluster uses.
 //!
 //! A copy of the bucket has the archive's id and all earlier objects, so only a new object tells the
-//! two apart. It is committed once most metadata replicas have found it through their own endpoints.
+//! two apart. It is committed once most members have found it through their own endpoints.
 //!
 //! The operator copies the store once a change of `archive_url` is committed, which the views of the
 //! uploader and of its witnesses may not show yet. So a linearizable read follows the upload. A view
@@ -13,9 +13,11 @@ use std::time::Duration;
 
 use gyre_archive::{Archive, ArchiveError, Task};
 use gyre_log::partition::ObjectId;
-use gyre_service::control::{ControlMessage, ControlRequest};
+use gyre_service::control::{ClusterView, ControlMessage, ControlRequest};
 use gyre_service::input::{PeerBody, PeerQueue};
 use gyre_service::{Address, Instant, NodeId, Outbox, RequestId};
+
+use super::binding::count_members;
 
 const RESEND_INTERVAL: Duration = Duration::from_secs(1);
 /// The time after which an unconfirmed upload counts as failed.
@@ -32,6 +34,8 @@ pub(super) struct Confirmation {
     partition: usize,
     pub id: ObjectId,
     witnesses: BTreeSet<NodeId>,
+    /// The number of members at `uploaded_at`.
+    member_count: usize,
     uploaded_at: Instant,
     /// Whether the uploader's view includes every change that was committed before `uploaded_at`.
     is_view_current: bool,
@@ -40,12 +44,19 @@ pub(super) struct Confirmation {
 }
 
 impl Confirmation {
-    pub fn new(now: Instant, uploader: NodeId, partition: usize, id: ObjectId) -> Self {
+    pub fn new(
+        now: Instant,
+        view: &ClusterView,
+        uploader: NodeId,
+        partition: usize,
+        id: ObjectId,
+    ) -> Self {
         Self {
             uploader,
             partition,
             id,
             witnesses: BTreeSet::new(),
+            member_count: count_members(view),
             uploaded_at: now,
             is_view_current: false,
             resend_at: now,
@@ -64,18 +75,17 @@ impl Confirmation {
         self.is_view_current |= read_id > create_read_id(self.uploaded_at);
     }
 
-    /// Repeats the read, and the lookups of the metadata `replicas`, until they succeed. Returns the
+    /// Repeats the read, and the lookups of the members of `view`, until they succeed. Returns the
     /// result once there is one.
     pub fn poll(
         &mut self,
         now: Instant,
-        replicas: &[NodeId],
+        view: &ClusterView,
         peers: &mut PeerQueue,
         outbox: &mut Outbox,
     ) -> Option<Result<(), ArchiveError>> {
-        let silent_nodes = replicas.iter().filter(|it| !self.witnesses.contains(it));
-        let witness_count = replicas.len() - silent_nodes.clone().count();
-        let has_majority = 2 * witness_count > replicas.len();
+        let (witness_count, member_count) = (self.witnesses.len(), self.member_count);
+        let has_majority = 2 * witness_count > member_count;
         if has_majority && self.is_view_current {
             return Some(Ok(()));
         }
@@ -85,15 +95,18 @@ impl Confirmation {
         }
         if now >= self.deadline {
             return Some(Err(ArchiveError::InvalidConfig(format!(
-                "only {witness_count} of {} metadata replicas have found the uploaded object, so this \
-                 node's store may be a copy; give all nodes the same AWS_* variables",
-                replicas.len()
+                "only {witness_count} of {member_count} nodes have found the uploaded object, so this \
+                 node's store may be a copy; give all nodes the same AWS_* variables"
             ))));
         }
         if now >= self.resend_at {
             self.resend_at = now + RESEND_INTERVAL;
             let (partition, id) = (self.partition, self.id);
-            peers.extend(silent_nodes.map(|&node| (node, PeerBody::FindObject { partition, id })));
+            let silent_nodes = (view.nodes.iter())
+                .filter(|(node, info)| info.state.is_live() && !self.witnesses.contains(node));
+            peers.extend(
+                silent_nodes.map(|(&node, _)| (node, PeerBody::FindObject { partition, id })),
+            );
             if !self.is_view_current {
                 let message = ControlMessage::Request {
                     request_id: create_read_id(now),

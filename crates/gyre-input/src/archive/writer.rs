@@ -247,14 +247,14 @@ impl ArchiveWriter {
         Some(match state.operation.as_mut()? {
             Operation::Upload(task) => match task.take_result()? {
                 Ok((id, byte_count)) => {
-                    let confirmation = Confirmation::new(now, self.node, partition, id);
+                    let confirmation = Confirmation::new(now, view, self.node, partition, id);
                     state.operation = Some(Operation::Confirm(confirmation, byte_count));
                     return None;
                 }
                 Err(error) => Err(error),
             },
             Operation::Confirm(confirmation, byte_count) => {
-                let result = confirmation.poll(now, &view.metadata_replicas, peers, outbox)?;
+                let result = confirmation.poll(now, view, peers, outbox)?;
                 result.map(|()| {
                     self.uploaded_bytes.add(*byte_count);
                     partitions.commit_object(partition, confirmation.id);

@@ -14,6 +14,14 @@ fn count_objects(directory: &Path) -> usize {
         .count()
 }
 
+fn copy_objects(source_directory: &Path, target_directory: &Path) {
+    let mut command = std::process::Command::new("cp");
+    command
+        .arg("-rT")
+        .args([source_directory, target_directory]);
+    assert!(command.status().unwrap().success());
+}
+
 fn count_failing_partitions(cluster: &Cluster) -> u64 {
     cluster.sum_metric(3, "gyre_archive_failing_partitions")
 }
@@ -143,11 +151,7 @@ fn node_with_the_former_endpoint_of_a_moved_archive_uploads_nothing() {
         let status = &api.get_with_retries("/v1/status").expect_json()["nodes"][0];
         status["pid"] == stale_node.pid() && status["led_partitions"][0] == 0
     });
-    let mut command = std::process::Command::new("cp");
-    command
-        .arg("-rT")
-        .args([&former_directory, &directory].map(|it| it.path()));
-    assert!(command.status().unwrap().success());
+    copy_objects(former_directory.path(), directory.path());
     let former_count = count_objects(former_directory.path());
     cluster.run_client(1, "settings set archive_url s3://logs");
     let mut batch_count = 1;
@@ -188,11 +192,7 @@ fn node_with_the_endpoint_of_a_copy_of_the_bucket_commits_no_object() {
         api.complete_epoch();
         cluster.sum_metric(3, "gyre_archive_uploaded_bytes_total") > 0
     });
-    let mut command = std::process::Command::new("cp");
-    command
-        .arg("-rT")
-        .args([directory.path(), copy_directory.path()]);
-    assert!(command.status().unwrap().success());
+    copy_objects(directory.path(), copy_directory.path());
 
     cluster.kill_node(0);
     let mut node = cluster.spawn_node(0, &format!("{OPTIONS} {}", copy_bucket.variables));
@@ -220,4 +220,62 @@ fn node_with_the_endpoint_of_a_copy_of_the_bucket_commits_no_object() {
     });
     let expected_count = batch_count as u64 * super::EVENTS_PER_EPOCH;
     assert_eq!(super::count_saved_events(&api, 0), expected_count);
+}
+
+#[test]
+fn minority_with_most_metadata_replicas_commits_no_object_to_a_copy_of_the_bucket() {
+    let [directory, copy_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [bucket, copy_bucket] =
+        [&directory, &copy_directory].map(|it| Bucket::serve(it.path().to_owned()));
+    // The timeout keeps the metadata replicas on their nodes while those restart.
+    let format_options =
+        |bucket: &Bucket| format!("{OPTIONS} --set failure_timeout=3s {}", bucket.variables);
+    let cluster = super::start_cluster_with_node_count(5, &format_options(&bucket));
+    let api = cluster.get_api(4);
+    cluster.run_client(4, "settings set archive_url s3://logs");
+    complete_epochs(&api, 1);
+    wait_until("the first object", || {
+        api.complete_epoch();
+        cluster.sum_metric(5, "gyre_archive_uploaded_bytes_total") > 0
+    });
+    copy_objects(directory.path(), copy_directory.path());
+
+    let list_nodes = || api.get_with_retries("/v1/status").expect_json()["nodes"].take();
+    let statuses = list_nodes();
+    let indexes = Vec::from_iter(
+        (0..4)
+            .filter(|&it| statuses[it]["is_metadata_replica"] == true)
+            .take(2),
+    );
+    let nodes = Vec::from_iter(indexes.iter().map(|&index| {
+        api.wait_until_healthy(5);
+        cluster.kill_node(index);
+        let node = cluster.spawn_node(index, &format_options(&copy_bucket));
+        cluster.get_api(index).wait_until_ready();
+        node
+    }));
+    let mut batch_count = 1;
+    wait_until("the refusal to commit", || {
+        let statuses = list_nodes();
+        let is_leader = indexes
+            .iter()
+            .any(|&it| statuses[it]["led_partitions"][0] == 0);
+        if is_leader && count_objects(directory.path()) >= batch_count {
+            complete_epochs(&api, 1);
+            batch_count += 1;
+        }
+        api.complete_epoch();
+        for &index in &indexes {
+            let samples = cluster
+                .get_api(index)
+                .get_metric("gyre_archive_uploaded_bytes_total");
+            assert_eq!(
+                samples[0].1, 0,
+                "node {index} has committed an object to the copy"
+            );
+        }
+        nodes
+            .iter()
+            .any(|it| it.get_output().contains("give all nodes the same"))
+    });
 }

@@ -23,9 +23,13 @@ fn start_cluster(store: &ObjectStore, options: &str) -> Cluster {
 }
 
 fn start_cluster_with_options(options: &str) -> Cluster {
+    start_cluster_with_node_count(3, options)
+}
+
+fn start_cluster_with_node_count(node_count: usize, options: &str) -> Cluster {
     let job = format!("{MANUAL_SEAL_JOB}[trending]\nwindow_epochs = 2\n");
     let options = format!("--job job.toml {options}");
-    Cluster::start_with_files(3, &[("job.toml", &job)], &options)
+    Cluster::start_with_files(node_count, &[("job.toml", &job)], &options)
 }
 
 /// Returns the topic of the event with `offset`. It does not compress.
