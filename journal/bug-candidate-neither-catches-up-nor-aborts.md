@@ -26,7 +26,3 @@ Results are less fresh during such a deployment, and a layout that is slower tha
 
 A second reader added the bound of 800 ms. With only the factor of 16, default epochs lasted 1.6 s, which misses the freshness goal, and epochs of a
 minute lasted 16. `lengthened_epochs_stay_below_one_second_at_any_interval` checks it.
-
-## Open
-
-A candidate that retires no epoch at all is not aborted, because a load can take any time. Neither is one that has caught up but lacks a checkpoint.

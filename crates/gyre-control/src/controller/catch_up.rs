@@ -101,6 +101,45 @@ impl ProgressMonitor {
     }
 }
 
+/// The next step of a candidate, if neither a load nor an outage delays it.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum AwaitedStep {
+    /// The end of this complete epoch.
+    Epoch(Epoch),
+    /// The commit of a checkpoint after this one.
+    CheckpointAfter(Option<Epoch>),
+}
+
+/// Detects a candidate that has stopped, and so ends no period of a [`ProgressMonitor`].
+#[derive(Default)]
+pub(super) struct StallMonitor {
+    awaited_since: Option<(AwaitedStep, Instant)>,
+}
+
+impl StallMonitor {
+    /// Fails if every call during `timeout` has had the same `step`.
+    pub fn check_step(
+        &mut self,
+        now: Instant,
+        step: Option<AwaitedStep>,
+        timeout: Duration,
+    ) -> Result<(), String> {
+        let previous = self.awaited_since.filter(|it| Some(it.0) == step);
+        self.awaited_since = previous.or(step.map(|it| (it, now)));
+        match self.awaited_since.filter(|it| now - it.1 >= timeout) {
+            None => Ok(()),
+            Some((AwaitedStep::Epoch(epoch), _)) => Err(format!(
+                "it has not finished epoch {epoch} within the catch_up_timeout of {timeout:?}; fix \
+                 the job, choose another layout, or raise that setting"
+            )),
+            Some((AwaitedStep::CheckpointAfter(_), _)) => Err(format!(
+                "it has committed no checkpoint within the catch_up_timeout of {timeout:?}; check \
+                 the disks of its nodes, or raise that setting"
+            )),
+        }
+    }
+}
+
 /// Doubles the epoch interval after each period in which a candidate has gained too little.
 ///
 /// An epoch has a fixed cost in rounds, so the same events cost less in fewer epochs. The seal timer

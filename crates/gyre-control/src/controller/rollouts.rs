@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use gyre_service::control::{
     CHECKPOINT_COPY_COUNT, ClusterView, Computation, Deployment, DeploymentRole, InstanceReport,
-    MemoryUsage, RolloutPhase, SnapshotStart, WaitCause, WorkerPlacement, count_epochs,
+    MemoryUsage, RolloutPhase, SnapshotStart, WaitCause, WorkerPlacement, WorkerWait, count_epochs,
 };
 use gyre_service::{Epoch, Instant, NodeId};
 
-use super::catch_up::{EpochThrottle, Progress, ProgressMonitor};
+use super::catch_up::{AwaitedStep, EpochThrottle, Progress, ProgressMonitor, StallMonitor};
 use super::checkpoints::CheckpointPlanner;
 use super::copies::COPY_CATCH_UP_TIMEOUT;
 use super::crash_loops::MAX_FAILED_HOST_COUNT;
 use super::draft::Draft;
+use super::failover_reserve::MemoryBaseline;
 use super::liveness::LivenessPlanner;
 use super::summary_pause::SummaryPause;
 use super::workers::WorkerPlanner;
@@ -45,7 +46,10 @@ pub(super) struct RolloutPlanner {
     pub summary_pause: SummaryPause,
     pub throttle: EpochThrottle,
     progress_monitor: Option<ProgressMonitor>,
+    stall_monitor: StallMonitor,
     short_of_memory_since: BTreeMap<NodeId, Instant>,
+    memory_baseline: Option<MemoryBaseline>,
+    short_of_reserve_since: Option<Instant>,
     superseded_since: Option<Instant>,
     /// Since when a base worker of the replaced deployment has been unable to answer queries.
     unavailable_since: Option<Instant>,
@@ -62,7 +66,10 @@ impl RolloutPlanner {
             summary_pause: SummaryPause::new(),
             throttle: EpochThrottle::new(),
             progress_monitor: None,
+            stall_monitor: StallMonitor::default(),
             short_of_memory_since: BTreeMap::new(),
+            memory_baseline: None,
+            short_of_reserve_since: None,
             superseded_since: None,
             unavailable_since: None,
         }
@@ -79,7 +86,10 @@ impl RolloutPlanner {
         match rollout.phase {
             // A view numbers at most one new generation.
             _ if draft.view.generation != draft.state.view.generation => {}
-            RolloutPhase::Placing(start) => place_candidate(draft, start),
+            RolloutPhase::Placing(start) => {
+                self.memory_baseline = MemoryBaseline::measure(draft);
+                place_candidate(draft, start);
+            }
             RolloutPhase::CatchingUp => match self.plan_candidate(draft, liveness) {
                 Ok(true) => draft.view.activate_candidate(draft.state.next_epoch),
                 Ok(false) => {}
@@ -121,9 +131,12 @@ impl RolloutPlanner {
         let is_caught_up = !is_coalescing(&draft.view)
             && self.is_caught_up(&draft, active.view.checkpoint_epoch());
         self.check_progress(&draft)?;
+        let step = self.find_awaited_step(&draft);
+        (self.stall_monitor).check_step(state.now, step, draft.settings.catch_up_timeout)?;
         let has_memory = self.check_memory(&draft, is_caught_up)?;
+        let is_ready = is_caught_up && has_memory && self.check_failover_reserve(&draft)?;
         let has_compared = has_compared_proposed_summaries(&draft);
-        if is_caught_up && has_memory && !has_compared {
+        if is_ready && !has_compared {
             self.summary_pause.request_pause(state.now);
         }
         let planned_view = draft
@@ -134,7 +147,7 @@ impl RolloutPlanner {
         if view.get_stop_epoch().is_some() {
             (active.view.get_rollout_mut()).finish_first_pass(state.complete_epoch);
         }
-        Ok(is_caught_up && has_memory && has_compared)
+        Ok(is_ready && has_compared)
     }
 
     /// Returns whether the candidate keeps up with the input, and would recover from a failure as
@@ -188,6 +201,49 @@ impl RolloutPlanner {
             .progress_monitor
             .get_or_insert(ProgressMonitor::new(progress)))
         .check_progress(progress, timeout)
+    }
+
+    /// Returns what the candidate must achieve next, unless it waits for a node, its input or a load.
+    fn find_awaited_step(&self, draft: &Draft) -> Option<AwaitedStep> {
+        let (view, complete_epoch) = (&draft.view, draft.state.complete_epoch?);
+        let instances = list_leading_instances(draft)?;
+        let retired_epoch = instances.iter().map(|it| it.retired_epoch).min()??;
+        let lagging_instances = instances.iter().filter(|it| it.lag > 0);
+        let mut waits = lagging_instances.filter_map(|it| it.wait.as_ref());
+        let has_unsaved_checkpoints = waits.clone().any(|it| {
+            it.explanation.as_deref() == Some(WorkerWait::UNSAVED_CHECKPOINTS_EXPLANATION)
+        });
+        let required_epoch = (view.get_stop_epoch().or(view.get_resume_epoch()))
+            .or(self.target_epochs.map(|(_, epoch)| epoch.unwrap_or(0)));
+        let checkpoint_epoch = view.checkpoint_epoch();
+        if has_unsaved_checkpoints
+            || (checkpoint_epoch < required_epoch && required_epoch <= Some(retired_epoch))
+        {
+            return Some(AwaitedStep::CheckpointAfter(checkpoint_epoch));
+        }
+        (retired_epoch < complete_epoch
+            && !is_coalescing(view)
+            && !waits.any(|it| it.cause == WaitCause::Input && it.epoch == retired_epoch + 1))
+        .then_some(AwaitedStep::Epoch(retired_epoch + 1))
+    }
+
+    /// Returns whether the candidate would leave the memory for a failover, and fails if waiting has
+    /// not helped.
+    fn check_failover_reserve(&mut self, draft: &Draft) -> Result<bool, String> {
+        let baseline = self.memory_baseline.as_ref();
+        let Some(node) = baseline.and_then(|it| it.predict_refusal(draft)) else {
+            self.short_of_reserve_since = None;
+            return Ok(true);
+        };
+        let now = draft.state.now;
+        if now - *self.short_of_reserve_since.get_or_insert(now) < MEMORY_TIMEOUT {
+            return Ok(false);
+        }
+        Err(format!(
+            "input would be refused after its takeover, because the workers of node {node} would not \
+             fit on the other nodes in a failover; add a node or memory, or set \
+             reserve_failover_memory=false"
+        ))
     }
 
     /// Returns whether the candidate's nodes have enough memory, and fails if waiting cannot help.
@@ -396,10 +452,13 @@ fn list_leading_instances<'a>(draft: &Draft<'a>) -> Option<Vec<&'a InstanceRepor
 fn is_redundant(draft: &Draft, worker: usize) -> bool {
     let view = &draft.view;
     let max_lag = get_max_lag(view, COPY_CATCH_UP_TIMEOUT);
+    // While epoch 0 is incomplete, the active workers have loaded nothing either.
+    let has_loaded =
+        |it: &InstanceReport| it.retired_epoch.is_some() || draft.state.complete_epoch.is_none();
     let can_continue = |&node: &NodeId| {
         view.committed_holders(worker).contains(&node)
             || (draft.get_instance(node, worker))
-                .is_some_and(|it| it.retired_epoch.is_some() && it.lag <= max_lag)
+                .is_some_and(|it| has_loaded(it) && it.lag <= max_lag)
     };
     let holders = (view.workers[worker].checkpoint_holders.iter().copied())
         .filter(|&node| view.is_live(node));

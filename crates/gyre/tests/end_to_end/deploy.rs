@@ -294,3 +294,18 @@ fn offline_verification_uses_the_job_version_of_each_epoch() {
     let match_count = output.matches("matches the reference").count();
     assert_eq!(match_count, 2, "{output}");
 }
+
+#[test]
+fn two_copies_take_over_during_the_initial_load() {
+    let cluster = Cluster::start_awaiting_load(MANUAL_SEAL_JOB);
+    let api = cluster.get_api(0);
+    api.send_events("/v1/events?initial=true", (0..50).map(generate_event));
+    let output = cluster.run_client(0, "deploy --copies 2");
+    assert!(output.contains("is active from epoch 0"), "{output}");
+
+    std::fs::write(cluster.path().join("edges"), "1 2\n").unwrap();
+    cluster.run_client(0, "load --initial edges --finish");
+    assert_eq!(api.wait_for_summary(0)["event_count"], 51);
+    api.wait_until_healthy(3);
+    cluster.run_client(0, "verify");
+}

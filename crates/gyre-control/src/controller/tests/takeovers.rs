@@ -1,14 +1,21 @@
 //! The conditions under which a candidate takes over.
 
+use std::time::Duration;
+
 use gyre_dataflow::Grid;
-use gyre_service::Epoch;
-use gyre_service::control::{AdminCommand, DeploymentRequest, RequiredHistory, RolloutPhase};
+use gyre_service::control::{
+    AdminCommand, DeploymentRequest, RequiredHistory, RolloutPhase, WaitCause, WorkerWait,
+};
+use gyre_service::{Epoch, NodeId};
 
 use super::model::Model;
 
 /// Returns a cluster with a candidate that has stored the active deployment's checkpoint epoch.
 fn start_candidate() -> Model {
-    let mut model = Model::start(3, 0, 3);
+    add_candidate(Model::start(3, 0, 3))
+}
+
+fn add_candidate(mut model: Model) -> Model {
     let request = DeploymentRequest {
         number: 1,
         layout: Grid::for_worker_count(3).into(),
@@ -74,4 +81,128 @@ fn candidate_must_finish_the_epoch_in_which_the_active_job_has_failed() {
     model.candidate_report.retired_epoch = Some(first_epoch);
     model.run_step();
     assert_eq!(get_phase(&model), RolloutPhase::Active { first_epoch });
+}
+
+/// Runs `model` for `seconds`, in which the candidate finishes and compares every epoch.
+fn run_current_candidate(model: &mut Model, seconds: u64) {
+    let epoch = model.complete_epoch.map(|it| it + 100 * seconds);
+    model.candidate_report.retired_epoch = epoch;
+    model.candidate_report.first_uncompared_epoch = epoch;
+    model.run_for_seconds(seconds);
+}
+
+/// Returns a cluster whose candidate has a checkpoint, and waits for `cause` in its next epoch.
+fn start_stalled_candidate(cause: WaitCause) -> Model {
+    let mut model = start_candidate();
+    model.candidate_report.retired_epoch = model.complete_epoch;
+    model.candidate_report.lag = 100;
+    model.candidate_report.wait = Some(WorkerWait {
+        epoch: model.complete_epoch.unwrap() + 1,
+        iteration: None,
+        operator: None,
+        explanation: None,
+        cause,
+        duration: Duration::from_secs(1),
+    });
+    model
+}
+
+#[track_caller]
+fn assert_aborted(model: &Model, expected_text: &str) {
+    let phase = get_phase(model);
+    assert!(
+        matches!(&phase, RolloutPhase::Aborted(reason) if reason.contains(expected_text)),
+        "expected an abort, got {phase:?}"
+    );
+}
+
+#[test]
+fn candidate_that_finishes_no_epoch_is_aborted_after_the_timeout() {
+    let mut model = start_stalled_candidate(WaitCause::Computation);
+    model.run_for_seconds(590);
+    assert_eq!(get_phase(&model), RolloutPhase::CatchingUp);
+    model.run_for_seconds(20);
+    assert_aborted(&model, "has not finished epoch");
+}
+
+#[test]
+fn candidate_that_waits_for_its_input_is_not_aborted() {
+    let mut model = start_stalled_candidate(WaitCause::Input);
+    model.run_for_seconds(700);
+    assert_eq!(get_phase(&model), RolloutPhase::CatchingUp);
+}
+
+#[test]
+fn candidate_that_gets_no_checkpoint_is_aborted_after_the_timeout() {
+    let mut model = start_candidate();
+    model.candidate_checkpoint_epochs.clear();
+    run_current_candidate(&mut model, 590);
+    assert_eq!(get_phase(&model), RolloutPhase::CatchingUp);
+    run_current_candidate(&mut model, 20);
+    assert_aborted(&model, "has committed no checkpoint");
+}
+
+#[test]
+fn candidate_that_cannot_save_its_checkpoints_is_aborted() {
+    let mut model = start_stalled_candidate(WaitCause::Input);
+    model.candidate_checkpoint_epochs.clear();
+    model.candidate_report.wait.as_mut().unwrap().explanation =
+        Some(WorkerWait::UNSAVED_CHECKPOINTS_EXPLANATION.into());
+    model.run_for_seconds(610);
+    assert_aborted(&model, "has committed no checkpoint");
+}
+
+/// A load can take any time, so no timeout applies to it.
+#[test]
+#[should_panic(expected = "expected an abort, got CatchingUp")]
+fn candidate_that_hangs_in_its_load_is_aborted() {
+    let mut model = start_stalled_candidate(WaitCause::Computation);
+    model.candidate_report.retired_epoch = None;
+    model.run_for_seconds(1300);
+    assert_aborted(&model, "catch_up_timeout");
+}
+
+/// Sets the memory of each node, whose limit is 1,000 MiB.
+fn set_resident_mebibytes(model: &mut Model, mebibytes: u64) {
+    model.resident_bytes = (0..3).map(|it| (NodeId(it), mebibytes << 20)).collect();
+}
+
+/// Returns a cluster whose nodes use `active_mebibytes`, and `total_mebibytes` with the candidate.
+fn start_large_candidate(active_mebibytes: u64, total_mebibytes: u64) -> Model {
+    let mut model = Model::start(3, 0, 3);
+    set_resident_mebibytes(&mut model, active_mebibytes);
+    model.run_for_seconds(1);
+    let mut model = add_candidate(model);
+    model.run_for_seconds(1);
+    set_resident_mebibytes(&mut model, total_mebibytes);
+    model
+}
+
+#[test]
+fn candidate_that_would_use_the_failover_reserve_is_aborted() {
+    let mut model = start_large_candidate(150, 650);
+    run_current_candidate(&mut model, 40);
+    assert_aborted(&model, "reserve_failover_memory");
+}
+
+#[test]
+fn candidate_takes_over_after_a_peak_or_if_the_reserve_was_already_in_use() {
+    for (active_mebibytes, final_mebibytes) in [(150, 450), (440, 700)] {
+        let mut model = start_large_candidate(active_mebibytes, 700);
+        run_current_candidate(&mut model, 10);
+        set_resident_mebibytes(&mut model, final_mebibytes);
+        run_current_candidate(&mut model, 1);
+        assert!(matches!(get_phase(&model), RolloutPhase::Active { .. }));
+    }
+}
+
+/// Only the leader that has placed the candidate knows the nodes' memory without it.
+#[test]
+#[should_panic(expected = "expected an abort, got Active")]
+fn new_leader_aborts_a_candidate_that_would_use_the_failover_reserve() {
+    let mut model = start_large_candidate(150, 650);
+    model.elect_leader(NodeId(1), true);
+    (model.candidate_checkpoint_epochs).extend(model.complete_epoch.map(|it| it + 50));
+    run_current_candidate(&mut model, 40);
+    assert_aborted(&model, "reserve_failover_memory");
 }
