@@ -18,11 +18,6 @@ deployment or a lost checkpoint could still resume from the pinned epoch. A test
 
 ## Still open
 
-If the summary before the window is pruned, the job resumes from the first stored one. A rescale in the pruned part of a window of ranks then still
-fails the comparison: the rebuild gets 500, no snapshot is committed, and a recomputation stops. Two powers of two fit any graph, so the value cannot be
-derived. Keeping it needs the summaries of a further window in the metadata log and in backups, and the view lacks the first version's window. A changed job
-would not be compared, so its deployment is refused in that situation. `pruned_window_of_ranks_is_rebuilt_across_a_rescale` is expected to fail.
-
 `gyre verify` applies the limit to all epochs, so it reports a difference for those in which 0.1.0 exceeded it.
 
 ## Tests

@@ -8,8 +8,4 @@ An independent model tester of the fixes in `bug-resumed-units.md` found this re
 - **Partial fix:** `--accept-snapshot` declares that the results depend on no rank of an earlier epoch, and skips that check. The error names the option.
 - **Test:** `rank_units::pruned_window_without_ranks_is_deployed_with_accept_snapshot`.
 
-## Still open
-
-The default is the refusal, because a changed job's results are compared with nothing, and a window of ranks would be silently wrong. Detecting
-whether a job reads ranks would not help: `bot-ring` reads the current ones, and closures and custom operators hide what a job retains. A complete fix
-must store the history of `units_per_seed` beyond the summaries. `pruned_window_without_ranks_is_deployed_by_default` is expected to fail.
+The [complete fix](bug-pruned-rescales.md) keeps the summaries of the window and replaces that check, and `pruned_window_without_ranks_is_deployed_by_default` passes.

@@ -108,8 +108,7 @@ impl SettingsVote {
             });
         }
         // A declaration must not replace the build that the majority runs.
-        let are_builds_decided =
-            settings.is_final || (settings.agreed_values).contains_key(ClusterSettings::JOB_BUILDS);
+        let are_builds_decided = settings.has_job_builds();
         let mut next_view = ClusterView {
             settings: Some(Arc::new(settings)),
             ..view.clone()

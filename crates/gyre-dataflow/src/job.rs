@@ -47,9 +47,9 @@ pub trait Job: Send + Sync + 'static {
     ///
     /// The last epoch that the snapshot covers has its batches as input, with `event_count` 0, and
     /// any earlier epoch has none. The later epochs have their original input. `epoch`, whose
-    /// output was `stored_output`, precedes the window of the first exact epoch, or else is the first
-    /// whose output is stored. From the first exact epoch on, the variant's outputs and checkpoints
-    /// must be valid for this job.
+    /// output was `stored_output`, precedes the window of `first_exact_epoch`, or else is the first
+    /// whose output is stored. From `first_exact_epoch` on, the variant's outputs and checkpoints
+    /// must be valid for this job. An operator panics if that would need an earlier output.
     ///
     /// With [`SnapshotRule::filters`], `epoch` is the first exact epoch. Lasting events may arrive in
     /// any epoch up to it, and the variant may also start from an earlier checkpoint of this job. With
@@ -63,8 +63,9 @@ pub trait Job: Send + Sync + 'static {
         &self,
         epoch: Epoch,
         stored_output: &[u8],
+        first_exact_epoch: Epoch,
     ) -> Result<Arc<dyn Job>, DecodeError> {
-        _ = (epoch, stored_output);
+        _ = (epoch, stored_output, first_exact_epoch);
         Err(DecodeError::new("this job needs its input from epoch 0"))
     }
 

@@ -134,7 +134,7 @@ impl Recomputation {
         self.first_exact_epoch = Some(epoch);
         let job = (self
             .job
-            .resume_from_snapshot(point.resumed_epoch, &point.stored_output))
+            .resume_from_snapshot(point.resumed_epoch, &point.stored_output, epoch))
         .map_err(|error| {
             JobFailure::from_divergence(
                 epoch,

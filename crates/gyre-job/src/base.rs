@@ -17,8 +17,13 @@ pub trait BaseJob: Send + Sync {
     /// Builds the operators of that job, without an output.
     fn build_operators(&self, dataflow: &Dataflow) -> BaseOperators;
 
-    /// Like [`Job::resume_from_snapshot`].
-    fn resume(&self, epoch: Epoch, stored_output: &[u8]) -> Result<Arc<dyn BaseJob>, DecodeError>;
+    /// Like [`Job::resume_from_snapshot`]. `first_exact_epoch` precedes the application's window.
+    fn resume(
+        &self,
+        epoch: Epoch,
+        stored_output: &[u8],
+        first_exact_epoch: Epoch,
+    ) -> Result<Arc<dyn BaseJob>, DecodeError>;
 }
 
 /// What one worker's operators of a [`BaseJob`] provide.

@@ -208,11 +208,6 @@ impl ConfiguredJob {
         self.classifier_id == other.classifier_id
     }
 
-    /// Returns the window with which the application has enabled snapshots, without its base job's.
-    pub fn get_declared_window_epochs(&self) -> Option<Epoch> {
-        self.declared_window_epochs
-    }
-
     /// Returns the named results, in the order they were published.
     pub fn results(&self) -> &[ResultReader] {
         &self.results
@@ -283,6 +278,7 @@ impl Job for ConfiguredJob {
         &self,
         epoch: Epoch,
         stored_output: &[u8],
+        first_exact_epoch: Epoch,
     ) -> Result<Arc<dyn Job>, DecodeError> {
         if self.snapshot_rule.is_none() {
             return Err(DecodeError::new(
@@ -292,8 +288,11 @@ impl Job for ConfiguredJob {
         let mut job =
             (self.application.configure(self.settings.clone())).map_err(DecodeError::new)?;
         if let Some(base) = &self.base {
+            // The changes of the window's first epoch depend on the results of the epoch before.
+            let window_epochs = self.declared_window_epochs.unwrap_or(0);
+            let first_base_epoch = first_exact_epoch.saturating_sub(window_epochs);
             Arc::get_mut(&mut job).expect("job is new").base =
-                Some(base.resume(epoch, stored_output)?);
+                Some(base.resume(epoch, stored_output, first_base_epoch)?);
         }
         Ok(job)
     }

@@ -54,9 +54,15 @@ impl SocialJob {
     /// # Errors
     ///
     /// Fails unless `stored_output` starts with a summary.
-    pub fn resume(&self, epoch: Epoch, stored_output: &[u8]) -> Result<Self, DecodeError> {
+    pub fn resume(
+        &self,
+        epoch: Epoch,
+        stored_output: &[u8],
+        first_exact_epoch: Epoch,
+    ) -> Result<Self, DecodeError> {
         let summary = SummaryContent::decode(stored_output).map_err(DecodeError::new)?;
         let resumed_units = Some(rank::ResumedUnits {
+            first_exact_epoch,
             last_epoch: epoch,
             // It is 0 only without seeds, and then a pinned value has no effect.
             units_per_seed: summary.units_per_seed.max(1),
@@ -172,8 +178,13 @@ impl Job for SocialJob {
         &self,
         epoch: Epoch,
         stored_output: &[u8],
+        first_exact_epoch: Epoch,
     ) -> Result<Arc<dyn Job>, DecodeError> {
-        Ok(Arc::new(self.resume(epoch, stored_output)?))
+        Ok(Arc::new(self.resume(
+            epoch,
+            stored_output,
+            first_exact_epoch,
+        )?))
     }
 
     fn is_output_expected(&self, stored_output: &[u8], output: &[u8]) -> bool {

@@ -60,8 +60,8 @@ pub struct DeployCommand {
     /// Do not ask before earlier epochs come to depend on the former binary
     #[arg(long, requires = "upgrade")]
     yes: bool,
-    /// Declare that the new job needs no event that the snapshot has dropped, neither the epochs nor
-    /// the order of those that it has kept, and no rank of a pruned epoch
+    /// Declare that the new job needs no event that the snapshot has dropped, and neither the epochs
+    /// nor the order of those that it has kept
     #[arg(long, conflicts_with = "cancel")]
     accept_snapshot: bool,
     /// Abort the deployment that is in progress

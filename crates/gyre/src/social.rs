@@ -31,8 +31,17 @@ impl BaseJob for SocialBase {
         }
     }
 
-    fn resume(&self, epoch: Epoch, stored_output: &[u8]) -> Result<Arc<dyn BaseJob>, DecodeError> {
-        Ok(Arc::new(Self(self.0.resume(epoch, stored_output)?)))
+    fn resume(
+        &self,
+        epoch: Epoch,
+        stored_output: &[u8],
+        first_exact_epoch: Epoch,
+    ) -> Result<Arc<dyn BaseJob>, DecodeError> {
+        Ok(Arc::new(Self(self.0.resume(
+            epoch,
+            stored_output,
+            first_exact_epoch,
+        )?)))
     }
 }
 

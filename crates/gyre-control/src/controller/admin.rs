@@ -60,6 +60,13 @@ impl Controller {
                 view.oldest_epoch = view.oldest_epoch.max(epoch);
                 None
             }
+            AdminCommand::PruneSummaries {
+                before_epoch,
+                last_job_version,
+            } => {
+                view.prune_summaries(before_epoch, last_job_version);
+                None
+            }
             AdminCommand::ChangeSetting {
                 ref key,
                 ref value,
@@ -93,6 +100,7 @@ impl Controller {
                 None
             }
         };
+        view.retain_window_summaries(state.view);
         state.view.check_snapshot_start(&view)?;
         Ok((view, node))
     }

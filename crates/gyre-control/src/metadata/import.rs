@@ -25,7 +25,7 @@ use super::{DIRECTORY, GROUP, MetadataCommand, MetadataState};
 pub struct RetainedHistory {
     /// See [`ClusterView::oldest_epoch`].
     pub oldest_epoch: Epoch,
-    /// See [`ClusterView::get_first_stored_epoch`].
+    /// See [`ClusterView::get_first_summary_epoch`].
     pub first_summary_epoch: Epoch,
     /// See [`ClusterView::get_first_log_epoch`].
     pub first_log_epoch: Epoch,
@@ -47,7 +47,7 @@ impl RetainedHistory {
         Self {
             binaries: view.deployments.binaries[..binary_count].to_vec(),
             oldest_epoch: view.oldest_epoch,
-            first_summary_epoch: view.get_first_stored_epoch(),
+            first_summary_epoch: view.get_first_summary_epoch(),
             first_log_epoch: view.get_first_log_epoch(),
             pins: view.pins.clone(),
             input_snapshot: view.input_snapshot,
@@ -93,6 +93,7 @@ impl RetainedHistory {
             input_snapshot: self.input_snapshot,
             ..build_initial_view(cluster)
         };
+        view.set_first_summary_epoch(self.first_summary_epoch);
         let deployments = Arc::make_mut(&mut view.deployments);
         let (layout, instance_count) = (
             InitialPlacement::new(cluster),

@@ -171,7 +171,7 @@ impl MetadataReplica {
         }
         self.groups
             .set_placement(GROUP, build_placement(view, source.1));
-        let first_epoch = view.get_first_stored_epoch();
+        let first_epoch = view.get_first_summary_epoch();
         if self.pruned_epoch < first_epoch
             && let Some(index) =
                 SummaryReader::new(&self.groups).find_first_needed_index(first_epoch)

@@ -309,7 +309,7 @@ impl ControlService {
                 "step must be at least 1, got 0".to_owned(),
             ))),
             ControlRequest::GetSummaries { from, .. }
-                if from < self.feed.view().get_first_stored_epoch() =>
+                if from < self.feed.view().get_first_summary_epoch() =>
             {
                 Some(Err(ControlError::Pruned {
                     epoch: from,

@@ -312,7 +312,7 @@ impl RebuildWorker {
         {
             let epoch = self.resumed_epoch;
             let resumed_job = (self.summaries.outputs.get(&epoch))
-                .map(|output| job.resume_from_snapshot(epoch, output));
+                .map(|output| job.resume_from_snapshot(epoch, output, self.attempt.first_epoch));
             job = Arc::new(CompactedJob {
                 job: resumed_job.transpose().map_err(Failure::permanent)?,
                 rule,

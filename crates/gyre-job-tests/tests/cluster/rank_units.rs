@@ -1,6 +1,6 @@
 //! The `units_per_seed` of workers that start from a snapshot.
 
-use gyre_testing::{Cluster, EXPIRY_EPOCH_COUNT, run_program};
+use gyre_testing::{Cluster, EXPIRY_EPOCH_COUNT, run_program, wait_until};
 use serde_json::{Value, json};
 
 const RANK_GAINS: &str = env!("CARGO_BIN_EXE_rank-gains");
@@ -37,11 +37,92 @@ fn window_of_ranks_is_rebuilt_across_a_rescale() {
     assert_rescale_is_rebuilt(false);
 }
 
-/// An open bug: the `units_per_seed` before the window is pruned with its summary.
 #[test]
-#[should_panic(expected = "the rebuild has failed")]
 fn pruned_window_of_ranks_is_rebuilt_across_a_rescale() {
     assert_rescale_is_rebuilt(true);
+}
+
+/// Changes `units_per_seed`, restores it, and prunes both epochs. Returns the first of them.
+fn prune_two_rescales(cluster: &Cluster) -> u64 {
+    let api = cluster.get_api(0);
+    api.send_epoch([add_seed(1)]);
+    api.complete_epochs(28);
+    let rescale_epoch = api.send_epoch([3, 4, 5].map(add_seed));
+    api.send_epoch([3, 4, 5].map(|source| json!({"type": "remove_seed", "source": source})));
+    api.complete_epochs(8);
+    cluster.run_client(0, &format!("prune --before-epoch {}", rescale_epoch + 6));
+    rescale_epoch
+}
+
+/// Seals the parts of the snapshot that `gyre prune` has written, and waits for its commit.
+fn commit_snapshot(cluster: &Cluster) {
+    let api = cluster.get_api(0);
+    api.complete_epoch();
+    wait_until("a snapshot", || {
+        api.get_with_retries("/v1/pins").expect_json()["first_log_epoch"] != 0
+    });
+}
+
+#[test]
+fn layout_change_is_exact_after_pruned_rescales_that_restore_the_units() {
+    let cluster = Cluster::start_program(RANK_GAINS, 1, JOB);
+    let api = cluster.get_api(0);
+    let rescale_epoch = prune_two_rescales(&cluster);
+    commit_snapshot(&cluster);
+
+    cluster.run_client(0, "deploy --group base=4");
+    api.complete_epochs(12);
+    let path = format!("/v1/epochs/{}/results/gains/1", rescale_epoch + 20);
+    let reply = api.get_after_rebuild(&path).expect_json();
+    assert_eq!(reply["values"], json!([3 << 20]));
+}
+
+/// The built-in job deletes the summaries of all pruned epochs, as release 0.2.0 did for any job.
+#[test]
+fn window_with_rescales_before_the_first_summary_is_refused() {
+    let cluster = Cluster::start_program(RANK_GAINS, 1, JOB);
+    let api = cluster.get_api(0);
+    api.complete_epoch();
+    let status = api.get_with_retries("/v1/status").expect_json();
+    let build = status["nodes"][0]["job_build"].as_str().unwrap();
+    cluster.run_client(0, "deploy --upgrade built-in --yes");
+    let rescale_epoch = prune_two_rescales(&cluster);
+    commit_snapshot(&cluster);
+
+    let arguments = format!(
+        "deploy --upgrade {build} --yes --accept-snapshot --url {}",
+        api.url
+    );
+    let upgrade_job = || run_program(RANK_GAINS.as_ref(), cluster.path(), &arguments);
+    let error = upgrade_job().unwrap_err();
+    let expected_error = format!(
+        "units_per_seed may have changed in epoch {} ",
+        rescale_epoch + 1
+    );
+    assert!(error.contains(&expected_error), "{error}");
+
+    api.complete_epochs(12);
+    upgrade_job().unwrap();
+    let epoch = api.send_epoch([3, 4, 5].map(add_seed));
+    api.wait_for_summary(epoch);
+    let reply = api.get_with_retries(&format!("/v1/epochs/{epoch}/results/gains/1"));
+    assert_eq!(reply.expect_json()["values"], json!([-3 << 20]));
+}
+
+#[test]
+fn pruned_summaries_are_kept_only_for_the_window_of_a_job_with_snapshots() {
+    for (has_snapshots, window_epochs) in [(true, 20), (false, 0)] {
+        let job = format!("{JOB}parameters.has_snapshots = {has_snapshots}\n");
+        let cluster = Cluster::start_program(RANK_GAINS, 1, &job);
+        let api = cluster.get_api(0);
+        let oldest_epoch = prune_two_rescales(&cluster) + 6;
+        wait_until("the deletion of summaries", || {
+            let reply = api.get_with_retries("/v1/backup/history?epoch=0");
+            reply.expect_json()["history"]["first_summary_epoch"] == oldest_epoch - window_epochs
+        });
+        let path = format!("/v1/epochs/{}", oldest_epoch - 1);
+        assert_eq!(api.get_with_retries(&path).status, 410);
+    }
 }
 
 #[test]
@@ -98,9 +179,7 @@ fn pruned_window_without_ranks_is_deployed_with_accept_snapshot() {
     assert_pruned_window_is_deployed("--accept-snapshot");
 }
 
-/// An open bug: the cluster cannot determine whether a window holds ranks.
 #[test]
-#[should_panic(expected = "whose units_per_seed is unknown")]
 fn pruned_window_without_ranks_is_deployed_by_default() {
     assert_pruned_window_is_deployed("");
 }

@@ -47,8 +47,8 @@ pub struct NewDeployment {
     /// Whether earlier epochs may come to depend on a binary that is no longer active.
     #[serde(default)]
     pub is_confirmed: bool,
-    /// Declares that the new job needs no event that the snapshot of the pruned input lacks, neither
-    /// the epochs nor the order of those that it has, and no rank of a pruned epoch.
+    /// Declares that the new job needs no event that the snapshot of the pruned input lacks, and
+    /// neither the epochs nor the order of those that it has.
     #[serde(default)]
     pub is_snapshot_sufficient: bool,
 }

@@ -3,6 +3,7 @@
 mod rebuilds;
 mod replay;
 mod retention;
+mod summary_retention;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -64,6 +64,7 @@ impl HistoryAccess {
     /// the log delete it.
     pub(super) fn start_pruner(self: &Arc<Self>, calls: &CallRouter) {
         tokio::spawn(Arc::clone(self).replace_pruned_input());
+        tokio::spawn(Arc::clone(self).prune_unused_summaries());
         let history = Arc::clone(self);
         calls.add_handler(move |request| {
             let history = Arc::clone(&history);
@@ -90,7 +91,7 @@ impl HistoryAccess {
     }
 
     /// Returns the current view, or a 503 error if another node prunes according to it.
-    fn get_pruner_view(&self) -> Result<Arc<ClusterView>, ApiError> {
+    pub(super) fn get_pruner_view(&self) -> Result<Arc<ClusterView>, ApiError> {
         let node_id = self.node.node_id();
         (self
             .node
@@ -116,6 +117,20 @@ impl HistoryAccess {
             first_log_epoch: self.get_pruner_view()?.get_first_log_epoch(),
             reason,
         })
+    }
+
+    /// Returns the `window_epochs` of job `version`, unless it is the first and no member has its binary.
+    pub(super) async fn find_version_window(
+        &self,
+        view: &ClusterView,
+        version: usize,
+    ) -> Result<Option<Epoch>, ApiError> {
+        let job = view.deployments.job_versions[..version].last();
+        let window_epochs = job.map(|it| it.window_epochs);
+        if job.is_some() && !view.may_have_other_build(version) {
+            return Ok(window_epochs);
+        }
+        Ok((self.jobs.find_window(view, version).await?).or(window_epochs))
     }
 
     /// Returns the snapshot that a rebuild for `goal` has written or verified.
@@ -302,13 +317,7 @@ impl Snapshotter<'_> {
         let first_version = view.find_job_version(view.get_first_stored_epoch());
         let mut max_window_epochs = 0;
         for version in first_version..=view.get_current_job_version().max(first_version) {
-            let job = view.deployments.job_versions[..version].last();
-            let mut window_epochs = job.map(|it| it.window_epochs);
-            if job.is_none() || view.may_have_other_build(version) {
-                window_epochs =
-                    (self.history.jobs.find_window(view, version).await?).or(window_epochs);
-            }
-            let Some(window_epochs) = window_epochs else {
+            let Some(window_epochs) = self.history.find_version_window(view, version).await? else {
                 return Ok(None);
             };
             max_window_epochs = max_window_epochs.max(window_epochs);

@@ -56,8 +56,6 @@ pub(crate) enum JobRequest {
 pub(crate) struct JobDescription {
     pub identity: Vec<(String, String)>,
     pub window_epochs: Epoch,
-    /// The window of the named results alone, or 1 if they have none.
-    pub declared_window_epochs: Epoch,
     pub can_coalesce: bool,
     /// Why the job may not become a new version, if it exceeds a limit.
     pub limit_error: Option<String>,
@@ -199,7 +197,6 @@ impl JobCatalog {
                 encode_reply(JobDescription {
                     identity: job.identity(),
                     window_epochs: get_window(&job),
-                    declared_window_epochs: job.get_declared_window_epochs().unwrap_or(1),
                     can_coalesce: job.snapshot_rule().is_some_and(|it| it.filters.is_some()),
                     limit_error: check_new_job(&job).err(),
                 })

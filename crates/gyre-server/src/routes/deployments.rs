@@ -270,10 +270,6 @@ async fn build_request(
     }
     let required_history = if !is_new_job || deployment.is_snapshot_sufficient {
         RequiredHistory::None
-    } else if has_automatic_units {
-        RequiredHistory::WindowUnits {
-            window_epochs: job.declared_window_epochs,
-        }
     } else if !is_social && (is_upgrade || !jobs.has_active_classifier(view, &job_file).await?) {
         RequiredHistory::WholeInput
     } else {
@@ -297,7 +293,7 @@ async fn build_request(
     };
     if is_upgrade && !deployment.is_confirmed {
         // The operator is not asked to confirm a deployment that the leader would refuse.
-        required_history.check_available(view, &request, complete_epoch)?;
+        required_history.check_available(view)?;
         check_lost_epochs(
             view,
             request.job.as_ref().and_then(|it| it.build.as_deref()),

@@ -97,6 +97,11 @@ impl ClusterSettings {
         self.values.get(key).map_or("", String::as_str)
     }
 
+    /// Returns whether the nodes' vote has decided [`Self::JOB_BUILDS`].
+    pub fn has_job_builds(&self) -> bool {
+        self.is_final || self.agreed_values.contains_key(Self::JOB_BUILDS)
+    }
+
     /// Returns whether the comma-separated value of `key` includes `element`.
     pub fn has_element(&self, key: &str, element: &str) -> bool {
         self.list_elements(key).any(|other| other == element)

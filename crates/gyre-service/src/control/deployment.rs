@@ -14,6 +14,7 @@ use std::sync::Arc;
 use gyre_dataflow::WorkerLayout;
 use serde::{Deserialize, Serialize};
 
+use super::deployment_encoding::EncodedDeployments;
 use super::rebuild::place_on_host;
 use super::{
     ClusterView, CommittedCheckpoint, Rollout, RolloutPhase, SnapshotStart, WorkerPlacement,
@@ -22,6 +23,7 @@ use crate::{ClusterConfig, Epoch, NodeId, WorkerId};
 
 /// What has changed since the cluster was created with its [`ClusterConfig`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedDeployments", into = "EncodedDeployments")]
 pub struct Deployments {
     /// The deployment that the view describes, unless that is the first.
     pub current: Option<Deployment>,
@@ -34,8 +36,9 @@ pub struct Deployments {
     pub binaries: Vec<BTreeSet<String>>,
     /// The most recent attempt to replace the active deployment.
     pub rollout: Option<Rollout>,
+    /// [`ClusterView::get_first_summary_epoch`], if that precedes the first stored epoch.
+    pub first_summary_epoch: Option<Epoch>,
     /// Whether `current` is not the active deployment.
-    #[serde(skip)]
     pub is_projection: bool,
 }
 

@@ -219,6 +219,13 @@ pub enum AdminCommand {
     },
     /// Aborts the rollout of the request with this number.
     CancelDeployment(u64),
+    /// Deletes the summaries of pruned epochs that were kept for the window of a user's job.
+    PruneSummaries {
+        /// The first epoch whose summary a window needs.
+        before_epoch: Epoch,
+        /// The last job version whose window the sender knows. With a later one, nothing changes.
+        last_job_version: usize,
+    },
 }
 
 /// The outcome of a [`ControlRequest`].

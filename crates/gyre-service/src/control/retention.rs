@@ -1,6 +1,7 @@
 //! Which epochs are retained, and how much of the input log they need.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -114,14 +115,14 @@ impl ClusterView {
     }
 
     /// Returns the epoch whose summary a job resumes from if it runs the `window_epochs` up to
-    /// `first_exact_epoch` one by one: the epoch before that window, or else the first stored one.
+    /// `first_exact_epoch` one by one: the epoch before that window, or else the first with a summary.
     pub fn find_epoch_before_window(
         &self,
         first_exact_epoch: Epoch,
         window_epochs: Epoch,
     ) -> Epoch {
         let epoch = first_exact_epoch.saturating_sub(window_epochs);
-        (epoch.max(self.get_first_stored_epoch())).min(first_exact_epoch)
+        (epoch.max(self.get_first_summary_epoch())).min(first_exact_epoch)
     }
 
     /// Returns the first epoch that the workers must compute exactly. It is complete unless it is 0.
@@ -135,8 +136,8 @@ impl ClusterView {
     /// without a checkpoint.
     pub fn check_snapshot_start(&self, next: &Self) -> Result<(), ControlError> {
         let start = self.get_snapshot_start();
-        // The first stored epoch bounds `find_epoch_before_window`, even before `first_exact_epoch`.
-        let are_summaries_pruned = next.get_first_stored_epoch() != self.get_first_stored_epoch();
+        // The first summary bounds `find_epoch_before_window`, even before `first_exact_epoch`.
+        let are_summaries_pruned = next.get_first_summary_epoch() != self.get_first_summary_epoch();
         if start != next.get_snapshot_start() || start.is_some() && are_summaries_pruned {
             let message = "the workers are recomputing their state from the retained history, so \
                            nothing was pruned; retry once the status has a checkpoint_epoch";
@@ -150,7 +151,8 @@ impl ClusterView {
                 _ => rollout.first_exact_epoch,
             }
             && (next.input_snapshot != self.input_snapshot
-                || next.get_first_stored_epoch() > resumed_epoch)
+                || next.get_first_stored_epoch() > rollout.first_exact_epoch
+                || next.get_first_summary_epoch() > resumed_epoch)
             && (rollout.is_coalescing
                 || self.project_other().is_none_or(|it| {
                     it.committed_checkpoint.is_none() || it.get_resume_epoch().is_some()
@@ -195,7 +197,47 @@ impl ClusterView {
             && !self.list_job_builds(version).is_empty()
     }
 
-    /// Returns the first epoch whose summary is stored: `oldest_epoch`, or an earlier pin.
+    /// Returns the first epoch whose summary the metadata log and a backup keep.
+    pub fn get_first_summary_epoch(&self) -> Epoch {
+        (self.deployments.first_summary_epoch).unwrap_or(self.get_first_stored_epoch())
+    }
+
+    /// Keeps the summaries from `epoch` on, besides those of the stored epochs.
+    pub fn set_first_summary_epoch(&mut self, epoch: Epoch) {
+        let epoch = Some(epoch).filter(|&it| it < self.get_first_stored_epoch());
+        if self.deployments.first_summary_epoch != epoch {
+            Arc::make_mut(&mut self.deployments).first_summary_epoch = epoch;
+        }
+    }
+
+    /// Keeps those summaries of the `previous` view from which a user's job may resume, until
+    /// [`Self::prune_summaries`]. Its window can start at any epoch of the input log, and needs the
+    /// summary of the epoch before.
+    pub fn retain_window_summaries(&mut self, previous: &Self) {
+        let is_pruned = self.get_first_stored_epoch() > previous.get_first_stored_epoch()
+            || self.get_first_log_epoch() > previous.get_first_log_epoch();
+        if is_pruned && self.iterate_stored_user_jobs().next().is_some() {
+            let epoch = self.get_first_log_epoch().saturating_sub(1);
+            self.set_first_summary_epoch(epoch.max(previous.get_first_summary_epoch()));
+        }
+    }
+
+    /// Iterates over the versions of a user's job that have stored epochs, are active or are being deployed.
+    pub fn iterate_stored_user_jobs(&self) -> impl Iterator<Item = usize> {
+        let first_version = (self.find_job_version(self.get_first_stored_epoch()))
+            .min(self.get_current_job_version());
+        (first_version..=self.deployments.job_versions.len())
+            .filter(|&version| !self.list_job_builds(version).is_empty())
+    }
+
+    /// Applies [`AdminCommand::PruneSummaries`](super::AdminCommand::PruneSummaries).
+    pub fn prune_summaries(&mut self, before_epoch: Epoch, last_job_version: usize) {
+        if last_job_version == self.deployments.job_versions.len() {
+            self.set_first_summary_epoch(before_epoch.max(self.get_first_summary_epoch()));
+        }
+    }
+
+    /// Returns the first epoch that clients can query: `oldest_epoch`, or an earlier pin.
     pub fn get_first_stored_epoch(&self) -> Epoch {
         let first_pin = self.pins.first().copied();
         self.oldest_epoch.min(first_pin.unwrap_or(Epoch::MAX))
@@ -274,8 +316,6 @@ impl ClusterView {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use super::*;
     use crate::control::{CommittedCheckpoint, Deployment, JobVersion};
 

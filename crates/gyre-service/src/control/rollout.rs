@@ -231,7 +231,7 @@ impl ClusterView {
         let next_epoch = (first_exact_epoch + 1).saturating_sub(request.window_epochs);
         self.check_request(request, next_epoch)
             .map_err(ControlError::Invalid)?;
-        required_history.check_available(self, request, complete_epoch.unwrap_or(0))?;
+        required_history.check_available(self)?;
 
         // Another version of the job may have written the snapshot of an earlier rollout.
         self.rebuilds.retain(|_, it| {

@@ -33,10 +33,41 @@ pub(super) struct NextUnits {
 /// The rule cannot derive it, because it depends on the epochs that the snapshot has replaced.
 #[derive(Clone, Copy, Debug)]
 pub struct ResumedUnits {
+    /// The first epoch whose ranks may affect an exact result. It precedes `last_epoch` only if its
+    /// summary is pruned.
+    pub first_exact_epoch: Epoch,
     /// The epoch after which the rule applies again.
     pub last_epoch: Epoch,
     /// The value in the stored summary of `last_epoch`.
     pub units_per_seed: u64,
+}
+
+impl ResumedUnits {
+    /// Panics unless the `units_per_seed` of `epoch` implies the same value for the epoch before. By
+    /// induction from `last_epoch`, that makes the value exact from `first_exact_epoch` on.
+    fn assert_no_rescale(self, epoch: Epoch, previous_totals: GraphTotals, totals: GraphTotals) {
+        assert!(
+            epoch <= self.first_exact_epoch
+                || !may_rescale(previous_totals, totals, self.units_per_seed),
+            "units_per_seed may have changed in epoch {epoch} of the job's window, and the summaries \
+             before epoch {} are pruned; pin rank.units_per_seed, or prune or deploy once the window \
+             has passed epoch {epoch}",
+            self.last_epoch
+        );
+    }
+}
+
+/// Returns whether an epoch with `totals`, and with `units` unless it has no seeds, can follow one
+/// with `previous_totals` whose seeds have another value.
+fn may_rescale(previous_totals: GraphTotals, totals: GraphTotals, units: u64) -> bool {
+    // The band of the rule holds at most two powers of two.
+    let min_units = select_units(0, previous_totals, None);
+    previous_totals.seed_count > 0
+        && [min_units, 2 * min_units].into_iter().any(|previous| {
+            previous != units
+                && select_units(previous, previous_totals, None) == previous
+                && select_units(previous, totals, None) == select_units(0, totals, Some(units))
+        })
 }
 
 /// Returns the plan for each epoch that has `totals` or `activity`. A pinned value and `resumed_units`
@@ -63,8 +94,11 @@ pub(super) fn build(
         "rank.units",
         move |(planner, last_totals): &mut (Planner, GraphTotals), (epoch, totals, activity)| {
             let totals = totals.unwrap_or(*last_totals);
-            *last_totals = totals;
+            let previous_totals = std::mem::replace(last_totals, totals);
             let resumed_units = resumed_units.filter(|resumed| epoch <= resumed.last_epoch);
+            if let Some(resumed) = resumed_units.filter(|_| settings.units_per_seed.is_none()) {
+                resumed.assert_no_rescale(epoch, previous_totals, totals);
+            }
             let pinned_units = (settings.units_per_seed.filter(|_| activity.is_unlimited))
                 .or(settings.limit_pinned_units(totals.seed_count))
                 .or(resumed_units.map(|resumed| resumed.units_per_seed));
@@ -132,6 +166,26 @@ pub(super) fn list_next_units(units: u64, totals: GraphTotals) -> Vec<NextUnits>
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn every_rescale_is_detected_from_the_later_units() {
+        let edge_counts = [5, 3 << 19, 1 << 21, 5 << 20, 1 << 30];
+        let all_totals = itertools::iproduct!(edge_counts, [0, 1, 2, 3, 4, 9, 1 << 25]);
+        let all_totals = all_totals.map(|(edge_count, seed_count)| GraphTotals {
+            edge_count,
+            seed_count,
+        });
+        let all_totals = Vec::from_iter(all_totals);
+        for (&first, &second, &third) in itertools::iproduct!(&all_totals, &all_totals, &all_totals)
+        {
+            let previous_units = select_units(select_units(0, first, None), second, None);
+            let units = select_units(previous_units, third, None);
+            assert!(!may_rescale(second, second, previous_units));
+            if ![0, units].contains(&previous_units) {
+                assert!(may_rescale(second, third, units), "{second:?} to {third:?}");
+            }
+        }
+    }
 
     #[test]
     fn units_change_only_outside_the_band() {

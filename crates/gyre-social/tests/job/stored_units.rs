@@ -76,7 +76,7 @@ fn resumed_job_adopts_the_stored_units_although_its_graph_has_no_net_change() {
 
     let mut candidate = SingleWorker::new(&job);
     candidate.run_epoch(&first_events);
-    candidate.restore_checkpoint(&job.resume(3, &stored_summary.encode()).unwrap());
+    candidate.restore_checkpoint(&job.resume(3, &stored_summary.encode(), 3).unwrap());
     candidate.run_epoch(&[]);
     candidate.run_epoch(&[]);
     assert_eq!(candidate.run_epoch(&[]), stored_summary);
@@ -97,7 +97,9 @@ fn changed_job_compares_the_units_that_it_has_adopted() {
     for pinned_units in [None, Some(1 << 22)] {
         let mut settings = JobSettings::default();
         settings.rank.units_per_seed = pinned_units;
-        let job = SocialJob::new(settings).resume(0, &stored_output).unwrap();
+        let job = SocialJob::new(settings)
+            .resume(0, &stored_output, 0)
+            .unwrap();
         assert_eq!(
             job.is_from_same_input(&stored_output, &output),
             pinned_units.is_some()

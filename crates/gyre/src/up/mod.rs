@@ -80,8 +80,8 @@ pub struct UpCommand {
     /// With --upgrade, do not ask before earlier epochs come to depend on the former binary
     #[arg(long, requires = "upgrade")]
     yes: bool,
-    /// With --upgrade, declare that the new job needs no event that the snapshot has dropped, neither
-    /// the epochs nor the order of those that it has kept, and no rank of a pruned epoch
+    /// With --upgrade, declare that the new job needs no event that the snapshot has dropped, and
+    /// neither the epochs nor the order of those that it has kept
     #[arg(long, requires = "upgrade")]
     accept_snapshot: bool,
     #[command(flatten)]

@@ -31,17 +31,6 @@ fn create_command(required_history: RequiredHistory) -> AdminCommand {
 }
 
 #[test]
-fn deployment_is_refused_after_a_prune_into_its_window_of_ranks() {
-    let command = create_command(RequiredHistory::WindowUnits { window_epochs: 20 });
-    for (oldest_epoch, is_accepted) in [(80, true), (81, false)] {
-        let mut model = start_model();
-        (model.administer(AdminCommand::PruneBefore(oldest_epoch))).unwrap();
-        assert_eq!(model.administer(command.clone()).is_ok(), is_accepted);
-        assert_eq!(model.view.deployments.rollout.is_some(), is_accepted);
-    }
-}
-
-#[test]
 fn deployment_that_needs_the_whole_input_is_refused_after_a_snapshot() {
     let mut model = start_model();
     model.administer(AdminCommand::PruneBefore(50)).unwrap();

@@ -34,7 +34,9 @@ fn get_subject(command: &AdminCommand) -> Option<Subject> {
         AdminCommand::Pin(epoch) | AdminCommand::Unpin(epoch) => Subject::Pin(*epoch),
         AdminCommand::ChangeSetting { key, .. } => Subject::Setting(key.clone()),
         AdminCommand::Deploy(..) | AdminCommand::CancelDeployment(_) => Subject::Deployment,
-        AdminCommand::CommitSnapshot(_) | AdminCommand::Rebuild { .. } => return None,
+        AdminCommand::CommitSnapshot(_)
+        | AdminCommand::PruneSummaries { .. }
+        | AdminCommand::Rebuild { .. } => return None,
     })
 }
 
