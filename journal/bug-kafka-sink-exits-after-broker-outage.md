@@ -4,11 +4,12 @@ An independent model tester of the Kafka fixes found `sink-exits-after-broker-ou
 
 **Cause.** Records expired after the sink's `message.timeout.ms` of 60 s. The abort then needs a new producer epoch, which is a fatal error before Kafka 2.5.
 
-**Fix.** The sink leaves that property at librdkafka's default, `transaction.timeout.ms`, so records wait for 15 minutes.
-Test: `message_timeout_follows_the_transaction_timeout`, which has a short outage; only the tester's script has one above 60 s.
+**Fix.** Records no longer expire. A first fix had left that property at librdkafka's default, `transaction.timeout.ms`, so an outage of 15 minutes still stopped the sink.
+Test: `sink_waits_for_a_broker_beyond_the_transaction_timeout`.
 
-**Cost.** A sink whose broker never returns takes 14 minutes longer to exit.
+**Cost.** A sink whose broker never returns keeps waiting, as the bridge does.
 
-**Open.** A longer outage still stops the sink, without loss. A second producer would recover, but could fence a successor.
+**Open.** A broker that aborts an open transaction after 15 minutes fences the sink, which can look like a takeover. An explicit `message.timeout.ms` stops it too, before Kafka 2.5.
+Nothing is lost. A second producer would recover, but could fence a successor.
 `sink_continues_after_a_message_timeout_before_kafka_2_5` is the expected failure.
 For it, the fake broker refuses a batch after a sequence gap; it had acknowledged and dropped one.

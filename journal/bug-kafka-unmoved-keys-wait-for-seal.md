@@ -12,3 +12,6 @@ because every later `--until-end` run would wait for a seal. Tests: `running_bri
 
 **Open.** A restart loses the keys' partitions. In the merge's last epoch, or with a deferred merge, it still costs one seal.
 `restarted_bridge_does_not_seal_for_unmoved_keys` is the expected failure.
+
+So does a first key after a backlog without keys (`first_key_after_a_backlog_without_keys_does_not_seal`, expected to fail). Keeping the merger would slow a topic without keys for good.
+Omitting the barrier could reorder a key if a second bridge of that name has begun the same merge.

@@ -114,6 +114,15 @@ mod tests {
         assert!(list_linked_libraries(&executable, "").is_err());
     }
 
+    /// A known issue: a library that the job opens looks like one that a profiler has preloaded.
+    #[test]
+    #[should_panic(expected = "the opened library is not identified")]
+    fn library_that_is_opened_at_run_time_counts() {
+        let mappings = "0-1 r-xp 0 00:00 1  /opt/job/libplugin.so\n";
+        let paths = list_linked_libraries("/proc/self/exe".as_ref(), mappings).unwrap();
+        assert_eq!(paths.len(), 1, "the opened library is not identified");
+    }
+
     #[test]
     fn gyre_links_only_to_runtimes() {
         assert_eq!(list_own_libraries().unwrap(), [] as [PathBuf; 0]);

@@ -20,11 +20,11 @@ const TRANSACTION_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The properties that the user may override.
-const DEFAULT_PROPERTIES: [(&str, &str); 4] = [
+const DEFAULT_PROPERTIES: [(&str, &str); 5] = [
     // The most that brokers accept by default. A transaction may hold a whole initial load.
-    // `message.timeout.ms` defaults to this value. An expired record requires a new producer epoch,
-    // which is a fatal error before Kafka 2.5.
     ("transaction.timeout.ms", "900000"),
+    // No limit. An expired record requires a new producer epoch, which is fatal before Kafka 2.5.
+    ("message.timeout.ms", "0"),
     ("queue.buffering.max.kbytes", "65536"),
     ("compression.codec", "lz4"),
     // The maximum, so that the topic's limit applies. `batch.size` still limits a record batch.

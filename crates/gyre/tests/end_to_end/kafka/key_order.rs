@@ -288,3 +288,42 @@ fn restarted_bridge_does_not_seal_for_unmoved_keys() {
         "the second run has sealed an epoch"
     );
 }
+
+/// A known issue: no broker that the bridge reaches reports the new partition in time.
+#[test]
+#[should_panic(expected = "the key is reordered")]
+fn key_of_an_unreported_partition_keeps_its_order() {
+    let (broker, cluster) = (FakeBroker::start(), Cluster::start(""));
+    {
+        let mut state = broker.lock_state();
+        state.partitions.resize_with(2, Default::default);
+        state.stale_partition_count = Some(1);
+        state.partitions[1].append_keyed_event(3, 0, 1000);
+        state.partitions[0].append_keyed_event(3, 1, 2000);
+    }
+    run_to_end(&cluster, &broker.format_options(), "").unwrap();
+    broker.lock_state().stale_partition_count = None;
+    run_to_end(&cluster, &broker.format_options(), "").unwrap();
+    assert_eq!(
+        read_saved_offsets(&cluster)[&3],
+        [0, 1],
+        "the key is reordered"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the first key has sealed an epoch")]
+fn first_key_after_a_backlog_without_keys_does_not_seal() {
+    let (broker, cluster) = (FakeBroker::start(), Cluster::start(MANUAL_SEAL_JOB));
+    (broker.lock_state().partitions).resize_with(2, Default::default);
+    broker.lock_state().partitions[0].append_events(0, 0..5);
+    let _bridge = spawn_bridge(&cluster, &broker.format_options(), "");
+    wait_for_first_merge(&cluster);
+    broker.lock_state().partitions[0].append_keyed_event(3, 0, 1000);
+    wait_for_cursor(&cluster, 0, 6);
+    assert_eq!(
+        get_open_epoch(&cluster),
+        1,
+        "the first key has sealed an epoch"
+    );
+}

@@ -155,6 +155,21 @@ fn message_timeout_follows_the_transaction_timeout() {
 }
 
 #[test]
+fn sink_waits_for_a_broker_beyond_the_transaction_timeout() {
+    let (cluster, broker, sink) = start_sink("-X transaction.timeout.ms=10000");
+    broker.lock_state().is_down = true;
+    cluster.get_api(0).complete_epochs(1);
+    // The fault is an outage that exceeds the timeout.
+    std::thread::sleep(std::time::Duration::from_secs(14));
+    broker.lock_state().is_down = false;
+    wait_until("epoch 1", || {
+        let output = sink.get_output();
+        assert!(!output.contains("KIP-360"), "{output}");
+        list_epochs(&broker) == [0, 1]
+    });
+}
+
+#[test]
 #[should_panic(expected = "the sink cannot get a new producer epoch")]
 fn sink_continues_after_a_message_timeout_before_kafka_2_5() {
     let (cluster, broker, mut sink) = start_sink("-X message.timeout.ms=10000");

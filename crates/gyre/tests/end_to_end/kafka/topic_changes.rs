@@ -242,6 +242,18 @@ fn truncation_whose_reused_offsets_have_expired_stops_the_bridge() {
     });
 }
 
+/// A known issue: without a topic id, this looks like retention that has deleted only saved records.
+#[test]
+#[should_panic(expected = "the loss is not reported")]
+fn recreated_topic_without_an_id_whose_saved_offsets_have_expired_stops_the_bridge() {
+    let (broker, cluster, _) = start_caught_up_bridge(0, "");
+    let mut log = create_log(0, 100..115);
+    log.truncate_to(10..15);
+    broker.lock_state().partitions[0] = log;
+    let result = run_to_end(&cluster, &broker.format_options(), "");
+    assert!(result.is_err(), "the loss is not reported");
+}
+
 #[test]
 fn busy_topic_without_an_id_that_is_recreated_between_two_fetches_stops_the_bridge() {
     let (broker, cluster) = (FakeBroker::start(), Cluster::start(""));
