@@ -24,7 +24,8 @@ stops as `operator_failed`, and a deployment recomputes the state. The tables of
   (`misaligned_bytes_of_a_recursive_type_do_not_overflow_the_stack`).
 - A record that decoded to another value was still accepted, for the sake of `#[serde(skip)]`. After a restart, a window then retracted another record than it had inserted, and
   complete results stayed wrong. Its checkpoint now fails (`value_with_a_compared_field_that_is_skipped_fails_its_checkpoint`).
-- Open: JSON does not restore a tagged event of 127 levels, or integer keys inside a tagged enum, so those stop the job at its first checkpoint instead of its first restore
-  (`deepest_tagged_event_is_restored`, expected to fail). A self-describing binary format would cover both; it was not tried.
+- JSON does not restore a tagged event of 127 levels, or integer keys inside a tagged enum, so those stopped the job at its first checkpoint. MessagePack is now the third
+  encoding (`deepest_tagged_event_is_restored`, `tagged_value_with_keys_other_than_strings_is_restored`). JSON stays, because only it supports types such as `RawValue`.
+  A limit of 192 levels protects the stack.
 - A second tester found that [an exchange resets a skipped field](bug-exchange-resets-skipped-field.md).
 - The stack limit also stops a plain record of 10,000 levels, while 4,000 pass.
