@@ -17,3 +17,10 @@ exchange's combiner, so the graph, the messages and the checkpoints are unchange
 
 **Open.** The records of a plain `Stream` need no `PartialEq`, and without one a lost field cannot be observed. Requiring it would break jobs that follow the manual, and refuse NaN.
 `exchange_of_a_plain_stream_keeps_or_rejects_a_skipped_field` is expected to fail. A skipped field that the type's own comparison ignores is not seen either.
+
+A second attempt considered a serializer that compares the sizes and addresses of the fields that it gets with the size of their struct. Measured layouts rule that out in both directions:
+
+- `{u64, u32}` has 16 bytes and the same offsets with or without a skipped `u8`. An enum hides a skipped `u32` likewise. Reading the other bytes would also read padding, which is undefined.
+- A skipped `OnceCell` is detected, but its job is correct, because it recomputes the cell.
+
+Only the job knows whether a reset matters. A bound of `PartialEq` would ask it, but types such as the event of the tutorial of 0.2.0 have none.

@@ -37,4 +37,4 @@ The first five tests are in `gyre-execution/tests/recovery/job_failures.rs`.
 - A panic of Gyre's own code in the Worker service now also stops only the worker, after one retry, and needs a restart of the node instead of causing one.
 - A worker that can be built on some hosts only stays on a host where it cannot, until that node is fixed or stopped.
 - If `retire_epoch` panics on a worker other than 0, its epoch can be complete and unreadable there.
-- A stack overflow or an abort in the job's code still ends the process.
+- A stack overflow or an abort does not unwind, and is [another bug](bug-job-crash-ends-nodes.md).

@@ -14,7 +14,7 @@ being deployed. A rollout also no longer reuses the finished snapshot of an earl
 ## What remains
 
 Stored snapshots have already lost the order, and nothing can restore it. New ones could keep it only with a position for each event, a new format and a
-merge across all partitions on loading; that was not implemented. A job that depends on the order of the former job's keys needs a new cluster.
+merge across all partitions on loading; that was not implemented. A job that depends on the order of the former job's keys needs a new cluster, and [its deployment is aborted](bug-snapshot-keys-merged.md).
 
 Positions would also fix only the order. Two histories that differ in the epoch of an overwritten or dropped event have one snapshot in any format that frees space, and a new job can
 tell them apart. So the deployment stays refused by default.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 
-use gyre_dataflow::{StateDelta, TableDelta, catch_panic};
+use gyre_dataflow::{JobPhase, StateDelta, TableDelta};
 use gyre_service::checkpoint::{CheckpointId, RunId, RunInfo, StoreEvent};
 
 use super::SLICE_LENGTH;
@@ -127,7 +127,7 @@ impl Session {
                 }
                 true
             };
-            match catch_panic(write_table) {
+            match JobPhase::Checkpoint(delta.epoch).catch_panic(write_table) {
                 Ok(true) => byte_count += table.byte_count() - start_length,
                 Ok(false) => return false,
                 Err(message) => {

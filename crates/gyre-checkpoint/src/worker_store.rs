@@ -7,7 +7,8 @@ use gyre_dataflow::Epoch;
 use gyre_service::checkpoint::{LocalRequest, RunId, StoreBody, StoreEvent, StorePeerMessage};
 use gyre_service::control::{ClusterView, StoredCheckpoints};
 use gyre_service::execution::WorkerMessage;
-use gyre_service::{Address, Instant, NodeId, Outbox, ServiceContext};
+use gyre_service::job_crash::WorkerScope;
+use gyre_service::{Address, Instant, NodeId, Outbox, ServiceContext, WorkerId};
 
 use super::SLICE_LENGTH;
 use super::catalog::Catalog;
@@ -336,6 +337,11 @@ impl WorkerStore {
         view: &ClusterView,
         outbox: &mut Outbox,
     ) -> Result<(), RunError> {
+        // Deferred changes run the job's code.
+        let _scope = WorkerScope::enter(WorkerId {
+            generation: self.generation,
+            index: self.worker,
+        });
         if now >= self.get_next_save_time(view)
             && let Some(session) = &mut self.session
             && let Some(run) = session.save_slice(&self.directory)?

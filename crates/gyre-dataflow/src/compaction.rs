@@ -14,7 +14,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode_next, encode_into};
-use crate::{Context, Dataflow, Epoch, InputBatch, Job, QueryError, QueryHandler, Stream};
+use crate::{
+    Context, Dataflow, Epoch, InputBatch, Job, KeyReader, QueryError, QueryHandler, Stream,
+};
 
 /// The size at which an [`InputCompactor`] ends a batch.
 pub const COMPACTED_BATCH_BYTES: usize = 1 << 20;
@@ -48,6 +50,11 @@ pub trait InputFolding: Send + Sync {
 
     /// Creates a compactor for the events of some keys.
     fn create_compactor(&self) -> Box<dyn InputCompactor>;
+
+    /// Returns `None` if all versions of the job have the same keys.
+    fn create_key_reader(&self) -> Option<KeyReader> {
+        None
+    }
 }
 
 /// Reduces a sequence of events to those that still have an effect.

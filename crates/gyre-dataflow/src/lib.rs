@@ -49,6 +49,7 @@ mod operator;
 mod partition;
 pub mod prefetch;
 mod progress;
+mod snapshot_check;
 mod sorted_map;
 mod state;
 mod stored_outputs;
@@ -77,6 +78,7 @@ pub use layout::{LayoutRequest, RegionLayout, WorkerGroup, WorkerLayout};
 pub use operator::{Context, Operator};
 pub use partition::Partitioner;
 pub use progress::insert_minimal;
+pub use snapshot_check::{KeyReader, SnapshotCheckedJob};
 pub use sorted_map::SortedMap;
 pub use state::{
     CheckpointReader, EpochMap, HISTORY_EPOCHS, History, RecordVisitor, StateDelta, StateMap,
@@ -85,6 +87,6 @@ pub use state::{
 pub use stored_outputs::StoredOutputs;
 pub use timestamp::{Epoch, Iteration, MAX_LOOP_DEPTH, Timestamp};
 pub use worker::{
-    EpochProgress, FrontierElement, MAX_EPOCHS_IN_FLIGHT, Waiting, Worker, WorkerConfig,
+    EpochProgress, FrontierElement, JobPhase, MAX_EPOCHS_IN_FLIGHT, Waiting, Worker, WorkerConfig,
     WorkerError, WorkerEvent, WorkerStatistics, catch_panic,
 };

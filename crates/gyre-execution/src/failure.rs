@@ -3,9 +3,11 @@
 //! They stop the worker instead of the node, because a failover would stop the next node too. The
 //! status names the operator, and input is still saved until the backlog limit refuses it.
 
-use gyre_dataflow::{Epoch, EpochProgress, WorkerError};
-use gyre_service::Instant;
-use gyre_service::control::{BlockReason, MAX_SUMMARY_BYTES, WaitCause, WorkerWait};
+use gyre_dataflow::{Epoch, EpochProgress, JobPhase, WorkerError};
+use gyre_service::control::{
+    BlockReason, ClusterView, MAX_SUMMARY_BYTES, WaitCause, WorkerWait, count_epochs,
+};
+use gyre_service::{Instant, ServiceContext};
 
 /// The longest summary on a node with enough memory. It holds the 1,000 lists of 1,000 topics that a
 /// cluster of release 0.1.0 may be configured for, and fits in a record of the transport.
@@ -165,6 +167,36 @@ impl InstanceLimits {
 }
 
 impl FailureState {
+    /// Returns the state in which a worker of `view` repeats none of the node's crashes.
+    ///
+    /// A crash stops all of the node's workers of its generation, which would else each cause a restart.
+    pub fn from_crashes(now: Instant, context: &ServiceContext, view: &ClusterView) -> Self {
+        let (mut state, settings) = (Self::Healthy, &context.settings);
+        let next_epoch = count_epochs(view.checkpoint_epoch());
+        for crash in &settings.job_crashes {
+            let epoch = match crash.phase {
+                JobPhase::Epoch(epoch) | JobPhase::Checkpoint(epoch) => epoch,
+                JobPhase::Query | JobPhase::Other => next_epoch,
+            };
+            if crash.worker.generation != view.generation || epoch < next_epoch {
+                continue;
+            }
+            let failure = JobFailure {
+                is_in_checkpoint: matches!(crash.phase, JobPhase::Checkpoint(_)),
+                ..JobFailure::new(epoch, format!("on node {}, {crash}", context.node_id))
+            };
+            if crash.phase == JobPhase::Other {
+                state.stop_without_instance(now, failure);
+                break;
+            }
+            if matches!(state, Self::Healthy) {
+                state = Self::Retrying(epoch);
+            }
+            state.record_failure(now, failure, None, settings.max_epochs_in_flight);
+        }
+        state
+    }
+
     /// Records the `failure` of an instance that had retired `retired_epoch`.
     pub fn record_failure(
         &mut self,

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use gyre_checkpoint::StoreClient;
 use gyre_dataflow::{
-    Epoch, Job, MAX_EPOCHS_IN_FLIGHT, QueryError, Worker, WorkerConfig, WorkerError, catch_panic,
+    Epoch, Job, MAX_EPOCHS_IN_FLIGHT, QueryError, SnapshotCheckedJob, Worker, WorkerConfig,
+    WorkerError, catch_panic,
 };
 use gyre_service::checkpoint::{RunInfo, StoreEvent};
 use gyre_service::control::{
@@ -13,6 +14,7 @@ use gyre_service::control::{
 };
 use gyre_service::execution::{WorkerMessage, WorkerReply};
 use gyre_service::input::LogMessage;
+use gyre_service::job_crash::WorkerScope;
 use gyre_service::memory::{MemoryGuard, MemoryLimit};
 use gyre_service::{
     Address, Fatal, Instant, Message, Notice, Outbox, Reply, Service, ServiceContext, ServiceId,
@@ -79,6 +81,13 @@ impl WorkerService {
         })
     }
 
+    fn get_worker_id(&self) -> WorkerId {
+        WorkerId {
+            generation: self.generation,
+            index: self.index,
+        }
+    }
+
     /// Returns whether the view runs the worker here. Otherwise the service is about to be stopped.
     fn is_hosted(&self) -> bool {
         let placement = self.view.workers.get(self.index);
@@ -94,10 +103,7 @@ impl WorkerService {
         }
         let session = self.store.session().wrapping_add(1);
         self.store = StoreClient::new(self.context.node_id, self.index, self.generation, session);
-        let id = WorkerId {
-            generation: self.generation,
-            index: self.index,
-        };
+        let id = self.get_worker_id();
         self.recomputation = Recomputation::new(&self.job, self.context.node_id, session, id);
         self.comparison_gate = ComparisonGate::default();
         self.report_time = Instant::ZERO;
@@ -160,6 +166,7 @@ impl WorkerService {
         outbox: &mut Outbox,
         action: impl FnOnce(&mut Self, &mut Outbox) -> Result<T, Fatal>,
     ) -> Result<Option<T>, Fatal> {
+        let _scope = WorkerScope::enter(self.get_worker_id());
         match catch_panic(|| action(self, outbox)) {
             // Spilled batches are read when another node has failed, so this one must not exit too.
             Ok(Err(error))
@@ -244,8 +251,10 @@ impl WorkerService {
             self.end_session(outbox);
         }
         if !was_hosted {
-            self.failures = FailureState::default();
-            self.configure_job(now, outbox)?;
+            self.failures = FailureState::from_crashes(now, &self.context, &self.view);
+            if self.failures.get_unrecoverable_failure().is_none() {
+                self.configure_job(now, outbox)?;
+            }
             self.discard_instance(outbox);
         } else if let Some(deployment) = &self.view.deployments.current
             && stop_epoch.is_some_and(|it| it != deployment.first_exact_epoch)
@@ -315,24 +324,34 @@ impl WorkerService {
         Ok(())
     }
 
-    fn create_worker_config(&self) -> WorkerConfig {
-        WorkerConfig {
+    /// Creates a worker of `job` that checks the input of `snapshot_epoch` as a snapshot.
+    fn create_worker(&self, job: Arc<dyn Job>, snapshot_epoch: Option<Epoch>) -> Worker {
+        let config = WorkerConfig {
             index: self.index,
             layout: self.view.get_worker_layout(&self.context.cluster),
             seed: self.context.cluster.seed,
             max_epochs_in_flight: self.context.settings.max_epochs_in_flight,
-        }
+        };
+        let rule = job.get_snapshot_rule();
+        Worker::new(
+            config,
+            &SnapshotCheckedJob {
+                job,
+                rule,
+                snapshot_epoch,
+            },
+        )
     }
 
     /// Returns a worker of `job` restored from `runs`, or `None` if they are corrupt or rejected.
     fn restore_worker(
         &mut self,
-        job: &dyn Job,
+        job: Arc<dyn Job>,
         runs: &[RunInfo],
         outbox: &mut Outbox,
     ) -> Result<Option<Worker>, Fatal> {
         let context = &self.context;
-        let mut worker = Worker::new(self.create_worker_config(), job);
+        let mut worker = self.create_worker(job, None);
         let restore = || (self.store).restore_worker(context, runs, &mut worker, outbox);
         match self.memory_guard.run(self.memory_limit, restore)? {
             Ok(is_restored) => Ok(is_restored.then_some(worker)),
@@ -386,11 +405,14 @@ impl WorkerService {
         };
         let worker = match self.view.get_snapshot_start() {
             Some(start) => {
-                let mut worker = Worker::new(self.create_worker_config(), &*job);
-                worker.skip_to_epoch(start.snapshot.next_epoch - 1);
+                let epoch = start.snapshot.next_epoch - 1;
+                // The active workers compare their results with the stored summaries instead.
+                let is_candidate = self.view.get_role() == DeploymentRole::Candidate;
+                let mut worker = self.create_worker(job, is_candidate.then_some(epoch));
+                worker.skip_to_epoch(epoch);
                 Some(worker)
             }
-            None => self.restore_worker(&*job, runs, outbox)?,
+            None => self.restore_worker(job, runs, outbox)?,
         };
         let Some(mut worker) = worker else {
             return Ok(None);

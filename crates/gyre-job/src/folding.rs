@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use gyre_dataflow::codec::{decode, encode};
-use gyre_dataflow::{COMPACTED_BATCH_BYTES, InputCompactor, InputFolding};
+use gyre_dataflow::{COMPACTED_BATCH_BYTES, InputCompactor, InputFolding, KeyReader};
 use gyre_model::split_typed_lines;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::EventEffect;
 
@@ -36,7 +36,7 @@ impl ClassifierId {
 /// The [`InputFolding`] of a job that classifies its events with this function.
 pub(crate) struct KeyedFolding<E, K>(pub fn(E) -> EventEffect<K>);
 
-impl<E: DeserializeOwned, K: Serialize> InputFolding for KeyedFolding<E, K> {
+impl<E: DeserializeOwned + 'static, K: Serialize + 'static> InputFolding for KeyedFolding<E, K> {
     fn split_batch(&self, payload: &[u8], emit: &mut dyn FnMut(u64, &[u8])) {
         for (line, _) in split_typed_lines(payload) {
             let event = serde_json::from_slice(line)
@@ -55,6 +55,18 @@ impl<E: DeserializeOwned, K: Serialize> InputFolding for KeyedFolding<E, K> {
 
     fn create_compactor(&self) -> Box<dyn InputCompactor> {
         Box::new(Compactor::default())
+    }
+
+    fn create_key_reader(&self) -> Option<KeyReader> {
+        let folding = Self(self.0);
+        Some(Box::new(move |payload| {
+            let mut keys = Vec::new();
+            folding.split_batch(payload, &mut |_, event| {
+                let (key, line): Change = decode(event).expect("split_batch has encoded the event");
+                keys.push((xxh3_128(key), line.is_some()));
+            });
+            keys
+        }))
     }
 }
 

@@ -11,6 +11,7 @@ mod disk_forecast;
 pub mod execution;
 mod history;
 pub mod input;
+pub mod job_crash;
 pub mod memory;
 mod message;
 pub mod metrics;

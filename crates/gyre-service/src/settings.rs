@@ -29,6 +29,9 @@ pub struct Settings {
     /// It turns even a failure that a retry would hide into an exit. It is off because the failover
     /// repeats the failure, until no node is left. Turn it on in tests. See `journal/job-api.md`.
     pub stop_on_job_failure: bool,
+    /// The crashes after which the process has restarted itself.
+    #[serde(skip)]
+    pub job_crashes: Vec<crate::job_crash::JobCrash>,
     /// The time between heartbeats on an otherwise idle link.
     pub heartbeat_interval: Duration,
     /// The silence after which a node is marked down.
@@ -132,6 +135,7 @@ impl Default for Settings {
             max_epochs_in_flight: 16,
             max_rounds_per_epoch: 1_000_000,
             stop_on_job_failure: false,
+            job_crashes: Vec::new(),
             heartbeat_interval: Duration::from_millis(200),
             failure_timeout: Duration::from_millis(1000),
             max_pending_bytes: 64 << 20,

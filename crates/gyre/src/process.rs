@@ -94,8 +94,8 @@ fn change_stop_signal_mask(operation: libc::c_int) {
 }
 
 /// Replaces this process by a new run of the same command, or exits if a stop signal has arrived.
-/// Returns only if the replacement fails.
-pub fn restart_process() -> io::Error {
+/// `variables` are added to its environment. Returns only if the replacement fails.
+pub fn restart_process(variables: &[(&str, &str)]) -> io::Error {
     crate::logging::flush_records();
     // A signal during the replacement stays pending until the new run listens for it.
     change_stop_signal_mask(libc::SIG_BLOCK);
@@ -104,7 +104,11 @@ pub fn restart_process() -> io::Error {
     let mut arguments = std::env::args_os();
     let name = arguments.next().unwrap_or_default();
     match std::env::current_exe() {
-        Ok(path) => Command::new(path).arg0(name).args(arguments).exec(),
+        Ok(path) => Command::new(path)
+            .arg0(name)
+            .args(arguments)
+            .envs(variables.iter().copied())
+            .exec(),
         Err(error) => error,
     }
 }
@@ -135,7 +139,7 @@ mod tests {
                 let stop_signal = listen_for_stop_signal()?;
                 if std::fs::File::create_new(path).is_ok() {
                     before_restart();
-                    return Err(restart_process().into());
+                    return Err(restart_process(&[]).into());
                 }
                 raise_stop_signal();
                 tokio::time::timeout(std::time::Duration::from_secs(60), stop_signal).await?;

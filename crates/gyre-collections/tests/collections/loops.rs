@@ -171,26 +171,42 @@ fn loop_whose_arrangement_is_joined_with_records_of_another_group_finishes() {
     }
 }
 
-/// A known issue: loop counters have 32 bits, and the sum of one and a path summary overflows.
-#[test]
-#[should_panic(expected = "the loop has not reached its fixed point")]
-fn loop_converges_after_records_enter_at_the_last_iterations() {
-    let job = create_job(|numbers: Collection<u8>| {
+/// Returns the halves of 8, which enters its loop at `iteration`, or the message of a panic.
+fn list_halves_from(iteration: u32) -> Result<Vec<u8>, String> {
+    let job = create_job(move |numbers: Collection<u8>| {
         numbers.filter(|_| false).iterate("halve", |scope, halves| {
-            let entered = numbers.enter_at(scope, |_| u32::MAX - 1);
+            let entered = numbers.enter_at(scope, move |_| iteration);
             halves.map(|number| number / 2).concat(&entered).distinct()
         })
     });
-    let results = gyre_dataflow::catch_panic(|| {
+    gyre_dataflow::catch_panic(|| {
         let mut cluster = TestCluster::new(job, Grid::new(&[2]), 0);
         cluster.push_epoch(encode_input(&[(8_u8, 1)], 2));
         cluster.run_actions(10_000);
-        accumulate_outputs::<u8>(cluster.outputs())
-    });
-    let expected = vec![[0, 1, 2, 4, 8].map(|number| (number, 1)).to_vec()];
+        let updates = accumulate_outputs::<u8>(cluster.outputs()).concat();
+        updates.into_iter().map(|(number, _)| number).collect()
+    })
+}
+
+#[test]
+fn loop_that_exhausts_its_counter_stops_with_the_remedy() {
+    assert_eq!(list_halves_from(u32::MAX - 7), Ok(vec![0, 1, 2, 4, 8]));
+    for iteration in [u32::MAX - 1, u32::MAX] {
+        let error = list_halves_from(iteration).unwrap_err();
+        assert!(
+            error.contains("pass lower iterations to enter_at"),
+            "{error}"
+        );
+    }
+}
+
+/// A known issue: loop counters have 32 bits.
+#[test]
+#[should_panic(expected = "the loop has not reached its fixed point")]
+fn loop_converges_after_records_enter_at_the_last_iterations() {
     assert_eq!(
-        results,
-        Ok(expected),
+        list_halves_from(u32::MAX - 1),
+        Ok(vec![0, 1, 2, 4, 8]),
         "the loop has not reached its fixed point"
     );
 }

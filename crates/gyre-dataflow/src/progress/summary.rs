@@ -29,16 +29,18 @@ impl PathSummary {
     }
 
     /// Returns the iteration at the end of the path for `iteration` at its start.
+    ///
+    /// A counter saturates at `u32::MAX`, which no record or notification may have.
     #[inline]
     pub(crate) fn apply(&self, iteration: &Iteration) -> Iteration {
         let mut result = self.increments;
         for (index, (sum, counter)) in (0..).zip(result.counters.iter_mut().zip(iteration.counters))
         {
-            *sum += if index < self.retained_depth {
+            *sum = sum.saturating_add(if index < self.retained_depth {
                 counter
             } else {
                 0
-            };
+            });
         }
         result
     }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
-use super::{WorkerError, catch_panic};
+use super::{JobPhase, WorkerError, catch_panic};
 use crate::graph::Vertex;
 use crate::progress::{Location, Pointstamp};
 use crate::{CheckpointReader, Epoch, Iteration, StateDelta, StateWriter, Timestamp};
@@ -205,7 +205,8 @@ fn write_stage(
         iteration,
         tables: Vec::new(),
     };
-    catch_panic(|| vertex.operator.checkpoint(iteration, &mut writer)).map_err(|message| {
+    let write_state = || vertex.operator.checkpoint(iteration, &mut writer);
+    (JobPhase::Checkpoint(delta.epoch).catch_panic(write_state)).map_err(|message| {
         WorkerError::CheckpointFailed {
             operator: vertex.name.clone(),
             epoch: delta.epoch,

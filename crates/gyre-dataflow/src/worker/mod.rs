@@ -4,6 +4,7 @@ mod checkpoint;
 mod epoch;
 mod error;
 mod inbox;
+mod job_phase;
 mod link;
 mod round;
 mod segment;
@@ -18,6 +19,7 @@ use checkpoint::Stages;
 use epoch::{EpochState, Phase, Task};
 pub use error::{WorkerError, catch_panic};
 use inbox::Inbox;
+pub use job_phase::JobPhase;
 use link::LinkInbox;
 use segment::SegmentAgreement;
 pub use status::{EpochProgress, FrontierElement, Waiting, WorkerStatistics};
@@ -356,7 +358,8 @@ impl Worker {
     /// Returns the class of the query with the arguments of [`Self::answer_query`].
     pub fn classify_query(&self, epoch: Option<Epoch>, request: &[u8]) -> QueryClass {
         match epoch {
-            Some(epoch) => catch_panic(|| self.query_handler.classify_request(epoch, request))
+            Some(epoch) => JobPhase::Query
+                .catch_panic(|| self.query_handler.classify_request(epoch, request))
                 .unwrap_or(QueryClass::Page),
             None => QueryClass::Provisional,
         }
@@ -378,7 +381,8 @@ impl Worker {
                 "worker {} has not finished epoch {epoch}",
                 self.config.index,
             ))),
-            _ => catch_panic(|| self.query_handler.answer(epoch, request))
+            _ => JobPhase::Query
+                .catch_panic(|| self.query_handler.answer(epoch, request))
                 .map_err(QueryError::Panicked)?,
         }
     }
@@ -476,13 +480,13 @@ impl Worker {
         while self.advance_checkpoint(epoch)? {}
         if epoch >= self.first_active_epoch {
             for vertex in &mut self.vertices {
-                catch_panic(|| vertex.operator.retire_epoch(epoch)).map_err(|message| {
-                    WorkerError::Panicked {
+                JobPhase::Epoch(epoch)
+                    .catch_panic(|| vertex.operator.retire_epoch(epoch))
+                    .map_err(|message| WorkerError::Panicked {
                         operator: vertex.name.clone(),
                         epoch,
                         message,
-                    }
-                })?;
+                    })?;
             }
         }
         self.epochs.pop_front();

@@ -1,10 +1,10 @@
 //! One run of an operator, and the delivery of its output within the worker.
 
 use super::epoch::{EpochState, Task};
-use super::{Worker, WorkerError, catch_panic};
+use super::{JobPhase, Worker, WorkerError};
 use crate::graph::Schedule;
 use crate::progress::Pointstamp;
-use crate::{Context, Epoch, Timestamp};
+use crate::{Context, Epoch, Iteration, Timestamp};
 
 impl Worker {
     /// Returns an epoch before `epochs[index]` that must advance before `pointstamp` can run.
@@ -32,9 +32,11 @@ impl Worker {
     /// Runs `task`. A panic in the operator, in the check of its contract or in the `Clone` of its
     /// output records is reported as a panic of the operator.
     pub(super) fn run_task(&mut self, index: usize, task: Task) -> Result<(), WorkerError> {
-        catch_panic(|| self.run_operator(index, task)).map_err(|message| WorkerError::Panicked {
+        let epoch = self.epochs[index].epoch;
+        let result = JobPhase::Epoch(epoch).catch_panic(|| self.run_operator(index, task));
+        result.map_err(|message| WorkerError::Panicked {
             operator: self.vertices[task.pointstamp.location].name.clone(),
-            epoch: self.epochs[index].epoch,
+            epoch,
             message,
         })?
     }
@@ -92,6 +94,7 @@ impl Worker {
             None => self.refusal_reasons.remove(&location),
         };
         for iteration in context.notifications {
+            assert_counter_in_range(iteration);
             state.add_pending(
                 Pointstamp {
                     iteration,
@@ -111,7 +114,8 @@ impl Worker {
         epoch: Epoch,
         action: impl FnOnce(&mut Self) -> T,
     ) -> Result<T, WorkerError> {
-        catch_panic(|| action(self)).map_err(|message| WorkerError::Panicked {
+        let result = JobPhase::Epoch(epoch).catch_panic(|| action(self));
+        result.map_err(|message| WorkerError::Panicked {
             operator: operator.to_owned(),
             epoch,
             message,
@@ -137,10 +141,20 @@ impl Worker {
                 iteration,
                 location,
             } = pointstamp;
+            assert_counter_in_range(iteration);
             let timestamp = Timestamp { epoch, iteration };
             self.stages
                 .assert_not_passed(location, &self.vertices[location], timestamp);
             state.add_pending(pointstamp, true);
         }
     }
+}
+
+/// A pointstamp at the greatest counter would wait for its own feedback.
+fn assert_counter_in_range(iteration: Iteration) {
+    assert!(
+        iteration.counter() < u32::MAX,
+        "a loop has reached iteration {iteration:?}, but must converge before u32::MAX; \
+         pass lower iterations to enter_at or notify_at"
+    );
 }

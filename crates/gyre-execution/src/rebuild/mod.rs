@@ -16,6 +16,7 @@ use gyre_dataflow::{Job, QueryError};
 use gyre_service::control::{ControlMessage, RebuildError, RebuildReport};
 use gyre_service::execution::{WorkerMessage, WorkerReply};
 use gyre_service::input::LogMessage;
+use gyre_service::job_crash::WorkerScope;
 use gyre_service::memory::release_free_pages;
 use gyre_service::{
     Address, Fatal, Instant, Message, Notice, Outbox, Output, Service, ServiceContext, WorkerId,
@@ -66,6 +67,14 @@ impl From<Fatal> for Failure {
 impl RebuildService {
     /// Creates the service for the worker `id` of a rebuild of `job`.
     pub fn new(context: ServiceContext, id: WorkerId, job: Arc<dyn Job>) -> Self {
+        // Each attempt has another generation, so any rebuild may be the one that has crashed.
+        let crash = (context.settings.job_crashes.iter()).find(|it| it.worker.is_rebuild());
+        let state = crash.map_or(State::Starting(job), |crash| {
+            State::Failed(RebuildError::Permanent(format!(
+                "node {} runs no rebuild until it is restarted, because in one, {crash}",
+                context.node_id
+            )))
+        });
         Self {
             pacer: BatchPacer::new(context.settings.rebuild_bytes_per_second),
             // The node's metrics describe the live job.
@@ -74,7 +83,7 @@ impl RebuildService {
                 ..context
             },
             id,
-            state: State::Starting(job),
+            state,
             report_time: Instant::ZERO,
         }
     }
@@ -85,6 +94,7 @@ impl RebuildService {
         outbox: &mut Outbox,
         action: impl FnOnce(&mut State, &mut Outbox) -> Result<T, Failure>,
     ) -> Option<T> {
+        let _scope = WorkerScope::enter(self.id);
         let mut own_outbox = Outbox::default();
         let result = Fatal::catch_panic(|| Ok(action(&mut self.state, &mut own_outbox)));
         for output in own_outbox.drain() {

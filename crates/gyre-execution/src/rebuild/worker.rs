@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use gyre_checkpoint::StoreClient;
 use gyre_dataflow::codec::{decode, encode};
-use gyre_dataflow::{CompactedJob, Epoch, Job, QueryError, StoredOutputs, Worker, WorkerConfig};
+use gyre_dataflow::{
+    CompactedJob, Epoch, Job, QueryError, SnapshotCheckedJob, StoredOutputs, Worker, WorkerConfig,
+};
 use gyre_service::control::{
     AdvanceRequest, ClusterView, ControlError, RECENT_EPOCH_COUNT, RebuildAttempt, RebuildGoal,
     RebuildReport, RebuildStage, WaitCause, count_epochs,
@@ -331,6 +333,18 @@ impl RebuildWorker {
             seed: context.cluster.seed,
             max_epochs_in_flight: context.settings.max_epochs_in_flight,
         };
+        // The new job's compaction would merge the events before its candidate could check them.
+        if let RebuildGoal::WriteSnapshot {
+            is_for_rollout: true,
+            ..
+        } = self.goal
+        {
+            job = Arc::new(SnapshotCheckedJob {
+                job,
+                rule: self.job.get_snapshot_rule(),
+                snapshot_epoch: base.map(|snapshot| snapshot.next_epoch - 1),
+            });
+        }
         let mut worker = Worker::new(config, &*job);
         worker.skip_to_epoch(input.next_epoch);
         worker.stay_dormant_until(schedule.window_start.saturating_sub(1));

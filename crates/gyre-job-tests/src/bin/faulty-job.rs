@@ -32,6 +32,12 @@ enum Event {
     StoreProcessId,
     /// Publishes the process id that the same worker has stored.
     PublishStoredProcessId,
+    /// Recurses without end, unless the file `fixed` exists.
+    OverflowStack,
+    /// Aborts the process, unless the file `fixed` exists.
+    Abort,
+    /// Exits the process.
+    Exit,
 }
 
 fn build(events: Stream<Event>, job: &mut JobBuilder) {
@@ -46,6 +52,10 @@ fn build(events: Stream<Event>, job: &mut JobBuilder) {
     // Unlike `Event::Allocate`, this can affect a candidate alone.
     let allocation_bytes: usize = job.get_parameter("allocation_bytes", 0);
     let assignments = assignments.map(move |assignment| {
+        // No allocation has this size, so it selects a crash that affects a candidate alone.
+        if allocation_bytes == i64::MAX as usize {
+            recurse_until_fixed();
+        }
         drop(std::hint::black_box(vec![0_u8; allocation_bytes]));
         assignment
     });
@@ -97,6 +107,9 @@ fn trigger_faults(events: &Stream<Event>) -> Stream<((u32, u32), i64)> {
                 Event::StoreProcessId => stored_process_id = std::process::id(),
                 Event::PublishStoredProcessId => output.send(((0, stored_process_id), 1)),
                 Event::Poison => assert!(Path::new("fixed").exists(), "the event is poison"),
+                Event::OverflowStack => recurse_until_fixed(),
+                Event::Abort if !Path::new("fixed").exists() => std::process::abort(),
+                Event::Exit => std::process::exit(1),
                 Event::Hang => block_forever(),
                 Event::Allocate => drop(std::hint::black_box(vec![0_u8; 300 << 20])),
                 Event::Full => context.refuse_input("the job is full".to_owned()),
@@ -105,6 +118,14 @@ fn trigger_faults(events: &Stream<Event>) -> Stream<((u32, u32), i64)> {
         }
     });
     process_ids
+}
+
+fn recurse_until_fixed() {
+    if !Path::new("fixed").exists() {
+        recurse_until_fixed();
+    }
+    // This prevents a tail call.
+    std::hint::black_box(());
 }
 
 fn block_forever() -> ! {

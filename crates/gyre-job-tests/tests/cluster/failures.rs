@@ -1,7 +1,8 @@
 //! Jobs that panic, differ between runs, or never finish.
 
 use gyre_testing::{
-    Api, Cluster, MANUAL_SEAL_JOB, list_checkpoint_directories, wait_for, wait_until,
+    Api, Cluster, MANUAL_SEAL_JOB, Reply, list_checkpoint_directories, run_program, wait_for,
+    wait_until,
 };
 use serde_json::{Value, json};
 
@@ -56,6 +57,92 @@ fn panic_is_reported_and_a_corrected_binary_continues() {
     cluster.restart();
     let rows: Vec<(String, i64)> = api.get_rows("values", last);
     assert_eq!(rows[..2], [("00".to_owned(), 7), ("01".to_owned(), 8)]);
+}
+
+/// Like [`Api::send_epoch`], but also retries while the node restarts.
+fn send_epoch_with_retries(api: &Api, event: Value) -> u64 {
+    let path = format!("/v1/events?producer={}&sequence=0", rand::random::<u64>());
+    let reply = wait_for("a receipt", || {
+        let request = api.create_request("POST".parse().unwrap(), &path);
+        Reply::try_receive(request.body(event.to_string())).filter(|reply| reply.status == 200)
+    });
+    let epoch = reply.expect_json()["epoch"].as_u64().unwrap();
+    api.seal_epoch(epoch);
+    epoch
+}
+
+fn assert_crash_stops_only_the_job(event_type: &str) {
+    let mut cluster = start_cluster("");
+    let api = cluster.get_api(0);
+    let first_epoch = api.send_epoch([set_value("key", 7)]);
+    api.wait_for_summary(first_epoch);
+    let failed_epoch = api.send_epoch([json!({"type": event_type})]);
+    wait_until("a restart", || {
+        let output = cluster.up.get_output();
+        assert!(!output.contains("ended with"), "a node has ended: {output}");
+        output.contains("restarting the process")
+    });
+    assert_eq!(
+        wait_for_block(&api, "operator_failed")["epoch"],
+        failed_epoch
+    );
+    for index in 0..3 {
+        let rows = cluster.get_api(index).get_rows("values", first_epoch);
+        assert_eq!(rows, [("key".to_owned(), 7)]);
+    }
+    let last_epoch = send_epoch_with_retries(&api, set_value("key", 8));
+    assert_clean_shutdown(&mut cluster);
+
+    std::fs::write(cluster.path().join("fixed"), "").unwrap();
+    cluster.restart();
+    assert_eq!(api.get_rows("values", last_epoch), [("key".to_owned(), 8)]);
+}
+
+#[test]
+fn stack_overflow_stops_the_job_and_ends_no_node() {
+    assert_crash_stops_only_the_job("overflow_stack");
+}
+
+#[test]
+fn abort_stops_the_job_and_ends_no_node() {
+    assert_crash_stops_only_the_job("abort");
+}
+
+/// A known issue: an exit raises no signal.
+#[test]
+#[should_panic(expected = "a node has ended")]
+fn exit_in_an_operator_ends_no_node() {
+    let cluster = start_cluster("");
+    let api = cluster.get_api(0);
+    let receipt = api.send_events("/v1/events", [json!({"type": "exit"})]);
+    let seal_path = format!("/v1/epochs/seal?epoch={}", receipt["epoch"]);
+    // The quorum can be lost before the seal is answered.
+    let send_request = |method: &str, path: &str| {
+        Reply::try_receive(api.create_request(method.parse().unwrap(), path))
+    };
+    wait_until("a stopped job", || {
+        send_request("POST", &seal_path);
+        assert!(
+            !cluster.up.get_output().contains("ended with"),
+            "a node has ended"
+        );
+        send_request("GET", "/v1/status").is_some_and(|it| it.text.contains("operator_failed"))
+    });
+}
+
+#[test]
+fn stack_overflow_of_a_candidate_aborts_only_its_deployment() {
+    let mut cluster = start_cluster("");
+    let api = cluster.get_api(0);
+    api.wait_for_summary(api.send_epoch([set_value("key", 7)]));
+    let job_file = format!("parameters.allocation_bytes = {}", i64::MAX);
+    std::fs::write(cluster.path().join("new.toml"), job_file).unwrap();
+    let arguments = format!("deploy --job new.toml --url {}", api.url);
+    let error = run_program(FAULTY_JOB.as_ref(), cluster.path(), &arguments).unwrap_err();
+    assert!(error.contains("abort"), "{error}");
+    let epoch = send_epoch_with_retries(&api, set_value("key", 8));
+    assert_eq!(api.get_rows("values", epoch), [("key".to_owned(), 8)]);
+    assert_clean_shutdown(&mut cluster);
 }
 
 #[test]

@@ -70,18 +70,66 @@ fn input_stays_while_an_epoch_of_another_classifier_is_retained() {
     delete_input(&cluster, epoch);
 }
 
-/// An open limit: a snapshot does not record the order of different keys, so the operator must
-/// declare that the new job does not depend on it. This job does.
+/// The last page of a user depends on the order of that user's devices, which the snapshot has lost.
+fn assert_merged_keys_are_refused(cluster: &Cluster) {
+    let error = deploy_job(cluster, "", "--accept-snapshot").unwrap_err();
+    assert!(error.contains("several events for one key"), "{error}");
+    assert_eq!(list_pages(cluster).len(), 2 * USER_COUNT);
+}
+
 #[test]
-#[should_panic(expected = "the snapshot has reordered the visits")]
-fn accepted_snapshot_keeps_the_order_of_different_keys() {
+fn accepted_snapshot_is_refused_if_the_new_job_merges_its_keys() {
     let cluster = start_cluster(true);
     delete_input(&cluster, 3);
-    deploy_job(&cluster, "", "--accept-snapshot").unwrap();
-    let pages = list_pages(&cluster);
-    assert_eq!(
-        pages, [2; USER_COUNT],
-        "the snapshot has reordered the visits"
+    assert_merged_keys_are_refused(&cluster);
+}
+
+/// With a timer and a long log, the new job compacts the snapshot before its candidate starts.
+#[test]
+fn snapshot_of_a_deployment_does_not_merge_the_keys_of_an_accepted_one() {
+    let cluster = start_cluster(true);
+    delete_input(&cluster, 3);
+    cluster.get_api(0).complete_epochs(200);
+    cluster.run_client(0, "settings set epochs.interval_ms 200");
+    assert_merged_keys_are_refused(&cluster);
+    deploy_job(
+        &cluster,
+        "parameters = { is_per_device = true, offset = 1 }",
+        "",
+    )
+    .unwrap();
+}
+
+#[test]
+fn accepted_snapshot_is_deployed_if_its_keys_stay_distinct() {
+    let cluster = Cluster::start_program(LAST_PAGE, 1, MANUAL_SEAL_JOB);
+    let api = cluster.get_api(0);
+    api.send_epoch((0..USER_COUNT).map(|user| json!([user.to_string(), "tablet", 1])));
+    api.complete_epochs(3);
+    delete_input(&cluster, 3);
+    deploy_job(
+        &cluster,
+        "parameters.is_per_device = true",
+        "--accept-snapshot",
+    )
+    .unwrap();
+    assert_eq!(list_pages(&cluster), [1; USER_COUNT]);
+}
+
+/// A known issue: this snapshot equals that of users who have never had a tablet.
+#[test]
+#[should_panic(expected = "the snapshot has dropped the earlier devices")]
+fn accepted_snapshot_is_refused_if_the_new_job_needs_a_dropped_event() {
+    let cluster = start_cluster(false);
+    delete_input(&cluster, 3);
+    let result = deploy_job(
+        &cluster,
+        "parameters.is_per_device = true",
+        "--accept-snapshot",
+    );
+    assert!(
+        result.is_err() || list_pages(&cluster).len() == 2 * USER_COUNT,
+        "the snapshot has dropped the earlier devices"
     );
 }
 

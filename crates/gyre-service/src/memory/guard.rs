@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use super::MemoryLimit;
 use crate::control::MemoryUsage;
+use crate::job_crash::WorkerScope;
 
 /// The time between two measurements while a worker is paused or blocked.
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -98,14 +99,14 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for GuardedAllocator<A> {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         charge_bytes(layout.size());
         // SAFETY: The caller upholds the contract of `alloc`.
-        unsafe { self.0.alloc(layout) }
+        check_allocation(unsafe { self.0.alloc(layout) })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         charge_bytes(layout.size());
         // SAFETY: The caller upholds the contract of `alloc_zeroed`.
-        unsafe { self.0.alloc_zeroed(layout) }
+        check_allocation(unsafe { self.0.alloc_zeroed(layout) })
     }
 
     #[inline]
@@ -118,8 +119,17 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for GuardedAllocator<A> {
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
         charge_bytes(new_size);
         // SAFETY: The caller upholds the contract of `realloc`.
-        unsafe { self.0.realloc(pointer, layout, new_size) }
+        check_allocation(unsafe { self.0.realloc(pointer, layout, new_size) })
     }
+}
+
+/// The abort after a failed allocation is a fault of the node, so its workers must fail over.
+#[inline]
+fn check_allocation(pointer: *mut u8) -> *mut u8 {
+    if pointer.is_null() {
+        WorkerScope::exit_current();
+    }
+    pointer
 }
 
 #[inline]

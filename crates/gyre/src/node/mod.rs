@@ -1,6 +1,7 @@
 //! `gyre node`.
 
 mod activation;
+mod crash_handler;
 mod directory;
 mod growth_record;
 mod join;
@@ -194,7 +195,7 @@ impl NodeCommand {
             None => None,
         };
         let is_from_bundle = server.is_insecure || directory.credentials().is_some();
-        let settings = Settings {
+        let mut settings = Settings {
             proposal: Some(Arc::new(proposal)),
             // No timer seals an epoch before the node has the cluster's settings.
             epoch_interval: Duration::ZERO,
@@ -230,6 +231,9 @@ impl NodeCommand {
             "{ip} is not a loopback address, so it needs credentials from `gyre init`"
         );
 
+        if !settings.stop_on_job_failure {
+            settings.job_crashes = crash_handler::install_crash_handler()?;
+        }
         // Every acknowledged write is already synced, so the process exits without joining the
         // node's threads, one of which may be inside a long computation.
         let node = ManuallyDrop::new(Node::start_with_listener(
@@ -273,7 +277,7 @@ impl NodeCommand {
         let failure = node.wait_for_failure().await;
         if failure.needs_restart() {
             tracing::warn!("restarting the process: {failure}");
-            tracing::error!("cannot restart: {}", process::restart_process());
+            tracing::error!("cannot restart: {}", process::restart_process(&[]));
         }
         Err(failure.into())
     }
