@@ -12,7 +12,7 @@ Independent testers of backups, deployments and users' jobs found these.
 Snapshots still use the nodes of all builds. One then fails while a host has no snapshot rule, and that build could not start from a pruned log.
 
 A replica that does not fit on one build's nodes is tried on all, so that a cluster of two processor architectures keeps its capacity. If the rules
-differ too, that attempt waits until the next host restarts. Live workers that recompute their state on builds with different rules were not examined.
+differ too, that attempt [fails](bug-mixed-snapshot-rules-hang-rebuild.md). Live workers that recompute their state on builds with different rules were not examined.
 
 ## Tests
 

@@ -12,6 +12,11 @@ pub enum ArchiveError {
     /// The store lacks an object, because it was pruned, lost or stored elsewhere.
     #[error("the store lacks object {0}; restore it, or give all nodes the same archive_url")]
     Missing(String),
+    /// The store lacks a partition's newest object, so it may lose further ones or be an incomplete copy.
+    #[error(
+        "the store lacks object {0}, the newest of its partition, so the input stays on the disks; restore it, or give all nodes the same archive_url; if it is lost for good, put any non-empty file under its name"
+    )]
+    MissingHead(String),
     /// An object differs from what was uploaded.
     #[error("object {0} is corrupt")]
     Corrupt(String),

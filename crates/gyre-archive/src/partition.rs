@@ -56,6 +56,7 @@ impl PartitionArchive {
         if !is_pruned(head, first_epoch) {
             match self.fetch_directory(head).await {
                 Err(ArchiveError::Corrupt(_)) => hashes.push(head.previous_hash),
+                Err(ArchiveError::Missing(name)) => return Err(ArchiveError::MissingHead(name)),
                 result => hashes.extend(result?.ancestor_hashes),
             }
         }

@@ -117,7 +117,8 @@ fn placeholder_for_a_deleted_head_lets_uploads_continue() {
         ))
     };
     delete_object(&archive, previous);
-    assert!(matches!(upload(), Err(ArchiveError::Missing(_))));
+    let message = upload().unwrap_err().to_string();
+    assert!(message.contains("put any non-empty file"), "{message}");
     put_object(&archive, previous, b"lost".into());
     assert!(read_seal(&archive, upload().unwrap().0, 1).is_ok());
 }
@@ -208,7 +209,7 @@ fn existing_archive_gets_its_id_only_where_its_objects_are() {
     let store_id =
         |archive: &Archive| finish_task(archive.store_id(ArchiveId(7), None, 1, heads, 0));
     let result = store_id(&Archive::create_in_memory());
-    assert!(matches!(result, Err(ArchiveError::Missing(_))));
+    assert!(matches!(result, Err(ArchiveError::MissingHead(_))));
     store_id(&archive).unwrap();
 }
 
@@ -259,7 +260,7 @@ fn upload_to_a_store_without_the_previous_object_fails() {
     };
     assert!(matches!(
         finish_task(upload(2)),
-        Err(ArchiveError::Missing(_))
+        Err(ArchiveError::MissingHead(_))
     ));
     assert!(finish_task(upload(3)).is_ok());
 }

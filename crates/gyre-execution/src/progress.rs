@@ -127,12 +127,15 @@ impl ProgressMonitor {
             && !self.is_stalled(now)
             && let Some(element) = progress.as_ref().and_then(EpochProgress::find_loop)
         {
-            let default = || format!("loop {} has not converged yet", element.loop_name);
+            // `explanation` belongs to the epoch, so it may concern another loop.
+            let suffix =
+                explanation.map_or(String::new(), |it| format!(" (also in this epoch: {it})"));
+            let explanation = format!("loop {} has not converged yet{suffix}", element.loop_name);
             return WorkerWait {
                 epoch: self.position.epoch,
                 iteration: Some(element.iteration.counter()),
                 operator: Some(element.operator.clone()),
-                explanation: Some(explanation.unwrap_or_else(default)),
+                explanation: Some(explanation),
                 cause: WaitCause::Loop,
                 duration: loop_time,
             };

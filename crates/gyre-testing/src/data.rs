@@ -61,3 +61,14 @@ pub fn find_test_program(variable: &str) -> Option<PathBuf> {
     }
     path
 }
+
+/// Returns the path of libfaketime for `LD_PRELOAD`, or reports that the test is skipped.
+pub fn find_faketime_library() -> Option<String> {
+    let architecture = std::env::consts::ARCH;
+    let path = format!("/usr/lib/{architecture}-linux-gnu/faketime/libfaketimeMT.so.1");
+    if !std::fs::exists(&path).unwrap() {
+        report_skipped("libfaketime is not installed");
+        return None;
+    }
+    Some(path)
+}

@@ -29,7 +29,8 @@ use std::time::{Duration, Instant};
 
 pub use cluster::{Cluster, EXPIRY_EPOCH_COUNT, MANUAL_SEAL_JOB};
 pub use data::{
-    GRAPHALYTICS_COMPONENT_CASES, find_test_data, find_test_program, read_rows, report_skipped,
+    GRAPHALYTICS_COMPONENT_CASES, find_faketime_library, find_test_data, find_test_program,
+    read_rows, report_skipped,
 };
 pub use files::{list_files, read_json, write_json};
 pub use float_rank::compute_float_ranks;

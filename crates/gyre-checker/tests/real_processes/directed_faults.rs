@@ -133,11 +133,9 @@ fn wiped_sole_initial_member_forms_no_second_cluster() {
 
 #[test]
 fn wrong_clock_affects_neither_sealed_at_nor_max_age() {
-    let architecture = std::env::consts::ARCH;
-    let library = format!("/usr/lib/{architecture}-linux-gnu/faketime/libfaketimeMT.so.1");
-    if !std::fs::exists(&library).unwrap() {
-        return gyre_testing::report_skipped("libfaketime is not installed");
-    }
+    let Some(library) = gyre_testing::find_faketime_library() else {
+        return;
+    };
     let layout = Layout {
         job: "[retention]\nmax_age = \"2m\"\n",
         ..Layout::default()

@@ -455,6 +455,7 @@ impl RebuildWorker {
             is_computing: count_epochs(report.retired_epoch) >= self.schedule.window_start,
             replayed_epoch: report.retired_epoch,
             replayed_bytes: input.byte_count,
+            window_start: Some(self.schedule.window_start),
         })
     }
 }

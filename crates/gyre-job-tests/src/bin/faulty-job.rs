@@ -26,6 +26,8 @@ enum Event {
     HangOnce,
     /// Makes the job refuse further input.
     Full,
+    /// Explains a delay that does not follow.
+    ExplainDelay,
     /// Allocates 300 MiB at once.
     Allocate,
     /// Keeps the process id in the operator's state, and sends no record.
@@ -41,6 +43,14 @@ enum Event {
 }
 
 fn build(events: Stream<Event>, job: &mut JobBuilder) {
+    // This stands for a checkpoint that takes long to load.
+    let thread = std::thread::current();
+    if thread.name().is_some_and(|it| it.starts_with("worker"))
+        && Path::new("block-restores").exists()
+    {
+        File::create("restoring").unwrap();
+        block_forever();
+    }
     let scale: i64 = job.get_parameter("scale", 1);
     let assignments = events.flat_map(move |event| match event {
         Event::Set { key, value } => Some((
@@ -112,6 +122,7 @@ fn trigger_faults(events: &Stream<Event>) -> Stream<((u32, u32), i64)> {
                 Event::Exit => std::process::exit(1),
                 Event::Hang => block_forever(),
                 Event::Allocate => drop(std::hint::black_box(vec![0_u8; 300 << 20])),
+                Event::ExplainDelay => context.explain_delay("sorting".to_owned()),
                 Event::Full => context.refuse_input("the job is full".to_owned()),
                 _ => {}
             }

@@ -8,9 +8,12 @@ type Visit = (String, String, u64);
 fn build(visits: Stream<Visit>, job: &mut JobBuilder) {
     let offset: u64 = job.get_parameter("offset", 0);
     let is_per_device = job.get_parameter("is_per_device", false);
-    let assignments = visits.map(move |(user, device, page)| match is_per_device {
-        true => (format!("{user}/{device}"), Some(page + offset)),
-        false => (user, Some(page + offset)),
+    let assignments = visits.map(move |(user, device, page)| {
+        let page = page.checked_add(offset).expect("offset is too large");
+        match is_per_device {
+            true => (format!("{user}/{device}"), Some(page)),
+            false => (user, Some(page)),
+        }
     });
     job.publish("last_page", upsert(&assignments));
     // The variable stands for a change of the code. With 0, the job has no snapshots.

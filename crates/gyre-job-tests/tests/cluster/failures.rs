@@ -272,6 +272,43 @@ fn record_type_that_cannot_be_decoded_is_named() {
 }
 
 #[test]
+fn slow_loop_is_named_beside_the_explanation_of_another_operator() {
+    let cluster = start_cluster("");
+    let api = cluster.get_api(0);
+    let events = [
+        json!({"type": "explain_delay"}),
+        json!({"type": "count", "key": 1, "limit": u64::MAX}),
+    ];
+    api.send_events("/v1/events?producer=p@0&sequence=0", events);
+    api.send_epoch([set_value("a", 1)]);
+    let expected = "loop counting has not converged yet (also in this epoch: sorting)";
+    assert_eq!(wait_for_block(&api, "iterating")["explanation"], expected);
+}
+
+/// An open issue: the thread that loads a checkpoint is also the one that expires the waiting queries.
+#[test]
+#[should_panic(expected = "the query has outlasted the worker's timeout")]
+fn query_of_a_restoring_worker_fails_within_four_seconds() {
+    let mut cluster = Cluster::start_program(FAULTY_JOB, 1, MANUAL_SEAL_JOB);
+    let api = cluster.get_api(0);
+    let epoch = api.complete_epochs(1);
+    cluster.stop();
+    std::fs::write(cluster.path().join("block-restores"), "").unwrap();
+    let mut node = cluster.spawn_node(0, "");
+    wait_until("a restore", || cluster.path().join("restoring").exists());
+    api.wait_for_summary(epoch);
+    let message = wait_for("a query that reaches a worker", || {
+        let reply = api.get(&format!("/v1/epochs/{epoch}/results/values"));
+        Some(reply.expect_error(503, "unavailable")).filter(|it| it.contains("worker"))
+    });
+    node.stop(libc::SIGKILL);
+    assert!(
+        !message.contains("did not answer within"),
+        "the query has outlasted the worker's timeout: {message}"
+    );
+}
+
+#[test]
 fn endless_loop_is_visible_and_does_not_block_shutdown() {
     let mut cluster = start_cluster("");
     let api = cluster.get_api(1);

@@ -194,3 +194,42 @@ fn pruning_uses_the_window_of_the_build_that_has_restored_a_backup() {
         assert_eq!(list_pages(&cluster), [12]);
     }
 }
+
+#[test]
+fn rebuild_on_hosts_with_different_snapshot_rules_fails_with_the_cause() {
+    let cluster = Cluster::start_program(LAST_PAGE, 3, MANUAL_SEAL_JOB);
+    let api = cluster.get_api(0);
+    api.wait_until_healthy(3);
+    api.complete_epochs(20);
+    let epoch = api.send_epoch([json!(["user", "tablet", 2])]);
+    // The nodes have one build id, so the rebuild mixes the rules as it does for lack of memory.
+    // It omits at most one node that has restarted.
+    let _nodes = [1, 2].map(|index| {
+        cluster.kill_node(index);
+        let node = cluster.spawn_node(index, "WINDOW_EPOCHS=0");
+        cluster.get_api(index).wait_until_ready();
+        api.wait_until_healthy(3);
+        node
+    });
+    api.complete_epochs(gyre_testing::EXPIRY_EPOCH_COUNT);
+    let reply = api.get_after_rebuild(&format!("/v1/epochs/{epoch}/results/last_page"));
+    let message = reply.expect_error(500, "internal");
+    assert!(message.contains("differ in enable_snapshots"), "{message}");
+}
+
+#[test]
+fn prune_returns_with_the_cause_while_no_epoch_completes() {
+    let cluster = Cluster::start_program(LAST_PAGE, 1, "parameters.offset = 1");
+    let api = cluster.get_api(0);
+    let send_visit = |page: u64| {
+        let receipt = api.send_events("/v1/events", [json!(["user", "tablet", page])]);
+        receipt["epoch"].as_u64().unwrap()
+    };
+    let epoch = send_visit(1) + 1;
+    api.wait_for_summary(epoch);
+    // The addition of `offset` overflows, which stops the job.
+    send_visit(u64::MAX);
+    crate::failures::wait_for_block(&api, "operator_failed");
+    let output = cluster.run_client(0, &format!("prune --before-epoch {epoch}"));
+    assert!(output.contains("no epoch has completed"), "{output}");
+}

@@ -98,6 +98,7 @@ impl HistoryAccess {
                     is_computing,
                     replayed_epoch,
                     replayed_bytes,
+                    ..
                 }),
             ) => {
                 progress.phase = match is_computing {

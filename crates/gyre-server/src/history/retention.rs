@@ -16,7 +16,7 @@ use gyre_service::control::{
 use gyre_service::input::ReadRequest;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::HistoryAccess;
 use crate::ApiError;
@@ -29,6 +29,9 @@ const REBUILD_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The pause after a snapshot has failed for a reason that a retry is unlikely to remove.
 const FAILED_SNAPSHOT_DELAY: Duration = Duration::from_secs(600);
+
+/// The time beyond the seal interval without a complete epoch, after which a snapshot counts as waiting.
+const EPOCH_STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The state of the snapshot, and the reason for which it frees no more input.
 type Outcome = (SnapshotState, Option<String>);
@@ -158,6 +161,7 @@ impl HistoryAccess {
             requested_epoch: None,
             uncommitted_snapshot: None,
             classifier_matches: BTreeMap::new(),
+            epoch_wait_start: None,
         };
         let (mut outcome, mut attempt_time) = ((SnapshotState::Running, None), Instant::now());
         let mut job_version = 0;
@@ -180,7 +184,8 @@ impl HistoryAccess {
                         return (SnapshotState::Running, Some(error.to_string()));
                     }
                     attempt_time = Instant::now() + FAILED_SNAPSHOT_DELAY;
-                    (SnapshotState::Failed, Some(error.to_string()))
+                    let reason = format!("{error}; the next attempt starts within {FAILED_SNAPSHOT_DELAY:?}");
+                    (SnapshotState::Failed, Some(reason))
                 });
             }
             *self.prune_state.stall_cause.lock() = None;
@@ -200,6 +205,8 @@ struct Snapshotter<'a> {
     uncommitted_snapshot: Option<InputSnapshot>,
     /// Whether each former version of the job keeps the same events as the active one.
     classifier_matches: BTreeMap<usize, bool>,
+    /// The last complete epoch when an attempt last needed a later one, and since when it has.
+    epoch_wait_start: Option<(Option<Epoch>, Instant)>,
 }
 
 impl Snapshotter<'_> {
@@ -252,7 +259,9 @@ impl Snapshotter<'_> {
                         node.id
                     ),
                 ),
-                None => explain(SnapshotState::Running, "the workers have no checkpoint yet"),
+                None => {
+                    Ok(self.describe_epoch_wait(view, Some("the workers have no checkpoint yet")))
+                }
             };
         }
         let is_newer = |snapshot: &InputSnapshot| {
@@ -291,7 +300,10 @@ impl Snapshotter<'_> {
                 "its snapshot takes effect after the next seal",
             );
         }
-        (history.epochs).wait_until_announced(required_epoch).await;
+        let announcement = (history.epochs).wait_until_announced(required_epoch);
+        if timeout(ATTEMPT_INTERVAL, announcement).await.is_err() {
+            return Ok(self.describe_epoch_wait(view, None));
+        }
         history
             .run_rebuild(RebuildGoal::VerifySnapshot(snapshot))
             .await?;
@@ -309,6 +321,25 @@ impl Snapshotter<'_> {
         let (next_epoch, byte_count) = (snapshot.next_epoch, snapshot.byte_count);
         tracing::info!(next_epoch, byte_count, "committed a snapshot of the input");
         Ok((state, None))
+    }
+
+    /// Returns the outcome of an attempt that needs more complete epochs. It is running, with `reason`,
+    /// until they have stopped for [`EPOCH_STALL_TIMEOUT`].
+    fn describe_epoch_wait(&mut self, view: &ClusterView, reason: Option<&str>) -> Outcome {
+        let complete_epoch = *self.history.node.watch_complete().borrow();
+        self.epoch_wait_start.take_if(|it| it.0 != complete_epoch);
+        let (_, start_time) =
+            (self.epoch_wait_start).get_or_insert((complete_epoch, Instant::now()));
+        let interval =
+            (view.settings.as_ref()).map_or(Duration::ZERO, |it| it.get_epoch_interval());
+        if start_time.elapsed().saturating_sub(interval) < EPOCH_STALL_TIMEOUT {
+            return (SnapshotState::Running, reason.map(str::to_owned));
+        }
+        let reason = format!(
+            "{}, and no epoch has completed for {EPOCH_STALL_TIMEOUT:?}; see `gyre status`",
+            reason.unwrap_or("its snapshot is in an incomplete epoch")
+        );
+        (SnapshotState::Waiting, Some(reason))
     }
 
     /// Returns the longest `window_epochs` of the job versions from the first stored epoch's to the

@@ -125,6 +125,8 @@ pub enum RebuildReport {
         replayed_epoch: Option<Epoch>,
         /// The bytes of input so far.
         replayed_bytes: u64,
+        /// The first epoch that is not compacted, once known. Each host derives it from its own build.
+        window_start: Option<Epoch>,
     },
     /// The log keeps refusing a part of a snapshot, for this reason.
     Stalled(String),
@@ -151,21 +153,39 @@ impl RebuildReport {
             (Failed(left), Failed(right)) => Failed(left.min(right)),
             (report @ Failed(_), _) | (_, report @ Failed(_)) => report,
             (report @ Stalled(_), _) | (_, report @ Stalled(_)) => report,
+            // Such workers would wait for each other indefinitely.
+            (
+                Running {
+                    window_start: Some(left),
+                    ..
+                },
+                Running {
+                    window_start: Some(right),
+                    ..
+                },
+            ) if left != right => Failed(RebuildError::Permanent(
+                "the rebuild needs nodes whose builds differ in enable_snapshots; \
+                     restart all nodes with the same declaration"
+                    .to_owned(),
+            )),
             (
                 Running {
                     is_computing,
                     replayed_epoch,
                     replayed_bytes,
+                    window_start,
                 },
                 Running {
                     is_computing: is_other_computing,
                     replayed_epoch: other_epoch,
                     replayed_bytes: other_bytes,
+                    window_start: other_start,
                 },
             ) => Running {
                 is_computing: is_computing && is_other_computing,
                 replayed_epoch: replayed_epoch.min(other_epoch),
                 replayed_bytes: replayed_bytes + other_bytes,
+                window_start: window_start.or(other_start),
             },
             (report @ Running { .. }, _) | (_, report @ Running { .. }) => report,
             (Ready(left), Ready(right)) => Ready(left.min(right)),
@@ -181,6 +201,7 @@ impl Default for RebuildReport {
             is_computing: false,
             replayed_epoch: None,
             replayed_bytes: 0,
+            window_start: None,
         }
     }
 }

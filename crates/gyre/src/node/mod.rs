@@ -122,6 +122,11 @@ impl NodeCommand {
     }
 
     async fn run_node(&self, application: &Application) -> Result<()> {
+        // The HTTP library panics when it formats such a date, even without a `Date` header.
+        ensure!(
+            std::time::UNIX_EPOCH.elapsed().is_ok(),
+            "the system clock is before 1970; set it, and start the node again"
+        );
         if !DataDirectory::is_initialized(&self.data_dir) {
             let bundle = self.bundle.as_deref().map(Bundle);
             if !self.join.members.is_empty() {

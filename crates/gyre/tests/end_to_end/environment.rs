@@ -1,4 +1,4 @@
-//! Nodes with low resource limits, or with a standard error that nothing reads.
+//! Nodes with low resource limits, a wrong clock, or a standard error that nothing reads.
 
 use std::io::{BufRead, BufReader, Write};
 use std::os::fd::OwnedFd;
@@ -121,4 +121,25 @@ fn node_whose_standard_error_is_full_takes_over_workers_and_stops() {
 
     send_signal(node.0.id(), libc::SIGTERM);
     assert!(wait_for("the node to exit", || node.0.try_wait().unwrap()).success());
+}
+
+#[test]
+fn node_refuses_to_start_with_a_clock_before_1970() {
+    let Some(library) = gyre_testing::find_faketime_library() else {
+        return;
+    };
+    let mut cluster = Cluster::start_with_files(1, &[], "");
+    cluster.stop();
+    let variables = format!("LD_PRELOAD={library} FAKETIME=-100y FAKETIME_DONT_FAKE_MONOTONIC=1");
+    let mut node = cluster.spawn_node(0, &variables);
+    wait_until("the refusal to start", || {
+        _ = (cluster
+            .get_api(0)
+            .create_request(reqwest::Method::GET, "/v1/status"))
+        .send();
+        assert!(!node.get_output().contains("panicked"));
+        node.get_output()
+            .contains("the system clock is before 1970")
+    });
+    assert!(!node.wait_for_exit().0.success());
 }

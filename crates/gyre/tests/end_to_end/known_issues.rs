@@ -111,3 +111,40 @@ fn plain_http_writers_with_equal_events_do_not_share_a_receipt() {
     });
     assert_ne!(status, 200, "both writers have a receipt");
 }
+
+/// A read of an announced epoch by its number needs no quorum, so that it outlasts an outage.
+#[test]
+#[should_panic(expected = "the cut-off node has answered for the pruned epoch")]
+fn cut_off_node_does_not_answer_for_a_pruned_epoch() {
+    // In one attempt, the paused node may still receive the prune from its socket buffers.
+    (0..5).for_each(|_| check_pruned_epoch_on_cut_off_node());
+}
+
+fn check_pruned_epoch_on_cut_off_node() {
+    let cluster = Cluster::start(MANUAL_SEAL_JOB);
+    let (api, cut_off_api) = (cluster.get_api(0), cluster.get_api(2));
+    api.wait_until_healthy(3);
+    let epoch = api.complete_epochs(2);
+    cut_off_api.wait_for_summary(epoch);
+    let pids = [0, 1, 2].map(|index| cluster.get_pid(index));
+    pause_process(pids[2]);
+    wait_until("node 2 to be down", || {
+        api.get_with_retries("/v1/status").expect_json()["nodes"][2]["state"] == "down"
+    });
+    // After the failover, the leader has stopped sending to the socket of node 2.
+    api.complete_epochs(EXPIRY_EPOCH_COUNT);
+    (api.send_with_retries(
+        Method::POST,
+        &format!("/v1/prune?before_epoch={}", epoch + 1),
+    ))
+    .expect_json();
+    pids[..2]
+        .iter()
+        .for_each(|&pid| send_signal(pid, libc::SIGKILL));
+    send_signal(pids[2], libc::SIGCONT);
+    let reply = cut_off_api.get(&format!("/v1/epochs/{epoch}"));
+    assert_ne!(
+        reply.status, 200,
+        "the cut-off node has answered for the pruned epoch"
+    );
+}

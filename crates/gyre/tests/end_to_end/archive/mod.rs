@@ -278,3 +278,32 @@ fn backup_in_the_store_is_verified_and_restored() {
     assert_eq!(count_saved_events(&api, 0), 21 * EVENTS_PER_EPOCH);
     (restored.run_client(&format!("verify --epoch {last_epoch},{epoch}"))).unwrap();
 }
+
+/// An open limit: a snapshot is folded from all earlier input, so it would be wrong without the object.
+#[test]
+#[should_panic(expected = "the lost object blocks the snapshot")]
+fn pruning_frees_the_input_after_a_lost_object() {
+    let directory = tempfile::tempdir().unwrap();
+    let bucket = Bucket::serve(directory.path().to_owned());
+    let cluster = start_cluster_with_options(&format!(
+        "{} --set archive_object_bytes=300000 --set checkpoint_interval=1ms",
+        bucket.up_options
+    ));
+    let epoch = complete_epochs(&cluster.get_api(0), 20);
+    wait_until_archived(&cluster);
+    let paths = list_files(directory.path()).into_iter();
+    let path = (paths
+        .filter(|it| it.parent().unwrap().ends_with("partition-0"))
+        .min())
+    .unwrap();
+    fs::remove_file(&path).unwrap();
+    let command = format!(
+        "prune --before-epoch {epoch} --url {}",
+        cluster.get_api(0).url
+    );
+    if let Err(output) = run_gyre(cluster.path(), &command) {
+        let hash = path.to_str().unwrap().rsplit('-').nth(1).unwrap();
+        assert!(output.contains(hash), "{output}");
+        panic!("the lost object blocks the snapshot: {output}");
+    }
+}
