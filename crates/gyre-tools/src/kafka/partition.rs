@@ -37,7 +37,7 @@ pub(super) struct RecordChunk {
 #[derive(Clone)]
 pub(super) struct Destination {
     pub cluster: ClusterClients,
-    /// `None` if epochs are sealed only on request.
+    /// The interval at the bridge's start, or `None` if epochs were sealed only on request.
     pub epoch_interval: Option<Duration>,
     /// The producers' names without the partition.
     pub producer_group: String,

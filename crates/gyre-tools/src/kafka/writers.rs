@@ -20,6 +20,8 @@ const MAX_PENDING_BYTES: u32 = 64 << 20;
 const SEAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A wait for a seal is reported after this many polls.
 const SILENT_POLL_COUNT: u64 = 100;
+/// A wait for a seal reads `interval_ms`, which the operator can change, once in this many polls.
+const POLLS_PER_INTERVAL_CHECK: u64 = 40;
 
 pub(super) struct Writers {
     destination: Arc<Destination>,
@@ -125,18 +127,14 @@ impl Writers {
 
     /// Waits until `epoch` is sealed. It requests the seal if the job has no epoch interval.
     async fn wait_for_seal(&self, epoch: Epoch) -> Result<()> {
-        if self.is_epoch_sealed(epoch).await? {
-            return Ok(());
-        }
-        let client = &self.destination.cluster.client;
-        if self.destination.epoch_interval.is_none()
-            && let Err(error) = retry_request!(client.seal_epoch(epoch))
-            && error.code() != Some(ErrorCode::Forbidden)
-        {
-            return Err(error.into());
-        }
-        let mut poll_count = 0;
+        let (mut poll_count, mut has_requested_seal) = (0, false);
         while !self.is_epoch_sealed(epoch).await? {
+            if !has_requested_seal && poll_count % POLLS_PER_INTERVAL_CHECK == 0 {
+                has_requested_seal = self.request_manual_seal(epoch).await?;
+                if has_requested_seal {
+                    continue;
+                }
+            }
             poll_count += 1;
             if poll_count == SILENT_POLL_COUNT {
                 print_message(format_args!(
@@ -146,6 +144,19 @@ impl Writers {
             tokio::time::sleep(SEAL_POLL_INTERVAL).await;
         }
         Ok(())
+    }
+
+    /// Requests the seal of `epoch` if the cluster's current `interval_ms` is 0, and returns whether it is.
+    async fn request_manual_seal(&self, epoch: Epoch) -> Result<bool> {
+        let client = &self.destination.cluster.client;
+        let settings = retry_request!(client.get_job_settings())?;
+        if settings.epochs.interval().is_some() {
+            return Ok(false);
+        }
+        match retry_request!(client.seal_epoch(epoch)) {
+            Err(error) if error.code() != Some(ErrorCode::Forbidden) => Err(error.into()),
+            _ => Ok(true),
+        }
     }
 
     /// Waits until a writer fails, or stops because the topic has gained partitions.

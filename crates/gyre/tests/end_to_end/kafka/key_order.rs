@@ -327,3 +327,17 @@ fn first_key_after_a_backlog_without_keys_does_not_seal() {
         "the first key has sealed an epoch"
     );
 }
+
+#[test]
+fn waiting_bridge_requests_the_seal_once_the_interval_is_0() {
+    let broker = FakeBroker::start();
+    let cluster = Cluster::start("epochs.interval_ms = 3600000");
+    (broker.lock_state().partitions).resize_with(2, Default::default);
+    broker.lock_state().partitions[0].append_keyed_event(3, 0, 1000);
+    broker.lock_state().partitions[1].append_keyed_event(3, 1, 2000);
+    let _bridge = spawn_bridge(&cluster, &broker.format_options(), "");
+    wait_for_cursor(&cluster, 0, 1);
+    cluster.run_client(0, "settings set epochs.interval_ms 0");
+    wait_for_cursor(&cluster, 1, 1);
+    assert_eq!(read_saved_offsets(&cluster)[&3], [0, 1]);
+}
