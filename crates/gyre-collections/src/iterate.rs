@@ -175,7 +175,12 @@ impl<T: Data, L: Time> Collection<T, L> {
         scope: &Loop<L>,
         select_iteration: impl Fn(&T) -> u32 + 'static,
     ) -> Collection<T, Nested<L>> {
-        let mut builder = scope.scope.new_operator("enter_at");
+        // The name is part of the graph's hash. A checkpoint of release 0.2.0 can hold a record
+        // beyond `last_counter`, whose retraction would be dropped, so it must not be restored.
+        let name = scope
+            .last_counter
+            .map_or("enter_at", |_| "limited_enter_at");
+        let mut builder = scope.scope.new_operator(name);
         let input = builder.new_input(&self.enter(scope).updates);
         let (output, updates) = builder.new_output();
         let mut delayed = DelayQueue::new();

@@ -210,3 +210,19 @@ fn loop_converges_after_records_enter_at_the_last_iterations() {
         "the loop has not reached its fixed point"
     );
 }
+
+/// A checkpoint of release 0.2.0 can hold a record whose retraction `enter_at` drops.
+#[test]
+fn only_a_limited_loop_with_enter_at_has_another_graph_than_in_release_0_2() {
+    let hash_graph = |is_limited: bool| {
+        let dataflow = gyre_dataflow::Dataflow::new_detached();
+        let numbers = Collection::new(&dataflow.input().map(|batch| (batch.event_count, 1)));
+        match is_limited {
+            true => numbers.iterate_times("late", 2, |scope, _| numbers.enter_at(scope, |&it| it)),
+            false => numbers.iterate("late", |scope, _| numbers.enter_at(scope, |&it| it)),
+        };
+        dataflow.hash_graph()
+    };
+    assert_ne!(hash_graph(true), 0xb91e_6c85_85b4_c779);
+    assert_eq!(hash_graph(false), 0x1af0_5a52_b6ad_446d);
+}
