@@ -8,5 +8,5 @@ The join now computes the net change of each pair at each timestamp, including d
 join operator. Its graph keeps an edge without records, so that the stored graph hash and the checkpoints of existing clusters remain valid.
 `concat` and `leave` still pass on updates that cancel: they are not operators, and provisional results depend on their not waiting.
 
-Tests: `join_closures` in `gyre-collections`. Cost, not measured: a loop holds a copy of the key and both values for each delayed match, instead of the
+Tests: `join_closures` in `gyre-collections`. Cost, not measured: a loop holds [shared copies](bug-join-copies-delayed-values.md) of the key and both values for each delayed match, instead of the
 closure's output, and hashes them. `antijoin` sorts its output.

@@ -13,11 +13,15 @@ use hashbrown::HashMap;
 
 use crate::collection::Partitioning;
 use crate::index::Index;
+use crate::shared_value::{SharedValue, ValueCache};
 use crate::time::{DelayQueue, get_time};
 use crate::{Arrangement, Collection, Data, Diff, Time, consolidate};
 
 /// The updates of an [`Arrangement`] at one timestamp.
 type UpdateBatch<K, V> = [((K, V), Diff)];
+
+/// A change to a match at a later iteration. One value can be part of any number of them.
+type DelayedMatch<K, V, W> = ((SharedValue<K>, SharedValue<V>, SharedValue<W>), Diff);
 
 /// Builds the operator that emits `combine` of each match. Its output has `partitioning`.
 pub(crate) fn build_join<K: Data, V: Data, W: Data, L: Time, I>(
@@ -74,7 +78,7 @@ where
     let left_index = left.share_index(&mut builder);
     let right_index = right.share_index(&mut builder);
     let (output, updates) = builder.new_output();
-    let mut delayed = DelayQueue::<L, ((K, V, W), Diff)>::new();
+    let mut delayed = DelayQueue::<L, DelayedMatch<K, V, W>>::new();
     builder.run_serially();
     builder.build(move |context: &mut Context| {
         let now: L = get_time(context);
@@ -102,18 +106,24 @@ fn visit_net_changes<K: Data, V: Data, W: Data, L: Time>(
     (left_batch, left_index): (&UpdateBatch<K, V>, &Index<K, V, impl Time>),
     (right_batch, right_index): (&UpdateBatch<K, W>, &Index<K, W, impl Time>),
     now: L,
-    delayed: &mut DelayQueue<L, ((K, V, W), Diff)>,
+    delayed: &mut DelayQueue<L, DelayedMatch<K, V, W>>,
     mut visit: impl FnMut((&K, &V, &W), Diff),
 ) {
     let due_updates = delayed.take(now);
-    let mut due_diffs = HashMap::<_, Diff>::with_capacity(due_updates.len());
+    let mut due_diffs = HashMap::<(&K, &V, &W), Diff>::with_capacity(due_updates.len());
     for ((key, left, right), diff) in &due_updates {
         let sum = due_diffs.entry((key, left, right)).or_default();
         *sum = sum.wrapping_add(*diff);
     }
+    let (mut keys, mut left_values, mut right_values) =
+        (ValueCache::new(), ValueCache::new(), ValueCache::new());
     let mut add_change = |time: L, key, left, right, mut diff: Diff| {
         if time != now {
-            let owned = (K::clone(key), V::clone(left), W::clone(right));
+            let owned = (
+                keys.share_value(key),
+                left_values.share_value(left),
+                right_values.share_value(right),
+            );
             return delayed.get_mut(time).push((owned, diff));
         }
         if !due_diffs.is_empty() {

@@ -39,6 +39,7 @@ mod iterate;
 mod join;
 mod keyed;
 mod reduce;
+mod shared_value;
 mod state_codec;
 pub mod testing;
 mod time;

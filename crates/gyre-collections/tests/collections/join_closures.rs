@@ -1,5 +1,7 @@
 //! The closures of a join and after it get only records that exist before or after a change.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use gyre_collections::testing::evaluate_program;
 use gyre_collections::{Collection, Keyed, Time};
 use gyre_dataflow::Dataflow;
@@ -100,4 +102,37 @@ fn antijoin_has_the_graph_of_earlier_releases() {
         pairs.concat(&pairs.semijoin(keys).negate())
     });
     assert_eq!(hash_graph(Collection::antijoin), expected);
+}
+
+#[test]
+fn delayed_matches_share_one_copy_of_a_value() {
+    static CLONE_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+    #[derive(PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
+    struct Members(Vec<u8>);
+
+    impl Clone for Members {
+        fn clone(&self) -> Self {
+            CLONE_COUNT.fetch_add(1, Relaxed);
+            Self(self.0.clone())
+        }
+    }
+
+    // Post 0 creates the list, which exists from iteration 1 on.
+    let program = |posts: Collection<u32>| {
+        let scope = posts.new_loop("audience");
+        let lists = posts.flat_map(|post| (post == 0).then(|| (0_u8, Members(vec![7]))));
+        let lists = lists.enter_at(&scope, |_| 1);
+        (posts.map(|post| (0_u8, post)).enter(&scope))
+            .join_map(&lists, |_, &post, members| (post, members.0[0]))
+            .leave(&scope)
+    };
+    let later_posts = Vec::from_iter((1..5000).map(|post| (post, 1)));
+    let results = evaluate_program(program, [vec![(0, 1)], later_posts]);
+    assert_eq!(results[1], Vec::from_iter((0..5000).map(|post| (post, 7))));
+    let clone_count = CLONE_COUNT.load(Relaxed);
+    assert!(
+        clone_count < 100,
+        "the value was cloned {clone_count} times"
+    );
 }
