@@ -12,13 +12,18 @@ worker never became redundant, which a takeover requires.
 A candidate commits no checkpoint alone while another holder is up and runs no instance. Its senders retain batches during that transfer, as they
 do with one copy.
 
-## Test
+The checkpoint interval also grew only from syncs of 80 ms on, although shorter ones saturate a node with many workers. With syncs of 60 ms and the
+default interval, the takeover came 66 s after a node failure, against 30 s with 120 ms, and the redundancy did not return within 90 s. The interval now
+also grows whenever the disk cannot sustain the default of 3 s. Recoveries on such disks replay more.
 
-The expected failure below first requires a takeover. That came 57 s after the node failure, and not within 90 s without the fix. Seed 5200057
+## Tests
+
+In `primaries_answer_queries_after_a_takeover_on_slow_disks`, no takeover came within 90 s without the first fix. It was an expected failure only because its
+final audit queried the stopped machine. `redundancy_returns_after_a_deployment_on_moderately_slow_disks` fails without the second. Seed 5200057
 also needs the [longer epochs](bug-candidate-neither-catches-up-nor-aborts.md).
 
 ## Open
 
-After that takeover the disks are still saturated. Epochs complete, but some workers have one running copy, and a query to the primaries got no
-answer for 90 s. The likely cause is the same race in the active deployment, whose commits must not wait. The expected failure is
-`primaries_answer_queries_after_a_takeover_on_slow_disks`.
+With syncs of 200 ms, 2 of 16 workers still had one copy 90 s after the takeover. Epochs completed, and queries were answered. The likely cause is the same
+race in the active deployment, whose commits must not wait for a transfer of minutes. The expected failure is
+`redundancy_returns_after_a_deployment_on_very_slow_disks`.

@@ -26,3 +26,8 @@ Results are less fresh during such a deployment, and a layout that is slower tha
 
 A second reader added the bound of 800 ms. With only the factor of 16, default epochs lasted 1.6 s, which misses the freshness goal, and epochs of a
 minute lasted 16. `lengthened_epochs_stay_below_one_second_at_any_interval` checks it.
+
+## Open
+
+`--deploy` seeds 61000114 and 61000367 exceeded the simulator's 90 s with a candidate that was gaining steadily. One had only requested seals, which are never delayed.
+The other left its passes 2,100 epochs behind. Longer epochs during the passes were rejected, because every large load would then cost freshness.

@@ -215,11 +215,10 @@ impl WorkerService {
     /// Returns the first epoch that an instance may not run.
     fn get_end_epoch(&self) -> Epoch {
         let end_epoch = (self.failures.get_limits().end_epoch).min(self.view.get_job_epochs().end);
-        // A greater lead would expire the history of complete epochs. Only the active workers
-        // answer for those, and a candidate must be able to pass a job that has stopped.
-        let max_lead_epoch = (self.complete_epoch)
-            .filter(|_| self.view.get_role() == DeploymentRole::Active)
-            .map(|epoch| epoch + MAX_EPOCHS_IN_FLIGHT as Epoch);
+        // A greater lead would expire the history of complete epochs, for which a candidate
+        // answers from its takeover on.
+        let max_lead_epoch =
+            (self.complete_epoch).map(|epoch| epoch + MAX_EPOCHS_IN_FLIGHT as Epoch);
         let last_epochs = [self.view.get_stop_epoch(), max_lead_epoch];
         (last_epochs.into_iter().flatten()).fold(end_epoch, |end, last| end.min(last + 1))
     }

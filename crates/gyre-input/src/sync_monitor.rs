@@ -23,6 +23,12 @@ const SAMPLE_COUNT: usize = 9;
 /// merges, and lets a new copy save checkpoints faster than they are requested.
 const SYNCS_PER_CHECKPOINT: u32 = 5;
 
+/// A disk that cannot sustain this interval, the default, also lengthens it if its syncs are not slow.
+const MIN_SATURATED_INTERVAL: Duration = Duration::from_secs(3);
+
+/// Faster syncs sustain that interval for 60 checkpoints per node, so those are not counted.
+const MIN_SATURATING_SYNC_TIME: Duration = Duration::from_millis(10);
+
 /// The longest checkpoint interval that slow disks cause.
 const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(120);
 
@@ -53,7 +59,7 @@ impl SyncMonitor {
     }
 
     /// Returns the shortest interval at which a store with this disk keeps up with the checkpoints of
-    /// the busiest holder in `view`, or zero if the disk is not slow.
+    /// the busiest holder in `view`, or zero if the disk is neither slow nor saturated by them.
     ///
     /// Only partition 0's leader requests checkpoints, and it hands over if its disk is slower than
     /// its peers'. So its disk represents the others.
@@ -61,7 +67,7 @@ impl SyncMonitor {
         let mut durations = Vec::from_iter(self.recent_durations.iter().copied());
         durations.sort_unstable_by_key(|&duration| Reverse(duration));
         let median = durations.get(SAMPLE_COUNT / 2);
-        let Some(&sync_time) = median.filter(|&&it| it >= MIN_SLOW_SYNC_TIME) else {
+        let Some(&sync_time) = median.filter(|&&it| it >= MIN_SATURATING_SYNC_TIME) else {
             return Duration::ZERO;
         };
         let mut checkpoint_counts = BTreeMap::<_, u32>::new();
@@ -72,7 +78,11 @@ impl SyncMonitor {
             *checkpoint_counts.entry(holder).or_default() += 1;
         }
         let max_count = checkpoint_counts.into_values().max().unwrap_or(0);
-        MAX_CHECKPOINT_INTERVAL.min(sync_time * SYNCS_PER_CHECKPOINT * max_count)
+        let interval = sync_time * SYNCS_PER_CHECKPOINT * max_count;
+        match sync_time >= MIN_SLOW_SYNC_TIME || interval > MIN_SATURATED_INTERVAL {
+            true => interval.min(MAX_CHECKPOINT_INTERVAL),
+            false => Duration::ZERO,
+        }
     }
 
     pub fn get_speed(&self, now: Instant) -> DiskSpeed {

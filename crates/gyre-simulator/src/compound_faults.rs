@@ -187,10 +187,12 @@ mod tests {
     use crate::{Scenario, audit_history, run_alongside, run_world, writers};
 
     fn assert_confined_recovery(
+        copy_count: usize,
         fault: impl AsyncFn(&WorldHandle) -> Result<(), Violation> + Copy + 'static,
     ) {
         for seed in 0..4 {
             let mut scenario = Scenario::for_scale_test(seed, 4, 4);
+            scenario.copy_count = copy_count;
             scenario.settings.max_resident_batch_bytes = 1 << 10;
             scenario.settings.checkpoint_scrub_interval = std::time::Duration::from_secs(5);
             let report = run_world(&scenario, async move |handle| {
@@ -212,11 +214,31 @@ mod tests {
 
     #[test]
     fn recovery_is_confined_with_short_disks() {
-        assert_confined_recovery(run_restart_with_short_disks);
+        assert_confined_recovery(1, run_restart_with_short_disks);
     }
 
     #[test]
     fn recovery_is_confined_with_unscrubbed_corruption() {
-        assert_confined_recovery(run_restart_with_unscrubbed_corruption);
+        assert_confined_recovery(1, run_restart_with_unscrubbed_corruption);
+    }
+
+    /// See `journal/bug-corrupt-twin-loses-its-checkpoint.md`.
+    #[test]
+    #[should_panic(expected = "restarts all workers")]
+    fn recovery_of_a_copy_is_confined_if_its_twin_has_a_corrupt_checkpoint() {
+        assert_confined_recovery(2, async |handle| {
+            handle.sleep(std::time::Duration::from_secs(20)).await;
+            let nodes = Vec::from_iter(handle.expect_view().workers[0].instances());
+            let [corrupt, crashed] = [0, 1].map(|index| nodes[index].0 as MachineIndex);
+            mark_faulty(handle, corrupt);
+            mark_faulty(handle, crashed);
+            handle.world().has_damaged_disk = true;
+            let disk = handle.world().machines[corrupt].disk.clone();
+            (0..50).for_each(|_| _ = disk.corrupt_random_file(Path::new("checkpoints")));
+            handle.world().stop_process(crashed, Shutdown::Crash);
+            handle.sleep(std::time::Duration::from_secs(300)).await;
+            handle.world().start_process(crashed);
+            wait_for_health(handle).await
+        });
     }
 }

@@ -140,11 +140,13 @@ fn draw_request(handle: &WorldHandle) -> DeploymentRequest {
 pub(crate) mod tests {
     use std::time::Duration;
 
-    use gyre_dataflow::Grid;
+    use gyre_dataflow::{Grid, HISTORY_EPOCHS};
+    use gyre_service::input::{LogRequest, LogResponse};
 
     use super::*;
     use crate::faults::record_fault;
     use crate::operator::{replace_node, wait_for_progress};
+    use crate::readers::read_account;
     use crate::settings::change_epoch_interval;
     use crate::world::Shutdown;
     use crate::{Report, Scenario, run_alongside, run_world, writers};
@@ -464,6 +466,56 @@ pub(crate) mod tests {
                 wait_for_health(handle).await
             });
         }
+    }
+
+    #[test]
+    fn latest_epoch_stays_readable_after_a_takeover_with_a_long_backlog() {
+        run_script(0, None, async |handle| {
+            let request = DeploymentRequest {
+                layout: Grid::new(&[1]).into(),
+                copy_count: 1,
+                node_count: 1,
+                job: None,
+                window_epochs: 3000,
+                ..draw_request(handle)
+            };
+            (administer(handle, AdminCommand::Deploy(request, RequiredHistory::None)).await)
+                .unwrap();
+            while get_view(handle).project_other().is_none() {
+                handle.sleep_millis(0..1).await;
+            }
+            // The candidate computes the backlog while no metadata quorum can make it active.
+            handle.sleep(Duration::from_millis(5)).await;
+            let view = get_view(handle).project_other().unwrap();
+            let mut nodes = view.metadata_replicas.clone();
+            nodes.retain(|&node| node != view.workers[0].primary);
+            for node in &nodes {
+                handle
+                    .world()
+                    .stop_process(node.0 as usize, Shutdown::Crash);
+            }
+            let last_epoch = handle.world().checker.announced_epoch.unwrap() + 2 * HISTORY_EPOCHS;
+            while !matches!(
+                handle.request_log(0, LogRequest::Seal { epoch: None }).await,
+                Ok(LogResponse::Sealed(epoch)) if epoch >= last_epoch
+            ) {}
+            handle.sleep(Duration::from_secs(5)).await;
+            for node in &nodes {
+                handle.world().machines[node.0 as usize].disk_slowdown = 30;
+                handle.world().start_process(node.0 as usize);
+            }
+            while check_deployment(handle)? {
+                handle.sleep_millis(1..2).await;
+            }
+            expect_takeover(handle).await?;
+            wait_until(handle, "the end of the backlog", async || {
+                let epoch = handle.world().checker.announced_epoch.unwrap();
+                let reads = (0..6).map(|machine| read_account(handle, machine, epoch));
+                futures::future::try_join_all(reads).await?;
+                Ok((epoch >= last_epoch).then_some(()))
+            })
+            .await
+        });
     }
 
     #[test]

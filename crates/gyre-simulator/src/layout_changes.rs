@@ -144,33 +144,57 @@ fn drain_finishes_if_all_disks_are_slow() {
     });
 }
 
-/// Deploys two copies whose checkpoints saturate all disks, stops machine 0, and then runs `script`.
-fn run_deployment_on_slow_disks(
-    script: impl AsyncFnOnce(&WorldHandle) -> Result<(), Violation> + 'static,
-) {
+/// Deploys two copies of 16 workers, stops machine 0 meanwhile, and waits for the takeover.
+async fn deploy_copies_during_failure(handle: &WorldHandle) -> Result<(), Violation> {
+    start_deployment(handle, 1, create_layout(4).with_region("rank", 3, 4), 2).await?;
+    wait_until(handle, "a checkpoint of the candidate", async || {
+        Ok(get_view(handle)
+            .project_other()
+            .and_then(|it| it.checkpoint_epoch()))
+    })
+    .await?;
+    handle.world().stop_process(0, Shutdown::PowerLoss);
+    wait_for_takeover(handle, 16).await
+}
+
+#[test]
+fn primaries_answer_queries_after_a_takeover_on_slow_disks() {
     let mut scenario = create_scenario(NODE_COUNT);
     scenario.sync_delay = Duration::from_millis(10);
     scenario.settings.checkpoint_interval = Duration::from_millis(300);
-    run_script(&scenario, async move |handle| {
+    run_script(&scenario, async |handle| {
         handle.sleep(Duration::from_secs(10)).await;
-        start_deployment(handle, 1, create_layout(4).with_region("rank", 3, 4), 2).await?;
-        wait_until(handle, "a checkpoint of the candidate", async || {
-            Ok(get_view(handle)
-                .project_other()
-                .and_then(|it| it.checkpoint_epoch()))
-        })
-        .await?;
-        handle.world().stop_process(0, Shutdown::PowerLoss);
-        script(handle).await
+        deploy_copies_during_failure(handle).await?;
+        // The audit of the history queries every machine.
+        handle.world().start_process(0);
+        Ok(())
     });
 }
 
-/// The takeover must succeed, because its timeout has another message.
+/// Expects full redundancy without the failed machine, if a sync takes about `sync_millis`.
+fn check_redundancy_after_deployment(sync_millis: u32) {
+    let mut scenario = create_scenario(NODE_COUNT);
+    scenario.settings.failure_timeout *= 3;
+    run_script(&scenario, async move |handle| {
+        (handle.world().machines.iter_mut()).for_each(|it| it.disk_slowdown = sync_millis);
+        handle.sleep(Duration::from_secs(15)).await;
+        deploy_copies_during_failure(handle).await?;
+        wait_for_health(handle).await?;
+        handle.world().start_process(0);
+        Ok(())
+    });
+}
+
+#[test]
+fn redundancy_returns_after_a_deployment_on_moderately_slow_disks() {
+    check_redundancy_after_deployment(60);
+}
+
 /// See `journal/bug-candidate-copy-never-starts.md`.
 #[test]
-#[should_panic(expected = "waited for an answer to a query")]
-fn primaries_answer_queries_after_a_takeover_on_slow_disks() {
-    run_deployment_on_slow_disks(async |handle| wait_for_takeover(handle, 16).await);
+#[should_panic(expected = "waited for")]
+fn redundancy_returns_after_a_deployment_on_very_slow_disks() {
+    check_redundancy_after_deployment(200);
     // The bug depends on the schedule, which any commit can change.
-    panic!("the bug did not show: this schedule has not waited for an answer to a query");
+    panic!("the bug did not show: this schedule has not waited for too long");
 }

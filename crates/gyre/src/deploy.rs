@@ -204,6 +204,10 @@ pub async fn run_deployment(
                     tokio::task::spawn_blocking(move || ask_for_confirmation(&error));
                 deployment.is_confirmed = is_confirmed.await?.map(|()| true)?;
             }
+            Err(error) if error.code() == Some(ErrorCode::PayloadTooLarge) => bail!(
+                "the job's settings exceed the 1 MiB of a deployment, so nothing was deployed; send \
+                 large parameters as events"
+            ),
             Err(error) => return Err(error.into()),
         }
     }

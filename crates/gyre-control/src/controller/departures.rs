@@ -78,13 +78,10 @@ impl Controller {
         groups.retain(|group| {
             group.may_include_node(node) && !self.is_log_held_by_others(state, group, node)
         });
-        let is_stalled = |group: &&GroupHealth<'_>| {
-            let survivors = group.placed_replicas.iter().filter(|&&other| {
-                other != node && state.view.is_live(other) && !group.has_unverified_replica(other)
-            });
-            survivors.count() < group.placed_replicas.len().div_ceil(2)
-        };
-        if let Some(group) = groups.iter().find(is_stalled) {
+        if let Some(group) = groups
+            .iter()
+            .find(|it| self.is_stalled_without(state, it, node))
+        {
             return Err(create_data_loss_error(node, group));
         }
         groups.first().map_or(Ok(()), |group| {
@@ -94,6 +91,34 @@ impl Controller {
                 describe_forced_removal(node)
             )))
         })
+    }
+
+    /// Returns whether too few intact replicas of `group` remain without `node` to elect a leader.
+    ///
+    /// The view's placement is the last resort: a replica that it has replaced votes until its
+    /// successor has caught up.
+    fn is_stalled_without(
+        &self,
+        state: &LeaderState<'_>,
+        group: &GroupHealth<'_>,
+        node: NodeId,
+    ) -> bool {
+        let count_survivors = |replicas: &[NodeId]| {
+            let survivors = replicas.iter().filter(|&&other| {
+                other != node && state.view.is_live(other) && !group.has_unverified_replica(other)
+            });
+            survivors.count()
+        };
+        let lacks_voters = (group.leaderless_replicas.iter())
+            .filter(|(_, it)| it.is_current && it.voters.contains(&node))
+            .any(|(_, it)| count_survivors(&it.voters) <= it.voters.len() / 2);
+        // These can include a learner.
+        let members = (group
+            .partition
+            .and_then(|it| self.observations.get_last_members(it)))
+        .unwrap_or(group.placed_replicas);
+        (group.leader_report.is_none() && lacks_voters)
+            || count_survivors(members) < members.len().div_ceil(2)
     }
 
     /// Returns whether a quorum without `node` holds the committed log of `group`. Of two voters, the

@@ -112,3 +112,20 @@ fn abort_of_a_candidate_that_waits_inside_an_allocation_restarts_no_node() {
         "the abort has restarted a node"
     );
 }
+
+/// See `journal/bug-large-job-file-cannot-be-deployed.md`.
+#[test]
+#[should_panic(expected = "exceed the 1 MiB of a deployment")]
+fn job_file_that_up_accepts_can_be_deployed() {
+    let format_job = |text: &str| {
+        format!(
+            "epochs.interval_ms = 0\nparameters.padding = '{}'",
+            text.repeat(1 << 20)
+        )
+    };
+    let program = env!("CARGO_BIN_EXE_last-author");
+    let cluster = Cluster::start_program(program, 1, &format_job("a"));
+    std::fs::write(cluster.path().join("new.toml"), format_job("b")).unwrap();
+    let arguments = format!("deploy --job new.toml --url {}", cluster.get_api(0).url);
+    run_program(program.as_ref(), cluster.path(), &arguments).unwrap();
+}

@@ -126,6 +126,47 @@ fn removal_of_a_stopped_node_waits_for_a_lagging_replica() {
 }
 
 #[test]
+fn removal_during_a_replica_move_is_only_postponed() {
+    let mut model = Model::start(4, 0, 4);
+    let voters = model.view.partitions[0].replicas.clone();
+    let new_node = (0..4).map(NodeId).find(|it| !voters.contains(it)).unwrap();
+    model.stopped_nodes.insert(voters[1]);
+    model.run_until(|model| !model.view.is_live(voters[1]));
+    deliver_reports(&mut model, |report| {
+        report.led_partitions.retain(|it| it.partition != 0);
+        if report.node == new_node {
+            report.leaderless_replicas.push(ReplicaReport {
+                partition: 0,
+                voters: Vec::new(),
+                is_current: false,
+            });
+        }
+    });
+    model.view.partitions[0].replicas[2] = new_node;
+    let result = model.administer(AdminCommand::Remove(voters[1]));
+    assert!(
+        matches!(result, Err(ControlError::Postponed(_))),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn removal_beside_an_unverified_voter_that_the_view_has_replaced_requires_confirmation() {
+    let mut model = Model::start(4, 0, 4);
+    let voters = model.view.partitions[0].replicas.clone();
+    let new_node = (0..4).map(NodeId).find(|it| !voters.contains(it)).unwrap();
+    model.stopped_nodes.insert(voters[1]);
+    model.run_until(|model| !model.view.is_live(voters[1]));
+    report_leaderless_partition(&mut model, &[voters[2]]);
+    model.view.partitions[0].replicas[2] = new_node;
+    let result = model.administer(AdminCommand::Remove(voters[1]));
+    assert!(
+        matches!(result, Err(ControlError::ConfirmationRequired(_))),
+        "{result:?}"
+    );
+}
+
+#[test]
 fn removal_beside_an_unverified_disk_requires_confirmation() {
     for node_count in [2, 3] {
         let mut model = Model::start(node_count, 0, 1);
