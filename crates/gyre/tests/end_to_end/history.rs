@@ -220,6 +220,9 @@ fn graph_that_fits_no_single_node_is_rebuilt_pruned_and_survives_a_failure() {
     wait_until("the end of all workers of the lost replica", || {
         hosts.iter().all(|(thread_path, _)| !thread_path.exists())
     });
+    wait_until("a lost replica", || {
+        api.get_with_retries("/v1/epochs/6/seeds").status == 202
+    });
     assert_eq!(hash_exports(&cluster.get_api(3), 6), expected);
 }
 

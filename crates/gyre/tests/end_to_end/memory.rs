@@ -263,11 +263,22 @@ fn deployment_that_does_not_fit_is_aborted_and_input_continues() {
 #[test]
 #[cfg(target_os = "linux")]
 fn deployment_whose_threads_exceed_the_data_limit_is_aborted() {
+    assert_deployment_lacks_threads(2200 << 20);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn deployment_whose_threads_exceed_a_small_data_limit_is_aborted() {
+    assert_deployment_lacks_threads(512 << 20);
+}
+
+#[cfg(target_os = "linux")]
+fn assert_deployment_lacks_threads(data_limit_bytes: u64) {
     let cluster = Cluster::start("");
     let api = cluster.get_api(0);
     let _nodes = [0, 1, 2].map(|node| {
         api.wait_until_healthy(CLUSTER_SIZE);
-        RestartedNode::start_with_limit(&cluster, node, Resource::DATA, 2200 << 20)
+        RestartedNode::start_with_limit(&cluster, node, Resource::DATA, data_limit_bytes)
     });
     api.wait_until_healthy(CLUSTER_SIZE);
     let arguments = format!("deploy --group base=8x8x12 --url {}", api.url);

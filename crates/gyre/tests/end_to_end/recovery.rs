@@ -158,7 +158,7 @@ fn latest_epoch_stays_readable_after_many_seals_without_a_quorum() {
             .filter(|it| it.starts_with("gyre_worker_retired_epochs"));
         lines.any(|it| it.rsplit(' ').next().unwrap().parse::<u64>().unwrap() > 64)
     });
-    let deadline = Instant::now() + Duration::from_secs(20);
+    let deadline = Instant::now() + TIMEOUT;
     let reply = loop {
         let reply = api.get("/v1/epochs/latest/accounts/2?allow_stale=true");
         if reply.text.contains("not retained") || Instant::now() > deadline {

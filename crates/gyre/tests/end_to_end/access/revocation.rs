@@ -164,6 +164,7 @@ fn node_without_a_metadata_quorum_refuses_writes_and_answers_stale_reads() {
     for command in [
         "export",
         "export --format edges",
+        "query",
         "query account 2",
         "query provisional",
         "query provisional 2",
