@@ -217,7 +217,7 @@ fn split_iterations_of_overlapping_epochs_are_exact_and_independent_of_the_sched
         let (expected_hash, batch_count) = run_epochs(group_count, 0);
         // Without parts, an iteration has two batches of shares and at most two reports per receiver.
         assert!(batch_count > 4 * 4 * 6, "batch_count {batch_count}");
-        for schedule_seed in 1..3 {
+        for schedule_seed in 1..4 {
             assert_eq!(run_epochs(group_count, schedule_seed).0, expected_hash);
         }
     }

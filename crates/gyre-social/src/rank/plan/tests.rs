@@ -251,11 +251,13 @@ fn seed_change_that_advances_the_threshold_admits_no_slices() {
 
 #[test]
 fn shadow_outlives_a_short_pause_or_retreat_and_not_a_long_one() {
-    for change in [0, -1_000] {
+    // A pause expires the shadow after 4,096 * ln(32,000 / 2,000) + 512 epochs. A retreat does so 512
+    // epochs after the `t` with 32,000 * (2 * exp(-t / 4,096) - 1) = 2,000 + t.
+    for (change, expected_range) in [(0, 11_800..11_900), (-1_000, 2_800..2_900)] {
         let mut simulation = start_preparation();
         let epoch_count = simulation.count_shadow_epochs(std::iter::repeat_n(change, 20_000));
         assert!(
-            (800..16_000).contains(&epoch_count),
+            expected_range.contains(&epoch_count),
             "change {change}, epoch_count {epoch_count}"
         );
 
