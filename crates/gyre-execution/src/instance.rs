@@ -27,6 +27,7 @@ use super::resume_point::ResumePointWriter;
 use super::retention::BatchRetention;
 use super::spill::SpillFiles;
 use super::subscriber::Subscriber;
+use super::window_filter::WindowFilter;
 
 /// The limit of a poll in steps, for a simulated clock that stands still during a poll.
 const MAX_STEP_COUNT: usize = 4096;
@@ -64,6 +65,8 @@ pub struct Instance {
     feed: Option<InputFeed>,
     /// Rewrites the input of `feed` for a resumed job.
     pub coalescer: Option<Coalescer>,
+    /// Applies only without `coalescer`.
+    pub window_filter: Option<WindowFilter>,
     /// Marks the checkpoints of a resumed job.
     pub resume_point_writer: Option<ResumePointWriter>,
     publisher: BatchPublisher,
@@ -163,6 +166,7 @@ impl Instance {
                 )
             }),
             coalescer: None,
+            window_filter: None,
             resume_point_writer: None,
             publisher: BatchPublisher::new(
                 (index, context.node_id),
@@ -244,14 +248,19 @@ impl Instance {
 
     /// Passes a sealed epoch to the dataflow.
     pub fn handle_input(&mut self, delivery: InputDelivery) {
-        if let Some(input) = self
+        if let Some(mut input) = self
             .feed
             .as_mut()
             .and_then(|feed| feed.accept_delivery(delivery))
         {
             match &mut self.coalescer {
                 Some(coalescer) => coalescer.segmenter.push_input(input),
-                None => self.worker.push_input(input),
+                None => {
+                    if let Some(filter) = &self.window_filter {
+                        filter.drop_expired_events(&mut input);
+                    }
+                    self.worker.push_input(input);
+                }
             }
         }
     }

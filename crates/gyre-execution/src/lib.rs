@@ -28,6 +28,7 @@ mod service;
 mod spill;
 mod subscriber;
 mod summaries;
+mod window_filter;
 
 pub use rebuild::RebuildService;
 pub use service::WorkerService;

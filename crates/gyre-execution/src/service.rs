@@ -28,6 +28,7 @@ use super::metrics::WorkerMetrics;
 use super::queries::{Query, QueryQueue};
 use super::recomputation::Recomputation;
 use super::resume_point::{ResumePoint, ResumePointWriter};
+use super::window_filter::WindowFilter;
 
 /// The time between reports to the Control service, and between retries.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -443,6 +444,7 @@ impl WorkerService {
         }
         let mut instance = Instance::start(context, *store, worker, byte_count, view, outbox)?;
         instance.coalescer = coalescer;
+        instance.window_filter = WindowFilter::new(&*self.job, view);
         instance.resume_point_writer =
             resume_point.map(|point| ResumePointWriter::new(point, !record.is_empty()));
         instance.limit_epochs(end_epoch);

@@ -7,6 +7,7 @@ mod history;
 mod identity;
 mod kafka;
 mod known_issues;
+mod longer_windows;
 mod pruned_input;
 mod rank_units;
 mod results;

@@ -1,0 +1,16 @@
+# A recomputation after the deployment of a longer window exhausted the memory
+
+An independent model tester of the operator's tools found this.
+
+- **Symptom:** after `deploy --job` with a longer `window_epochs`, a restore or the loss of all checkpoints stopped at the memory limit under which the cluster was healthy.
+- **Cause:** without a snapshot, the workers ran the active version over all input from epoch 0. Its window then held an old burst of messages, which the candidate had skipped.
+- **Fix:** the workers of a deployed or restored built-in job drop the messages before the window of the deployment's first exact epoch. That epoch is constant
+  in a generation, so all instances send the same batches, and neither a stored summary nor a postponed prune is needed.
+- **Test:** `longer_windows::built_in_job_is_recomputed_without_the_messages_before_its_window`.
+- **Cost:** none in formats or protocols.
+
+## Still open
+
+A user's job still runs over all input. The same filter would trust a snapshot declaration that no verified snapshot has confirmed, and that
+accepted builds of one generation may not share. A wrong declaration would then make a good backup unusable. `gyre prune` past the
+deployment commits a snapshot, which avoids the replay. `extension_is_recomputed_without_the_messages_before_its_window` is expected to fail.
