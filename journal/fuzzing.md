@@ -19,4 +19,7 @@ only lints it, since the instrumented build takes over four minutes.
 | 300 s per decoder, 63 million inputs in all | None |
 
 The fewest inputs went to `worker-batch` (1.8 million), which builds two workers for each. The social job's own record
-and table encodings are not fuzzed.
+and table encodings have no libFuzzer target.
+
+A later run without coverage feedback changed one place in them at a time, behind the checksums. None of 2,887 changed batches ended the process; 64 panicked in a worker, which
+reported an error. Of 1,062 changed checkpoint records, two ended the process with an allocation of 2 GB or more. That remains, because a checksum rejects such a record first.
