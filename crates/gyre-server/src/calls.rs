@@ -24,6 +24,7 @@ pub(crate) enum Endpoint {
     ExportLeases,
     Job,
     Changes,
+    LoadAdmission,
 }
 
 /// A request to another node. Its reply is the encoding of a `Result` with an [`ApiError`].

@@ -135,9 +135,15 @@ pub(super) async fn append_events(
         is_removal,
         seal_epoch,
         event_count,
-        payload,
+        payload: payload.clone(),
     };
-    let confirmation = async { (grant.confirm_validity().await).map_err(ApiError::into_refusal) };
+    let confirmation = async {
+        (grant.confirm_validity().await).map_err(ApiError::into_refusal)?;
+        match is_initial {
+            true => server.job.admit_initial_batch(payload).await,
+            false => Ok(()),
+        }
+    };
     let submission = append_batch(&server, socket, request);
     let receipt = (server.submission_order)
         .submit_after(confirmation, submission)

@@ -192,10 +192,51 @@ fn overload_is_refused_before_the_address_space_limit_aborts_the_node() {
     overload_limited_node(Resource::AS, 512 << 20);
 }
 
+/// Loads up to 800,000 edges through all nodes, and asserts that the saved ones complete.
+pub fn assert_accepted_load_completes(create_edge: fn(u64) -> (u64, u64)) {
+    let options = format!("--set memory_limit_bytes={LIMIT_BYTES} {NO_RESERVE_OPTION}");
+    let cluster = Cluster::start_awaiting_load_with_options("", &options);
+    let apis = cluster.list_apis(CLUSTER_SIZE);
+    let is_saved = |&index: &u64| {
+        let edges = (index * EDGES_PER_BATCH..(index + 1) * EDGES_PER_BATCH).map(create_edge);
+        let batch = String::from_iter(edges.map(|(source, target)| {
+            format!("{{\"type\":\"follow\",\"source\":{source},\"target\":{target}}}\n")
+        }));
+        wait_for("a saved batch, or a refusal for memory", || {
+            let api = &apis[index as usize % CLUSTER_SIZE];
+            let request = api.create_request(Method::POST, "/v1/events?initial=true");
+            let reply = Reply::try_receive(request.body(batch.clone()))?;
+            (reply.status == 200 || reply.text.contains("memory")).then_some(reply.status == 200)
+        })
+    };
+    let edge_count = (0..160).take_while(is_saved).count() as u64 * EDGES_PER_BATCH;
+    assert!(edge_count >= 50_000, "only {edge_count} edges are saved");
+    apis[0].seal_epoch(0);
+    wait_until("epoch 0 to complete", || {
+        let status = apis[0].get_with_retries("/v1/status").expect_json();
+        let causes = status["blocked_on"].to_string();
+        assert!(
+            !causes.contains("memory limit"),
+            "the accepted load waits for memory: {causes}"
+        );
+        !status["complete_epoch"].is_null()
+    });
+    assert_eq!(apis[0].wait_for_summary(0)["edge_count"], edge_count);
+}
+
+#[test]
+fn initial_load_of_pairs_is_refused_before_it_exceeds_the_memory() {
+    assert_accepted_load_completes(|index| (2 * index, 2 * index + 1));
+}
+
+#[test]
+fn initial_load_of_a_chain_is_refused_before_it_exceeds_the_memory() {
+    assert_accepted_load_completes(|index| (index, index + 1));
+}
+
 #[test]
 fn epoch_that_does_not_fit_completes_once_a_node_is_added() {
-    let options = format!("--set memory_limit_bytes={LIMIT_BYTES}");
-    let cluster = Cluster::start_awaiting_load_with_options("", &options);
+    let mut cluster = Cluster::start_awaiting_load("");
     let api = cluster.get_api(0);
     let batch_count = 160;
     for index in 0..batch_count {
@@ -205,6 +246,11 @@ fn epoch_that_does_not_fit_completes_once_a_node_is_added() {
             Reply::try_receive(request.body(batch.clone())).is_some_and(|reply| reply.status == 200)
         });
     }
+    // With this limit, most of the batches would have been refused.
+    cluster.stop();
+    cluster.up_arguments += &format!(" --set memory_limit_bytes={LIMIT_BYTES}");
+    cluster.respawn();
+    cluster.up.wait_for_output("Awaiting");
     let pids = [0, 1, 2].map(|node| cluster.get_pid(node));
     api.seal_epoch(0);
     wait_until("a wait for memory that the status explains", || {
