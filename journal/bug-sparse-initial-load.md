@@ -27,7 +27,7 @@ edges in pairs, chains and small trees. Each costs 2,400 bytes, and each account
 **Tests:** `memory::initial_load_of_pairs_is_refused_before_it_exceeds_the_memory`, and the same for a chain. Their nodes peaked at 190 and 204 of 256 MiB.
 `epoch_that_does_not_fit_completes_once_a_node_is_added` now lowers the limit after its load, which would otherwise be refused.
 
-**Cost.** Each such batch is hashed, and waits for one call of up to about 200 KB. The effect on the rate of a load was not measured. Many short chains
+**Cost.** Each such batch is hashed, and waits for one call of up to about 200 KB. Saving 10 million edges on one node took 4.4 to 5.0 s instead of 2.4 to 2.6 s, in three runs each on an overloaded machine. Many short chains
 around one hub are charged too much, and unfollows in the load are not subtracted.
 
 **Still open.** A mesh, small cliques, chains beside a much larger dense part, and a job with its own events are charged too little. The samples
