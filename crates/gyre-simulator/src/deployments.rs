@@ -42,11 +42,26 @@ pub async fn run_deployer(handle: &WorldHandle) -> Result<Infallible, Violation>
 }
 
 /// Expects the pending deployment of a healthy cluster to end, and a further one to take over.
+///
+/// That repeats the last request if it was too slow, because only a fault may have been the cause.
 pub async fn finish_deployments(handle: &WorldHandle) -> Result<(), Violation> {
     wait_for_outcome(handle).await?;
-    start_deployment(handle).await?;
+    match find_slow_request(&get_view(handle)) {
+        Some(mut request) => {
+            request.number += 1;
+            send_request(handle, || request.clone()).await?;
+        }
+        None => start_deployment(handle).await?,
+    }
     expect_takeover(handle).await?;
     wait_for_health(handle).await
+}
+
+/// Returns the request of the latest deployment, if it was aborted as too slow.
+fn find_slow_request(view: &ClusterView) -> Option<DeploymentRequest> {
+    let rollout = view.deployments.rollout.as_ref()?;
+    matches!(&rollout.phase, RolloutPhase::Aborted(it) if it.starts_with("it cannot keep up"))
+        .then(|| rollout.request.clone())
 }
 
 async fn start_deployment(handle: &WorldHandle) -> Result<(), Violation> {
@@ -302,11 +317,8 @@ pub(crate) mod tests {
             .await?;
             wait_for_outcome(handle).await?;
             let view = get_view(handle);
-            let phase = &view.deployments.rollout.as_ref().unwrap().phase;
-            assert!(
-                matches!(phase, RolloutPhase::Aborted(it) if it.starts_with("it cannot keep up")),
-                "{phase:?}"
-            );
+            let rollout = &view.deployments.rollout;
+            assert!(find_slow_request(&view).is_some(), "{rollout:?}");
             Ok(())
         });
     }
