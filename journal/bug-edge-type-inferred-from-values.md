@@ -13,4 +13,7 @@ The cause was that the first rows' values chose the column. Now only a header do
 any field that resembles `Undirected` is refused, unless it is in a comment or in a column of text that has a header. The type of a row with another separator than
 the file's was ignored too (`edge_type_is_read_in_a_row_with_another_separator`).
 
+A second tester found `undirected-beyond-header`: ids and weights counted as text, and every field beyond the header as its continuation, so `Undirected` there was ignored.
+Now only words after a column of text continue it, in a file that whitespace separates (`edge_type_beyond_the_header_is_refused`).
+
 **Cost:** directions under a missing or misspelled header are refused instead of read. Each row that has a letter is split once more.

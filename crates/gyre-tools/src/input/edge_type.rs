@@ -4,7 +4,7 @@
 //! is refused, unless that column has its own header and holds mostly other text. Other tools use
 //! the header `Type` for the name of a relation, such as `FOLLOWS`.
 
-use super::fields::{Row, RowError, Separator, quote_excerpt};
+use super::fields::{Row, RowError, Separator, is_numeric, quote_excerpt};
 
 /// The normalized headers of the type column.
 pub(super) const TYPE_HEADERS: [&str; 3] = ["type", "edgetype", "direction"];
@@ -55,8 +55,11 @@ struct TypeColumn {
 /// Reads the direction of each row of an edge list.
 pub(super) struct DirectionReader {
     type_column: Option<TypeColumn>,
-    /// For each header, whether at least half of the first values of its column are not directions.
+    /// For each header, whether at least half of the first values of its column are neither
+    /// directions nor numbers.
     is_text_column: Vec<bool>,
+    /// Whether words beyond the header continue the last column, if whitespace separates the fields.
+    has_trailing_text: bool,
 }
 
 impl DirectionReader {
@@ -75,14 +78,24 @@ impl DirectionReader {
                 has_directions: list_values(index).any(is_direction),
             })
             .min_by_key(|column| !column.has_directions);
+        let may_be_type =
+            |field: &[u8]| parse_edge_type(field).is_some() || resembles_undirected(field);
         let holds_text = |index| {
-            let is_text =
-                |field: &&[u8]| parse_edge_type(field).is_none() && !resembles_undirected(field);
-            2 * list_values(index).filter(is_text).count() >= list_values(index).count().max(1)
+            let texts =
+                list_values(index).filter(|field| !may_be_type(field) && !is_numeric(field));
+            2 * texts.count() >= list_values(index).count().max(1)
         };
+        let is_text_column = Vec::from_iter((0..headers.len()).map(holds_text));
+        let rows_with_surplus_type = (sample.iter()).filter(|row| {
+            row.iter()
+                .skip(headers.len())
+                .any(|field| may_be_type(field))
+        });
         Self {
             type_column,
-            is_text_column: (0..headers.len()).map(holds_text).collect(),
+            has_trailing_text: is_text_column.last() == Some(&true)
+                && 2 * rows_with_surplus_type.count() <= sample.len(),
+            is_text_column,
         }
     }
 
@@ -93,7 +106,9 @@ impl DirectionReader {
             .position(|field| separator == Separator::Whitespace && matches!(*field, b"#" | b"%"));
         let (fields, comment) = fields.split_at(comment_index.unwrap_or(fields.len()));
         let Some(column) = &self.type_column else {
-            return self.check_other_columns(fields, row).map(|()| false);
+            return self
+                .check_other_columns(separator, fields, row)
+                .map(|()| false);
         };
         if column.index >= fields.len() && comment.iter().any(|word| resembles_undirected(word)) {
             return Err(row.reject(
@@ -112,7 +127,9 @@ impl DirectionReader {
                     quote_excerpt(field)
                 )));
             }
-            return self.check_other_columns(fields, row).map(|()| false);
+            return self
+                .check_other_columns(separator, fields, row)
+                .map(|()| false);
         };
         if fields.len() != self.is_text_column.len() {
             let opposite_type = match edge_type {
@@ -125,11 +142,15 @@ impl DirectionReader {
     }
 
     /// Refuses a `row` without a type if one of its `fields` may declare it undirected.
-    fn check_other_columns(&self, fields: &[&[u8]], row: Row) -> Result<(), RowError> {
-        // Fields beyond the header continue the text of the last column.
-        let is_text = |index| (self.is_text_column.get(index)).or(self.is_text_column.last());
-        let may_be_type =
-            |&index: &usize| is_text(index) != Some(&true) && resembles_undirected(fields[index]);
+    fn check_other_columns(
+        &self,
+        separator: Separator,
+        fields: &[&[u8]],
+        row: Row,
+    ) -> Result<(), RowError> {
+        let is_surplus_text = self.has_trailing_text && separator == Separator::Whitespace;
+        let is_text = |index: usize| *self.is_text_column.get(index).unwrap_or(&is_surplus_text);
+        let may_be_type = |&index: &usize| !is_text(index) && resembles_undirected(fields[index]);
         (0..fields.len()).find(may_be_type).map_or(Ok(()), |index| {
             Err(row.reject(format!(
                 "{} in column {} may be an edge type; name that column Type in a header row and write \

@@ -256,11 +256,26 @@ fn edge_type_outside_a_type_column_is_refused() {
 }
 
 #[test]
+fn edge_type_beyond_the_header_is_refused() {
+    for text in [
+        "# FromNodeId\tToNodeId\n1\t2\tUndirected\n",
+        "Source,Target\n1,2,Undirected\n",
+        "Source Target\n1 2\n5 6\n3 4 Undirected\n",
+        "Source,Target,Weight\n1,2,0.5,Undirected\n",
+        "Source,Target,Weight\n1,2,0.5\n3,4,Undirected\n",
+        "Source,Target,Label\n1,2,a\n5,6,b\n3,4,c,Undirected\n",
+        "Source Target Label\n1 2 a Directed\n3 4 b Undirected\n",
+    ] {
+        assert_error(text, &EdgeListArgs::default(), "may be an edge type");
+    }
+}
+
+#[test]
 fn comments_and_notes_add_no_edges() {
     for text in [
         "1 2\n3 4 # not undirected\n",
         "source target note\n1 2 checked\n3 4 not undirected\n",
-        "source,target,note\n1,2,checked\n3,4,graphs, undirected\n",
+        "source,target,note\n1,2,checked\n3,4,undirected\n",
         "Source Target Type\n1 2 Directed\n3 4 Directed # not undirected\n",
     ] {
         let edges = read_edges(text, &EdgeListArgs::default());
