@@ -2,37 +2,18 @@
 //!
 //! This is not a unit test, because its child processes would briefly inherit other tests' directory locks.
 
-use std::fs;
-use std::process::Command;
-
 use gyre_cluster::{DataDirectory, NodeConfig};
 use gyre_service::{ClusterConfig, NodeDescriptor, NodeId};
+use gyre_testing::SmallDisk;
 use gyre_transport::CertificateAuthority;
-
-/// A tmpfs of 1 MiB, which is unmounted when it is dropped.
-struct SmallDisk(tempfile::TempDir);
-
-impl SmallDisk {
-    fn mount_tmpfs() -> Option<Self> {
-        let (directory, mut command) = (tempfile::tempdir().unwrap(), Command::new("mount"));
-        command.args(["-t", "tmpfs", "-o", "size=1m", "tmpfs"]);
-        let output = command.arg(directory.path()).output().ok()?;
-        output.status.success().then(|| Self(directory))
-    }
-}
-
-impl Drop for SmallDisk {
-    fn drop(&mut self) {
-        _ = Command::new("umount").arg(self.0.path()).status();
-    }
-}
 
 #[test]
 fn full_disk_postpones_owner_files_and_staged_credentials() {
-    let Some(disk) = SmallDisk::mount_tmpfs() else {
-        return gyre_testing::report_skipped("a tmpfs cannot be mounted");
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let Some(disk) = SmallDisk::mount_tmpfs(path, 1 << 20) else {
+        return;
     };
-    let path = disk.0.path();
     let node = NodeDescriptor {
         id: NodeId(0),
         peer_address: "127.0.0.1:8400".to_owned(),
@@ -60,8 +41,8 @@ fn full_disk_postpones_owner_files_and_staged_credentials() {
         assert_eq!(path.join("log/owner").exists(), !is_postponed);
     };
 
-    fs::write(path.join("filler"), vec![0; 2 << 20]).unwrap_err();
+    disk.fill_space(0);
     assert_opens(true);
-    fs::remove_file(path.join("filler")).unwrap();
+    disk.remove_filler();
     assert_opens(false);
 }

@@ -225,6 +225,7 @@ impl Reporter {
 
     pub fn record_log(&mut self, report: LogReport) {
         self.has_significant_change |= report.led_partitions != self.log.led_partitions
+            || report.free_disk_bytes != self.log.free_disk_bytes
             || report.leaderless_replicas != self.log.leaderless_replicas
             || std::mem::discriminant(&report.disk_speed)
                 != std::mem::discriminant(&self.log.disk_speed)
@@ -299,6 +300,7 @@ impl Reporter {
                 .collect(),
             pending_event_count: log.pending_event_count,
             disk: log.disk,
+            free_disk_bytes: self.log.free_disk_bytes,
             disk_speed: log.disk_speed,
             rebuilds: self.rebuilds.clone(),
             max_rebuild_bytes: self.max_rebuild_bytes,

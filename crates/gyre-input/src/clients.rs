@@ -151,7 +151,8 @@ impl Clients {
                 }
                 let partition = match &append.producer {
                     Some(producer) => find_partition(&producer.name),
-                    None => self.anonymous_partition,
+                    None => (append.find_part_partition(partition_count))
+                        .unwrap_or(self.anonymous_partition),
                 };
                 (partition, PartitionRequest::Append(append))
             }

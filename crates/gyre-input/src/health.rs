@@ -12,6 +12,7 @@ use crate::sync_monitor::SyncMonitor;
 pub(super) struct Health {
     pub disk: DiskForecaster,
     pub sync_monitor: SyncMonitor,
+    free_disk_bytes: Option<u64>,
     last_report: Option<LogReport>,
     last_activity: DiskActivity,
     saved_events: Metric,
@@ -30,6 +31,7 @@ impl Health {
         Self {
             disk: DiskForecaster::new(registry),
             sync_monitor: SyncMonitor::default(),
+            free_disk_bytes: None,
             last_report: None,
             last_activity: DiskActivity::default(),
             saved_events: register_counter(
@@ -60,6 +62,12 @@ impl Health {
         }
     }
 
+    /// Records the three most significant bits of `available_bytes`, since each change is reported.
+    pub fn record_free_space(&mut self, available_bytes: u64) {
+        let shift = available_bytes.max(1).ilog2().saturating_sub(2);
+        self.free_disk_bytes = Some(available_bytes >> shift << shift);
+    }
+
     pub fn count_reply(&self, reply: &LogReply) {
         match reply {
             Ok(LogResponse::Appended(receipt)) => self.saved_events.add(receipt.event_count.into()),
@@ -78,6 +86,7 @@ impl Health {
         let groups = partitions.groups();
         let mut report = LogReport {
             disk: self.disk.forecast(),
+            free_disk_bytes: self.free_disk_bytes,
             disk_speed: self.sync_monitor.get_speed(now),
             led_partitions: Vec::new(),
             leaderless_replicas: Vec::new(),

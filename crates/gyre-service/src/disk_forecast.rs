@@ -16,7 +16,7 @@ const MAX_SAMPLE_COUNT: usize = 361;
 /// The space on a node's disk, and its trend.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskForecast {
-    /// The free bytes beyond `min_free_disk_bytes`.
+    /// The free bytes beyond `min_free_disk_bytes` and the reserve for a snapshot.
     pub usable_bytes: u64,
     /// The time until those are used up, if they are decreasing.
     pub remaining_seconds: Option<u64>,

@@ -23,6 +23,7 @@ mod float_rank;
 mod http;
 mod ports;
 mod process;
+mod small_disk;
 mod stored_cluster;
 
 use std::time::{Duration, Instant};
@@ -37,6 +38,7 @@ pub use float_rank::compute_float_ranks;
 pub use http::{Api, Reply, ServerEvent};
 pub use ports::{PortRange, close_listener};
 pub use process::{Process, create_command, pause_process, run_gyre, run_program, send_signal};
+pub use small_disk::SmallDisk;
 pub use stored_cluster::{
     StoredCluster, assert_recorded_replies, list_checkpoint_directories, record_replies,
     wait_until_restored,

@@ -202,6 +202,16 @@ impl NodeHandle {
         }
     }
 
+    /// See [`LogMessage::SnapshotEstimate`].
+    pub fn set_snapshot_estimate(&self, byte_count: u64) {
+        // It fails only while the node stops.
+        _ = self.send_envelope(Envelope {
+            to: Address::log(self.node_id()),
+            lane: Lane::Normal,
+            message: LogMessage::SnapshotEstimate(byte_count).into(),
+        });
+    }
+
     /// Returns the state with which a backup of `partition` starts.
     pub async fn capture_state(&self, partition: usize) -> Result<CapturedState, LogError> {
         match self

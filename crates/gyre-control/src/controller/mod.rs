@@ -38,6 +38,7 @@ mod holder_delays;
 mod liveness;
 mod memory;
 mod memory_rebalancer;
+mod metadata_space;
 mod mirrors;
 mod observations;
 mod rebuild_hosts;
@@ -124,6 +125,8 @@ pub(super) struct Controller {
     /// See [`memory::plan_input_limits`].
     shared_at: BTreeMap<NodeId, Instant>,
     is_handover_requested: bool,
+    /// The replica whose disk has no space for the next summary, and the start of that wait.
+    metadata_space_wait: Option<(NodeId, Instant)>,
 }
 
 impl Controller {
@@ -155,6 +158,7 @@ impl Controller {
             rollouts: RolloutPlanner::new(now, 0),
             shared_at: BTreeMap::new(),
             is_handover_requested: false,
+            metadata_space_wait: None,
         }
     }
 

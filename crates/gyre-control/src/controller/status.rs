@@ -75,6 +75,7 @@ impl Controller {
             false => Redundancy::Degraded,
         };
         status.blocked_on = list_failed_instances(now, view, &self.observations);
+        (status.blocked_on).extend(self.describe_metadata_space_wait(state));
         (status.blocked_on).extend(list_blocking_workers(
             now,
             view,

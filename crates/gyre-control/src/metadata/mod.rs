@@ -1,6 +1,7 @@
 //! The metadata group: one Raft group that orders views and summaries.
 
 pub(super) mod import;
+mod payload_delta;
 pub(super) mod release_0_1;
 mod state;
 mod summary_reader;

@@ -44,6 +44,7 @@ pub fn decode_state(bytes: &[u8]) -> io::Result<state::MetadataState> {
         view: state.view.map(|view| Arc::new(view.into())),
         history_id: state.history_id,
         summaries: state::SummaryTail {
+            delta_base: None,
             latest: state.latest_summary.map(Into::into),
             payload_epoch: state.payload_epoch,
         },

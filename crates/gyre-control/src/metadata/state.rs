@@ -9,6 +9,7 @@ use gyre_service::Epoch;
 use gyre_service::control::{ClusterView, EncodedSummary, SummaryOffer, ViewDelta, count_epochs};
 use serde::{Deserialize, Serialize};
 
+use super::payload_delta::{DeltaBase, apply_delta};
 use super::release_0_1;
 use crate::cluster_clock::ClusterTime;
 
@@ -16,7 +17,7 @@ use crate::cluster_clock::ClusterTime;
 const COMMAND_FORMAT_VERSION: u8 = 5;
 
 /// The first byte of an encoded [`MetadataState`].
-const STATE_FORMAT_VERSION: u8 = 2;
+const STATE_FORMAT_VERSION: u8 = 3;
 
 /// An entry of the metadata log.
 ///
@@ -49,8 +50,13 @@ pub struct SummaryRecord {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum StoredPayload {
     Inline(Bytes),
-    /// The payload is inline in the record of this epoch.
+    /// The payload is that of this epoch, whose record has one of the other variants.
     SameAs(Epoch),
+    /// The payload differs by `delta` from the inline one of `base_epoch`.
+    Delta {
+        base_epoch: Epoch,
+        delta: Bytes,
+    },
 }
 
 impl MetadataCommand {
@@ -85,13 +91,27 @@ fn create_version_error(format_name: &str, bytes: &[u8], supported_version: u8) 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SummaryTail {
     pub latest: Option<EncodedSummary>,
-    /// The last epoch whose payload is inline.
+    /// The last epoch whose payload differs from that of its predecessor.
     pub(super) payload_epoch: Epoch,
+    /// Set if the record of `payload_epoch` is a delta. It is encoded after the [`MetadataState`].
+    #[serde(skip)]
+    pub(super) delta_base: Option<DeltaBase>,
 }
 
 impl SummaryTail {
     pub fn next_epoch(&self) -> Epoch {
         count_epochs(self.latest.as_ref().map(|summary| summary.epoch))
+    }
+
+    /// Returns the last inline payload.
+    fn get_delta_base(&self) -> Option<DeltaBase> {
+        self.delta_base.clone().or_else(|| {
+            Some(DeltaBase {
+                epoch: self.payload_epoch,
+                payload: self.latest.as_ref()?.payload.clone(),
+                delta_bytes: 0,
+            })
+        })
     }
 
     /// Returns the record that appends `summary`, with a `sealed_at` that does not decrease.
@@ -109,6 +129,12 @@ impl SummaryTail {
                 Some(latest) if latest.payload == summary.payload => {
                     StoredPayload::SameAs(self.payload_epoch)
                 }
+                _ if let Some(base) = self.get_delta_base()
+                    && let Some(delta) = base.compute_delta(&summary.payload) =>
+                {
+                    let base_epoch = base.epoch;
+                    StoredPayload::Delta { base_epoch, delta }
+                }
                 _ => StoredPayload::Inline(summary.payload.clone()),
             },
         }
@@ -117,6 +143,7 @@ impl SummaryTail {
     /// Appends `summary` of another cluster, and returns its record. The first may have any epoch.
     ///
     /// Its time counts as unconfirmed, so that `max_age` does not prune an old backup at once.
+    /// It is never a delta, because replicas that earlier releases have imported must have the same base.
     pub(super) fn import_summary(&mut self, summary: EncodedSummary) -> SummaryRecord {
         let is_repeated = (self.latest.as_ref()).is_some_and(|it| it.payload == summary.payload);
         let payload = if is_repeated {
@@ -149,8 +176,16 @@ impl SummaryTail {
         );
         let payload = match &record.payload {
             StoredPayload::Inline(payload) => {
-                self.payload_epoch = record.epoch;
+                (self.payload_epoch, self.delta_base) = (record.epoch, None);
                 payload.clone()
+            }
+            StoredPayload::Delta { base_epoch, delta } => {
+                let mut base = (self.get_delta_base().filter(|it| it.epoch == *base_epoch))
+                    .expect("base_epoch must have the last inline payload");
+                let payload = apply_delta(&base.payload, delta);
+                base.delta_bytes += delta.len();
+                (self.payload_epoch, self.delta_base) = (record.epoch, Some(base));
+                payload
             }
             StoredPayload::SameAs(_) => {
                 self.latest
@@ -190,14 +225,19 @@ impl StateMachine for MetadataState {
     type Output = MetadataChange;
 
     fn encode_state(&self) -> Vec<u8> {
-        postcard::to_vec(&(STATE_FORMAT_VERSION, self)).expect("the state is serializable")
+        let fields = (STATE_FORMAT_VERSION, self, &self.summaries.delta_base);
+        postcard::to_vec(&fields).expect("the state is serializable")
     }
 
     fn decode_state(bytes: &[u8]) -> io::Result<Self> {
         match bytes.split_first() {
             Some((&STATE_FORMAT_VERSION, body)) => {
-                postcard::from_bytes(body).map_err(io::Error::other)
+                let (mut state, delta_base): (Self, _) =
+                    postcard::from_bytes(body).map_err(io::Error::other)?;
+                state.summaries.delta_base = delta_base;
+                Ok(state)
             }
+            Some((2, body)) => postcard::from_bytes(body).map_err(io::Error::other),
             // Version 1 has no version field, and starts with the tag of an `Option`.
             Some((0 | 1, _)) => release_0_1::decode_state(bytes),
             _ => Err(create_version_error("state", bytes, STATE_FORMAT_VERSION)),

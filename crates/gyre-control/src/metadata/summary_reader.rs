@@ -8,6 +8,7 @@ use gyre_service::Epoch;
 use gyre_service::control::EncodedSummary;
 
 use super::GROUP;
+use super::payload_delta::apply_delta;
 use super::state::{MetadataCommand, MetadataState, StoredPayload, SummaryRecord};
 
 /// The bytes read ahead for a request for nearby epochs.
@@ -23,7 +24,9 @@ pub(super) struct SummaryReader<'a> {
     /// The epoch of the last record returned, and the index after the last entry read.
     cursor: Option<(Epoch, u64)>,
     read_ahead: VecDeque<SummaryRecord>,
-    last_payload: Option<(Epoch, Bytes)>,
+    /// The epoch and the payload of the last inline record, and of the last delta.
+    last_inline_payload: Option<(Epoch, Bytes)>,
+    last_delta_payload: Option<(Epoch, Bytes)>,
 }
 
 impl<'a> SummaryReader<'a> {
@@ -32,31 +35,43 @@ impl<'a> SummaryReader<'a> {
             groups,
             cursor: None,
             read_ahead: VecDeque::new(),
-            last_payload: None,
+            last_inline_payload: None,
+            last_delta_payload: None,
         }
     }
 
     /// Returns the summary of `epoch`. Ascending calls for nearby epochs read sequentially.
     pub fn read_summary(&mut self, epoch: Epoch) -> Option<EncodedSummary> {
         let record = self.read_record(epoch)?;
-        let (payload_epoch, payload) = match (record.payload, self.last_payload.take()) {
-            (StoredPayload::Inline(payload), _) => (epoch, payload),
-            (StoredPayload::SameAs(source), Some((cached, payload))) if cached == source => {
-                (source, payload)
-            }
-            (StoredPayload::SameAs(source), _) => match self.search_epoch(source)?.1.payload {
-                StoredPayload::Inline(payload) => (source, payload),
-                StoredPayload::SameAs(_) => {
-                    panic!("epoch {epoch} refers to epoch {source}, which has no payload")
-                }
-            },
-        };
-        self.last_payload = Some((payload_epoch, payload.clone()));
+        let payload = self.resolve_payload(epoch, record.payload)?;
         Some(EncodedSummary {
             epoch,
             sealed_at: record.sealed_at,
             payload,
         })
+    }
+
+    /// Returns the payload that the record of `epoch` has `stored`.
+    fn resolve_payload(&mut self, epoch: Epoch, stored: StoredPayload) -> Option<Bytes> {
+        let (payload, cache) = match stored {
+            StoredPayload::SameAs(source) => return self.read_payload(source),
+            StoredPayload::Inline(payload) => (payload, &mut self.last_inline_payload),
+            StoredPayload::Delta { base_epoch, delta } => (
+                apply_delta(&self.read_payload(base_epoch)?, &delta),
+                &mut self.last_delta_payload,
+            ),
+        };
+        *cache = Some((epoch, payload.clone()));
+        Some(payload)
+    }
+
+    fn read_payload(&mut self, epoch: Epoch) -> Option<Bytes> {
+        let caches = [&self.last_inline_payload, &self.last_delta_payload];
+        let cached = caches.into_iter().flatten().find(|it| it.0 == epoch);
+        match cached {
+            Some((_, payload)) => Some(payload.clone()),
+            None => self.resolve_payload(epoch, self.search_epoch(epoch)?.1.payload),
+        }
     }
 
     /// Returns the first retained epoch sealed after `time`, or `Some(None)` if there is none.
@@ -77,7 +92,10 @@ impl<'a> SummaryReader<'a> {
         let (index, record) = self.search_epoch(epoch)?;
         match record.payload {
             StoredPayload::Inline(_) => Some(index),
-            StoredPayload::SameAs(source) => Some(self.search_epoch(source)?.0),
+            StoredPayload::SameAs(source)
+            | StoredPayload::Delta {
+                base_epoch: source, ..
+            } => self.find_first_needed_index(source),
         }
     }
 

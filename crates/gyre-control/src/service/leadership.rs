@@ -275,6 +275,12 @@ impl ControlService {
             .get_summary(leadership.proposed_summaries.next_epoch())
             && summary.generation == leadership.generation
             && !leadership.controller.are_summaries_paused(now)
+            && leadership.controller.admit_summary(
+                now,
+                self.feed.view(),
+                summary.payload.len(),
+                (summary.epoch).saturating_sub(self.feed.position().next_epoch),
+            )
             && let instant = self.seal_times.find_instant(summary.epoch).unwrap_or(now)
             && let Some(seal_time) = self.get_cluster_time(instant, now)
         {

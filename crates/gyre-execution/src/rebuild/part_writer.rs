@@ -19,7 +19,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The failed attempts at one part after which the cause is reported. A failover takes fewer.
 const STALLED_ATTEMPT_COUNT: usize = 5;
 
-/// Keeps one append outstanding, and repeats it until it is saved. Readers skip the duplicates.
+/// Keeps one append outstanding, and repeats it until it is saved. The log recognizes the parts
+/// that an earlier attempt has saved, and returns their receipts.
 pub(super) struct PartWriter {
     worker_index: usize,
     interval: Duration,
@@ -40,6 +41,7 @@ impl PartWriter {
         worker: WorkerId,
         next_epoch: Epoch,
         job_version: usize,
+        writer_hash: u64,
         sharing_count: usize,
     ) -> Self {
         Self {
@@ -49,7 +51,7 @@ impl PartWriter {
                 next_epoch,
                 id: InputSnapshot::derive_id(
                     context.cluster.cluster_id,
-                    worker.generation,
+                    writer_hash,
                     next_epoch,
                     job_version,
                 ),

@@ -114,6 +114,7 @@ impl RebuildWorker {
                     id,
                     target_epoch + 1,
                     attempt.job_version,
+                    view.compute_writer_hash(attempt),
                     sharing_count,
                 )
             }),

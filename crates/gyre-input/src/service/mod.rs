@@ -65,6 +65,8 @@ pub struct LogService {
     health: Health,
     peers: PeerQueue,
     disk_shortage: Option<DiskShortage>,
+    /// See [`LogMessage::SnapshotEstimate`].
+    snapshot_bytes: u64,
     next_housekeeping_at: Instant,
 }
 
@@ -108,6 +110,7 @@ impl LogService {
             health: Health::new(&context.metrics),
             peers: PeerQueue::new(),
             disk_shortage: None,
+            snapshot_bytes: 0,
             next_housekeeping_at: Instant::ZERO,
             context,
         })
@@ -231,13 +234,26 @@ impl LogService {
         Ok(())
     }
 
+    /// Returns the local replicas' share of the next snapshot. An archive frees space without one.
+    fn compute_snapshot_reserve(&self) -> u64 {
+        if self.context.archive.is_some() {
+            return 0;
+        }
+        let replica_count = self.partitions.groups().iterate_groups().count() as u64;
+        self.snapshot_bytes / self.view.partitions.len() as u64 * replica_count
+    }
+
     fn run_housekeeping(&mut self, now: Instant, outbox: &mut Outbox) -> Result<(), Fatal> {
         self.next_housekeeping_at = now + HOUSEKEEPING_INTERVAL;
         let space = self.context.file_system.get_disk_space()?;
         let min_free_bytes = self.context.settings.min_free_disk_bytes;
-        let usable_bytes = space.available_bytes.saturating_sub(min_free_bytes);
+        let snapshot_bytes = self.compute_snapshot_reserve();
+        let usable_bytes =
+            (space.available_bytes).saturating_sub(min_free_bytes.saturating_add(snapshot_bytes));
+        self.health.record_free_space(space.available_bytes);
         (self.health.disk).record_space(now, usable_bytes, space.total_bytes);
-        self.disk_shortage = DiskShortage::from_space(space.available_bytes, min_free_bytes);
+        self.disk_shortage =
+            DiskShortage::from_space(space.available_bytes, min_free_bytes, snapshot_bytes);
         self.record_disk_state(self.context.node_id, self.disk_shortage);
 
         let min_interval = (self.health.sync_monitor).compute_min_checkpoint_interval(&self.view);
@@ -326,6 +342,9 @@ impl Service for LogService {
                 },
                 ServiceId::Control,
             ) => (self.archive_writer).handle_control_reply(request_id, result, outbox),
+            (Message::Log(LogMessage::SnapshotEstimate(byte_count)), _) => {
+                self.snapshot_bytes = byte_count;
+            }
             _ => tracing::warn!(%from, "the log service ignored an unexpected message"),
         }
         Ok(())

@@ -354,6 +354,29 @@ fn snapshot_may_use_half_of_the_space_that_events_must_leave() {
 }
 
 #[test]
+fn snapshot_part_is_saved_once_across_attempts_nodes_and_restarts() {
+    let mut cluster = Cluster::start(1, 3, 3, Settings::default());
+    let create_part = |index, payload: &[u8]| AppendRequest {
+        payload: gyre_service::input::encode_snapshot_part(1, 0, index, payload),
+        ..AppendRequest::default()
+    };
+    let receipts = [0, 1, 2].map(|index| cluster.append(0, create_part(index, b"a")).unwrap());
+    // The second restart reads the state that the first has written.
+    for node in [1, 2, 0] {
+        cluster.run_for(1000);
+        (0..3).for_each(|node| cluster.crash_node(node));
+        (0..3).for_each(|node| cluster.start_node(node));
+        cluster.run_until("recovery", Cluster::is_healthy);
+        for (index, expected) in (0..).zip(receipts) {
+            assert_eq!(cluster.append(node, create_part(index, b"a")), Ok(expected));
+        }
+    }
+    assert_eq!(receipts.map(|it| it.partition), [0, 1, 2]);
+    let result = cluster.append(0, create_part(0, b"b"));
+    assert!(matches!(result, Err(LogError::Invalid(_))), "{result:?}");
+}
+
+#[test]
 fn reads_page_through_sealed_epochs_only() {
     let mut cluster = Cluster::start(1, 3, 1, create_manual_settings());
     fill_epochs(&mut cluster, 12);

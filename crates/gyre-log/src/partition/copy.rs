@@ -87,7 +87,7 @@ impl PartitionCopy {
                     self.is_finished = true;
                     break;
                 }
-                self.state.apply_record(header, payload.len());
+                self.state.apply_record(header, &payload);
             }
             commands.push(command);
         }

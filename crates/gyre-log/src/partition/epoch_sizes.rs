@@ -51,13 +51,13 @@ mod tests {
                 event_count: 1,
                 source,
             });
-            state.apply_record(batch, 100);
+            state.apply_record(batch, &[0; 100]);
             let seal = Seal {
                 epoch,
                 sealed_at: 0,
                 checkpoint: false,
             };
-            state.apply_record(Header::Seal(seal), 0);
+            state.apply_record(Header::Seal(seal), &[]);
         }
         for pending_count in [1, 128, 257, 2000, 50_000] {
             let expected_bytes = 100 * pending_count;

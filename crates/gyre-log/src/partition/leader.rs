@@ -313,7 +313,9 @@ impl<Ticket> Leader<Ticket> {
     ) -> Result<Receipt, LogError> {
         let source = identify_batch(origin, &request);
         let state = &self.projected_state;
-        if let Some(position) = state.find_batch(&source, request.writer_id.is_some())? {
+        if let Some(position) = (state.find_batch(&source, request.writer_id.is_some())?)
+            .or(state.saved_parts.find_part(&request)?)
+        {
             return Ok(position.into_receipt(self.partition));
         }
         if let (Some(producer), Some(fence)) = (&request.producer, request.fence) {
@@ -414,7 +416,7 @@ impl<Ticket> Leader<Ticket> {
             .groups
             .propose(self.partition, command)
             .unwrap_or(u64::MAX);
-        self.projected_state.apply_record(header, payload.len());
+        self.projected_state.apply_record(header, payload);
         self.proposals.push_back((index, length));
         self.uncommitted_bytes += length;
     }

@@ -16,6 +16,7 @@ mod producers;
 mod protocol;
 mod reader;
 mod record;
+mod saved_parts;
 mod state;
 mod types;
 

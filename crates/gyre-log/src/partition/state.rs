@@ -10,16 +10,17 @@ use super::admission::count_charged_bytes;
 use super::epoch_sizes::push_epoch_size;
 use super::producers::ProducerTable;
 use super::record::{BatchHeader, BatchIdentity, Header};
+use super::saved_parts::SavedParts;
 use super::{LogError, ObjectId, Receipt, RequestOrigin};
-use crate::codec::{decode_prefix, encode};
+use crate::codec::{decode, decode_prefix, encode, encode_into};
 use crate::{Epoch, NodeId, StateMachine};
 
 /// The process runs per node whose anonymous batches are recognized.
 const RETAINED_SESSION_COUNT: usize = 4;
-/// Follows an encoded state whose `is_seal_due` is set. Releases up to 0.2.0 wrote no suffix.
-const SEAL_DUE_SUFFIX: &[u8] = &[1];
 
 /// The open epoch, the next offset and the deduplication tables of a partition.
+///
+/// The skipped fields are an optional suffix of the encoding, which releases up to 0.2.0 never wrote.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PartitionState {
     open_epoch: Epoch,
@@ -31,9 +32,11 @@ pub struct PartitionState {
     /// The charged bytes of the non-empty stream epochs, oldest first.
     epoch_sizes: VecDeque<(Epoch, u64)>,
     archive_head: Option<ObjectId>,
-    /// Whether the open epoch has its final batch. It is encoded as [`SEAL_DUE_SUFFIX`].
+    /// Whether the open epoch has its final batch.
     #[serde(skip)]
     is_seal_due: bool,
+    #[serde(skip)]
+    pub(super) saved_parts: SavedParts,
 }
 
 /// A [`Receipt`] without its partition.
@@ -135,8 +138,8 @@ impl PartitionState {
         }
     }
 
-    /// Applies a record whose payload has `payload_length` bytes.
-    pub(super) fn apply_record(&mut self, header: Header, payload_length: usize) {
+    /// Applies the record with `header` and `payload`.
+    pub(super) fn apply_record(&mut self, header: Header, payload: &[u8]) {
         assert_eq!(
             header.epoch(),
             self.open_epoch,
@@ -165,12 +168,14 @@ impl PartitionState {
                     "a batch's offset must be the next_offset"
                 );
                 self.next_offset += u64::from(event_count);
-                self.record_size(count_charged_bytes(payload_length, event_count));
+                self.record_size(count_charged_bytes(payload.len(), event_count));
                 let position = BatchPosition {
                     epoch,
                     offset,
                     event_count,
                 };
+                self.saved_parts
+                    .record_batch(event_count, payload, position);
                 self.record_source(source, position);
             }
         }
@@ -223,22 +228,27 @@ impl StateMachine for PartitionState {
 
     fn apply(&mut self, _index: u64, command: &Bytes) -> io::Result<()> {
         let (header, payload) = Header::decode(command)?;
-        self.apply_record(header, payload.len());
+        self.apply_record(header, &payload);
         Ok(())
     }
 
     fn encode_state(&self) -> Vec<u8> {
         let mut bytes = encode(self);
-        if self.is_seal_due {
-            bytes.extend(SEAL_DUE_SUFFIX);
+        if self.is_seal_due || !self.saved_parts.is_empty() {
+            encode_into(&mut bytes, &(self.is_seal_due, &self.saved_parts));
         }
         bytes
     }
 
     fn decode_state(bytes: &[u8]) -> io::Result<Self> {
         let (state, suffix) = decode_prefix(bytes)?;
+        let (is_seal_due, saved_parts) = match suffix {
+            [] | [_] => (suffix == [1], SavedParts::default()),
+            _ => decode(suffix)?,
+        };
         Ok(Self {
-            is_seal_due: suffix == SEAL_DUE_SUFFIX,
+            is_seal_due,
+            saved_parts,
             ..state
         })
     }

@@ -107,7 +107,7 @@ impl AppendRequest {
     }
 }
 
-fn is_snapshot_part(event_count: u32, payload: &[u8]) -> bool {
+pub(super) fn is_snapshot_part(event_count: u32, payload: &[u8]) -> bool {
     event_count == 0 && payload.starts_with(SNAPSHOT_PART_PREFIX)
 }
 

@@ -3,6 +3,7 @@
 mod rebuilds;
 mod replay;
 mod retention;
+mod snapshot_reserve;
 mod summary_retention;
 
 use std::sync::Arc;
@@ -42,6 +43,7 @@ impl HistoryAccess {
             jobs,
             prune_state: PruneState::default(),
         });
+        tokio::spawn(Arc::clone(&history).update_snapshot_reserve());
         history.start_pruner(calls);
         history
     }

@@ -184,6 +184,7 @@ impl HistoryAccess {
                         return (SnapshotState::Running, Some(error.to_string()));
                     }
                     attempt_time = Instant::now() + FAILED_SNAPSHOT_DELAY;
+                    snapshotter.requested_epoch = None;
                     let reason = format!("{error}; the next attempt starts within {FAILED_SNAPSHOT_DELAY:?}");
                     (SnapshotState::Failed, Some(reason))
                 });
@@ -406,6 +407,8 @@ impl Snapshotter<'_> {
 
     /// Returns whether the input before `next_epoch` amounts to half of the current snapshot, which
     /// keeps the bytes written for snapshots proportional to the input.
+    ///
+    /// While a disk refuses input, any amount suffices if the current snapshot is deleted with it.
     async fn is_snapshot_due(
         &mut self,
         view: &ClusterView,
@@ -436,7 +439,15 @@ impl Snapshotter<'_> {
             }
             (self.expired_epochs.end, self.expired_bytes) = (next_epoch, byte_count);
         }
-        Ok(self.expired_bytes >= required_bytes)
+        if self.expired_bytes >= required_bytes {
+            return Ok(true);
+        }
+        let last_part_epoch = view.input_snapshot.unwrap_or_default().last_part_epoch;
+        if self.expired_bytes == 0 || last_part_epoch >= next_epoch {
+            return Ok(false);
+        }
+        let nodes = self.history.node.get_status().await?.nodes;
+        Ok((nodes.iter().filter_map(|node| node.disk)).any(|disk| disk.usable_bytes == 0))
     }
 }
 

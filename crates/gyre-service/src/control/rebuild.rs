@@ -6,8 +6,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use gyre_dataflow::codec::encode;
 use gyre_dataflow::{Grid, HISTORY_EPOCHS, MAX_EPOCHS_IN_FLIGHT};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{ClusterView, ControlError, Deployment, Deployments, InputSnapshot, WorkerPlacement};
 use crate::{Epoch, NodeId};
@@ -189,6 +191,9 @@ impl RebuildReport {
             },
             (report @ Running { .. }, _) | (_, report @ Running { .. }) => report,
             (Ready(left), Ready(right)) => Ready(left.min(right)),
+            (Written(left), Written(right)) if left.id != right.id => Failed(
+                RebuildError::Interrupted("the build of a host has changed".to_owned()),
+            ),
             (Written(left), Written(right)) => Written(left.merge_parts(right)),
             (report, _) => report,
         }
@@ -310,6 +315,26 @@ impl ClusterView {
     /// Returns the rebuild whose workers have `generation`.
     pub fn find_rebuild_attempt(&self, generation: u64) -> Option<(&Rebuild, &RebuildAttempt)> {
         (self.iterate_rebuild_attempts()).find(|(_, attempt)| attempt.generation == generation)
+    }
+
+    /// Returns the `writer_hash` of the [snapshot](InputSnapshot::derive_id) that `attempt` writes.
+    ///
+    /// Attempts with as many hosts of the same builds share it, so the log saves each part once.
+    pub fn compute_writer_hash(&self, attempt: &RebuildAttempt) -> u64 {
+        // Another job can reuse the version of a rollout that was aborted.
+        let rollout_number = self.rebuilds.iter().find_map(|(number, it)| {
+            let is_for_rollout = matches!(
+                it.goal,
+                RebuildGoal::WriteSnapshot {
+                    is_for_rollout: true,
+                    ..
+                }
+            );
+            (is_for_rollout && it.attempt.as_ref() == Some(attempt)).then_some(number)
+        });
+        let get_build = |host| self.nodes.get(host).map(|it| &it.job_build);
+        let builds = Vec::from_iter(attempt.hosts.iter().map(get_build));
+        xxh3_64(&encode(&(rollout_number, builds)))
     }
 
     /// Returns the view that describes the workers of `attempt`.

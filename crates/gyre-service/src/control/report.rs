@@ -146,6 +146,8 @@ pub struct LogReport {
     pub pending_event_count: u64,
     /// The space on the node's disk.
     pub disk: Option<crate::DiskForecast>,
+    /// Its current free space, rounded down so that it changes rarely.
+    pub free_disk_bytes: Option<u64>,
     /// The speed of that disk.
     pub disk_speed: DiskSpeed,
 }
@@ -274,6 +276,8 @@ pub struct NodeReport {
     /// See [`LogReport::pending_event_count`].
     pub pending_event_count: u64,
     pub disk: Option<crate::DiskForecast>,
+    /// See [`LogReport::free_disk_bytes`].
+    pub free_disk_bytes: Option<u64>,
     pub disk_speed: DiskSpeed,
     pub memory: Option<MemoryUsage>,
     /// How long the reference computation took when the node last had nothing else to do.

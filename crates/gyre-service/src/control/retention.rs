@@ -36,17 +36,17 @@ pub struct InputSnapshot {
 }
 
 impl InputSnapshot {
-    /// Returns the `id` that every worker of the rebuild `generation` gives to its snapshot.
+    /// Returns the `id` that every worker gives to a snapshot. Equal `writer_hash`es yield equal parts.
     ///
-    /// A restored cluster repeats the generations of the original, whose parts are in its log.
+    /// A restored cluster repeats the snapshots of the original, whose parts are in its log.
     /// The low bits hold the `job_version` whose rule selects the events.
     pub fn derive_id(
         cluster_id: ClusterId,
-        generation: u64,
+        writer_hash: u64,
         next_epoch: Epoch,
         job_version: usize,
     ) -> u64 {
-        let fields = [cluster_id.0, generation, next_epoch].map(u64::to_le_bytes);
+        let fields = [cluster_id.0, writer_hash, next_epoch].map(u64::to_le_bytes);
         xxh3_64(fields.as_flattened()) & !JOB_VERSION_MASK | job_version as u64 & JOB_VERSION_MASK
     }
 

@@ -57,6 +57,8 @@ pub enum LogMessage {
     Unsubscribe,
     /// A message from another node's Log service.
     Peer(LogPeerMessage),
+    /// The expected bytes of the next snapshot. Events must leave space for the node's share of them.
+    SnapshotEstimate(u64),
     /// The metadata leader's request to seal less often, so that a candidate can catch up.
     ThrottleSeals {
         /// The number of epoch intervals between two seals of the timer.

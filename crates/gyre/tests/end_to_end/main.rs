@@ -13,6 +13,7 @@ mod deploy;
 mod environment;
 mod exports;
 mod formats;
+mod full_disks;
 mod groups;
 mod history;
 mod hostile;

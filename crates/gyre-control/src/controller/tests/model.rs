@@ -570,6 +570,7 @@ impl Model {
                     usable_bytes: 0,
                     remaining_seconds: None,
                 }),
+            free_disk_bytes: None,
             disk_fault: self.disk_faults.get(&node).copied(),
             disk_speed: self.disk_speeds.get(&node).copied().unwrap_or_default(),
             memory: Some(MemoryUsage {

@@ -52,11 +52,21 @@ impl Deployment {
     /// Like [`Self::start_with_command`], without waiting for the nodes.
     pub fn spawn(initial_member_count: usize, command: &str, node_options: &str) -> Self {
         let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
-        let hosts = (0..initial_member_count).map(|index| ports.get_address(index) + "\n");
-        fs::write(directory.path().join("hosts"), hosts.collect::<String>()).unwrap();
-        let arguments = format!("{command} --hosts hosts --workers-per-node 1 -o bundle");
-        run_gyre(directory.path(), &arguments).unwrap();
+        Self::create_bundle(directory.path(), &ports, initial_member_count, command);
         Self::spawn_in(directory, ports, initial_member_count, node_options)
+    }
+
+    /// Runs `command` to create `bundle` in `directory`, with the first addresses of `ports`.
+    pub fn create_bundle(
+        directory: &Path,
+        ports: &PortRange,
+        initial_member_count: usize,
+        command: &str,
+    ) {
+        let hosts = (0..initial_member_count).map(|index| ports.get_address(index) + "\n");
+        fs::write(directory.join("hosts"), hosts.collect::<String>()).unwrap();
+        let arguments = format!("{command} --hosts hosts --workers-per-node 1 -o bundle");
+        run_gyre(directory, &arguments).unwrap();
     }
 
     /// Starts the initial members of the bundle in `directory`, which has the addresses of `ports`.

@@ -1,0 +1,63 @@
+//! Keeps summaries from filling the disks of the metadata group, which could then commit no prune.
+
+use gyre_service::control::{BlockReason, BlockedOn, ClusterView};
+use gyre_service::{Instant, NodeId};
+
+use super::blocked_on::describe_block;
+use super::{Controller, LeaderState};
+
+/// The space that summaries leave for views.
+const VIEW_RESERVE_BYTES: u64 = 1 << 20;
+
+/// The reserve, as a multiple of the summary's length, for the checkpoints of the write-ahead log
+/// and for the summaries that were committed after a node's last report.
+const RESERVED_SUMMARY_COUNT: u64 = 16;
+
+/// The free space that is assumed for a replica that has not reported to this leader yet.
+const PRESUMED_FREE_BYTES: u64 = 16 << 20;
+
+impl Controller {
+    /// Returns whether a quorum has space for a summary of `summary_bytes` after `uncommitted_count`
+    /// others, and records the result for the status.
+    pub fn admit_summary(
+        &mut self,
+        now: Instant,
+        view: &ClusterView,
+        summary_bytes: usize,
+        uncommitted_count: u64,
+    ) -> bool {
+        // An entry is written to the write-ahead log and to a segment.
+        let required_bytes = VIEW_RESERVE_BYTES
+            + summary_bytes as u64 * (RESERVED_SUMMARY_COUNT + 2 * uncommitted_count);
+        let has_space = |node: NodeId| {
+            let report = self.observations.get_last_report(node);
+            let free_bytes = report.and_then(|it| it.free_disk_bytes);
+            free_bytes.unwrap_or(PRESUMED_FREE_BYTES) >= required_bytes
+        };
+        let replicas = &view.metadata_replicas;
+        let mut live_replicas = replicas.iter().copied().filter(|&node| view.is_live(node));
+        let has_quorum =
+            live_replicas.clone().filter(|&it| has_space(it)).count() > replicas.len() / 2;
+        let full_node = live_replicas.find(|&node| !has_quorum && !has_space(node));
+        let since = self.metadata_space_wait.map_or(now, |(_, since)| since);
+        self.metadata_space_wait = full_node.map(|node| (node, since));
+        full_node.is_none()
+    }
+
+    /// Returns the entry of `blocked_on` for a summary that [`Self::admit_summary`] keeps refusing.
+    pub(super) fn describe_metadata_space_wait(
+        &self,
+        state: &LeaderState<'_>,
+    ) -> Option<BlockedOn> {
+        let (node, since) = self.metadata_space_wait?;
+        self.observations.get_last_report(node)?.free_disk_bytes?;
+        let (reason, duration) = (BlockReason::SlowMachine, state.now - since);
+        Some(BlockedOn {
+            explanation: Some(format!(
+                "the disk of node {node} has no space for further summaries; free space on it, \
+                 prune old epochs, or drain the node"
+            )),
+            ..describe_block(node, reason, state.complete_epoch, duration)
+        })
+    }
+}

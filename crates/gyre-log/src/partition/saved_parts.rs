@@ -1,0 +1,89 @@
+//! Recognizes the parts of a snapshot that an interrupted attempt has already saved.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::state::{BatchPosition, push_bounded};
+use super::types::is_snapshot_part;
+use super::{AppendRequest, LogError, SNAPSHOT_PART_PREFIX};
+
+/// The snapshots whose parts are recognized. Attempts on different numbers of hosts differ.
+const RETAINED_SNAPSHOT_COUNT: usize = 4;
+
+/// The header of a part.
+struct PartId {
+    snapshot_id: u64,
+    shard: u32,
+    index: u32,
+}
+
+impl PartId {
+    /// Returns the id of the batch with `event_count` and `payload`, if that is a part.
+    fn parse_batch(event_count: u32, payload: &[u8]) -> Option<Self> {
+        // A version byte follows the prefix.
+        let bytes = (payload.get(SNAPSHOT_PART_PREFIX.len() + 1..))
+            .filter(|_| is_snapshot_part(event_count, payload))?;
+        let (snapshot_id, bytes) = bytes.split_first_chunk()?;
+        let (shard, bytes) = bytes.split_first_chunk()?;
+        Some(Self {
+            snapshot_id: u64::from_be_bytes(*snapshot_id),
+            shard: u32::from_be_bytes(*shard),
+            index: u32::from_be_bytes(*bytes.first_chunk()?),
+        })
+    }
+}
+
+impl AppendRequest {
+    /// Returns the partition of a snapshot part. It is the same in every attempt, and spreads the
+    /// snapshot evenly.
+    pub fn find_part_partition(&self, partition_count: usize) -> Option<usize> {
+        let id = PartId::parse_batch(self.event_count, &self.payload)?;
+        Some((id.shard as usize + id.index as usize) % partition_count)
+    }
+}
+
+/// The payload's hash and the position of each part, by shard and index.
+type PartTable = BTreeMap<(u32, u32), (u64, BatchPosition)>;
+
+/// The parts in one partition, by snapshot id. The snapshot that was written last is at the back.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct SavedParts(VecDeque<(u64, PartTable)>);
+
+impl SavedParts {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Records the batch with `event_count` and `payload`, if it is a part.
+    pub fn record_batch(&mut self, event_count: u32, payload: &[u8], position: BatchPosition) {
+        let Some(id) = PartId::parse_batch(event_count, payload) else {
+            return;
+        };
+        let index = self.0.iter().position(|it| it.0 == id.snapshot_id);
+        let (_, mut parts) = index.and_then(|it| self.0.remove(it)).unwrap_or_default();
+        parts.insert((id.shard, id.index), (xxh3_64(payload), position));
+        push_bounded(
+            &mut self.0,
+            (id.snapshot_id, parts),
+            RETAINED_SNAPSHOT_COUNT,
+        );
+    }
+
+    /// Returns the position of `request` if it is a saved part. It fails if their payloads differ.
+    pub fn find_part(&self, request: &AppendRequest) -> Result<Option<BatchPosition>, LogError> {
+        let part = PartId::parse_batch(request.event_count, &request.payload).and_then(|id| {
+            let (_, parts) = self.0.iter().find(|it| it.0 == id.snapshot_id)?;
+            parts.get(&(id.shard, id.index))
+        });
+        match part {
+            Some(&(hash, _)) if hash != xxh3_64(&request.payload) => Err(LogError::Invalid(
+                "the snapshot differs from an earlier attempt; check that the job's snapshot \
+                 function is deterministic, and prune a further epoch"
+                    .to_owned(),
+            )),
+            _ => Ok(part.map(|&(_, position)| position)),
+        }
+    }
+}

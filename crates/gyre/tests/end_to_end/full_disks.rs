@@ -1,0 +1,183 @@
+//! Disks that fill up, and the commands that free them. These tests mount file systems.
+
+use std::fs;
+
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+/// A cluster whose nodes have a file system each.
+struct SmallCluster {
+    // The disks are unmounted before the deployment deletes their mount points.
+    disks: Vec<SmallDisk>,
+    deployment: Deployment,
+}
+
+impl SmallCluster {
+    /// Starts `job` on `node_count` disks of `disk_bytes`, with a `min_free_disk_bytes` of 8 MiB.
+    fn start_nodes(node_count: usize, disk_bytes: u64, job: &str, options: &str) -> Option<Self> {
+        let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
+        let path = directory.path();
+        let disks = (0..node_count)
+            .map(|index| SmallDisk::mount_tmpfs(&path.join(format!("node-{index}")), disk_bytes))
+            .collect::<Option<_>>()?;
+        fs::write(path.join("job.toml"), job).unwrap();
+        let command = format!("init --job job.toml {options}");
+        Deployment::create_bundle(path, &ports, node_count, &command);
+        let node_options = format!("--set min_free_disk_bytes={}", 8 << 20);
+        let deployment = Deployment::spawn_in(directory, ports, node_count, &node_options);
+        Some(Self { disks, deployment })
+    }
+
+    fn restart_nodes(&mut self) {
+        (0..self.disks.len()).for_each(|index| self.deployment.kill_node(index));
+        (0..self.disks.len()).for_each(|index| self.deployment.start_node(index));
+    }
+
+    fn get_status(&self) -> Value {
+        let api = self.deployment.get_api(0);
+        api.get_with_retries("/v1/status").expect_json()
+    }
+}
+
+/// Starts three nodes whose summaries have about 250 KB from epoch 1 on.
+fn start_with_large_summaries() -> Option<SmallCluster> {
+    let job = format!("{MANUAL_SEAL_JOB}[trending]\ntop_k = 50\n");
+    let cluster = SmallCluster::start_nodes(3, 256 << 20, &job, "")?;
+    let api = cluster.deployment.get_api(0);
+    api.wait_until_healthy(3);
+    api.send_epoch(generate_topics(0));
+    Some(cluster)
+}
+
+/// Returns events that give each of 20 communities 50 long topics, which displace those of a lower `seed`.
+fn generate_topics(seed: u64) -> impl Iterator<Item = Value> {
+    (0..20).flat_map(move |source| {
+        let format_topic = |index: u64| format!("{:016x}", !(seed << 32 | source << 8 | index));
+        let topics = Vec::from_iter((0..50).map(|index| format_topic(index).repeat(16)));
+        [
+            json!({"type": "follow", "source": source, "target": source + 100}),
+            json!({"type": "message", "source": source, "topics": topics}),
+        ]
+    })
+}
+
+#[test]
+fn small_changes_of_a_large_summary_take_little_space() {
+    let Some(mut cluster) = start_with_large_summaries() else {
+        return;
+    };
+    let api = cluster.deployment.get_api(0);
+    let add_follower = |source: u64| {
+        let epoch = api.send_epoch([json!({"type": "follow", "source": source, "target": 0})]);
+        // The last epoch repeats the payload of a delta.
+        [
+            api.wait_for_summary(epoch),
+            api.complete_epoch(),
+            api.complete_epoch(),
+        ]
+    };
+    let mut summaries = Vec::from_iter((1000..1020).flat_map(add_follower));
+    let byte_count = count_segment_bytes(&cluster.disks[0].path().join("metadata"));
+    assert!(
+        byte_count < 2 << 20,
+        "the summaries take {byte_count} bytes"
+    );
+
+    let first_epoch = &summaries[10]["epoch"];
+    let path = format!("/v1/prune?before_epoch={first_epoch}");
+    api.send_with_retries(Method::POST, &path).expect_json();
+    // The second restart reads the state that the first has written.
+    for source in [2000, 2001] {
+        cluster.restart_nodes();
+        api.wait_until_healthy(3);
+        summaries.extend(add_follower(source));
+    }
+    for expected in &summaries[10..] {
+        let epoch = expected["epoch"].as_u64().unwrap();
+        assert!(api.wait_for_summary(epoch) == *expected, "epoch {epoch}");
+    }
+}
+
+#[test]
+fn summaries_leave_space_for_the_prune_that_deletes_them() {
+    let Some(cluster) = start_with_large_summaries() else {
+        return;
+    };
+    let api = cluster.deployment.get_api(0);
+    for seed in 1..=60 {
+        api.wait_for_summary(api.send_epoch(generate_topics(seed)));
+    }
+    let mut epoch = 0;
+    wait_until("the refusal of a summary", || {
+        // The nodes free some space by themselves.
+        cluster.disks.iter().for_each(|it| it.fill_space(4 << 20));
+        let status = cluster.get_status();
+        epoch = status["complete_epoch"].as_u64().unwrap() + 1;
+        api.seal_epoch(epoch);
+        (status["blocked_on"].to_string()).contains("no space for further summaries")
+    });
+    api.get_with_retries("/v1/epochs/latest").expect_json();
+    (api.send_with_retries(Method::POST, "/v1/prune?before_epoch=61")).expect_json();
+    wait_until("the deletion of the summaries", || {
+        count_segment_bytes(&cluster.disks[0].path().join("metadata")) < 8 << 20
+    });
+    api.wait_for_summary(epoch);
+}
+
+#[test]
+fn input_leaves_space_for_the_snapshot_that_replaces_it() {
+    let job = "[trending]\nwindow_epochs = 2\n[rank]\niterations = 1\n";
+    let Some(cluster) = SmallCluster::start_nodes(1, 384 << 20, job, "--await-load") else {
+        return;
+    };
+    let (deployment, api) = (&cluster.deployment, cluster.deployment.get_api(0));
+    api.get_with_retries("/v1/log").expect_json();
+    (deployment.run_client("load --initial --generate 2M --finish")).unwrap();
+    wait_until("a checkpoint", || {
+        cluster.get_status()["checkpoint_epoch"].is_u64()
+    });
+    cluster.disks[0].fill_space(96 << 20);
+    let topics = Vec::from_iter((0..50).map(|index| format!("{index:0250}")));
+    let batch = format!(
+        "{}\n",
+        json!({"type": "message", "source": 1, "topics": topics})
+    )
+    .repeat(40);
+    let mut last_epoch = 0;
+    wait_until("the refusal of input", || {
+        let reply = api.post("/v1/events", &batch);
+        if reply.status != 200 {
+            return reply.text.contains("prune old epochs");
+        }
+        last_epoch = reply.expect_json()["epoch"].as_u64().unwrap();
+        api.wait_for_summary(last_epoch);
+        false
+    });
+    api.wait_for_summary(last_epoch + 2);
+    let output = deployment.run_client(&format!("prune --before-epoch {}", last_epoch + 2));
+    assert!(output.is_ok(), "{output:?}");
+    wait_until("the acceptance of input", || {
+        api.post("/v1/events", &batch).status == 200
+    });
+}
+
+#[test]
+fn node_whose_replicas_are_out_of_space_is_drained() {
+    let job = "[rank]\niterations = 1\n";
+    let Some(cluster) = SmallCluster::start_nodes(5, 64 << 20, job, "") else {
+        return;
+    };
+    let api = cluster.deployment.get_api(0);
+    api.wait_until_healthy(5);
+    let partition = cluster.get_status()["nodes"][3]["partitions"][0].take();
+    wait_until("a replica without space", || {
+        cluster.disks[3].fill_space(0);
+        (cluster.deployment.processes[&3].get_output()).contains("Raft replicas pause")
+    });
+    cluster.deployment.run_client("drain 3").unwrap();
+    let path = format!("/v1/events?producer=source@{partition}&sequence=0");
+    api.send_events(&path, [json!({"type": "follow", "source": 1, "target": 2})]);
+    cluster.deployment.run_client("remove 3").unwrap();
+}
