@@ -23,6 +23,5 @@ The strict test still applies while appends wait for the rate.
 
 ## What remains
 
-- Under a quota that the file system's free space does not show, a node without work cannot detect the fault. It becomes `up` when its quarantine ends, and `slow` again
-  once its writes have failed for two seconds. `node_stays_slow_while_its_disk_quota_is_exceeded` fails as expected.
+- Under a quota that the file system's free space does not show, a node without work could not detect the fault. That has [its own fix](bug-quota-alternates-node-state.md).
 - A learner that always lags by more than an election timeout is not promoted.

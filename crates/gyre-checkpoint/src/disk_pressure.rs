@@ -1,6 +1,7 @@
 //! Decides when the Store reports its disk as full, which makes the controller move its work.
 
 use std::io;
+use std::path::Path;
 use std::time::Duration;
 
 use gyre_service::{Instant, ServiceContext};
@@ -14,6 +15,9 @@ const MIN_SUCCESS_TIME: Duration = Duration::from_secs(1);
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
+const PROBE_FILE_NAME: &str = "quota-probe.tmp";
+const PROBE_BYTES: usize = 4 << 20;
+
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum DiskPressure {
     #[default]
@@ -23,7 +27,8 @@ pub(super) enum DiskPressure {
         since: Instant,
         retried_at: Option<Instant>,
     },
-    /// Lasts until `min_free_disk_bytes` are free, because no write fails on a node without work.
+    /// Lasts until `min_free_disk_bytes` are free and a probe can be written, because no other write
+    /// fails on a node without work.
     Full { retried_at: Option<Instant> },
 }
 
@@ -57,7 +62,9 @@ impl DiskPressure {
             }
             (Self::Full { .. }, false) => {
                 let available_bytes = context.file_system.get_disk_space()?.available_bytes;
-                match available_bytes < context.settings.min_free_disk_bytes {
+                match available_bytes < context.settings.min_free_disk_bytes
+                    || is_quota_exceeded(context)
+                {
                     true => *self,
                     false => Self::Normal,
                 }
@@ -83,6 +90,16 @@ impl DiskPressure {
     }
 }
 
+/// Returns whether a probe fails for lack of space. The reported free space does not show a quota.
+fn is_quota_exceeded(context: &ServiceContext) -> bool {
+    let (file_system, path) = (&context.file_system, Path::new(PROBE_FILE_NAME));
+    let result = file_system.create_file(path).and_then(|file| {
+        file_system.remove_file(path)?;
+        file.write_all_at(&vec![1; PROBE_BYTES], 0)
+    });
+    result.is_err_and(|error| error.kind() == io::ErrorKind::StorageFull)
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
@@ -92,6 +109,23 @@ mod tests {
     use gyre_storage::SimulatedFileSystem;
 
     use super::*;
+
+    #[test]
+    fn disk_without_work_stays_full_while_its_quota_is_exceeded() {
+        let (cluster, disk) = (
+            Arc::new(build_cluster(1, 0, 1)),
+            SimulatedFileSystem::new(0),
+        );
+        let context = create_context(NodeId(0), &cluster, &Arc::default(), &disk);
+        let mut pressure = DiskPressure::default();
+        for second in 0..70 {
+            disk.set_quota(if second < 65 { 4096 } else { u64::MAX });
+            let now = Instant::ZERO + Duration::from_secs(second);
+            pressure.update_state(now, second < 5, &context).unwrap();
+            assert_eq!(pressure.is_full(), (2..65).contains(&second), "{second}");
+        }
+        assert_eq!(disk.count_used_bytes(), 0);
+    }
 
     #[test]
     fn disk_is_full_if_retries_keep_failing_although_each_is_briefly_in_flight() {

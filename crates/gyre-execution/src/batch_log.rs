@@ -170,6 +170,11 @@ impl BatchLog {
         Ok(())
     }
 
+    /// Lets spilling leave only `reserved_bytes` free. `None` restores the normal reserves.
+    pub fn set_urgent_reserve(&mut self, reserved_bytes: Option<u64>) {
+        self.spill_files.urgent_reserved_bytes = reserved_bytes;
+    }
+
     /// Returns the payload bytes in memory beyond `max_resident_bytes`.
     pub fn count_excess_bytes(&self) -> u64 {
         (self.resident_byte_count).saturating_sub(self.max_resident_bytes)

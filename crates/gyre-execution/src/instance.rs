@@ -305,7 +305,11 @@ impl Instance {
     /// Moves the batches beyond `max_resident_batch_bytes` to disk, as far as it has space.
     pub fn spill_batches(&mut self, now: Instant) -> Result<(), Fatal> {
         if now >= self.spill_resume_time {
-            self.publisher.retention_mut().log.spill_excess()?;
+            // A paused instance would never reach the checkpoint for which space is reserved.
+            let is_urgent = self.is_out_of_space && self.unsaved_checkpoint_count == 0;
+            let log = &mut self.publisher.retention_mut().log;
+            log.set_urgent_reserve(is_urgent.then_some(self.context.settings.min_free_disk_bytes));
+            log.spill_excess()?;
         }
         Ok(())
     }

@@ -58,6 +58,8 @@ pub struct SpillFiles {
     directory: PathBuf,
     segments: BTreeMap<u32, Segment>,
     next_segment: u32,
+    /// Replaces both reserves while the worker cannot continue without spilling.
+    pub urgent_reserved_bytes: Option<u64>,
     /// Files that have been unlinked, and whose space is freed when they are closed.
     removed_files: Vec<Box<dyn File>>,
     has_failed_read: Cell<bool>,
@@ -82,6 +84,7 @@ impl SpillFiles {
             directory,
             segments: BTreeMap::new(),
             next_segment: 0,
+            urgent_reserved_bytes: None,
             removed_files: Vec::new(),
             has_failed_read: Cell::new(false),
         })
@@ -108,14 +111,16 @@ impl SpillFiles {
         &mut self,
         payloads: impl Iterator<Item = &'a Bytes>,
     ) -> io::Result<Vec<SpillLocation>> {
-        self.file_system.check_free_space(self.reserved_bytes)?;
+        self.file_system
+            .check_free_space(self.urgent_reserved_bytes.unwrap_or(self.reserved_bytes))?;
         if self
             .segments
             .values()
             .next_back()
             .is_none_or(|last| last.length >= SEGMENT_LENGTH)
         {
-            let required_bytes = self.reserved_bytes + (self.estimate_checkpoint_bytes)();
+            let required_bytes = (self.urgent_reserved_bytes)
+                .unwrap_or_else(|| self.reserved_bytes + (self.estimate_checkpoint_bytes)());
             self.file_system.check_free_space(required_bytes)?;
             self.file_system.create_directory(&self.directory)?;
             let file = self

@@ -4,6 +4,8 @@
 //! while all nodes are equally full, and a sequence of moves cannot cycle. The move off an exhausted
 //! node is that of a failover, because a copy could not catch up while its neighbors wait for memory.
 //! Any other keeps an instance running.
+//!
+//! A worker that pauses with unspilled batches also moves to an equal node whose disk has space.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,13 +30,36 @@ pub(super) struct MemoryRebalancer {
 
 /// Returns the nodes whose workers wait for memory.
 pub(super) fn list_exhausted_nodes(draft: &Draft) -> Vec<(NodeId, MemoryUsage)> {
+    let mut nodes = list_paused_nodes(draft);
+    nodes.retain(|(_, usage)| usage.is_exhausted());
+    nodes
+}
+
+fn list_paused_nodes(draft: &Draft) -> Vec<(NodeId, MemoryUsage)> {
     (draft.observations.list_reports(draft.state.now))
         .filter_map(|report| Some((report.node, report.memory?)))
         .filter(|&(node, usage)| {
-            usage.is_exhausted()
+            is_paused(draft, node, usage)
                 && (0..draft.view.workers.len()).any(|worker| is_movable(draft, node, worker))
         })
         .collect()
+}
+
+/// Returns whether the workers of `node`, which has `usage`, wait for memory or for space to spill.
+fn is_paused(draft: &Draft, node: NodeId, usage: MemoryUsage) -> bool {
+    usage.is_exhausted() || compute_required_disk_bytes(draft, node, usage).is_some()
+}
+
+/// Returns the free disk space with which another node would do better than `node`, if unspilled
+/// batches pause that.
+fn compute_required_disk_bytes(draft: &Draft, node: NodeId, usage: MemoryUsage) -> Option<u64> {
+    let report = draft.observations.get_report(draft.state.now, node)?;
+    // Spilling leaves this much space.
+    let reserved_bytes =
+        (draft.settings.min_free_disk_bytes.saturating_mul(2)).saturating_add(usage.limit_bytes);
+    (report.free_disk_bytes? < reserved_bytes
+        && (report.instances.iter()).any(|it| usage.is_filled_by_batches(it.unspilled_batch_bytes)))
+    .then(|| reserved_bytes.saturating_add(usage.limit_bytes))
 }
 
 /// Returns the node for which input is refused.
@@ -58,7 +83,7 @@ impl MemoryRebalancer {
     pub fn plan_moves(&mut self, draft: &mut Draft) {
         let now = draft.state.now;
         let previous_times = std::mem::take(&mut self.exhausted_since);
-        let mut sources = list_exhausted_nodes(draft);
+        let mut sources = list_paused_nodes(draft);
         let is_any_exhausted = !sources.is_empty();
         let refusing_node = find_refusing_node(draft);
         sources.extend(refusing_node.filter(|source| !sources.contains(source)));
@@ -68,8 +93,8 @@ impl MemoryRebalancer {
             now - since >= MIN_EXHAUSTED_TIME
         });
         // This follows the timers, which a brief pause or lag elsewhere must not reset.
-        sources.retain(|(_, usage)| {
-            usage.is_exhausted() || !is_any_exhausted && may_start_copy(draft)
+        sources.retain(|&(node, usage)| {
+            is_paused(draft, node, usage) || !is_any_exhausted && may_start_copy(draft)
         });
         // The sources take turns, so that they share the free memory.
         while !sources.is_empty() {
@@ -77,7 +102,7 @@ impl MemoryRebalancer {
                 let has_moved = move_worker(draft, node, usage).is_some();
                 self.exhausted_since
                     .extend(has_moved.then_some((node, now)));
-                has_moved && usage.is_exhausted()
+                has_moved && is_paused(draft, node, usage)
             });
         }
     }
@@ -88,8 +113,9 @@ impl MemoryRebalancer {
 fn move_worker(draft: &mut Draft, source: NodeId, usage: MemoryUsage) -> Option<()> {
     let sizes = WorkerSizes::estimate(draft);
     let node_sizes = sizes.sum_by_node(draft);
-    let (source_limit, is_exhausted) = (usage.limit_bytes as f64, usage.is_exhausted());
-    let min_share = source_limit / node_sizes[&source] * MIN_SHARE_GAIN;
+    let (source_limit, is_exhausted) = (usage.limit_bytes as f64, is_paused(draft, source, usage));
+    let min_target_bytes = compute_required_disk_bytes(draft, source, usage);
+    let source_share = source_limit / node_sizes[&source];
     let find_move = |worker: usize| {
         let twin =
             (draft.view.workers[worker].find_twin(source)).filter(|_| draft.has_permanent_copies());
@@ -105,10 +131,15 @@ fn move_worker(draft: &mut Draft, source: NodeId, usage: MemoryUsage) -> Option<
                 && !draft.has_zone_conflict(node, twin.as_slice());
             let is_eligible = is_eligible && (is_exhausted || is_preferable);
             let size = node_sizes.get(&node)? + sizes.get_size(worker);
-            is_eligible.then_some(((usage.limit_bytes as f64 / size) as u64, node))
+            let share = usage.limit_bytes as f64 / size;
+            let min_share =
+                match min_target_bytes.is_some() && report.free_disk_bytes >= min_target_bytes {
+                    true => source_share / MIN_SHARE_GAIN,
+                    false => source_share * MIN_SHARE_GAIN,
+                };
+            (is_eligible && share >= min_share).then_some((share as u64, node))
         });
-        let (share, target) = offers.max()?;
-        (share as f64 >= min_share).then_some((worker, twin, target))
+        Some((worker, twin, offers.max()?.1))
     };
     let (worker, twin, target) = (0..draft.view.workers.len())
         .filter(|&worker| is_movable(draft, source, worker))

@@ -393,6 +393,18 @@ fn workers_that_pause_with_unspilled_batches_resume_once_the_disks_have_space() 
 }
 
 #[test]
+fn paused_workers_spill_until_only_min_free_disk_bytes_are_left() {
+    let mut cluster = run_out_of_space(0, &[0, 1, 2, 3]);
+    let capacity_bytes = Settings::default().min_free_disk_bytes / 4 * 7;
+    (cluster.disks.iter()).for_each(|it| it.set_capacity(capacity_bytes));
+    cluster.run_for(Duration::from_secs(1));
+    assert!(cluster.get_metric(0, "worker_resident_batch_bytes") > 4 << 20);
+    cluster::IS_MEMORY_EXHAUSTED.set(true);
+    cluster.complete_epochs(3);
+    cluster.run_until(|cluster| cluster.get_metric(0, "worker_resident_batch_bytes") < 4 << 20);
+}
+
+#[test]
 fn spilled_batches_give_way_to_a_checkpoint() {
     let mut cluster = create_cluster(2, LARGE, 0);
     cluster.crash_node(NodeId(2));

@@ -449,3 +449,17 @@ fn failed_sync_stops_the_node() {
             .contains("cannot sync")
     );
 }
+
+/// A known issue: the write-ahead log needs its directory at the start.
+#[test]
+#[should_panic(expected = "a new node does not start on a full disk")]
+fn new_node_starts_on_a_full_disk() {
+    let mut cluster = Cluster::new(1, 3, 1, Settings::default());
+    cluster.nodes[0].disk = gyre_storage::SimulatedFileSystem::new(0);
+    cluster.nodes[0].disk.set_capacity(0);
+    cluster.start_node(0);
+    assert!(
+        cluster.is_running(0),
+        "a new node does not start on a full disk"
+    );
+}

@@ -78,6 +78,7 @@ struct Disk {
     /// Incremented when power is lost, which invalidates open handles.
     generation: u64,
     capacity_bytes: u64,
+    quota_bytes: u64,
     fail_next_sync: bool,
     /// The number of mutations that succeed before the disk rejects all of them.
     remaining_mutation_count: Option<u64>,
@@ -131,6 +132,7 @@ impl SimulatedFileSystem {
             handle_counts: BTreeMap::new(),
             generation: 0,
             capacity_bytes: 1 << 40,
+            quota_bytes: u64::MAX,
             fail_next_sync: false,
             remaining_mutation_count: None,
             statistics: DiskStatistics::default(),
@@ -174,6 +176,11 @@ impl SimulatedFileSystem {
     /// Sets the capacity. Writes that exceed it fail with [`std::io::ErrorKind::StorageFull`].
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.lock_disk().capacity_bytes = capacity_bytes;
+    }
+
+    /// Limits writes like [`Self::set_capacity`], without changing the reported free space.
+    pub fn set_quota(&self, quota_bytes: u64) {
+        self.lock_disk().quota_bytes = quota_bytes;
     }
 
     /// Flips a random bit of a random non-empty file under `directory`, and returns its path.

@@ -184,7 +184,9 @@ impl SimulatedFile {
     fn reserve_length(&self, disk: &mut Disk, length: u64) -> io::Result<()> {
         disk.begin_mutation()?;
         let growth = length.saturating_sub(self.find_inode(disk)?.contents().len() as u64);
-        if growth > 0 && disk.count_used_bytes() + growth > disk.capacity_bytes {
+        if growth > 0
+            && disk.count_used_bytes() + growth > disk.capacity_bytes.min(disk.quota_bytes)
+        {
             return Err(create_error(ErrorKind::StorageFull, &self.path));
         }
         Ok(())

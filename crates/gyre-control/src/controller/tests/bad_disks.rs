@@ -310,22 +310,3 @@ fn disk_that_is_much_slower_than_other_slow_disks_loses_its_leadership_and_its_w
         assert_eq!(list_slow_nodes(&model), expected, "{sync_millis} ms");
     }
 }
-
-#[test]
-#[should_panic(expected = "is up although its quota is still exceeded")]
-fn node_stays_slow_while_its_disk_quota_is_exceeded() {
-    let (mut model, node) = (Model::start(5, 0, 5), NodeId(4));
-    model.reports_full_disks = true;
-    model.full_disk_nodes.insert(node);
-    model.run_until(|model| get_state(model, node) == NodeState::Slow);
-    for _ in 0..60 {
-        // The file system shows free space, so a store detects the quota only while it writes.
-        model.reports_full_disks = model.view.workers.iter().any(|it| it.is_stored_on(node));
-        model.run_for_seconds(1);
-        let is_up = model.view.is_up(node);
-        assert!(
-            !is_up,
-            "node {node} is up although its quota is still exceeded"
-        );
-    }
-}

@@ -140,6 +140,20 @@ fn node_that_waits_for_memory_is_explained_and_keeps_its_workers() {
 }
 
 #[test]
+fn worker_that_pauses_with_unspilled_batches_moves_only_to_a_disk_with_space() {
+    let mut model = Model::start(3, 1, 3);
+    model.resident_bytes = (0..3).map(|id| (NodeId(id), 880 << 20)).collect();
+    model.short_disk_nodes = (0..4).map(NodeId).collect();
+    model.unspilled_batch_bytes = 50 << 20;
+    model.run_for_seconds(30);
+    assert_eq!(model.started_instances, []);
+    model.short_disk_nodes.remove(&NodeId(3));
+    model.run_for_seconds(60);
+    assert_eq!(model.count_primaries(NodeId(3)), 1);
+    assert_eq!(model.started_instances.len(), 1);
+}
+
+#[test]
 fn exhausted_nodes_share_an_empty_one() {
     let mut model = Model::start(3, 1, 12);
     model.resident_bytes = (0..3).map(|id| (NodeId(id), 950 << 20)).collect();

@@ -570,7 +570,10 @@ impl Model {
                     usable_bytes: 0,
                     remaining_seconds: None,
                 }),
-            free_disk_bytes: None,
+            free_disk_bytes: Some(match self.short_disk_nodes.contains(&node) {
+                true => 128 << 20,
+                false => 1 << 40,
+            }),
             disk_fault: self.disk_faults.get(&node).copied(),
             disk_speed: self.disk_speeds.get(&node).copied().unwrap_or_default(),
             memory: Some(MemoryUsage {
