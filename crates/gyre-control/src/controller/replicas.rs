@@ -28,7 +28,7 @@ pub(super) fn place_groups(
         .list_partitions(draft.state.now, &draft.view);
     for (partition, report) in reports.iter().enumerate() {
         if let Some(report) = report {
-            place_partition(draft, liveness, partition, report);
+            place_partition(draft, liveness, slow_disks, partition, report);
         }
         choose_partition_leader(draft, slow_disks, partition);
     }
@@ -47,6 +47,7 @@ pub(super) fn place_groups(
     if let Some(replicas) = repair_group(
         draft,
         liveness,
+        slow_disks,
         &draft.view.metadata_replicas,
         health,
         choose_replica,
@@ -85,6 +86,7 @@ pub(super) fn is_settled(replicas: &[NodeId], report: &PartitionReport) -> bool 
 fn repair_group(
     draft: &Draft,
     liveness: &LivenessPlanner,
+    slow_disks: &SlowDiskTracker,
     replicas: &[NodeId],
     report: &PartitionReport,
     choose_replica: impl FnOnce(&[NodeId]) -> Option<NodeId>,
@@ -100,12 +102,18 @@ fn repair_group(
             && (draft.is_gone(node)
                 || liveness.get_stable_time(draft.state.now, node) >= replacement_delay)
     };
+    let has_slow_disk = |node| slow_disks.is_persistently_slow(draft.state.now, node);
     // A full or slow disk keeps its replicas for as long as they keep up.
     let has_bad_disk = |node| {
         let is_full_or_slow = draft.has_unusable_disk(node) || has_outlier_disk(draft, node);
-        draft.get_state(node) == NodeState::Slow
-            && (draft.get_confirmed_disk_fault(node).is_some()
-                || (is_full_or_slow && !report.healthy_voters.contains_key(&node)))
+        let is_lagging = !report.healthy_voters.contains_key(&node);
+        match draft.get_state(node) {
+            NodeState::Slow if draft.get_confirmed_disk_fault(node).is_some() => true,
+            NodeState::Slow => is_lagging && (is_full_or_slow || has_slow_disk(node)),
+            // A node without a worker delays no epoch, so its slow disk does not make it a straggler.
+            NodeState::Up => is_lagging && has_slow_disk(node),
+            _ => false,
+        }
     };
     let are_others_healthy = |node| {
         replicas
@@ -125,7 +133,9 @@ fn repair_group(
         return None;
     }
     if leaving.is_none() && replicas.len() >= REPLICA_COUNT {
-        return replace_misplaced_replica(draft, replicas, choose_replica);
+        return replace_misplaced_replica(draft, replicas, |excluded| {
+            choose_replica(excluded).filter(|&node| slow_disks.get_last_slow_time(node).is_none())
+        });
     }
     // A slow node is a usable follower, because the other two replicas form a quorum.
     // A draining node takes only a replica that would otherwise be missing permanently.
@@ -135,7 +145,10 @@ fn repair_group(
         .filter(|&node| is_replica_lost || !is_draining(node))
         .filter(|&node| !draft.has_unusable_disk(node))
         .filter(|&node| {
-            !needs_good_disk || (draft.view.is_up(node) && !draft.is_short_of_disk_space(node))
+            !needs_good_disk
+                || (draft.view.is_up(node)
+                    && !draft.is_short_of_disk_space(node)
+                    && !has_slow_disk(node))
         });
     // A group shrinks only on an operator's word, since the member may otherwise return.
     if joining.is_none() && leaving.is_none_or(|node| draft.get_state(node) != NodeState::Removed) {
@@ -199,6 +212,7 @@ fn would_stop_input(draft: &Draft, node: NodeId, replicas: &[NodeId]) -> bool {
 fn place_partition(
     draft: &mut Draft,
     liveness: &LivenessPlanner,
+    slow_disks: &SlowDiskTracker,
     partition: usize,
     report: &PartitionReport,
 ) {
@@ -226,8 +240,15 @@ fn place_partition(
             )
         })
     };
-    let next_replicas = repair_group(draft, liveness, replicas, report, choose_replica)
-        .or_else(|| colocate_with_worker(draft, partition, report));
+    let next_replicas = repair_group(
+        draft,
+        liveness,
+        slow_disks,
+        replicas,
+        report,
+        choose_replica,
+    )
+    .or_else(|| colocate_with_worker(draft, slow_disks, partition, report));
     let Some(next_replicas) = next_replicas else {
         return;
     };
@@ -246,6 +267,7 @@ fn place_partition(
 /// Returns members that include the node of the partition's worker, if a healthy group lacks it.
 fn colocate_with_worker(
     draft: &Draft,
+    slow_disks: &SlowDiskTracker,
     partition: usize,
     report: &PartitionReport,
 ) -> Option<Vec<NodeId>> {
@@ -255,6 +277,7 @@ fn colocate_with_worker(
     if draft.layout.has_dedicated_roles
         || replicas.contains(&worker.primary)
         || !draft.view.is_up(worker.primary)
+        || slow_disks.get_last_slow_time(worker.primary).is_some()
         || would_stop_input(draft, worker.primary, replicas)
         || !draft.is_caught_up(worker.primary, reader)
         || !is_settled(replicas, report)

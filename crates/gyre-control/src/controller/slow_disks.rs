@@ -13,12 +13,17 @@ use super::draft::Draft;
 /// A node is avoided until its disk has been fast, or no slower than most, for this long.
 const RECOVERY_TIME: Duration = Duration::from_secs(60);
 
+/// A disk that has been slow for this long without interruption loses the replicas that lag.
+const PERSISTENT_SLOWNESS_TIME: Duration = Duration::from_secs(20);
+
 /// Two slow disks are equally slow unless their median sync times differ by more than this factor.
 const MAX_SIMILAR_SYNC_TIME_RATIO: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct SlowDiskTracker {
     last_slow_times: BTreeMap<NodeId, Instant>,
+    /// Since when each disk that is slow now has been slow without interruption.
+    first_slow_times: BTreeMap<NodeId, Instant>,
 }
 
 impl SlowDiskTracker {
@@ -29,6 +34,9 @@ impl SlowDiskTracker {
                 && (!shares_slow_disks(draft, node) || has_outlier_disk(draft, node))
             {
                 *last_slow_at = now;
+                self.first_slow_times.entry(node).or_insert(now);
+            } else {
+                self.first_slow_times.remove(&node);
             }
             now - *last_slow_at < RECOVERY_TIME
         });
@@ -45,6 +53,11 @@ impl SlowDiskTracker {
                 tracing::info!(%node, "avoiding a node with a slow disk as a log leader");
             }
         }
+    }
+
+    /// Returns whether the disk of `node` has been slow for [`PERSISTENT_SLOWNESS_TIME`].
+    pub fn is_persistently_slow(&self, now: Instant, node: NodeId) -> bool {
+        (self.first_slow_times.get(&node)).is_some_and(|&it| now - it >= PERSISTENT_SLOWNESS_TIME)
     }
 
     /// Returns when the disk of `node` was last slow, if the node is avoided.

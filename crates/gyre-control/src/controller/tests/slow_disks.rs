@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use gyre_service::NodeId;
 use gyre_service::control::DiskSpeed;
 
 use super::model::Model;
@@ -62,4 +63,28 @@ fn leadership_leaves_each_disk_that_is_slow_in_turn() {
         model.run_for_seconds(2);
         assert_ne!(model.view.partitions[0].preferred_leader, node);
     }
+}
+
+#[test]
+fn lagging_replicas_leave_a_disk_that_stays_slow_on_a_node_that_is_up() {
+    let (mut model, node) = (Model::start(5, 0, 5), NodeId(1));
+    let count_replicas = |model: &Model| {
+        model.view.hosted_partitions(node).count()
+            + usize::from(model.view.metadata_replicas.contains(&node))
+    };
+    model.run_for_seconds(10);
+    let replica_count = count_replicas(&model);
+    assert!(model.view.metadata_replicas.contains(&node) && replica_count > 1);
+
+    // Neither a short lag nor a slow disk that keeps up is worth a copy of the logs.
+    model.disk_speeds.insert(node, SLOW_SPEED);
+    model.unhealthy_replica_nodes.insert(node);
+    model.run_for_seconds(5);
+    model.unhealthy_replica_nodes.clear();
+    model.run_for_seconds(30);
+    assert_eq!(count_replicas(&model), replica_count);
+
+    model.unhealthy_replica_nodes.insert(node);
+    model.run_for_seconds(30);
+    assert_eq!(count_replicas(&model), 0);
 }

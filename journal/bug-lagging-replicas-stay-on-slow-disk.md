@@ -1,0 +1,15 @@
+# Lagging replicas never leave a slow disk whose node has no worker
+
+**Finder:** an independent model tester of the core.
+
+**Symptom:** with syncs of 600 ms on a storage node, or on a node whose worker had failed over, `redundancy` was `full` in at most 15 of 170 samples.
+
+**Cause:** replicas left a slow disk only if its node was `slow`, and a node that delays no epoch never gets that state.
+
+**Fix:** a lagging replica also leaves a disk that has been slow for 20 s without interruption. The delay keeps a short lag from copying logs.
+No replica moves to an avoided disk for the sake of its zone or its worker.
+
+**Test:** `slow_disks::lagging_replicas_leave_a_disk_that_stays_slow_on_a_node_that_is_up` kept all 4 replicas without the fix.
+The tester's script passed 3 of 3 runs in both variants, and its control passed.
+
+**Cost:** the copies of those logs.
