@@ -13,8 +13,10 @@ nodes, so two stores cannot both be confirmed while the endpoints stay as they a
 
 **Test.** `node_with_the_endpoint_of_a_copy_of_the_bucket_commits_no_object`, which failed before.
 
-**Cost.** One HEAD request per metadata replica and object, and two messages within the unreleased wire version. Uploads wait while most metadata replicas cannot reach the store.
+**Cost.** One GET of one byte per metadata replica and object, and two messages within the unreleased wire version. Uploads wait while most metadata replicas cannot reach the store.
 
 The witnesses are now [all members](bug-minority-splits-archive.md).
 
 **Remaining.** If most nodes are pointed at the copy, it becomes the archive. It then lacks the objects that were uploaded after it was made, and reads of those fail with their names until they are copied too.
+
+The check was a HEAD request at first, which uploads had not needed before. The reproductions' stores do not answer one, so no upload committed there.

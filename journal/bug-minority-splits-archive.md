@@ -12,5 +12,5 @@ Found by an independent model tester of the operator's tools.
 
 **Test.** `minority_with_most_metadata_replicas_commits_no_object_to_a_copy_of_the_bucket`, which failed before.
 
-**Cost.** Each object takes one HEAD request from every live node, and each partition leader connects to all of them. That was not measured on a large cluster. Uploads wait while half of the members
+**Cost.** Each object takes one GET of one byte from every live node, and each partition leader connects to all of them. That was not measured on a large cluster. Uploads wait while half of the members
 are down or lack credentials. No format or protocol changes.

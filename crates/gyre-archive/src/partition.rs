@@ -86,7 +86,7 @@ impl PartitionArchive {
     }
 
     pub async fn find_uploaded_object(&self, id: ObjectId) -> Result<(), ArchiveError> {
-        self.store.head(&self.build_path(id)).await?;
+        self.store.get_range(&self.build_path(id), 0..1).await?;
         Ok(())
     }
 
