@@ -1,7 +1,11 @@
 //! The `units_per_seed` of workers that start from a snapshot.
 
-use gyre_testing::{Cluster, EXPIRY_EPOCH_COUNT, run_program, wait_until};
+use std::time::Duration;
+
+use gyre_testing::{Cluster, EXPIRY_EPOCH_COUNT, Process, run_program, wait_until};
 use serde_json::{Value, json};
+
+use crate::identity::copy_as_other_build;
 
 const RANK_GAINS: &str = env!("CARGO_BIN_EXE_rank-gains");
 const JOB: &str = "epochs.interval_ms = 0\nrank.iterations = 3\ntrending.window_epochs = 20\n";
@@ -123,6 +127,28 @@ fn pruned_summaries_are_kept_only_for_the_window_of_a_job_with_snapshots() {
         let path = format!("/v1/epochs/{}", oldest_epoch - 1);
         assert_eq!(api.get_with_retries(&path).status, 410);
     }
+}
+
+#[test]
+fn summaries_of_a_window_are_kept_while_no_node_has_its_binary() {
+    let mut cluster = Cluster::start_program(RANK_GAINS, 1, JOB);
+    let api = cluster.get_api(0);
+    let rescale_epoch = prune_two_rescales(&cluster);
+    commit_snapshot(&cluster);
+    cluster.stop();
+
+    let program = copy_as_other_build(cluster.path(), RANK_GAINS, "other-build");
+    let arguments = "node --data-dir data/node-0 --upgrade";
+    cluster.up = Process::spawn_program(&program, cluster.path(), arguments);
+    api.wait_until_ready();
+    // The pruner makes an attempt every 500 ms.
+    std::thread::sleep(Duration::from_secs(5));
+    let arguments = format!("deploy --upgrade --yes --url {}", api.url);
+    run_program(&program, cluster.path(), &arguments).unwrap();
+    api.complete_epochs(12);
+    let path = format!("/v1/epochs/{}/results/gains/1", rescale_epoch + 20);
+    let reply = api.get_after_rebuild(&path).expect_json();
+    assert_eq!(reply["values"], json!([3 << 20]));
 }
 
 #[test]

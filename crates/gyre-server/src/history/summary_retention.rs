@@ -45,14 +45,18 @@ impl HistoryAccess {
     }
 
     /// Returns the longest window of an extension with snapshots, or 0. Only such a job takes its
-    /// `units_per_seed` from the summary before its window.
+    /// `units_per_seed` from the summary before its window. Returns `Epoch::MAX` if a window is
+    /// unknown, because no member has its binary.
     async fn find_longest_rank_window(&self, view: &ClusterView) -> Result<Epoch, ApiError> {
         let mut max_window_epochs = 0;
         if matches!(self.jobs.get_event_format(), EventFormat::Social) {
             for version in Vec::from_iter(view.iterate_stored_user_jobs()) {
-                let window_epochs = self.find_version_window(view, version).await?;
-                let window_epochs = window_epochs.filter(|&it| it < Epoch::MAX);
-                max_window_epochs = max_window_epochs.max(window_epochs.unwrap_or(0));
+                match self.find_version_window(view, version).await? {
+                    None => return Ok(Epoch::MAX),
+                    // This version has no snapshots.
+                    Some(Epoch::MAX) => {}
+                    Some(window_epochs) => max_window_epochs = max_window_epochs.max(window_epochs),
+                }
             }
         }
         Ok(max_window_epochs)
