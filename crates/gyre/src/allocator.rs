@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use gyre_cluster::NodeHandle;
 use gyre_dataflow::growth::{MIN_HOOKED_BYTES, set_reallocation_hook};
+use gyre_service::WorkerId;
 use gyre_service::control::MemoryUsage;
 use mimalloc::sys::{
     mi_option_arena_purge_min_size, mi_option_purge_delay, mi_option_remap_threshold,
@@ -26,6 +27,9 @@ const STALL_TIME: Duration = Duration::from_secs(2);
 const BULK_GROWTH_BYTES: u64 = 16 << 20;
 
 const MAX_PURGE_INTERVAL: Duration = Duration::from_secs(120);
+
+/// How long every observation purges after a worker has left the node, whose thread frees its state.
+const WORKER_RELEASE_TIME: Duration = Duration::from_secs(5);
 
 /// Keeps mimalloc's own timer from purging. Turning the timer off would disable forced purges too.
 const ALLOCATOR_PURGE_DELAY: Duration = Duration::from_hours(24);
@@ -84,6 +88,8 @@ struct PurgePolicy {
     purged_bytes: Option<u64>,
     /// Whether no checkpoint has been committed since bulk work ended.
     has_unsaved_bulk_work: bool,
+    workers: Vec<WorkerId>,
+    release_end_time: Instant,
 }
 
 impl PurgePolicy {
@@ -94,6 +100,8 @@ impl PurgePolicy {
             previous_bytes: 0,
             purged_bytes: None,
             has_unsaved_bulk_work: false,
+            workers: Vec::new(),
+            release_end_time: now,
         }
     }
 
@@ -107,6 +115,15 @@ impl PurgePolicy {
         if std::mem::take(&mut self.has_unsaved_bulk_work) {
             self.purge_deadline = now + POLL_INTERVAL;
         }
+    }
+
+    /// Records the node's `workers`. The free memory of one that has left would count against the
+    /// failover reserve. Rebuilds end too often for a purge.
+    fn record_workers(&mut self, now: Instant, workers: Vec<WorkerId>) {
+        if (self.workers.iter()).any(|id| !id.is_rebuild() && !workers.contains(id)) {
+            self.release_end_time = now + WORKER_RELEASE_TIME;
+        }
+        self.workers = workers;
     }
 
     /// Takes the node's `usage`, and whether an epoch has completed since the last call.
@@ -123,6 +140,7 @@ impl PurgePolicy {
         let previous_bytes = std::mem::replace(&mut self.previous_bytes, resident_bytes);
         let is_bulk = self.is_stalled(now) || resident_bytes >= previous_bytes + BULK_GROWTH_BYTES;
         let must_purge = now >= self.purge_deadline
+            || now < self.release_end_time
             || is_near_limit(usage)
             || (!is_bulk && resident_bytes > purged_bytes + purged_bytes / 8);
         if must_purge {
@@ -169,6 +187,9 @@ pub async fn manage_pages(node: NodeHandle) {
         let epoch = node.get_view().and_then(|view| view.checkpoint_epoch());
         if std::mem::replace(&mut checkpoint_epoch, epoch) != epoch {
             policy.record_checkpoint(Instant::now());
+        }
+        if let Some(view) = node.get_view() {
+            policy.record_workers(Instant::now(), view.list_worker_services(node.node_id()));
         }
         if let Some(usage) = node.measure_memory() {
             let decision = policy.observe(Instant::now(), usage, has_completed);
@@ -263,6 +284,26 @@ mod tests {
             policy.observe(now, create_usage(300), true).must_purge
         };
         assert_eq!(Vec::from_iter((0..15).filter(must_purge)), [2, 6]);
+    }
+
+    #[test]
+    fn memory_of_a_retired_worker_is_purged() {
+        let start = Instant::now();
+        let mut policy = PurgePolicy::new(start);
+        let must_purge = |&second: &u64| {
+            let now = start + Duration::from_secs(second);
+            let generations = u64::from(second >= 10)..=u64::from(second >= 5);
+            let workers = generations.map(|generation| WorkerId {
+                generation,
+                index: 0,
+            });
+            policy.record_workers(now, workers.collect());
+            policy.observe(now, create_usage(300), true).must_purge
+        };
+        assert_eq!(
+            Vec::from_iter((0..20).filter(must_purge)),
+            [2, 10, 11, 12, 13, 14]
+        );
     }
 
     #[test]
