@@ -1,5 +1,6 @@
 //! Expected failures. Each test asserts the promised behavior for a known issue of the README.
 
+use gyre_storage::{FileSystem, OsFileSystem};
 use reqwest::Method;
 use serde_json::json;
 
@@ -122,4 +123,33 @@ fn check_pruned_epoch_on_cut_off_node() {
         reply.status, 200,
         "the cut-off node has answered for the pruned epoch"
     );
+}
+
+/// The snapshot is written before the input that it replaces is deleted.
+#[test]
+#[should_panic(expected = "free space on it for the snapshot")]
+fn prune_frees_a_disk_that_other_files_have_filled() {
+    let files = [("job.toml", "trending.window_epochs = 1")];
+    let mut cluster = Cluster::start_with_files(3, &files, "--job job.toml");
+    let api = cluster.get_api(0);
+    let follow = json!({"type": "follow", "source": 1, "target": 2});
+    let epoch = api.send_events("/v1/events", [&follow])["epoch"]
+        .as_u64()
+        .unwrap()
+        + 1;
+    api.wait_for_summary(epoch);
+    api.wait_until_healthy(3);
+    wait_until("a checkpoint", || {
+        api.get_with_retries("/v1/status").expect_json()["checkpoint_epoch"].is_u64()
+    });
+    cluster.stop();
+    let space = OsFileSystem::new(cluster.path()).unwrap().get_disk_space();
+    let min_free_bytes = space.unwrap().available_bytes * 10;
+    cluster.up_arguments += &format!(" --set min_free_disk_bytes={min_free_bytes}");
+    cluster.restart();
+    wait_until("a refusal", || {
+        let reply = api.post("/v1/events", &follow.to_string());
+        reply.text.contains("is nearly full")
+    });
+    cluster.run_client(0, &format!("prune --before-epoch {epoch}"));
 }
