@@ -18,6 +18,9 @@ A store deletes its former generations as soon as a write waits for space. They 
 
 `long_replays::former_generation_makes_space_for_the_first_new_checkpoint` in `gyre-execution`, which timed out without the fix.
 
+Since input leaves disk space for the next snapshot, the reproduction cannot send its one event after it has filled the disks. With that event sent before, and
+nothing else changed, it passed three times, and so did its control once.
+
 ## Cost
 
 If a lost holder returns after such a deletion, the recomputation runs to its end instead of returning to the former checkpoint.
