@@ -38,6 +38,10 @@ enum Event {
     OverflowStack,
     /// Aborts the process, unless the file `fixed` exists.
     Abort,
+    /// Aborts the first process that reaches it, as a fault of the hardware would.
+    AbortOnce,
+    /// Aborts the process from a thread of the job's own.
+    AbortInThread,
     /// Exits the process.
     Exit,
 }
@@ -119,6 +123,8 @@ fn trigger_faults(events: &Stream<Event>) -> Stream<((u32, u32), i64)> {
                 Event::Poison => assert!(Path::new("fixed").exists(), "the event is poison"),
                 Event::OverflowStack => recurse_until_fixed(),
                 Event::Abort if !Path::new("fixed").exists() => std::process::abort(),
+                Event::AbortOnce if File::create_new("aborted").is_ok() => std::process::abort(),
+                Event::AbortInThread => _ = std::thread::spawn(|| std::process::abort()).join(),
                 Event::Exit => std::process::exit(1),
                 Event::Hang => block_forever(),
                 Event::Allocate => drop(std::hint::black_box(vec![0_u8; 300 << 20])),

@@ -108,13 +108,35 @@ fn abort_stops_the_job_and_ends_no_node() {
     assert_crash_stops_only_the_job("abort");
 }
 
+#[test]
+fn job_continues_after_a_crash_that_does_not_repeat() {
+    let mut cluster = start_cluster("");
+    let api = cluster.get_api(0);
+    api.wait_for_summary(api.send_epoch([json!({"type": "abort_once"})]));
+    cluster.up.wait_for_output("restarting the process");
+    let epoch = send_epoch_with_retries(&api, set_value("key", 8));
+    assert_eq!(api.get_rows("values", epoch), [("key".to_owned(), 8)]);
+    assert_clean_shutdown(&mut cluster);
+}
+
 /// A known issue: an exit raises no signal.
 #[test]
 #[should_panic(expected = "a node has ended")]
 fn exit_in_an_operator_ends_no_node() {
+    assert_event_ends_no_node("exit");
+}
+
+/// A known issue: nothing relates that thread to a worker.
+#[test]
+#[should_panic(expected = "a node has ended")]
+fn abort_in_a_thread_of_the_job_ends_no_node() {
+    assert_event_ends_no_node("abort_in_thread");
+}
+
+fn assert_event_ends_no_node(event_type: &str) {
     let cluster = start_cluster("");
     let api = cluster.get_api(0);
-    let receipt = api.send_events("/v1/events", [json!({"type": "exit"})]);
+    let receipt = api.send_events("/v1/events", [json!({"type": event_type})]);
     let seal_path = format!("/v1/epochs/seal?epoch={}", receipt["epoch"]);
     // The quorum can be lost before the seal is answered.
     let send_request = |method: &str, path: &str| {

@@ -18,13 +18,17 @@ const CRASH_SIGNALS: [libc::c_int; 2] = [libc::SIGSEGV, libc::SIGABRT];
 /// The time after which the signal ends the process. The crashed thread may hold a lock that the restart needs.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// The occurrences of one crash after which its workers stop.
+const MAX_CRASH_COUNT: usize = 2;
+
 /// The first crash in this process.
 static CRASH: OnceLock<JobCrash> = OnceLock::new();
 
 /// The replaced action of each of [`CRASH_SIGNALS`], such as Rust's report of a stack overflow.
 static PREVIOUS_ACTIONS: OnceLock<[libc::sigaction; 2]> = OnceLock::new();
 
-/// Handles crashes from now on, and returns those of the processes that this one has replaced.
+/// Handles crashes from now on, and returns those that have recurred in the processes that this one
+/// has replaced. As with a panic, one retry rules out a fault of the hardware.
 pub(super) fn install_crash_handler() -> Result<Vec<JobCrash>> {
     let crashes: Vec<JobCrash> = match std::env::var(CRASHES_VARIABLE) {
         Ok(text) => serde_json::from_str(&text)
@@ -35,7 +39,22 @@ pub(super) fn install_crash_handler() -> Result<Vec<JobCrash>> {
     let builder = std::thread::Builder::new().name("crash-handler".to_owned());
     builder.spawn(|| restart_after_crash(known_crashes))?;
     PREVIOUS_ACTIONS.get_or_init(|| CRASH_SIGNALS.map(replace_action));
-    Ok(crashes)
+    // Each is returned once, because a worker that fails again within its limits is not restored.
+    let is_last_attempt =
+        |&index: &usize| count_occurrences(&crashes[index], &crashes[..=index]) == MAX_CRASH_COUNT;
+    let indexes = (0..crashes.len()).filter(is_last_attempt);
+    Ok(indexes.map(|index| crashes[index]).collect())
+}
+
+/// Counts the `crashes` of any worker in the same phase of the same job as `crash`.
+fn count_occurrences(crash: &JobCrash, crashes: &[JobCrash]) -> usize {
+    // Each attempt at a rebuild has another generation.
+    let get_key =
+        |it: &JobCrash| (!it.worker.is_rebuild()).then_some((it.worker.generation, it.phase));
+    crashes
+        .iter()
+        .filter(|it| get_key(it) == get_key(crash))
+        .count()
 }
 
 fn replace_action(number: libc::c_int) -> libc::sigaction {
@@ -70,7 +89,7 @@ extern "C" fn handle_signal(number: libc::c_int) {
 /// Runs on its own thread, because the new process would inherit a worker's priority and signal mask.
 fn restart_after_crash(mut crashes: Vec<JobCrash>) -> ! {
     let crash = *CRASH.wait();
-    if crashes.contains(&crash) {
+    if count_occurrences(&crash, &crashes) >= MAX_CRASH_COUNT {
         tracing::error!("stopping the node, because a restart has not prevented this: {crash}");
     } else {
         tracing::error!("restarting the process: {crash}");
