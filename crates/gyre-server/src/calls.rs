@@ -24,7 +24,6 @@ pub(crate) enum Endpoint {
     ExportLeases,
     Job,
     Changes,
-    LoadAdmission,
 }
 
 /// A request to another node. Its reply is the encoding of a `Result` with an [`ApiError`].

@@ -108,14 +108,6 @@ impl JobApi {
         Ok(EncodedBatch::from_json_lines(body, event_count))
     }
 
-    /// See [`SocialApi::admit_initial_batch`].
-    pub async fn admit_initial_batch(&self, payload: Bytes) -> Result<(), ApiError> {
-        match &self.social {
-            Some(social) => social.admit_initial_batch(payload).await,
-            None => Ok(()),
-        }
-    }
-
     /// See [`SocialApi::prepare_seeds`].
     pub async fn prepare_seeds(&self, payload: &[u8]) -> Option<MutexGuard<'_, ()>> {
         self.social.as_ref()?.prepare_seeds(payload).await

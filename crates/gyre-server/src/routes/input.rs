@@ -135,15 +135,9 @@ pub(super) async fn append_events(
         is_removal,
         seal_epoch,
         event_count,
-        payload: payload.clone(),
+        payload,
     };
-    let confirmation = async {
-        (grant.confirm_validity().await).map_err(ApiError::into_refusal)?;
-        match is_initial {
-            true => server.job.admit_initial_batch(payload).await,
-            false => Ok(()),
-        }
-    };
+    let confirmation = async { (grant.confirm_validity().await).map_err(ApiError::into_refusal) };
     let submission = append_batch(&server, socket, request);
     let receipt = (server.submission_order)
         .submit_after(confirmation, submission)

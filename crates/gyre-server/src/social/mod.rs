@@ -5,8 +5,6 @@ mod events;
 mod export;
 mod export_copies;
 mod export_leases;
-mod load_admission;
-mod load_sketch;
 mod provisional;
 mod queries;
 mod seed_preparation;
@@ -83,7 +81,6 @@ impl SocialApi {
     pub fn start(context: JobContext) -> Arc<Self> {
         account_events::serve_filter_requests(&context);
         export_leases::serve_lease_requests(&context);
-        load_admission::serve_admission_requests(&context);
         Arc::new(Self {
             provisional_feed: ProvisionalFeed::start(context.node.clone()),
             first_top_k: (context

@@ -4,7 +4,7 @@ use gyre_storage::{FileSystem, OsFileSystem};
 use reqwest::Method;
 use serde_json::json;
 
-use crate::memory::assert_accepted_load_completes;
+use crate::memory::{LIMIT_BYTES, NO_RESERVE_OPTION};
 use crate::producers::{finish_delayed_request, start_delayed_request};
 use crate::support::*;
 
@@ -66,11 +66,36 @@ fn plain_http_subscription_does_not_resume_across_a_restore() {
     );
 }
 
-/// The counts of a mesh equal those of a graph with a dense part, which needs a third of its memory.
+/// Admission charges an initial load per event, but a graph without a dense part needs 20 times more.
 #[test]
 #[should_panic(expected = "the accepted load waits for memory")]
 fn accepted_initial_load_fits_in_memory() {
-    assert_accepted_load_completes(|index| (index / 2, index / 2 + [1, 600][index as usize % 2]));
+    let options = format!("--set memory_limit_bytes={LIMIT_BYTES} {NO_RESERVE_OPTION}");
+    let cluster = Cluster::start_awaiting_load_with_options("", &options);
+    let api = cluster.get_api(0);
+    // One chain of 800,000 accounts. A refusal of the rest would be correct.
+    for index in 0..16 {
+        let format_edge = |source: u64| {
+            let target = source + 1;
+            format!("{{\"type\":\"follow\",\"source\":{source},\"target\":{target}}}\n")
+        };
+        let batch = String::from_iter((index * 50_000..(index + 1) * 50_000).map(format_edge));
+        wait_until("a saved batch, or a refusal for memory", || {
+            let request = api.create_request(Method::POST, "/v1/events?initial=true");
+            Reply::try_receive(request.body(batch.clone()))
+                .is_some_and(|reply| reply.status == 200 || reply.text.contains("memory"))
+        });
+    }
+    api.seal_epoch(0);
+    wait_until("epoch 0 to complete", || {
+        let status = api.get_with_retries("/v1/status").expect_json();
+        let causes = status["blocked_on"].to_string();
+        assert!(
+            !causes.contains("memory limit"),
+            "the accepted load waits for memory: {causes}"
+        );
+        !status["complete_epoch"].is_null()
+    });
 }
 
 /// Without `writer_id`, the second writer's request equals a retry of the first one's.

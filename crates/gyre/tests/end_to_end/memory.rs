@@ -192,51 +192,67 @@ fn overload_is_refused_before_the_address_space_limit_aborts_the_node() {
     overload_limited_node(Resource::AS, 512 << 20);
 }
 
-/// Loads up to 800,000 edges through all nodes, and asserts that the saved ones complete.
-pub fn assert_accepted_load_completes(create_edge: fn(u64) -> (u64, u64)) {
-    let options = format!("--set memory_limit_bytes={LIMIT_BYTES} {NO_RESERVE_OPTION}");
+/// Sends `edges` as batch `sequence` of an initial load until it is saved, and returns its receipt.
+fn save_initial_batch(
+    api: &Api,
+    sequence: u64,
+    edges: impl Iterator<Item = (u64, u64)>,
+) -> serde_json::Value {
+    let path = format!("/v1/events?initial=true&producer=test&sequence={sequence}");
+    let batch = String::from_iter(edges.map(|(source, target)| {
+        format!("{{\"type\":\"follow\",\"source\":{source},\"target\":{target}}}\n")
+    }));
+    let reply = wait_for(
+        &format!("the receipt of sequence {sequence} from {}", api.url),
+        || {
+            let request = api.create_request(Method::POST, &path);
+            Reply::try_receive(request.body(batch.clone())).filter(|reply| reply.status == 200)
+        },
+    );
+    reply.expect_json()
+}
+
+#[test]
+fn retry_of_a_saved_initial_batch_returns_its_receipt_after_a_failover() {
+    let options = format!("--set memory_limit_bytes={}", 2 * LIMIT_BYTES);
     let cluster = Cluster::start_awaiting_load_with_options("", &options);
-    let apis = cluster.list_apis(CLUSTER_SIZE);
-    let is_saved = |&index: &u64| {
-        let edges = (index * EDGES_PER_BATCH..(index + 1) * EDGES_PER_BATCH).map(create_edge);
-        let batch = String::from_iter(edges.map(|(source, target)| {
-            format!("{{\"type\":\"follow\",\"source\":{source},\"target\":{target}}}\n")
-        }));
-        wait_for("a saved batch, or a refusal for memory", || {
-            let api = &apis[index as usize % CLUSTER_SIZE];
-            let request = api.create_request(Method::POST, "/v1/events?initial=true");
-            let reply = Reply::try_receive(request.body(batch.clone()))?;
-            (reply.status == 200 || reply.text.contains("memory")).then_some(reply.status == 200)
-        })
-    };
-    let edge_count = (0..160).take_while(is_saved).count() as u64 * EDGES_PER_BATCH;
-    assert!(edge_count >= 50_000, "only {edge_count} edges are saved");
-    apis[0].seal_epoch(0);
-    wait_until("epoch 0 to complete", || {
-        let status = apis[0].get_with_retries("/v1/status").expect_json();
-        let causes = status["blocked_on"].to_string();
-        assert!(
-            !causes.contains("memory limit"),
-            "the accepted load waits for memory: {causes}"
-        );
-        !status["complete_epoch"].is_null()
+    let edges = (0..270_000).map(|index| (2 * index, 2 * index + 1));
+    let receipt = save_initial_batch(&cluster.get_api(0), 0, edges.clone());
+    let api = cluster.get_api(1);
+    let get_status = || api.get_with_retries("/v1/status").expect_json();
+    wait_until("full redundancy", || get_status()["redundancy"] == "full");
+    cluster.kill_node(0);
+    wait_until("the failover of worker 0", || {
+        get_status()["nodes"][0]["workers"] == serde_json::json!([])
     });
-    assert_eq!(apis[0].wait_for_summary(0)["edge_count"], edge_count);
+    assert_eq!(save_initial_batch(&api, 0, edges), receipt);
 }
 
+/// Chains around one hub have nearly the degrees of one long chain, but need far less memory.
 #[test]
-fn initial_load_of_pairs_is_refused_before_it_exceeds_the_memory() {
-    assert_accepted_load_completes(|index| (2 * index, 2 * index + 1));
-}
-
-#[test]
-fn initial_load_of_a_chain_is_refused_before_it_exceeds_the_memory() {
-    assert_accepted_load_completes(|index| (index, index + 1));
+fn initial_load_of_short_chains_that_fits_is_accepted() {
+    let options = format!(
+        "--set memory_limit_bytes={} {NO_RESERVE_OPTION}",
+        2 * LIMIT_BYTES
+    );
+    let cluster = Cluster::start_awaiting_load_with_options("", &options);
+    let (api, batch_count) = (cluster.get_api(0), 140);
+    for sequence in 0..batch_count {
+        let indexes = sequence * EDGES_PER_BATCH..(sequence + 1) * EDGES_PER_BATCH;
+        let edges = indexes.map(|index| (index + 1, if index % 3 == 0 { 0 } else { index }));
+        save_initial_batch(&api, sequence, edges);
+    }
+    api.seal_epoch(0);
+    assert_eq!(
+        api.wait_for_summary(0)["edge_count"],
+        batch_count * EDGES_PER_BATCH
+    );
 }
 
 #[test]
 fn epoch_that_does_not_fit_completes_once_a_node_is_added() {
-    let mut cluster = Cluster::start_awaiting_load("");
+    let options = format!("--set memory_limit_bytes={LIMIT_BYTES}");
+    let cluster = Cluster::start_awaiting_load_with_options("", &options);
     let api = cluster.get_api(0);
     let batch_count = 160;
     for index in 0..batch_count {
@@ -246,11 +262,6 @@ fn epoch_that_does_not_fit_completes_once_a_node_is_added() {
             Reply::try_receive(request.body(batch.clone())).is_some_and(|reply| reply.status == 200)
         });
     }
-    // With this limit, most of the batches would have been refused.
-    cluster.stop();
-    cluster.up_arguments += &format!(" --set memory_limit_bytes={LIMIT_BYTES}");
-    cluster.respawn();
-    cluster.up.wait_for_output("Awaiting");
     let pids = [0, 1, 2].map(|node| cluster.get_pid(node));
     api.seal_epoch(0);
     wait_until("a wait for memory that the status explains", || {
