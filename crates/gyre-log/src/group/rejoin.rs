@@ -75,6 +75,12 @@ impl Rejoin {
         (self.answers.values().flatten()).any(|summary| !summary.last_position.is_blank())
     }
 
+    /// Returns whether `node` has answered that it has no replica, or no more than the initial log.
+    pub fn has_blank_answer(&self, node: NodeId) -> bool {
+        (self.answers.get(&node))
+            .is_some_and(|it| it.as_ref().is_none_or(|it| it.last_position.is_blank()))
+    }
+
     /// Returns the newest of `own` and the reported memberships.
     pub fn find_membership<'a>(&'a self, own: &'a Membership) -> &'a Membership {
         let reported = self.answers.values().flatten();
@@ -156,6 +162,13 @@ impl Rejoin {
                 blank_voter_count += usize::from(position.is_blank());
             }
         }
+        // A voter without a log may have deleted it after a move that the others have missed or forgotten.
+        let mut placed_nodes = placed_replicas.into_iter().flatten();
+        if blank_voter_count > 0
+            && placed_nodes.any(|other| !needs_no_answer(other) && !self.has_answer(*other))
+        {
+            return None;
+        }
         // If a quorum has lost its data, the remaining logs may lack committed entries.
         let is_data_intact = is_new_group || blank_voter_count < membership.quorum_size();
         (is_data_intact && !membership.voters.is_empty()).then_some(admission)
@@ -203,6 +216,35 @@ mod tests {
             rejoin.evaluate(0, &own, &[], PLACEMENT),
             create_admission(4, 8)
         );
+    }
+
+    #[test]
+    fn old_disk_waits_for_the_successor_of_a_voter_that_has_deleted_its_replica() {
+        let (mut rejoin, own) = (Rejoin::default(), create_summary(2, 5));
+        rejoin.record_answer(1, None);
+        rejoin.record_answer(2, Some(create_summary(2, 5)));
+        let placement = Some(&[0, 2, 3][..]);
+        assert_eq!(rejoin.evaluate(0, &own, &[], placement), None);
+
+        let mut summary = create_summary(3, 9);
+        summary.membership.index = 8;
+        summary.membership.voters = vec![0, 2, 3];
+        rejoin.record_answer(3, Some(summary));
+        assert_eq!(
+            rejoin.evaluate(0, &own, &[], placement),
+            create_admission(3, 9)
+        );
+    }
+
+    /// See `journal/bug-old-disk-undoes-a-replica-move.md`.
+    #[test]
+    #[should_panic(expected = "admitted without the successor")]
+    fn old_disk_waits_for_a_successor_that_it_does_not_know_of() {
+        let (mut rejoin, own) = (Rejoin::default(), create_summary(2, 5));
+        rejoin.record_answer(1, None);
+        rejoin.record_answer(2, Some(create_summary(2, 5)));
+        let admission = rejoin.evaluate(0, &own, &[], None);
+        assert_eq!(admission, None, "admitted without the successor");
     }
 
     #[test]

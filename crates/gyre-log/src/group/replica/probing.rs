@@ -195,7 +195,8 @@ impl<S: StateMachine> Replica<S> {
         let membership = rejoin.find_membership(&self.membership);
         let placed_replicas = shared.get_placed_replicas(self.group).unwrap_or_default();
         let needs_placement = !rejoin.is_corroborated()
-            || (membership.voters.iter()).any(|voter| shared.lost_nodes.contains(voter));
+            || (membership.voters.iter())
+                .any(|&it| shared.lost_nodes.contains(&it) || rejoin.has_blank_answer(it));
         let possible_members = (placed_replicas.iter().copied())
             .filter(|&node| needs_placement && !membership.contains(node));
         (membership.iterate_members().chain(possible_members))
