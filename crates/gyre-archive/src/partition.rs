@@ -95,12 +95,14 @@ impl PartitionArchive {
         head: ObjectId,
         range: RecordRange,
     ) -> Result<RecordPage, ArchiveError> {
-        let result = self.read_from_chain(head, range).await;
-        if let Err(ArchiveError::Missing(_)) = result {
-            // The operator may restore the object, so the next read lists again.
-            self.chain.lock().await.clear();
+        match self.read_from_chain(head, range).await {
+            Err(ArchiveError::Missing(_)) => {
+                // The operator may have restored the object since the cached listing.
+                self.chain.lock().await.clear();
+                self.read_from_chain(head, range).await
+            }
+            result => result,
         }
-        result
     }
 
     async fn read_from_chain(

@@ -97,8 +97,6 @@ fn deleted_objects_are_named_and_hide_no_others() {
         for (id, bytes) in objects {
             put_object(&archive, id, bytes);
         }
-        // The first failure discards a listing that precedes the restore.
-        _ = read_seal(&archive, ids[299], *lost_epochs.start());
         assert!((0..600).all(|epoch| read_seal(&archive, ids[299], epoch).is_ok()));
     }
 }
