@@ -12,4 +12,7 @@ No replica moves to an avoided disk for the sake of its zone or its worker.
 **Test:** `slow_disks::lagging_replicas_leave_a_disk_that_stays_slow_on_a_node_that_is_up` kept all 4 replicas without the fix.
 The tester's script passed 3 of 3 runs in both variants, and its control passed.
 
-**Cost:** the copies of those logs.
+**Follow-up:** a tester of the fix saw the replicas return every 80 to 90 s, because an emptied disk has no syncs and reads as fast. The avoidance now
+doubles with each relapse, as a straggler's does. `each_relapse_of_a_slow_disk_doubles_the_time_until_replicas_return` shows it.
+
+**Cost:** the copies of those logs. A disk that stays slow is still tried again, in the end once an hour.

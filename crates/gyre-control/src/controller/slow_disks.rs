@@ -13,6 +13,10 @@ use super::draft::Draft;
 /// A node is avoided until its disk has been fast, or no slower than most, for this long.
 const RECOVERY_TIME: Duration = Duration::from_secs(60);
 
+/// That time doubles with each relapse into persistent slowness, up to this. A node that has lost its
+/// replicas has no syncs, so its disk only seems fast.
+const MAX_RECOVERY_TIME: Duration = Duration::from_secs(3600);
+
 /// A disk that has been slow for this long without interruption loses the replicas that lag.
 const PERSISTENT_SLOWNESS_TIME: Duration = Duration::from_secs(20);
 
@@ -24,6 +28,8 @@ pub(super) struct SlowDiskTracker {
     last_slow_times: BTreeMap<NodeId, Instant>,
     /// Since when each disk that is slow now has been slow without interruption.
     first_slow_times: BTreeMap<NodeId, Instant>,
+    /// The start of each disk's last persistent slowness, and its recovery time after that.
+    relapses: BTreeMap<NodeId, (Instant, Duration)>,
 }
 
 impl SlowDiskTracker {
@@ -34,11 +40,21 @@ impl SlowDiskTracker {
                 && (!shares_slow_disks(draft, node) || has_outlier_disk(draft, node))
             {
                 *last_slow_at = now;
-                self.first_slow_times.entry(node).or_insert(now);
+                let slow_from = *self.first_slow_times.entry(node).or_insert(now);
+                if now - slow_from >= PERSISTENT_SLOWNESS_TIME {
+                    let recovery_time = match self.relapses.get(&node) {
+                        Some(&(start, time)) if start == slow_from => time,
+                        Some(&(start, time)) if slow_from - start < MAX_RECOVERY_TIME * 2 => {
+                            (time * 2).min(MAX_RECOVERY_TIME)
+                        }
+                        _ => RECOVERY_TIME,
+                    };
+                    self.relapses.insert(node, (slow_from, recovery_time));
+                }
             } else {
                 self.first_slow_times.remove(&node);
             }
-            now - *last_slow_at < RECOVERY_TIME
+            now - *last_slow_at < self.relapses.get(&node).map_or(RECOVERY_TIME, |it| it.1)
         });
         // The initial load saturates the disks unevenly.
         if draft.view.committed_checkpoint.is_none() {

@@ -88,3 +88,22 @@ fn lagging_replicas_leave_a_disk_that_stays_slow_on_a_node_that_is_up() {
     model.run_for_seconds(30);
     assert_eq!(count_replicas(&model), 0);
 }
+
+/// A node without replicas has no syncs, and so reports a fast disk.
+#[test]
+fn each_relapse_of_a_slow_disk_doubles_the_time_until_replicas_return() {
+    let (mut model, node) = (Model::start(5, 0, 5), NodeId(1));
+    let has_replica = |model: &Model| model.view.hosted_partitions(node).next().is_some();
+    model.run_for_seconds(10);
+    for expected_seconds in [60, 120, 240] {
+        model.disk_speeds.insert(node, SLOW_SPEED);
+        model.unhealthy_replica_nodes.insert(node);
+        model.run_for_seconds(30);
+        model.disk_speeds.clear();
+        model.unhealthy_replica_nodes.clear();
+        model.run_for_seconds(expected_seconds - 5);
+        assert!(!has_replica(&model), "before {expected_seconds} s");
+        model.run_for_seconds(10);
+        assert!(has_replica(&model), "after {expected_seconds} s");
+    }
+}
