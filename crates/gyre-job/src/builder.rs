@@ -121,6 +121,12 @@ impl<'a> JobBuilder<'a> {
             None => default,
         };
         match serde_json::to_value(&value) {
+            Ok(json)
+                if (self.given_parameters.get(key)).is_some_and(|it| has_overflowed(it, &json)) =>
+            {
+                let cause = serde::de::Error::custom("a number exceeds the range of f32");
+                self.report_error(create_error(cause));
+            }
             Ok(mut json) => {
                 if self.is_identifying && has_hash_order::<T>(&json) {
                     match self.given_parameters.get(key) {
@@ -149,6 +155,21 @@ impl<'a> JobBuilder<'a> {
 
     fn report_error(&mut self, error: ConfigurationError) {
         self.error.get_or_insert(error);
+    }
+}
+
+/// Returns whether a number of `given` has become an infinite `f32`, which is null in `serialized`.
+fn has_overflowed(given: &Value, serialized: &Value) -> bool {
+    match given {
+        Value::Array(elements) => (elements.iter())
+            .zip(serialized.as_array().into_iter().flatten())
+            .any(|(it, other)| has_overflowed(it, other)),
+        Value::Object(fields) => (fields.iter()).any(|(key, it)| {
+            serialized
+                .get(key)
+                .is_some_and(|other| has_overflowed(it, other))
+        }),
+        _ => serialized.is_null() && given.as_f64().is_some_and(|it| (it as f32).is_infinite()),
     }
 }
 

@@ -34,3 +34,25 @@ fn build_with_another_default_rejects_a_deployed_version() {
             .is_ok()
     );
 }
+
+/// Infinities of either sign and `None` are all null in a job's identity.
+#[test]
+fn parameter_that_overflows_its_type_is_rejected() {
+    let configure_job = |job_file| {
+        let application = Application::new("limits", |numbers: Stream<u64>, job| {
+            job.get_parameter("limit", None::<f32>);
+            job.get_parameter("limits", Vec::<f32>::new());
+            job.get_parameter("wide_limit", 0_f64);
+            job.publish("numbers", numbers.map(|number| ((number, true), 1)));
+        });
+        application.configure(JobSettings::from_toml(job_file).unwrap())
+    };
+    assert!(configure_job("parameters = { limit = 1e38, wide_limit = 1e39 }").is_ok());
+    for job_file in [
+        "parameters.limit = 1e39",
+        "parameters.limits = [1.0, -1e39]",
+    ] {
+        let error = configure_job(job_file).err().expect(job_file);
+        assert!(error.to_string().contains("limit"), "{error}");
+    }
+}
