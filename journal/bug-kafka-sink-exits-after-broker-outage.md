@@ -6,6 +6,7 @@ An independent model tester of the Kafka fixes found `sink-exits-after-broker-ou
 
 **Fix.** Records no longer expire. A first fix had left that property at librdkafka's default, `transaction.timeout.ms`, so an outage of 15 minutes still stopped the sink.
 Test: `sink_waits_for_a_broker_beyond_the_transaction_timeout`.
+A second tester found that this default overrode the alias `delivery.timeout.ms` at random. It is now omitted beside it (`default_does_not_compete_with_an_alias`).
 
 **Cost.** A sink whose broker never returns keeps waiting, as the bridge does.
 

@@ -31,6 +31,16 @@ const DEFAULT_PROPERTIES: [(&str, &str); 5] = [
     ("message.max.bytes", "1000000000"),
 ];
 
+fn add_default_properties(config: &mut ClientConfig) {
+    for (key, value) in DEFAULT_PROPERTIES {
+        // librdkafka gets a property and its alias in no particular order.
+        let has_alias = key == "message.timeout.ms" && config.get("delivery.timeout.ms").is_some();
+        if config.get(key).is_none() && !has_alias {
+            config.set(key, value);
+        }
+    }
+}
+
 #[derive(Default)]
 struct DeliveryMonitor {
     /// The length of the first value that a broker has refused as too large.
@@ -76,11 +86,7 @@ impl TransactionWriter {
     /// Fences every earlier writer of `destination`, and waits until its last transaction has ended.
     pub async fn open(config: &ClientConfig, destination: &SinkDestination) -> KafkaResult<Self> {
         let (mut config, SinkDestination { topic, partition }) = (config.clone(), destination);
-        for (key, value) in DEFAULT_PROPERTIES {
-            if config.get(key).is_none() {
-                config.set(key, value);
-            }
-        }
+        add_default_properties(&mut config);
         config
             .set("transactional.id", format!("gyre-sink:{topic}:{partition}"))
             .set("allow.auto.create.topics", "false");
@@ -186,6 +192,13 @@ mod tests {
 
     use super::*;
     use crate::kafka::properties::create_base_config;
+
+    #[test]
+    fn default_does_not_compete_with_an_alias() {
+        let mut config = ClientConfig::new();
+        add_default_properties(config.set("delivery.timeout.ms", "2000"));
+        assert_eq!(config.get("message.timeout.ms"), None);
+    }
 
     #[tokio::test]
     async fn large_row_is_committed_unless_it_exceeds_the_queue() {
