@@ -5,8 +5,12 @@
 **Cause.** Since [the fix of `iterate_times`](bug-iterate-times-limit.md), `enter_at` drops updates beyond the last iteration, including the retraction of a record that a checkpoint
 of 0.2.0 holds. The graph was unchanged, so the node offered `--accept-build`. After that, the changelog's remedy, `deploy --upgrade`, had nothing to deploy.
 
-**Fix.** Inside `iterate_times`, the operator has another name. The graph's hash then differs, so only `--upgrade` starts the new build, and that recomputes the state.
+**Fix.** Inside `iterate_times`, the operator stores a marker in its first checkpoint. If it is restored without one, a late update stops the job with the remedy: another version and `--upgrade`.
 
-**Test.** `only_a_limited_loop_with_enter_at_has_another_graph_than_in_release_0_2`. Its hashes come from that release's code, and both were equal before the fix.
+**A failed attempt.** Another name for the operator changed the graph's hash and forced the upgrade. A second tester found that backups of 0.2.0 could then not be restored,
+and earlier epochs not be read, even if no record was late.
 
-**Cost.** Every job with `enter_at` inside `iterate_times` needs `--upgrade`, even if no record was late.
+**Tests.** `late_retraction_stops_a_worker_with_a_checkpoint_of_release_0_2`, `late_records_are_dropped_after_a_restore`, and
+`limited_loop_with_enter_at_has_the_graph_of_release_0_2`, whose hash comes from that release's code.
+
+**Cost.** That operator runs in every epoch. A job with state of 0.2.0 also stops at its first late record if it had none before.

@@ -7,7 +7,7 @@ use std::ops::Deref;
 use gyre_dataflow::{Context, Feedback, Scope};
 
 use crate::collection::Partitioning;
-use crate::time::{DelayQueue, get_time};
+use crate::delayed_entry::delay_updates;
 use crate::{Collection, Data, Diff, Nested, Root, Time};
 
 /// A loop inside the scope `L`. Its collections have the scope `Nested<L>`.
@@ -175,29 +175,8 @@ impl<T: Data, L: Time> Collection<T, L> {
         scope: &Loop<L>,
         select_iteration: impl Fn(&T) -> u32 + 'static,
     ) -> Collection<T, Nested<L>> {
-        // The name is part of the graph's hash. A checkpoint of release 0.2.0 can hold a record
-        // beyond `last_counter`, whose retraction would be dropped, so it must not be restored.
-        let name = scope
-            .last_counter
-            .map_or("enter_at", |_| "limited_enter_at");
-        let mut builder = scope.scope.new_operator(name);
-        let input = builder.new_input(&self.enter(scope).updates);
-        let (output, updates) = builder.new_output();
-        let mut delayed = DelayQueue::new();
-        let last_counter = scope.last_counter.unwrap_or(u32::MAX);
-        builder.run_serially();
-        builder.build(move |context: &mut Context| {
-            let now: Nested<L> = get_time(context);
-            output.send_all(delayed.take(now));
-            for update in input.take(context) {
-                match select_iteration(&update.0) {
-                    0 => output.send(update),
-                    counter if counter > last_counter => {}
-                    counter => delayed.get_mut(now.with_counter(counter)).push(update),
-                }
-            }
-            delayed.request_notifications(context);
-        });
+        let entered = self.enter(scope).updates;
+        let updates = delay_updates::<T, L>(&entered, scope.last_counter, select_iteration);
         self.with_updates(updates, self.partitioning)
     }
 

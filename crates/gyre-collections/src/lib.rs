@@ -33,6 +33,7 @@
 mod aggregate;
 mod arrangement;
 mod collection;
+mod delayed_entry;
 mod exchange;
 mod index;
 mod iterate;

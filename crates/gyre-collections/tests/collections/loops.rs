@@ -4,11 +4,15 @@ use std::collections::BTreeSet;
 
 use gyre_collections::testing::{accumulate_outputs, create_job, encode_input, evaluate_program};
 use gyre_collections::{Collection, Keyed};
-use gyre_dataflow::testing::{TestCluster, job_from_fn};
-use gyre_dataflow::{Grid, InputBatch, Route, WorkerLayout, codec};
+use gyre_dataflow::testing::{MemoryCheckpoint, TestCluster, job_from_fn};
+use gyre_dataflow::{
+    EpochInput, Grid, InputBatch, Route, Worker, WorkerConfig, WorkerError, WorkerLayout, codec,
+};
 use proptest::prelude::*;
 
-use crate::fixture::{Multiset, Pair, assert_matches_reference, generate_epochs};
+use crate::fixture::{
+    Multiset, Pair, assert_matches_reference, generate_epochs, run_with_failures,
+};
 
 /// Returns the ends of all paths, each with whether the path's length is odd.
 fn list_paths(edges: &Multiset<Pair>) -> BTreeSet<(Pair, bool)> {
@@ -211,18 +215,51 @@ fn loop_converges_after_records_enter_at_the_last_iterations() {
     );
 }
 
-/// A checkpoint of release 0.2.0 can hold a record whose retraction `enter_at` drops.
+fn enter_limited_loop(numbers: Collection<u32>) -> Collection<u32> {
+    numbers.iterate_times("late", 2, |scope, _| numbers.enter_at(scope, |&it| it))
+}
+
+/// Clusters and backups store this hash.
 #[test]
-fn only_a_limited_loop_with_enter_at_has_another_graph_than_in_release_0_2() {
-    let hash_graph = |is_limited: bool| {
-        let dataflow = gyre_dataflow::Dataflow::new_detached();
-        let numbers = Collection::new(&dataflow.input().map(|batch| (batch.event_count, 1)));
-        match is_limited {
-            true => numbers.iterate_times("late", 2, |scope, _| numbers.enter_at(scope, |&it| it)),
-            false => numbers.iterate("late", |scope, _| numbers.enter_at(scope, |&it| it)),
+fn limited_loop_with_enter_at_has_the_graph_of_release_0_2() {
+    let dataflow = gyre_dataflow::Dataflow::new_detached();
+    enter_limited_loop(Collection::new(
+        &dataflow.input().map(|batch| (batch.event_count, 1)),
+    ));
+    assert_eq!(dataflow.hash_graph(), 0xb91e_6c85_85b4_c779);
+}
+
+/// That release has stored no table for `enter_at`.
+#[test]
+fn late_retraction_stops_a_worker_with_a_checkpoint_of_release_0_2() {
+    let retract_number = |number: u32| -> Result<(), WorkerError> {
+        let config = WorkerConfig {
+            index: 0,
+            layout: Grid::new(&[1]).into(),
+            seed: 0,
+            max_epochs_in_flight: 1,
         };
-        dataflow.hash_graph()
+        let mut worker = Worker::new(config, &*create_job(enter_limited_loop));
+        worker.restore(0, &mut MemoryCheckpoint::default()).unwrap();
+        worker.push_input(EpochInput {
+            epoch: 1,
+            batches: encode_input(&[(number, -1)], 1).remove(0),
+            checkpoint: false,
+        });
+        while worker.step()? {}
+        Ok(())
     };
-    assert_ne!(hash_graph(true), 0xb91e_6c85_85b4_c779);
-    assert_eq!(hash_graph(false), 0x1af0_5a52_b6ad_446d);
+    assert_eq!(retract_number(1), Ok(()));
+    let error = retract_number(50).unwrap_err().to_string();
+    assert!(error.contains("start it with --upgrade"), "{error}");
+}
+
+#[test]
+fn late_records_are_dropped_after_a_restore() {
+    let mut epochs = vec![Vec::new(); 4];
+    epochs.extend([vec![(1_u32, 1), (50, 1)], vec![(50, -1)], vec![(60, 1)]]);
+    for seed in 0..32 {
+        let results = run_with_failures::<u32, u32>(create_job(enter_limited_loop), &epochs, seed);
+        assert_eq!(results[6], [(1, 1)]);
+    }
 }
