@@ -149,6 +149,11 @@ impl Edit {
                 graph.idle_accounts.push_back((epoch, index));
             }
         }
+        // An entry that precedes a later event of its account releases nothing.
+        if graph.idle_accounts.len() > 2 * self.idle_epochs.len() {
+            (graph.idle_accounts)
+                .retain(|(epoch, index)| self.idle_epochs.get(index) == Some(epoch));
+        }
         changes
     }
 }

@@ -372,3 +372,16 @@ fn import_of_a_large_backup_stays_within_a_small_limit() {
     let pid = restored.processes[&0].pid();
     assert_peaks_below(&[pid], max_bytes);
 }
+
+#[test]
+fn repeated_unfollows_of_absent_edges_do_not_fill_the_memory() {
+    let options = format!("--job job.toml --set memory_limit_bytes={LIMIT_BYTES}");
+    let cluster = Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], &options);
+    let api = cluster.get_api(0);
+    let batch = build_batch("unfollow", 0) + &build_batch("unfollow", 1);
+    for _ in 0..480 {
+        send_batch(&api, &batch).unwrap();
+        api.complete_epoch();
+    }
+    assert_within_limit(&[cluster.get_pid(0)]);
+}
