@@ -18,3 +18,5 @@ A full simulated disk now refuses a new directory, as ext4 does. A file system w
 **What remains:** a start still fails on a full disk if it must create the data directory or the directories and files of the write-ahead logs, or move outdated data away.
 
 The set-up of `log/drain-of-full-disk-never-finishes` no longer sees its status. `node_whose_replicas_are_out_of_space_is_drained` waits for the failed write itself.
+An independent model tester of the disk fixes found that its first version passed on 0.2.0, since it drained while the replicas still counted as healthy.
+Like the reproduction, it now keeps the disk full for 20 s, allows the drain 90 s and sends its batch once.

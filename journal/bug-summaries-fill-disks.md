@@ -12,6 +12,6 @@
 | Summaries wait unless a quorum keeps space for a prune. `blocked_on` names the disk. | `summaries_leave_space_for_the_prune_that_deletes_them` |
 
 **Cost.** The metadata state has format 3, and a node's report has its free space. The leader computes and checks each delta. Epochs stop with about 16 summaries
-and 1 MiB of space left. A restore stores summaries whole, because all replicas must import the same records whatever their release.
+and 1 MiB of space left. For restores, see [the later fix](bug-restore-expands-summaries.md).
 
 **What remains.** If other files take the last byte on most metadata replicas, they must be deleted first.

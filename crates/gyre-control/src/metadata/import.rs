@@ -119,6 +119,8 @@ pub struct NodeImporter {
     view: Arc<ClusterView>,
     /// The imported [`MetadataState::history_id`].
     history_id: u64,
+    /// False for a bundle of release 0.1.0 or 0.2.0, which may have imported other replicas without deltas.
+    allows_deltas: bool,
     partitions: GroupImporter,
     metadata: GroupImporter,
 }
@@ -126,13 +128,14 @@ pub struct NodeImporter {
 /// The summaries that have been imported so far.
 pub struct SummaryImporter {
     log: ImportedLog,
+    allows_deltas: bool,
     pub(crate) state: MetadataState,
 }
 
 impl SummaryImporter {
     /// Appends `summary`, whose epoch must follow that of the previous one.
     pub fn append_summary(&mut self, summary: EncodedSummary) -> io::Result<()> {
-        let record = self.state.summaries.import_summary(summary);
+        let record = (self.state.summaries).import_summary(summary, self.allows_deltas);
         self.log
             .append_command(MetadataCommand::AppendSummary(record).encode())
     }
@@ -173,6 +176,7 @@ impl NodeImporter {
                 true => 0,
                 false => cluster.cluster_id.0,
             },
+            allows_deltas: cluster.requires_file_owners,
             partitions: create_importer(input::DIRECTORY)?,
             metadata: create_importer(DIRECTORY)?,
         })
@@ -200,6 +204,7 @@ impl NodeImporter {
     pub fn start_summaries(&mut self) -> Option<SummaryImporter> {
         (self.view.metadata_replicas.contains(&self.node)).then(|| SummaryImporter {
             log: self.metadata.start_group(GROUP, false),
+            allows_deltas: self.allows_deltas,
             state: MetadataState {
                 view: Some(Arc::clone(&self.view)),
                 history_id: self.history_id,

@@ -125,42 +125,42 @@ impl SummaryTail {
             epoch: summary.epoch,
             sealed_at: sealed_at.max(latest.map_or(0, |latest| latest.sealed_at)),
             is_time_confirmed,
-            payload: match latest {
-                Some(latest) if latest.payload == summary.payload => {
-                    StoredPayload::SameAs(self.payload_epoch)
-                }
-                _ if let Some(base) = self.get_delta_base()
-                    && let Some(delta) = base.compute_delta(&summary.payload) =>
-                {
-                    let base_epoch = base.epoch;
-                    StoredPayload::Delta { base_epoch, delta }
-                }
-                _ => StoredPayload::Inline(summary.payload.clone()),
-            },
+            payload: self.encode_payload(&summary.payload, true),
+        }
+    }
+
+    /// Returns the stored form of the next summary's `payload`, which is a delta only if `allows_deltas`.
+    fn encode_payload(&self, payload: &Bytes, allows_deltas: bool) -> StoredPayload {
+        if (self.latest.as_ref()).is_some_and(|latest| latest.payload == payload) {
+            StoredPayload::SameAs(self.payload_epoch)
+        } else if allows_deltas
+            && let Some(base) = self.get_delta_base()
+            && let Some(delta) = base.compute_delta(payload)
+        {
+            let base_epoch = base.epoch;
+            StoredPayload::Delta { base_epoch, delta }
+        } else {
+            StoredPayload::Inline(payload.clone())
         }
     }
 
     /// Appends `summary` of another cluster, and returns its record. The first may have any epoch.
     ///
     /// Its time counts as unconfirmed, so that `max_age` does not prune an old backup at once.
-    /// It is never a delta, because replicas that earlier releases have imported must have the same base.
-    pub(super) fn import_summary(&mut self, summary: EncodedSummary) -> SummaryRecord {
-        let is_repeated = (self.latest.as_ref()).is_some_and(|it| it.payload == summary.payload);
-        let payload = if is_repeated {
-            StoredPayload::SameAs(self.payload_epoch)
-        } else {
-            self.payload_epoch = summary.epoch;
-            StoredPayload::Inline(summary.payload.clone())
-        };
-        let &mut EncodedSummary {
-            epoch, sealed_at, ..
-        } = self.latest.insert(summary);
-        SummaryRecord {
-            epoch,
-            sealed_at,
+    /// Each replica imports by itself, so the record must depend only on the summaries and `allows_deltas`.
+    pub(super) fn import_summary(
+        &mut self,
+        summary: EncodedSummary,
+        allows_deltas: bool,
+    ) -> SummaryRecord {
+        let record = SummaryRecord {
+            epoch: summary.epoch,
+            sealed_at: summary.sealed_at,
             is_time_confirmed: false,
-            payload,
-        }
+            payload: self.encode_payload(&summary.payload, allows_deltas),
+        };
+        self.apply_record(&record);
+        record
     }
 
     /// Appends `record` and returns its summary.
@@ -174,6 +174,10 @@ impl SummaryTail {
             self.next_epoch(),
             "the epoch of a summary must be next_epoch"
         );
+        self.apply_record(record)
+    }
+
+    fn apply_record(&mut self, record: &SummaryRecord) -> EncodedSummary {
         let payload = match &record.payload {
             StoredPayload::Inline(payload) => {
                 (self.payload_epoch, self.delta_base) = (record.epoch, None);

@@ -270,11 +270,26 @@ impl Snapshotter<'_> {
                 && view.is_snapshot_of_current_job(snapshot)
         };
         self.adopt_rebuilds(view, first_epoch + 1..=next_epoch);
+        let break_even_bytes = self.compute_break_even_bytes(view, next_epoch).await;
         let snapshot = match self.uncommitted_snapshot.filter(is_newer) {
             Some(snapshot) => snapshot,
-            None if self.is_snapshot_due(view, next_epoch).await? => {
+            None if (self.is_snapshot_due(view, next_epoch, break_even_bytes)).await? => {
                 self.requested_epoch
                     .take_if(|it| !(first_epoch + 1..=next_epoch).contains(it));
+                // A requested snapshot continues, since its parts already take space.
+                if self.requested_epoch.is_none()
+                    && self.expired_bytes < break_even_bytes
+                    && let Some(node) = history
+                        .find_node_without_space(view, break_even_bytes)
+                        .await?
+                {
+                    let last_part_epoch = view.input_snapshot.unwrap_or_default().last_part_epoch;
+                    let reason = format!(
+                        "a new snapshot may be larger, and the disk of node {node} is nearly full; prune the epochs before {}",
+                        last_part_epoch.saturating_add(window_epochs)
+                    );
+                    return explain(SnapshotState::Idle, &reason);
+                }
                 let goal = RebuildGoal::WriteSnapshot {
                     next_epoch: *self.requested_epoch.get_or_insert(next_epoch),
                     is_for_rollout: false,
@@ -405,14 +420,29 @@ impl Snapshotter<'_> {
         }
     }
 
+    /// Returns the input that a snapshot at `next_epoch` must replace for the log not to grow.
+    ///
+    /// It is 0 if the current snapshot is deleted too, since the new one holds only deleted events.
+    async fn compute_break_even_bytes(&self, view: &ClusterView, next_epoch: Epoch) -> u64 {
+        match view.input_snapshot {
+            Some(snapshot) if snapshot.last_part_epoch >= next_epoch => {
+                let estimate = self.history.estimate_snapshot_bytes().await;
+                estimate.unwrap_or(0).max(snapshot.byte_count)
+            }
+            _ => 0,
+        }
+    }
+
     /// Returns whether the input before `next_epoch` amounts to half of the current snapshot, which
     /// keeps the bytes written for snapshots proportional to the input.
     ///
     /// While a disk refuses input, any amount suffices if the current snapshot is deleted with it.
+    /// `expired_bytes` is measured far enough to compare it with `break_even_bytes`.
     async fn is_snapshot_due(
         &mut self,
         view: &ClusterView,
         next_epoch: Epoch,
+        break_even_bytes: u64,
     ) -> Result<bool, ApiError> {
         let first_epoch = view.get_first_log_epoch();
         if self.expired_epochs.start != first_epoch {
@@ -421,6 +451,7 @@ impl Snapshotter<'_> {
         let required_bytes = view.input_snapshot.unwrap_or_default().byte_count / 2;
         if self.expired_epochs.end < next_epoch {
             let mut byte_count = self.expired_bytes;
+            let max_bytes = required_bytes.max(break_even_bytes);
             for partition in 0..view.partitions.len() {
                 let node = &self.history.node;
                 let mut request = Some(ReadRequest {
@@ -429,7 +460,7 @@ impl Snapshotter<'_> {
                     to_epoch: next_epoch - 1,
                     cursor: None,
                 });
-                while let Some(read) = request.filter(|_| byte_count < required_bytes) {
+                while let Some(read) = request.filter(|_| byte_count < max_bytes) {
                     let target = find_reader(node, partition);
                     let (page_bytes, cursor): (u64, Option<u64>) =
                         call_node(node, target, &Request::CountInput(read)).await?;

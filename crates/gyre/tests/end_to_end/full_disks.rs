@@ -1,6 +1,7 @@
 //! Disks that fill up, and the commands that free them. These tests mount file systems.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -17,6 +18,16 @@ struct SmallCluster {
 impl SmallCluster {
     /// Starts `job` on `node_count` disks of `disk_bytes`, with a `min_free_disk_bytes` of 8 MiB.
     fn start_nodes(node_count: usize, disk_bytes: u64, job: &str, options: &str) -> Option<Self> {
+        Self::start_with_reserve(node_count, disk_bytes, 8 << 20, job, options)
+    }
+
+    fn start_with_reserve(
+        node_count: usize,
+        disk_bytes: u64,
+        min_free_disk_bytes: u64,
+        job: &str,
+        options: &str,
+    ) -> Option<Self> {
         let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
         let path = directory.path();
         let disks = (0..node_count)
@@ -25,7 +36,7 @@ impl SmallCluster {
         fs::write(path.join("job.toml"), job).unwrap();
         let command = format!("init --job job.toml {options}");
         Deployment::create_bundle(path, &ports, node_count, &command);
-        let node_options = format!("--set min_free_disk_bytes={}", 8 << 20);
+        let node_options = format!("--set min_free_disk_bytes={min_free_disk_bytes}");
         let deployment = Deployment::spawn_in(directory, ports, node_count, &node_options);
         Some(Self { disks, deployment })
     }
@@ -101,6 +112,42 @@ fn small_changes_of_a_large_summary_take_little_space() {
 }
 
 #[test]
+fn restored_summaries_take_as_little_space_as_the_originals() {
+    let Some(cluster) = start_with_large_summaries() else {
+        return;
+    };
+    let add_follower = |api: &Api, source: u64| {
+        let epoch = api.send_epoch([json!({"type": "follow", "source": source, "target": 0})]);
+        [api.wait_for_summary(epoch), api.complete_epoch()]
+    };
+    let api = cluster.deployment.get_api(0);
+    let mut summaries = Vec::from_iter((1000..1020).flat_map(|it| add_follower(&api, it)));
+    cluster.deployment.run_client("backup backup").unwrap();
+    let backup_path = cluster.deployment.get_path("backup");
+    let command = format!("restore {}", backup_path.display());
+    let mut restored = Deployment::start_with_command(3, &command, "");
+    let metadata_path = restored.get_path("node-0/metadata");
+    assert!(metadata_path.is_dir());
+    let byte_count = count_segment_bytes(&metadata_path);
+    assert!(
+        byte_count < 2 << 20,
+        "the restored summaries take {byte_count} bytes"
+    );
+
+    // New deltas refer to the imported base, before and after a restart.
+    let apis = restored.list_apis(3);
+    summaries.extend(add_follower(&apis[0], 2000));
+    (0..3).for_each(|index| restored.kill_node(index));
+    (0..3).for_each(|index| restored.start_node(index));
+    apis[0].wait_until_healthy(3);
+    summaries.extend(add_follower(&apis[0], 2001));
+    for (expected, api) in summaries.iter().zip(apis.iter().cycle()) {
+        let epoch = expected["epoch"].as_u64().unwrap();
+        assert!(api.wait_for_summary(epoch) == *expected, "epoch {epoch}");
+    }
+}
+
+#[test]
 fn summaries_leave_space_for_the_prune_that_deletes_them() {
     let Some(cluster) = start_with_large_summaries() else {
         return;
@@ -164,6 +211,53 @@ fn input_leaves_space_for_the_snapshot_that_replaces_it() {
 }
 
 #[test]
+fn small_prune_does_not_consume_the_snapshot_reserve() {
+    let job = "[trending]\nwindow_epochs = 2\n[rank]\niterations = 1\n";
+    let Some(cluster) = SmallCluster::start_with_reserve(1, 256 << 20, 128 << 20, job, "") else {
+        return;
+    };
+    let (deployment, api) = (&cluster.deployment, cluster.deployment.get_api(0));
+    api.wait_until_ready();
+    // Returns the first epoch whose window excludes `events`.
+    let send_batch = |events: Vec<Value>| {
+        let batch = String::from_iter(events.iter().map(|event| format!("{event}\n")));
+        let epoch = wait_for("the acceptance of input", || {
+            let reply = api.post("/v1/events", &batch);
+            (reply.status == 200).then(|| reply.expect_json()["epoch"].as_u64().unwrap())
+        });
+        api.wait_for_summary(epoch + 2);
+        epoch + 2
+    };
+    // Returns whether the input was deleted.
+    let prune_before = |epoch: u64| {
+        (deployment.run_client(&format!("prune --before-epoch {epoch}"))).unwrap();
+        api.get_with_retries("/v1/prune").expect_json()["first_log_epoch"] == epoch - 1
+    };
+
+    // The snapshot has 120 to 170 KB, and each batch of messages 100 KB.
+    let format_account = |index: u64| index.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_string();
+    let graph_epoch = send_batch(Vec::from_iter((1..=10_000).map(|index| {
+        let [source, target] = [index, index + 10_000].map(format_account);
+        json!({"type": "follow", "source": source, "target": target})
+    })));
+    let topics = Vec::from_iter((0..50).map(|index| format!("{index:0250}")));
+    let messages = vec![json!({"type": "message", "source": 1, "topics": topics}); 8];
+    let epochs = [(); 4].map(|()| send_batch(messages.clone()));
+    assert!(prune_before(graph_epoch));
+    assert!(prune_before(epochs[0]), "the disk has space for a snapshot");
+
+    wait_until("the report of the full disk", || {
+        cluster.disks[0].fill_space(96 << 20);
+        cluster.get_status()["nodes"][0]["disk_usable_bytes"] == 0
+    });
+    assert!(
+        !prune_before(epochs[1]),
+        "the snapshot is larger than the input that it replaces"
+    );
+    assert!(prune_before(epochs[3]));
+}
+
+#[test]
 fn node_whose_replicas_are_out_of_space_is_drained() {
     let job = "[rank]\niterations = 1\n";
     let Some(cluster) = SmallCluster::start_nodes(5, 64 << 20, job, "") else {
@@ -176,8 +270,18 @@ fn node_whose_replicas_are_out_of_space_is_drained() {
         cluster.disks[3].fill_space(0);
         (cluster.deployment.processes[&3].get_output()).contains("Raft replicas pause")
     });
+    // The replicas count as healthy for some time after their first failed write.
+    let pause_time = Instant::now();
+    wait_until("20 s without space", || {
+        cluster.disks[3].fill_space(0);
+        pause_time.elapsed() >= Duration::from_secs(20)
+    });
+    let drain_start = Instant::now();
     cluster.deployment.run_client("drain 3").unwrap();
-    let path = format!("/v1/events?producer=source@{partition}&sequence=0");
-    api.send_events(&path, [json!({"type": "follow", "source": 1, "target": 2})]);
+    let duration = drain_start.elapsed();
+    assert!(duration.as_secs() < 90, "the drain took {duration:?}");
     cluster.deployment.run_client("remove 3").unwrap();
+    let path = format!("/v1/events?producer=source@{partition}&sequence=0");
+    let batch = json!({"type": "follow", "source": 1, "target": 2}).to_string();
+    api.post(&path, &batch).expect_json();
 }
