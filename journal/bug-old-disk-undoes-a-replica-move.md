@@ -9,8 +9,10 @@ before the move, while node 0 was cut off. All members that it knew answered: no
 
 **Test:** `old_disk_waits_for_the_successor_of_a_voter_that_has_deleted_its_replica`. The seed fails without the fix, and passes with it on the same schedule up to the fault.
 
-**Cost.** A restart beside an empty disk also waits for a successor that is down.
+A partition's replica also waits until its node has learned the placement. Without that, `old_disk_does_not_undo_a_move_before_it_learns_the_placement` elects a leader.
 
-**Open.** A replica that has all answers before it learns the current placement still rejoins. The metadata group learns it only from a quorum, so waiting for it would stall
+**Cost.** A restart beside an empty disk also waits for a successor that is down, and for a metadata quorum.
+
+**Open.** A metadata replica that has all answers before it learns the current placement still rejoins. That group learns it only from a quorum, so waiting for it would stall
 a restart beside one empty disk. A fix needs a removed replica to keep its last membership on disk. The expected failure is
 `old_disk_waits_for_a_successor_that_it_does_not_know_of`.

@@ -35,6 +35,7 @@
 //!     directory: "log".into(),
 //!     owner: Default::default(),
 //!     initial_placements: vec![placement.clone()],
+//!     stores_placements: false,
 //!     heartbeat_interval: Duration::from_millis(200),
 //!     election_timeout: Duration::from_millis(800),
 //!     random_seed: 1,

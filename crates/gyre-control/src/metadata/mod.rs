@@ -55,6 +55,7 @@ impl MetadataReplica {
             file_system: context.file_system.clone(),
             directory: DIRECTORY.into(),
             owner: context.build_log_owner(),
+            stores_placements: true,
             initial_placements: vec![build_placement(
                 initial_view,
                 initial_view.metadata_replicas[0],

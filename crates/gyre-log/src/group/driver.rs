@@ -58,6 +58,8 @@ pub(super) struct Shared<Output> {
     pub placements: Vec<Option<Placement>>,
     /// See [`Groups::set_presumed_replicas`].
     pub presumed_replicas: Option<Vec<NodeId>>,
+    /// See [`GroupsConfig::stores_placements`].
+    pub stores_placements: bool,
     pub initial_leaders: Vec<NodeId>,
     pub lost_nodes: Vec<NodeId>,
     pub down_nodes: Vec<NodeId>,
@@ -136,6 +138,7 @@ impl<S: StateMachine> Groups<S> {
                 directories,
                 placements: vec![None; placements.len()],
                 presumed_replicas: None,
+                stores_placements: config.stores_placements,
                 initial_leaders: placements
                     .iter()
                     .map(|initial| initial.preferred_leader)

@@ -80,6 +80,8 @@ pub struct GroupsConfig {
     /// The first voters and leader of every group, by [`GroupId`]. It must be the same on all nodes
     /// and in every run.
     pub initial_placements: Vec<Placement>,
+    /// Whether the current placements are stored in these groups, which must then start without them.
+    pub stores_placements: bool,
     /// A leader sends each follower a message at least this often.
     pub heartbeat_interval: Duration,
     /// The silence after which followers elect a new leader.

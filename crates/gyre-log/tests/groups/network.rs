@@ -102,6 +102,14 @@ impl Network {
 
     /// Ends the process of `node`, and starts another on the same machine.
     pub fn restart_process(&mut self, node: NodeId) -> io::Result<()> {
+        self.restart_without_placement(node)?;
+        let placement = self.placement.clone();
+        self.get_groups(node).set_placement(GROUP, placement);
+        Ok(())
+    }
+
+    /// Like [`Self::restart_process`], for a node that cannot reach the metadata group.
+    pub fn restart_without_placement(&mut self, node: NodeId) -> io::Result<()> {
         self.nodes.remove(&node);
         self.next_unique_value += 1;
         let config = GroupsConfig {
@@ -110,14 +118,13 @@ impl Network {
             file_system: Arc::new(self.get_disk(node).clone()),
             directory: "log".into(),
             owner: self.owner.clone(),
+            stores_placements: false,
             initial_placements: vec![self.initial_placement.clone()],
             heartbeat_interval: 4 * TICK,
             election_timeout: 16 * TICK,
             random_seed: self.next_unique_value << 32,
         };
-        let mut groups = Groups::open(config, self.now)?;
-        groups.set_placement(GROUP, self.placement.clone());
-        self.nodes.insert(node, groups);
+        self.nodes.insert(node, Groups::open(config, self.now)?);
         Ok(())
     }
 

@@ -108,3 +108,25 @@ fn two_members_that_return_to_old_disks_wait_for_the_third() {
     network.isolated_node = None;
     network.wait_until_converged();
 }
+
+#[test]
+fn old_disk_does_not_undo_a_move_before_it_learns_the_placement() {
+    let mut network = Network::start(&[0, 1, 2]);
+    network.commit_commands(3, 8);
+    let image = network.get_disk(0).capture_image();
+    let paused_node = network.nodes.remove(&2).unwrap();
+    network.set_placement(&[0, 2, 3]);
+    network.wait_until(|network| network.nodes[&1].get_status(GROUP).is_none());
+    network.commit_commands(3, 8);
+
+    network.isolated_node = Some(3);
+    network.get_disk(0).restore_image(&image);
+    network.restart_without_placement(0).unwrap();
+    network.packets.clear();
+    network.nodes.insert(2, paused_node);
+    network.run_ticks(300);
+    assert!(!has_leader(&network));
+    network.isolated_node = None;
+    network.set_placement(&[0, 2, 3]);
+    network.wait_until_converged();
+}

@@ -210,6 +210,14 @@ impl<S: StateMachine> Replica<S> {
             return;
         };
         let (own, replicas) = (self.summarize(), shared.get_placed_replicas(self.group));
+        // Only the placement shows whether a voter without a log has been replaced.
+        let mut voters = rejoin.find_membership(&self.membership).voters.iter();
+        if replicas.is_none()
+            && !shared.stores_placements
+            && voters.any(|&voter| rejoin.has_blank_answer(voter))
+        {
+            return;
+        }
         if let Some(admission) = rejoin.evaluate(self.node, &own, &shared.lost_nodes, replicas) {
             self.admit(admission, shared);
         }
