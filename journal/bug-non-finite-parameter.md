@@ -5,4 +5,5 @@ Parameters are held as JSON, in which `inf` and `nan` became null, and null cann
 a parameter with a null at any depth, and names its key. Test: `job_file_errors_name_the_key`.
 
 A tester of that fix found that `1e39` became infinite in an `f32` parameter. Both infinities and `None` are null in the job's identity, so a deployment between them
-kept the former value. `get_parameter` now rejects such a number. Test: `parameter_that_overflows_its_type_is_rejected`. Cost: a cluster that has one must change it before its upgrade.
+kept the former value. A new cluster or deployment now rejects such a number. Test: `parameter_that_overflows_its_type_is_rejected`.
+The first version also rejected stored job files, so a further tester could not restore a backup of 0.2.0.

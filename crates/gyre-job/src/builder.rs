@@ -28,6 +28,8 @@ pub struct JobBuilder<'a> {
     pub(crate) parameters: BTreeMap<String, Value>,
     /// Whether `parameters` become the job's identity, and so must be equal in every process.
     pub(crate) is_identifying: bool,
+    /// The key of a parameter with a number that is infinite as an `f32`.
+    pub(crate) overflowed_parameter: Option<String>,
     pub(crate) results: Vec<PublishedResult>,
     /// `None` unless the dataflow has a base job's operators.
     pub(crate) base_streams: Option<Box<dyn Any>>,
@@ -46,6 +48,7 @@ impl<'a> JobBuilder<'a> {
             given_parameters: parameters,
             parameters: BTreeMap::new(),
             is_identifying: false,
+            overflowed_parameter: None,
             results: Vec::new(),
             base_streams: None,
             error: None,
@@ -121,13 +124,10 @@ impl<'a> JobBuilder<'a> {
             None => default,
         };
         match serde_json::to_value(&value) {
-            Ok(json)
-                if (self.given_parameters.get(key)).is_some_and(|it| has_overflowed(it, &json)) =>
-            {
-                let cause = serde::de::Error::custom("a number exceeds the range of f32");
-                self.report_error(create_error(cause));
-            }
             Ok(mut json) => {
+                if (self.given_parameters.get(key)).is_some_and(|it| has_overflowed(it, &json)) {
+                    self.overflowed_parameter = Some(key.to_owned());
+                }
                 if self.is_identifying && has_hash_order::<T>(&json) {
                     match self.given_parameters.get(key) {
                         Some(given_value) => json = given_value.clone(),

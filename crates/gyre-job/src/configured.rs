@@ -75,6 +75,7 @@ pub struct ConfiguredJob {
     snapshot_rule: Option<SnapshotRule>,
     classifier_id: Option<ClassifierId>,
     declared_window_epochs: Option<Epoch>,
+    overflowed_parameter: Option<String>,
     base: Option<Arc<dyn BaseJob>>,
 }
 
@@ -154,6 +155,7 @@ impl Application {
         };
         let job = ConfiguredJob {
             snapshot_rule,
+            overflowed_parameter: builder.overflowed_parameter,
             classifier_id: builder.classifier_id,
             declared_window_epochs: builder.window_epochs,
             base,
@@ -170,6 +172,20 @@ impl Application {
 }
 
 impl ConfiguredJob {
+    /// Checks that no parameter has overflowed, since the identity cannot tell infinities from `None`.
+    ///
+    /// # Errors
+    ///
+    /// Returns a message that names the key.
+    pub fn check_parameter_ranges(&self) -> Result<(), String> {
+        match &self.overflowed_parameter {
+            Some(key) => Err(format!(
+                "parameters.{key} is invalid: a number exceeds the range of f32"
+            )),
+            None => Ok(()),
+        }
+    }
+
     /// Returns the job's definition.
     pub fn application(&self) -> &Application {
         &self.application

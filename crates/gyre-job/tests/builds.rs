@@ -38,21 +38,23 @@ fn build_with_another_default_rejects_a_deployed_version() {
 /// Infinities of either sign and `None` are all null in a job's identity.
 #[test]
 fn parameter_that_overflows_its_type_is_rejected() {
-    let configure_job = |job_file| {
+    let check_job = |job_file| {
         let application = Application::new("limits", |numbers: Stream<u64>, job| {
             job.get_parameter("limit", None::<f32>);
             job.get_parameter("limits", Vec::<f32>::new());
             job.get_parameter("wide_limit", 0_f64);
             job.publish("numbers", numbers.map(|number| ((number, true), 1)));
         });
-        application.configure(JobSettings::from_toml(job_file).unwrap())
+        // A stored job file with such a number must still open.
+        let job = application.configure(JobSettings::from_toml(job_file).unwrap());
+        job.unwrap().check_parameter_ranges()
     };
-    assert!(configure_job("parameters = { limit = 1e38, wide_limit = 1e39 }").is_ok());
+    assert!(check_job("parameters = { limit = 1e38, wide_limit = 1e39 }").is_ok());
     for job_file in [
         "parameters.limit = 1e39",
         "parameters.limits = [1.0, -1e39]",
     ] {
-        let error = configure_job(job_file).err().expect(job_file);
-        assert!(error.to_string().contains("limit"), "{error}");
+        let error = check_job(job_file).expect_err(job_file);
+        assert!(error.contains("limit"), "{error}");
     }
 }
