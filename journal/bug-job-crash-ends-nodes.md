@@ -14,7 +14,7 @@ would fail on a full disk, and outlast a corrected binary. A count of failovers 
 **Tests.** `stack_overflow_stops_the_job_and_ends_no_node` and `abort_stops_the_job_and_ends_no_node` failed without the handler.
 `stack_overflow_of_a_candidate_aborts_only_its_deployment` covers a candidate.
 
-**Cost.** Two thread-local writes per run of an operator; not measured. The worker may fail over during the restart, so each node can restart twice.
+**Cost.** Two thread-local writes per run of an operator; not measured. The worker may fail over during the restart, so a node can restart several times: a tester saw five restarts with four workers.
 
 **A regression.** At first, one crash stopped the job, so a transient fault needed an operator. An independent model tester of this fix found that with `single-crash-stops-job`.
 Test: `job_continues_after_a_crash_that_does_not_repeat`.

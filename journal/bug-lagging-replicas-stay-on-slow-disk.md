@@ -16,3 +16,5 @@ The tester's script passed 3 of 3 runs in both variants, and its control passed.
 doubles with each relapse, as a straggler's does. `each_relapse_of_a_slow_disk_doubles_the_time_until_replicas_return` shows it.
 
 **Cost:** the copies of those logs. A disk that stays slow is still tried again, in the end once an hour.
+
+**Open:** a worker can move to the emptied node at once, and delays epochs until it is a straggler. The expected failure is `idle_disk_stays_slow_until_a_sync_is_fast`.

@@ -113,6 +113,18 @@ mod tests {
 
     use super::*;
 
+    /// See `journal/bug-lagging-replicas-stay-on-slow-disk.md`.
+    #[test]
+    #[should_panic(expected = "the idle disk counts as fast")]
+    fn idle_disk_stays_slow_until_a_sync_is_fast() {
+        let (mut monitor, sync_time) = (SyncMonitor::default(), Duration::from_millis(600));
+        let get_time = |index| Instant::ZERO + sync_time * index;
+        (0..10).for_each(|index| monitor.record_sync(get_time(index), get_time(index + 1)));
+        assert_eq!(monitor.get_speed(get_time(10)), DiskSpeed::Slow(sync_time));
+        let speed = monitor.get_speed(get_time(30));
+        assert_ne!(speed, DiskSpeed::Fast, "the idle disk counts as fast");
+    }
+
     #[test]
     fn checkpoint_interval_grows_with_the_median_sync_time_and_the_checkpoints_per_node() {
         for (sync_millis, worker_count, expected_millis) in [
