@@ -35,7 +35,7 @@ Cells are the median and the range of five runs on the second VM. Ratios are of 
 | 4,500 per epoch | `c33ccd134d78be1b` | `2afff3d3a33698b7` | `4a23f78e8d0a1e81` |
 | 375 per epoch | `035ad44d56795ad8` | `ad10bc4da514d570` | `00a81bcfeb2d8baa` |
 
-**Not measured:** a real network, whose round trips are longer than those of loopback; more than three nodes; TLS; a cluster without tokens. [Later fixes](#later-fixes) are below.
+**Not measured:** a real network, whose round trips are longer than those of loopback; more than three nodes; TLS; a cluster without tokens. [Later fixes](#later-fixes) and [release 0.3.0](#release-030) are below.
 
 ## Method
 
@@ -119,3 +119,42 @@ including the fixes above. Cells are the median and the range of three alternati
 
 **Not measured:** the cost of any single fix; `d1170c29` against `6018275` on one VM; a real network; more than three nodes; TLS; a cluster without tokens;
 memory use; failover and recovery; commits after `d1170c29`.
+
+## Release 0.3.0
+
+These runs compare `f57edf5` (0.2.0) with `a73ba3ca`, a commit shortly before release 0.3.0, by the same method, on a fourth VM of the same kind.
+They measure all commits in between together. Cells are the median and the range of three alternating runs of each commit, without a warm-up run. No run was discarded.
+
+| Figure | `f57edf5` | `a73ba3ca` | Ratio |
+|---|---|---|---|
+| Open loop: freshness p50, ms | 95.7 (93.7–97.3) | 98.3 (97.8–99.8) | 1.03 |
+| Open loop: freshness p99, ms | 149.5 (147.5–153.6) | 153.6 (151.6–154.6) | 1.03 |
+| Open loop: acknowledgement p50, ms | 1.2 (1.2–1.4) | 1.8 (1.7–1.9) | 1.50 |
+| Open loop: acknowledgement p99, ms | 3.6 (3.3–4.4) | 5.3 (5.2–6.0) | 1.47 |
+| 4,500 per epoch: events/s | 795,193 (792,336–805,967) | 723,334 (696,413–759,607) | 0.91 |
+| 4,500 per epoch: acknowledgement p50, ms | 3.3 (3.2–3.4) | 10.0 (8.8–10.6) | 3.03 |
+| 4,500 per epoch: acknowledgement p99, ms | 16.9 (16.1–21.4) | 49.4 (47.9–49.9) | 2.92 |
+| 375 per epoch: events/s | 135,308 (127,950–135,948) | 115,425 (112,011–124,003) | 0.85 |
+| 375 per epoch: acknowledgement p50, ms | 1.7 (1.7–1.8) | 7.1 (6.7–7.4) | 4.18 |
+| 375 per epoch: acknowledgement p99, ms | 7.6 (6.8–8.4) | 35.3 (34.8–35.3) | 4.64 |
+| CPU time of a whole run, s | 291 (270–293) | 330 (314–332) | 1.13 |
+
+- Throughput is 9% lower with 4,500 events per epoch, and 15% lower with 375. A run takes 13% more CPU time. The ranges of all three are disjoint.
+- Open-loop freshness is 3% higher. The ranges are disjoint at p50 and overlap at p99.
+- An open-loop acknowledgement takes 0.6 ms longer at p50, and that of a `seal_epoch` batch about three to five times as long.
+- The closed loops of `a73ba3ca` took more checkpoints: 6 instead of 2 with 4,500 events per epoch, and 4 instead of 1 with 375. Their share of the cost was not measured.
+
+`gyre verify` matched the reference in all 18 clusters. No event was refused or unfinished, and no query failed. All six runs ended with the digests listed above.
+The columns below are those of [Every run](#every-run).
+
+| Commit | Open loop: freshness | Acknowledgement | 4,500: events/s | Freshness | Acknowledgement | 375: events/s | Freshness | Acknowledgement | CPU, s | Wait, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `f57edf5` | 95.7 / 149.5 | 1.2 / 3.3 | 795,193 | 87.6 / 140.3 | 3.3 / 21.4 | 127,950 | 45.6 / 69.1 | 1.8 / 6.8 | 293 | 0.23 |
+| `a73ba3ca` | 99.8 / 154.6 | 1.9 / 6.0 | 723,334 | 98.3 / 151.6 | 10.0 / 47.9 | 115,425 | 49.9 / 84.5 | 7.1 / 35.3 | 330 | 0.59 |
+| `f57edf5` | 97.3 / 153.6 | 1.4 / 4.4 | 792,336 | 88.1 / 138.2 | 3.4 / 16.9 | 135,948 | 42.2 / 72.7 | 1.7 / 7.6 | 291 | 0.17 |
+| `a73ba3ca` | 98.3 / 153.6 | 1.8 / 5.3 | 759,607 | 92.7 / 157.7 | 8.8 / 49.9 | 124,003 | 46.3 / 87.0 | 6.7 / 34.8 | 314 | 0.15 |
+| `f57edf5` | 93.7 / 147.5 | 1.2 / 3.6 | 805,967 | 87.0 / 134.1 | 3.2 / 16.1 | 135,308 | 42.2 / 74.8 | 1.7 / 8.4 | 270 | 0.12 |
+| `a73ba3ca` | 97.8 / 151.6 | 1.7 / 5.2 | 696,413 | 101.9 / 136.2 | 10.6 / 49.4 | 112,011 | 51.5 / 89.1 | 7.4 / 35.3 | 332 | 0.64 |
+
+**Not measured:** the fixes of 0.3.0 after `a73ba3ca`; the cost of any single fix; a real network; more than three nodes; TLS; a cluster without tokens;
+memory use; failover and recovery.
