@@ -17,3 +17,6 @@ A second tester found `undirected-beyond-header`: ids and weights counted as tex
 Now only words after a column of text continue it, in a file that whitespace separates (`edge_type_beyond_the_header_is_refused`).
 
 **Cost:** directions under a missing or misspelled header are refused instead of read. Each row that has a letter is split once more.
+
+A further tester found two more silent cases: `Undirected` after a column of dates, and a second type column that contradicts the first. Both are refused now.
+Tests: `edge_type_beyond_the_header_is_refused` and `contradicting_type_columns_are_refused`.

@@ -34,6 +34,11 @@ fn parse_edge_type(field: &[u8]) -> Option<EdgeType> {
     (field.eq_ignore_ascii_case(b"undirected")).then_some(EdgeType::Undirected)
 }
 
+/// `DIRECTED` is also the name of a relation, beside `ACTED_IN`.
+fn is_direction(field: &[u8]) -> bool {
+    parse_edge_type(field).is_some() && field != b"DIRECTED"
+}
+
 /// Returns whether `field` is `Undirected`, a misspelling of it, or a synonym.
 fn resembles_undirected(field: &[u8]) -> bool {
     let letters = field.iter().filter(|byte| byte.is_ascii_alphabetic());
@@ -55,8 +60,10 @@ struct TypeColumn {
 /// Reads the direction of each row of an edge list.
 pub(super) struct DirectionReader {
     type_column: Option<TypeColumn>,
+    /// The columns with one of [`TYPE_HEADERS`], which must not contradict each other.
+    type_header_indexes: Vec<usize>,
     /// For each header, whether at least half of the first values of its column are neither
-    /// directions nor numbers.
+    /// directions, numbers nor dates.
     is_text_column: Vec<bool>,
     /// Whether words beyond the header continue the last column, if whitespace separates the fields.
     has_trailing_text: bool,
@@ -69,10 +76,9 @@ impl DirectionReader {
             let fields = sample.iter().filter_map(move |row| row.get(index).copied());
             fields.filter(|field| !field.is_empty())
         };
-        // `DIRECTED` is also the name of a relation, beside `ACTED_IN`.
-        let is_direction = |field: &[u8]| parse_edge_type(field).is_some() && field != b"DIRECTED";
-        let type_column = (0..headers.len())
-            .filter(|&index| TYPE_HEADERS.contains(&headers[index].as_str()))
+        let has_type_header = |&index: &usize| TYPE_HEADERS.contains(&headers[index].as_str());
+        let type_header_indexes = Vec::from_iter((0..headers.len()).filter(has_type_header));
+        let type_column = (type_header_indexes.iter().copied())
             .map(|index| TypeColumn {
                 index,
                 has_directions: list_values(index).any(is_direction),
@@ -81,8 +87,9 @@ impl DirectionReader {
         let may_be_type =
             |field: &[u8]| parse_edge_type(field).is_some() || resembles_undirected(field);
         let holds_text = |index| {
-            let texts =
-                list_values(index).filter(|field| !may_be_type(field) && !is_numeric(field));
+            let texts = list_values(index).filter(|field| {
+                !may_be_type(field) && !is_numeric(field) && !field[0].is_ascii_digit()
+            });
             2 * texts.count() >= list_values(index).count().max(1)
         };
         let is_text_column = Vec::from_iter((0..headers.len()).map(holds_text));
@@ -93,6 +100,7 @@ impl DirectionReader {
         });
         Self {
             type_column,
+            type_header_indexes,
             has_trailing_text: is_text_column.last() == Some(&true)
                 && 2 * rows_with_surplus_type.count() <= sample.len(),
             is_text_column,
@@ -131,7 +139,10 @@ impl DirectionReader {
                 .check_other_columns(separator, fields, row)
                 .map(|()| false);
         };
-        if fields.len() != self.is_text_column.len() {
+        let is_contradicted = (self.type_header_indexes.iter())
+            .filter_map(|&index| fields.get(index))
+            .any(|other| is_direction(other) && parse_edge_type(other) != Some(edge_type));
+        if is_contradicted || fields.len() != self.is_text_column.len() {
             let opposite_type = match edge_type {
                 EdgeType::Directed => EdgeType::Undirected,
                 EdgeType::Undirected => EdgeType::Directed,

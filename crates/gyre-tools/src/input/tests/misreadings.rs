@@ -262,11 +262,26 @@ fn edge_type_beyond_the_header_is_refused() {
         "Source,Target\n1,2,Undirected\n",
         "Source Target\n1 2\n5 6\n3 4 Undirected\n",
         "Source,Target,Weight\n1,2,0.5,Undirected\n",
+        "source target date\n1 2 2020-01-01\n5 6 2020-01-02\n3 4 2020-01-03 Undirected\n",
         "Source,Target,Weight\n1,2,0.5\n3,4,Undirected\n",
         "Source,Target,Label\n1,2,a\n5,6,b\n3,4,c,Undirected\n",
         "Source Target Label\n1 2 a Directed\n3 4 b Undirected\n",
     ] {
         assert_error(text, &EdgeListArgs::default(), "may be an edge type");
+    }
+}
+
+#[test]
+fn contradicting_type_columns_are_refused() {
+    let (header, args) = ("Source,Target,Direction,Type\n", EdgeListArgs::default());
+    for row in ["1,2,directed,Undirected\n", "1,2,undirected,Directed\n"] {
+        assert_error(&format!("{header}{row}"), &args, "name only the column");
+    }
+    for row in ["1,2,undirected,Undirected\n", "1,2,undirected,DIRECTED\n"] {
+        assert_eq!(
+            read_edges(&format!("{header}{row}"), &args).unwrap(),
+            [(1, 2), (2, 1)]
+        );
     }
 }
 
