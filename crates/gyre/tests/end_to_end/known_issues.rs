@@ -1,10 +1,13 @@
 //! Expected failures. Each test asserts the promised behavior for a known issue of the README.
 
+use std::thread::sleep;
+use std::time::Duration;
+
 use gyre_storage::{FileSystem, OsFileSystem};
 use reqwest::Method;
 use serde_json::json;
 
-use crate::memory::{LIMIT_BYTES, NO_RESERVE_OPTION};
+use crate::memory::{LIMIT_BYTES, NO_RESERVE_OPTION, build_batch, send_batch};
 use crate::producers::{finish_delayed_request, start_delayed_request};
 use crate::support::*;
 
@@ -177,4 +180,36 @@ fn prune_frees_a_disk_that_other_files_have_filled() {
         reply.text.contains("is nearly full")
     });
     cluster.run_client(0, &format!("prune --before-epoch {epoch}"));
+}
+
+/// The tables of accounts can double before input is refused.
+#[test]
+#[should_panic(expected = "accepted input can wait for memory")]
+fn accepted_stream_of_new_accounts_fits_in_memory() {
+    let options = format!("--job job.toml --set memory_limit_bytes={}", 340 << 20);
+    let cluster = Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], &options);
+    let api = cluster.get_api(0);
+    for index in 0..800 {
+        let batch = build_batch("unfollow", 2 * index) + &build_batch("unfollow", 2 * index + 1);
+        // Fast growth is refused early and briefly.
+        let try_send = |_| {
+            let result = send_batch(&api, &batch);
+            result
+                .inspect_err(|_| sleep(Duration::from_millis(100)))
+                .ok()
+        };
+        let Some(epoch) = (0..100).find_map(try_send) else {
+            panic!("accepted input can wait for memory, but in this run the refusal came first");
+        };
+        api.seal_epoch(epoch);
+        wait_until("the epoch to complete", || {
+            let status = api.get_with_retries("/v1/status").expect_json();
+            let causes = status["blocked_on"].to_string();
+            assert!(
+                !causes.contains("memory limit"),
+                "accepted input can wait for memory: {causes}"
+            );
+            status["complete_epoch"] == epoch
+        });
+    }
 }

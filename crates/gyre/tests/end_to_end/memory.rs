@@ -26,7 +26,7 @@ fn start_cluster() -> Cluster {
 }
 
 /// Returns the `index`th batch of events of `kind`.
-fn build_batch(kind: &str, index: u64) -> String {
+pub fn build_batch(kind: &str, index: u64) -> String {
     let edges = index * EDGES_PER_BATCH..(index + 1) * EDGES_PER_BATCH;
     let format_edge = |edge: u64| {
         let (source, target) = (mix(2 * edge), mix(2 * edge + 1));
@@ -36,7 +36,7 @@ fn build_batch(kind: &str, index: u64) -> String {
 }
 
 /// Sends `batch` until it is not answered with 429, and returns its epoch or the reason of a 503.
-fn send_batch(api: &Api, batch: &str) -> Result<u64, String> {
+pub fn send_batch(api: &Api, batch: &str) -> Result<u64, String> {
     wait_for("the end of throttling", || {
         let reply = api.post("/v1/events", batch);
         match reply.status {
