@@ -20,3 +20,4 @@ Now only words after a column of text continue it, in a file that whitespace sep
 
 A further tester found two more silent cases: `Undirected` after a column of dates, and a second type column that contradicts the first. Both are refused now.
 Tests: `edge_type_beyond_the_header_is_refused` and `contradicting_type_columns_are_refused`.
+At first any field with a leading digit counted as a date, and a tester saw labels such as `1st degree` refused. A date now needs four digits.

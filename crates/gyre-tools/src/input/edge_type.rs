@@ -34,6 +34,11 @@ fn parse_edge_type(field: &[u8]) -> Option<EdgeType> {
     (field.eq_ignore_ascii_case(b"undirected")).then_some(EdgeType::Undirected)
 }
 
+/// A date or a time has at least four digits.
+fn may_be_date(field: &[u8]) -> bool {
+    field.iter().filter(|byte| byte.is_ascii_digit()).count() >= 4
+}
+
 /// `DIRECTED` is also the name of a relation, beside `ACTED_IN`.
 fn is_direction(field: &[u8]) -> bool {
     parse_edge_type(field).is_some() && field != b"DIRECTED"
@@ -87,9 +92,8 @@ impl DirectionReader {
         let may_be_type =
             |field: &[u8]| parse_edge_type(field).is_some() || resembles_undirected(field);
         let holds_text = |index| {
-            let texts = list_values(index).filter(|field| {
-                !may_be_type(field) && !is_numeric(field) && !field[0].is_ascii_digit()
-            });
+            let texts = list_values(index)
+                .filter(|field| !may_be_type(field) && !is_numeric(field) && !may_be_date(field));
             2 * texts.count() >= list_values(index).count().max(1)
         };
         let is_text_column = Vec::from_iter((0..headers.len()).map(holds_text));
@@ -139,10 +143,22 @@ impl DirectionReader {
                 .check_other_columns(separator, fields, row)
                 .map(|()| false);
         };
-        let is_contradicted = (self.type_header_indexes.iter())
-            .filter_map(|&index| fields.get(index))
-            .any(|other| is_direction(other) && parse_edge_type(other) != Some(edge_type));
-        if is_contradicted || fields.len() != self.is_text_column.len() {
+        let is_contradiction = |other: &[u8]| match edge_type {
+            EdgeType::Directed => resembles_undirected(other),
+            EdgeType::Undirected => is_direction(other) && !resembles_undirected(other),
+        };
+        let mut type_fields = self
+            .type_header_indexes
+            .iter()
+            .filter_map(|&index| fields.get(index));
+        if let Some(other) = type_fields.find(|other| is_contradiction(other)) {
+            return Err(row.reject(format!(
+                "{} contradicts the edge type {}; name only the column of directions Type",
+                quote_excerpt(other),
+                quote_excerpt(field)
+            )));
+        }
+        if fields.len() != self.is_text_column.len() {
             let opposite_type = match edge_type {
                 EdgeType::Directed => EdgeType::Undirected,
                 EdgeType::Undirected => EdgeType::Directed,

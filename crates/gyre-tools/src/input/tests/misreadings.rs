@@ -262,6 +262,7 @@ fn edge_type_beyond_the_header_is_refused() {
         "Source,Target\n1,2,Undirected\n",
         "Source Target\n1 2\n5 6\n3 4 Undirected\n",
         "Source,Target,Weight\n1,2,0.5,Undirected\n",
+        "source target date\n1 2 Jan-01-2020\n5 6 Jan-02-2020\n3 4 Jan-03-2020 Undirected\n",
         "source target date\n1 2 2020-01-01\n5 6 2020-01-02\n3 4 2020-01-03 Undirected\n",
         "Source,Target,Weight\n1,2,0.5\n3,4,Undirected\n",
         "Source,Target,Label\n1,2,a\n5,6,b\n3,4,c,Undirected\n",
@@ -274,7 +275,11 @@ fn edge_type_beyond_the_header_is_refused() {
 #[test]
 fn contradicting_type_columns_are_refused() {
     let (header, args) = ("Source,Target,Direction,Type\n", EdgeListArgs::default());
-    for row in ["1,2,directed,Undirected\n", "1,2,undirected,Directed\n"] {
+    for row in [
+        "1,2,directed,Undirected\n",
+        "1,2,undirected,Directed\n",
+        "1,2,Directed,mutual\n",
+    ] {
         assert_error(&format!("{header}{row}"), &args, "name only the column");
     }
     for row in ["1,2,undirected,Undirected\n", "1,2,undirected,DIRECTED\n"] {
@@ -289,6 +294,7 @@ fn contradicting_type_columns_are_refused() {
 fn comments_and_notes_add_no_edges() {
     for text in [
         "1 2\n3 4 # not undirected\n",
+        "source,target,label\n1,2,1st degree\n3,4,mutual\n",
         "source target note\n1 2 checked\n3 4 not undirected\n",
         "source,target,note\n1,2,checked\n3,4,undirected\n",
         "Source Target Type\n1 2 Directed\n3 4 Directed # not undirected\n",
