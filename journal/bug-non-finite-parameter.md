@@ -7,3 +7,4 @@ a parameter with a null at any depth, and names its key. Test: `job_file_errors_
 A tester of that fix found that `1e39` became infinite in an `f32` parameter. Both infinities and `None` are null in the job's identity, so a deployment between them
 kept the former value. A new cluster or deployment now rejects such a number. Test: `parameter_that_overflows_its_type_is_rejected`.
 The first version also rejected stored job files, so a further tester could not restore a backup of 0.2.0.
+The second skipped the check if the identity was unchanged; `deployment_refuses_an_overflowing_parameter_that_was_unset` shows that.

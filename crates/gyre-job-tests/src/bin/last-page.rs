@@ -7,6 +7,7 @@ type Visit = (String, String, u64);
 
 fn build(visits: Stream<Visit>, job: &mut JobBuilder) {
     let offset: u64 = job.get_parameter("offset", 0);
+    job.get_parameter("unused_limit", None::<f32>);
     let is_per_device = job.get_parameter("is_per_device", false);
     let assignments = visits.map(move |(user, device, page)| {
         let page = page.checked_add(offset).expect("offset is too large");

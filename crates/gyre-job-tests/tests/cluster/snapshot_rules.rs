@@ -41,6 +41,13 @@ fn list_pages(cluster: &Cluster) -> Vec<u64> {
 }
 
 #[test]
+fn deployment_refuses_an_overflowing_parameter_that_was_unset() {
+    let cluster = Cluster::start_program(LAST_PAGE, 1, MANUAL_SEAL_JOB);
+    let error = deploy_job(&cluster, "parameters.unused_limit = 1e39", "").unwrap_err();
+    assert!(error.contains("exceeds the range of f32"), "{error}");
+}
+
+#[test]
 fn parameter_changes_over_pruned_input_unless_it_selects_another_classifier() {
     let cluster = start_cluster(false);
     delete_input(&cluster, 3);

@@ -275,7 +275,9 @@ async fn build_request(
     } else {
         RequiredHistory::None
     };
-    if let Some(error) = job.limit_error.filter(|_| is_new_job) {
+    // A parameter that has overflowed can have the identity of another value.
+    let is_changed = is_new_job || settings.parameters != current_settings.parameters;
+    if let Some(error) = job.limit_error.filter(|_| is_changed) {
         return Err(ApiError::invalid_request(error));
     }
     let request = DeploymentRequest {
