@@ -17,3 +17,5 @@ The tester's script lost input in 4 of 5 runs without that wait, and in none of 
 **Open.** A metadata replica that has all answers before it learns the current placement still rejoins. That group learns it only from a quorum, so waiting for it would stall
 a restart beside one empty disk. A fix needs a removed replica to keep its last membership on disk. The expected failure is
 `old_disk_waits_for_a_successor_that_it_does_not_know_of`.
+An independent model tester showed it on real processes. With a second, emptied disk, the stale side acknowledged a batch in 3 of 3 runs, and it was lost in 2.
+Without that, 7 runs lost nothing, but redundancy was not full after 33 s.
