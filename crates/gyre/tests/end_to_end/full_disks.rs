@@ -270,11 +270,13 @@ fn node_whose_replicas_are_out_of_space_is_drained() {
         cluster.disks[3].fill_space(0);
         (cluster.deployment.processes[&3].get_output()).contains("Raft replicas pause")
     });
-    // The replicas count as healthy for some time after their first failed write.
+    // The replicas count as healthy for some time after their first failed write. They move a few
+    // seconds later, so an overloaded machine can miss the report.
     let pause_time = Instant::now();
-    wait_until("20 s without space", || {
+    wait_until("an unhealthy replica", || {
         cluster.disks[3].fill_space(0);
-        pause_time.elapsed() >= Duration::from_secs(20)
+        let issues = cluster.get_status()["redundancy_issues"].to_string();
+        issues.contains("2 of 3 healthy") || pause_time.elapsed() >= Duration::from_secs(20)
     });
     let drain_start = Instant::now();
     cluster.deployment.run_client("drain 3").unwrap();
