@@ -19,4 +19,4 @@ A full simulated disk now refuses a new directory, as ext4 does. A file system w
 
 The set-up of `log/drain-of-full-disk-never-finishes` no longer sees its status. `node_whose_replicas_are_out_of_space_is_drained` waits for the failed write itself.
 An independent model tester of the disk fixes found that its first version passed on 0.2.0, since it drained while the replicas still counted as healthy.
-Like the reproduction, it now keeps the disk full for 20 s, allows the drain 90 s and sends its batch once.
+Like the reproduction, it now keeps the disk full until a replica is unhealthy, or for 20 s, allows the drain 90 s and sends its batch once.

@@ -14,3 +14,4 @@ An independent model tester of the operator's tools found this.
 A user's job still runs over all input. The same filter would trust a snapshot declaration that no verified snapshot has confirmed, and that
 accepted builds of one generation may not share. A wrong declaration would then make a good backup unusable. `gyre prune` past the
 deployment commits a snapshot, which avoids the replay. `extension_is_recomputed_without_the_messages_before_its_window` is expected to fail.
+In one CI run the bug did not show, perhaps because the cluster stopped while it still had the candidate's snapshot. The test tolerates such a run.

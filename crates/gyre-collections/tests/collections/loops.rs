@@ -229,6 +229,14 @@ fn limited_loop_with_enter_at_has_the_graph_of_release_0_2() {
     assert_eq!(dataflow.hash_graph(), 0xb91e_6c85_85b4_c779);
 }
 
+#[test]
+fn unlimited_loop_with_enter_at_has_the_graph_of_release_0_2() {
+    let dataflow = gyre_dataflow::Dataflow::new_detached();
+    let numbers = Collection::new(&dataflow.input().map(|batch| (batch.event_count, 1)));
+    numbers.iterate("late", |scope, _| numbers.enter_at(scope, |&it| it));
+    assert_eq!(dataflow.hash_graph(), 0x1af0_5a52_b6ad_446d);
+}
+
 /// That release has stored no table for `enter_at`.
 #[test]
 fn late_retraction_stops_a_worker_with_a_checkpoint_of_release_0_2() {

@@ -273,6 +273,13 @@ fn edge_type_beyond_the_header_is_refused() {
 }
 
 #[test]
+#[should_panic(expected = "the file was not refused")]
+fn edge_type_after_a_short_time_is_refused() {
+    let text = "source target time\n1 2 9:10\n5 6 9:20\n3 4 9:30 Undirected\n";
+    assert_error(text, &EdgeListArgs::default(), "may be an edge type");
+}
+
+#[test]
 fn contradicting_type_columns_are_refused() {
     let (header, args) = ("Source,Target,Direction,Type\n", EdgeListArgs::default());
     for row in [
