@@ -21,3 +21,8 @@ Now only words after a column of text continue it, in a file that whitespace sep
 A further tester found two more silent cases: `Undirected` after a column of dates, and a second type column that contradicts the first. Both are refused now.
 Tests: `edge_type_beyond_the_header_is_refused` and `contradicting_type_columns_are_refused`.
 At first any field with a leading digit counted as a date, and a tester saw labels such as `1st degree` refused. A date now needs four digits.
+
+That rule missed `Undirected` after `9:30`, and refused `mutual` beside `friends since 2019`. One guess had served two questions. Now a date has no more letters than digits, and
+a word beyond the header continues a text only as part of a phrase: `undirected` after `not`, or a synonym after a word without digits.
+Tests: `edge_type_after_a_short_time_is_refused`, `edge_type_after_a_column_of_text_is_refused` and `comments_and_notes_add_no_edges`.
+A valid `Type` still decides over a column with another header, as the manual now says.

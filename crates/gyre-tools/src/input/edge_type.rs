@@ -34,9 +34,11 @@ fn parse_edge_type(field: &[u8]) -> Option<EdgeType> {
     (field.eq_ignore_ascii_case(b"undirected")).then_some(EdgeType::Undirected)
 }
 
-/// A date or a time has at least four digits.
+/// A date or a time has digits, and no more letters than those.
 fn may_be_date(field: &[u8]) -> bool {
-    field.iter().filter(|byte| byte.is_ascii_digit()).count() >= 4
+    let text = String::from_utf8_lossy(field);
+    let letter_count = text.chars().filter(|it| it.is_alphabetic()).count();
+    text.chars().filter(char::is_ascii_digit).count() >= letter_count.max(1)
 }
 
 /// `DIRECTED` is also the name of a relation, beside `ACTED_IN`.
@@ -44,16 +46,38 @@ fn is_direction(field: &[u8]) -> bool {
     parse_edge_type(field).is_some() && field != b"DIRECTED"
 }
 
-/// Returns whether `field` is `Undirected`, a misspelling of it, or a synonym.
-fn resembles_undirected(field: &[u8]) -> bool {
+/// Returns the letters of `field` in lowercase.
+fn normalize_word(field: &[u8]) -> String {
     let letters = field.iter().filter(|byte| byte.is_ascii_alphabetic());
-    let word = String::from_iter(letters.map(|byte| char::from(byte.to_ascii_lowercase())));
+    String::from_iter(letters.map(|byte| char::from(byte.to_ascii_lowercase())))
+}
+
+/// Returns whether the normalized `word` is `undirected` or a misspelling of it.
+fn is_spelling_of_undirected(word: &str) -> bool {
     // Two edits of the prefix give other words, such as `redirected`.
     let max_edit_distance = if word.starts_with('u') { 2 } else { 1 };
+    word.len().abs_diff("undirected".len()) <= max_edit_distance
+        && strsim::osa_distance(word, "undirected") <= max_edit_distance
+}
+
+/// Returns whether `field` is `Undirected`, a misspelling of it, or a synonym.
+fn resembles_undirected(field: &[u8]) -> bool {
+    let word = normalize_word(field);
     SYNONYMS.contains(&word.as_str())
         || (SYNONYM_PREFIXES.iter()).any(|prefix| word.starts_with(prefix))
-        || word.len().abs_diff("undirected".len()) <= max_edit_distance
-            && strsim::osa_distance(&word, "undirected") <= max_edit_distance
+        || is_spelling_of_undirected(&word)
+}
+
+/// Returns whether `field` is `Directed` or a misspelling of it, and not the name of a relation.
+fn resembles_directed(field: &[u8]) -> bool {
+    field != b"DIRECTED" && strsim::osa_distance(&normalize_word(field), "directed") <= 1
+}
+
+/// Returns whether `field`, which resembles `Undirected`, forms a phrase with `previous_field`.
+fn continues_phrase(previous_field: &[u8], field: &[u8]) -> bool {
+    previous_field.eq_ignore_ascii_case(b"not")
+        || !previous_field.iter().any(u8::is_ascii_digit)
+            && !is_spelling_of_undirected(&normalize_word(field))
 }
 
 struct TypeColumn {
@@ -145,7 +169,7 @@ impl DirectionReader {
         };
         let is_contradiction = |other: &[u8]| match edge_type {
             EdgeType::Directed => resembles_undirected(other),
-            EdgeType::Undirected => is_direction(other) && !resembles_undirected(other),
+            EdgeType::Undirected => resembles_directed(other),
         };
         let mut type_fields = self
             .type_header_indexes
@@ -176,7 +200,10 @@ impl DirectionReader {
         row: Row,
     ) -> Result<(), RowError> {
         let is_surplus_text = self.has_trailing_text && separator == Separator::Whitespace;
-        let is_text = |index: usize| *self.is_text_column.get(index).unwrap_or(&is_surplus_text);
+        let is_text = |index: usize| match self.is_text_column.get(index) {
+            Some(&is_text) => is_text,
+            None => is_surplus_text && continues_phrase(fields[index - 1], fields[index]),
+        };
         let may_be_type = |&index: &usize| !is_text(index) && resembles_undirected(fields[index]);
         (0..fields.len()).find(may_be_type).map_or(Ok(()), |index| {
             Err(row.reject(format!(

@@ -273,10 +273,24 @@ fn edge_type_beyond_the_header_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the file was not refused")]
 fn edge_type_after_a_short_time_is_refused() {
     let text = "source target time\n1 2 9:10\n5 6 9:20\n3 4 9:30 Undirected\n";
     assert_error(text, &EdgeListArgs::default(), "may be an edge type");
+}
+
+#[test]
+fn edge_type_after_a_column_of_text_is_refused() {
+    for (value, edge_type) in [
+        ("3-Jan", "Undirected"),
+        ("3-Jan", "mutual"),
+        ("50%", "Undirected"),
+        ("red", "undirected"),
+        ("red", "Undirectd 0.5"),
+    ] {
+        let rows = format!("1 2 {value}\n5 6 {value}\n3 4 {value} {edge_type}\n");
+        let text = format!("source target label\n{rows}");
+        assert_error(&text, &EdgeListArgs::default(), "may be an edge type");
+    }
 }
 
 #[test]
@@ -286,6 +300,7 @@ fn contradicting_type_columns_are_refused() {
         "1,2,directed,Undirected\n",
         "1,2,undirected,Directed\n",
         "1,2,Directed,mutual\n",
+        "1,2,Undirected,Directd\n",
     ] {
         assert_error(&format!("{header}{row}"), &args, "name only the column");
     }
@@ -302,6 +317,8 @@ fn comments_and_notes_add_no_edges() {
     for text in [
         "1 2\n3 4 # not undirected\n",
         "source,target,label\n1,2,1st degree\n3,4,mutual\n",
+        "source,target,note\n1,2,friends since 2019\n3,4,mutual\n",
+        "source target note\n1 2 checked\n3 4 has mutual friends\n",
         "source target note\n1 2 checked\n3 4 not undirected\n",
         "source,target,note\n1,2,checked\n3,4,undirected\n",
         "Source Target Type\n1 2 Directed\n3 4 Directed # not undirected\n",
