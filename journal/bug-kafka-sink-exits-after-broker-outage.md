@@ -12,5 +12,5 @@ A second tester found that this default overrode the alias `delivery.timeout.ms`
 
 **Open.** A broker that aborts an open transaction after 15 minutes fences the sink, which can look like a takeover. An explicit `message.timeout.ms` stops it too, before Kafka 2.5.
 Nothing is lost. A second producer would recover, but could fence a successor.
-`sink_continues_after_a_message_timeout_before_kafka_2_5` is the expected failure.
-For it, the fake broker refuses a batch after a sequence gap; it had acknowledged and dropped one.
+The expected failures are `sink_continues_after_its_transaction_has_expired` and `sink_continues_after_a_message_timeout_before_kafka_2_5`.
+For the latter, the fake broker refuses a batch after a sequence gap; it had acknowledged and dropped one.

@@ -183,3 +183,22 @@ fn sink_continues_after_a_message_timeout_before_kafka_2_5() {
         list_epochs(&broker) == [0, 1]
     });
 }
+
+/// A known issue: the sink cannot tell the expiry from a takeover.
+#[test]
+#[should_panic(expected = "the expired transaction has stopped the sink")]
+fn sink_continues_after_its_transaction_has_expired() {
+    let (cluster, broker, sink) = start_sink("");
+    broker.lock_state().transactions.drops_commit_requests = true;
+    cluster.get_api(0).complete_epochs(1);
+    wait_until("an open transaction", || {
+        broker.lock_state().partitions[0].count_pending_records() > Some(0)
+    });
+    broker.lock_state().fence_producer();
+    broker.lock_state().transactions.drops_commit_requests = false;
+    wait_until("epoch 1", || {
+        let has_failed = sink.get_output().contains("transaction.timeout.ms");
+        assert!(!has_failed, "the expired transaction has stopped the sink");
+        list_epochs(&broker) == [0, 1]
+    });
+}

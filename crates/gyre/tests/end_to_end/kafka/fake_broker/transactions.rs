@@ -35,10 +35,15 @@ impl BrokerState {
         }
     }
 
-    pub(super) fn start_producer(&mut self) -> InitProducerIdResponse {
+    /// Aborts the open transaction and fences its producer, as after `transaction.timeout.ms`.
+    pub fn fence_producer(&mut self) {
         self.close_transaction(false);
         self.transactions.producer_epoch += 1;
         self.transactions.next_sequence = 0;
+    }
+
+    pub(super) fn start_producer(&mut self) -> InitProducerIdResponse {
+        self.fence_producer();
         InitProducerIdResponse::default()
             .with_producer_id(1.into())
             .with_producer_epoch(self.transactions.producer_epoch)
