@@ -30,6 +30,8 @@ pub struct JobBuilder<'a> {
     pub(crate) is_identifying: bool,
     /// The key of a parameter with a number that is infinite as an `f32`.
     pub(crate) overflowed_parameter: Option<String>,
+    /// For each key of `parameters`, the given values that its serialized form lacks, if any.
+    pub(crate) omitted_values: BTreeMap<String, Value>,
     pub(crate) results: Vec<PublishedResult>,
     /// `None` unless the dataflow has a base job's operators.
     pub(crate) base_streams: Option<Box<dyn Any>>,
@@ -49,6 +51,7 @@ impl<'a> JobBuilder<'a> {
             parameters: BTreeMap::new(),
             is_identifying: false,
             overflowed_parameter: None,
+            omitted_values: BTreeMap::new(),
             results: Vec::new(),
             base_streams: None,
             error: None,
@@ -134,6 +137,11 @@ impl<'a> JobBuilder<'a> {
                         None => sort_arrays(&mut json),
                     }
                 }
+                if let Some(given_value) = self.given_parameters.get(key)
+                    && let Some(values) = find_omitted_values(given_value, &json)
+                {
+                    self.omitted_values.insert(key.to_owned(), values);
+                }
                 self.parameters.insert(key.to_owned(), json);
             }
             Err(cause) => self.report_error(create_error(cause)),
@@ -171,6 +179,24 @@ fn has_overflowed(given: &Value, serialized: &Value) -> bool {
         }),
         _ => serialized.is_null() && given.as_f64().is_some_and(|it| (it as f32).is_infinite()),
     }
+}
+
+/// Returns the parts of `given` that are absent or null in `serialized`, as after `skip_serializing`.
+fn find_omitted_values(given: &Value, serialized: &Value) -> Option<Value> {
+    let parts = match (given, serialized) {
+        (_, Value::Null) => return Some(given.clone()),
+        (Value::Array(elements), Value::Array(others)) => {
+            let pairs = elements.iter().zip(others).enumerate();
+            serde_json::Map::from_iter(pairs.filter_map(|(index, (it, other))| {
+                Some((index.to_string(), find_omitted_values(it, other)?))
+            }))
+        }
+        (Value::Object(fields), Value::Object(_)) => (fields.iter())
+            .filter_map(|(key, it)| Some((key.clone(), find_omitted_values(it, &serialized[key])?)))
+            .collect(),
+        _ => return None,
+    };
+    (!parts.is_empty()).then_some(Value::Object(parts))
 }
 
 /// Returns whether equal values of `T`, such as that of `json`, can serialize in different orders.

@@ -1,5 +1,6 @@
 //! An application with its job file, as the job that a cluster runs.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gyre_dataflow::{
@@ -76,6 +77,7 @@ pub struct ConfiguredJob {
     classifier_id: Option<ClassifierId>,
     declared_window_epochs: Option<Epoch>,
     overflowed_parameter: Option<String>,
+    omitted_values: BTreeMap<String, serde_json::Value>,
     base: Option<Arc<dyn BaseJob>>,
 }
 
@@ -156,6 +158,7 @@ impl Application {
         let job = ConfiguredJob {
             snapshot_rule,
             overflowed_parameter: builder.overflowed_parameter,
+            omitted_values: builder.omitted_values,
             classifier_id: builder.classifier_id,
             declared_window_epochs: builder.window_epochs,
             base,
@@ -184,6 +187,13 @@ impl ConfiguredJob {
             )),
             None => Ok(()),
         }
+    }
+
+    /// Returns the key of a parameter that differs in `other` in a value that the identity omits.
+    pub fn find_unidentified_difference<'a>(&'a self, other: &'a Self) -> Option<&'a String> {
+        let (values, other_values) = (&self.omitted_values, &other.omitted_values);
+        (values.keys().chain(other_values.keys()))
+            .find(|&key| values.get(key) != other_values.get(key))
     }
 
     /// Returns the job's definition.

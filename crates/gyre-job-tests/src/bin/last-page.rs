@@ -5,8 +5,15 @@ use gyre::{Application, EventEffect, JobBuilder, Stream, upsert};
 /// The user, the device and the page.
 type Visit = (String, String, u64);
 
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+struct Secret {
+    #[serde(default, skip_serializing)]
+    offset: u64,
+}
+
 fn build(visits: Stream<Visit>, job: &mut JobBuilder) {
     let offset: u64 = job.get_parameter("offset", 0);
+    let offset = offset + job.get_parameter("secret", Secret::default()).offset;
     job.get_parameter("unused_limit", None::<f32>);
     let is_per_device = job.get_parameter("is_per_device", false);
     let assignments = visits.map(move |(user, device, page)| {

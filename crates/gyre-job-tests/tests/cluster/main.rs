@@ -8,6 +8,7 @@ mod identity;
 mod kafka;
 mod known_issues;
 mod longer_windows;
+mod parameters;
 mod pruned_input;
 mod rank_units;
 mod results;

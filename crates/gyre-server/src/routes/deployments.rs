@@ -262,8 +262,10 @@ async fn build_request(
         layout: layout.clone(),
     };
     let job: JobDescription = jobs.call_any_node(&node_view, nodes, request).await?;
-    let is_new_job =
-        is_upgrade || check_same_job(jobs.get_identity(view, version), &job.identity).is_err();
+    // The identity lacks the values that a parameter's type does not serialize.
+    let is_new_job = is_upgrade
+        || settings.parameters != current_settings.parameters
+        || check_same_job(jobs.get_identity(view, version), &job.identity).is_err();
     let has_automatic_units = is_social && settings.rank.units_per_seed.is_none();
     if is_new_job && has_automatic_units {
         check_automatic_units(jobs, view, &job, complete_epoch)?;
@@ -275,9 +277,7 @@ async fn build_request(
     } else {
         RequiredHistory::None
     };
-    // A parameter that has overflowed can have the identity of another value.
-    let is_changed = is_new_job || settings.parameters != current_settings.parameters;
-    if let Some(error) = job.limit_error.filter(|_| is_changed) {
+    if let Some(error) = job.limit_error.filter(|_| is_new_job) {
         return Err(ApiError::invalid_request(error));
     }
     let request = DeploymentRequest {

@@ -69,6 +69,35 @@ fn has_stored_identities(job: &ConfiguredJob, first_job: FirstJob, view: &Cluste
         })
 }
 
+/// Checks that `given_job` is the cluster's first job or a deployed version.
+fn check_given_job(
+    directory: &DataDirectory,
+    node_job: &NodeJob,
+    given_job: &ConfiguredJob,
+) -> Result<()> {
+    let identity = given_job.identity();
+    let versions = (node_job.stored_view.deployments.job_versions.iter())
+        .filter(|it| check_same_job(&it.identity, &identity).is_ok());
+    let mut job_files = Vec::from_iter(versions.map(|it| it.job_file.as_str()));
+    match directory.config().cluster.check_job_identity(&identity) {
+        Ok(()) => job_files.push(directory.job_file()),
+        Err(mismatch) if job_files.is_empty() => return Err(mismatch.into()),
+        Err(_) => {}
+    }
+    // A job file that this executable cannot configure belongs to another binary.
+    let differing_keys = Option::<Vec<_>>::from_iter(job_files.into_iter().map(|job_file| {
+        let stored_job = given_job.configure_version(false, job_file).ok()?;
+        given_job.find_unidentified_difference(&stored_job).cloned()
+    }));
+    match differing_keys {
+        Some(keys) => Err(anyhow!(
+            "parameters.{} differs from the cluster's in a value that its type does not serialize;              restore it, and change it with `gyre deploy --job`",
+            keys[0]
+        )),
+        None => Ok(()),
+    }
+}
+
 /// Returns the proposal of a node that has `node_job`, has stored `access`, and runs with `options`.
 pub fn build_proposal(
     directory: &DataDirectory,
@@ -84,13 +113,10 @@ pub fn build_proposal(
     let mut option_values = SettingValues::new();
     if let Some(path) = &options.job {
         let given_job = configure_job(&job.application().select_extent(false), Some(path))?;
-        let mut versions = node_job.stored_view.deployments.job_versions.iter();
         // The file of an upgrade takes effect when it is deployed.
         let is_staged = options.upgrade && !node_job.is_active();
-        if !is_staged
-            && !versions.any(|it| check_same_job(&it.identity, &given_job.identity()).is_ok())
-        {
-            (directory.config().cluster).check_job_identity(&given_job.identity())?;
+        if !is_staged {
+            check_given_job(directory, &node_job, &given_job)?;
         }
         (given_job.settings().retention.check_max_age()).map_err(anyhow::Error::msg)?;
         option_values.extend(list_job_values(given_job.settings()));
