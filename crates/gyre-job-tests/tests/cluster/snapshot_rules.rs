@@ -240,3 +240,37 @@ fn prune_returns_with_the_cause_while_no_epoch_completes() {
     let output = cluster.run_client(0, &format!("prune --before-epoch {epoch}"));
     assert!(output.contains("no epoch has completed"), "{output}");
 }
+
+#[test]
+fn prune_succeeds_once_the_cause_of_a_failed_snapshot_has_gone() {
+    let cluster = Cluster::start_program(LAST_PAGE, 3, "");
+    let api = cluster.get_api(0);
+    api.wait_until_healthy(3);
+    let receipt = api.send_events("/v1/events", [json!(["user", "tablet", 2])]);
+    let epoch = receipt["epoch"].as_u64().unwrap() + 1;
+    api.wait_for_summary(epoch);
+    // Node 0, which commits the snapshots, keeps running.
+    let restart_nodes = |options| {
+        [1, 2].map(|index| {
+            cluster.kill_node(index);
+            let node = cluster.spawn_node(index, options);
+            cluster.get_api(index).wait_until_ready();
+            api.wait_until_healthy(3);
+            node
+        })
+    };
+    let arguments = format!("prune --before-epoch {epoch} --url {}", api.url);
+    let run_prune = || run_program(LAST_PAGE.as_ref(), cluster.path(), &arguments);
+
+    let _nodes = restart_nodes("WINDOW_EPOCHS=0");
+    for _ in 0..2 {
+        let error = run_prune().unwrap_err();
+        assert!(error.contains("the next attempt starts"), "{error}");
+    }
+    let _nodes = restart_nodes("WINDOW_EPOCHS=1");
+    let output = run_prune().unwrap();
+    assert!(
+        output.contains(&format!("from epoch {epoch} on")),
+        "{output}"
+    );
+}

@@ -1,6 +1,6 @@
 //! Replacing the input of pruned epochs with a snapshot, which the first live metadata replica does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,7 +11,8 @@ use gyre_model::api::{ErrorCode, PruneProgress, SnapshotState};
 use gyre_model::{Epoch, EventFormat};
 use gyre_service::NodeId;
 use gyre_service::control::{
-    AdminCommand, ClusterView, InputSnapshot, RebuildGoal, RebuildReport, RebuildStage,
+    AdminCommand, ClusterView, InputSnapshot, RebuildError, RebuildGoal, RebuildReport,
+    RebuildStage,
 };
 use gyre_service::input::ReadRequest;
 use parking_lot::Mutex;
@@ -27,8 +28,12 @@ use crate::settings::wait_for_view;
 const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
 const REBUILD_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-/// The pause after a snapshot has failed for a reason that a retry is unlikely to remove.
+/// The pause after a snapshot has failed for a reason that a retry is unlikely to remove. A request
+/// to prune ends it.
 const FAILED_SNAPSHOT_DELAY: Duration = Duration::from_secs(600);
+
+/// How long the reply to a prune waits for a pruner that does not answer.
+const RETRY_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The time beyond the seal interval without a complete epoch, after which a snapshot counts as waiting.
 const EPOCH_STALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -42,17 +47,28 @@ enum Request {
     CountInput(ReadRequest),
     /// Returns the progress in freeing the input before this epoch. It goes to the pruner.
     GetPruneProgress(Epoch),
+    /// Makes the pruner discard a failed attempt, so that the next one starts at once.
+    RetrySnapshot,
 }
 
 impl Call for Request {
     const ENDPOINT: Endpoint = Endpoint::History;
 }
 
+/// A finished attempt of the pruner.
+#[derive(Clone)]
+struct Attempt {
+    /// The first stored epoch at its start.
+    first_stored_epoch: Epoch,
+    outcome: Outcome,
+    /// The end of the [`FAILED_SNAPSHOT_DELAY`], if the attempt has started one.
+    retry_time: Option<Instant>,
+}
+
 /// What the pruner knows about its attempts.
 #[derive(Default)]
 pub(super) struct PruneState {
-    /// The outcome of the last attempt, and the first stored epoch at its start.
-    last_attempt: Mutex<Option<(Epoch, Outcome)>>,
+    last_attempt: Mutex<Option<Attempt>>,
     /// Why the log refuses the snapshot that is being written.
     stall_cause: Mutex<Option<String>>,
 }
@@ -60,6 +76,23 @@ pub(super) struct PruneState {
 /// Returns the node that commits snapshots. Two nodes that disagree about it share their rebuilds.
 fn find_pruner(view: &ClusterView) -> Option<NodeId> {
     (view.metadata_replicas.iter().copied()).find(|&node| view.is_live(node))
+}
+
+/// Returns the number of the pruner's last rebuild whose outcome no new attempt may reuse, or 0.
+///
+/// The view keeps an outcome for a minute, in which the cause of a failure may be removed. The id of a
+/// snapshot of release 0.2.0 names no version of the job, so that snapshot cannot be committed.
+fn find_last_obsolete_rebuild(view: &ClusterView) -> u64 {
+    let mut rebuilds = view.rebuilds.iter().filter(|(_, it)| match it.goal {
+        RebuildGoal::WriteSnapshot { is_for_rollout, .. } => !is_for_rollout,
+        goal => matches!(goal, RebuildGoal::VerifySnapshot(_)),
+    });
+    let last_rebuild = rebuilds.rfind(|(_, it)| match &it.stage {
+        RebuildStage::Failed(error) => !matches!(error, RebuildError::Interrupted(_)),
+        RebuildStage::Finished(snapshot) => !view.is_snapshot_of_current_job(snapshot),
+        _ => false,
+    });
+    last_rebuild.map_or(0, |(&number, _)| number)
 }
 
 impl HistoryAccess {
@@ -75,9 +108,28 @@ impl HistoryAccess {
                 match request {
                     Request::CountInput(read) => encode(&count_page(&history.node, read).await),
                     Request::GetPruneProgress(epoch) => encode(&history.describe_attempts(epoch)),
+                    Request::RetrySnapshot => {
+                        history.discard_failed_attempt();
+                        encode(&Ok::<_, ApiError>(()))
+                    }
                 }
             }
         });
+    }
+
+    /// Makes the pruner of `view` repeat a failed attempt at once. If it is unreachable, it does so
+    /// after [`FAILED_SNAPSHOT_DELAY`].
+    pub async fn retry_snapshot(&self, view: &ClusterView) {
+        if let Some(pruner) = find_pruner(view) {
+            let call = call_node::<_, ()>(&self.node, pruner, &Request::RetrySnapshot);
+            _ = timeout(RETRY_REQUEST_TIMEOUT, call).await;
+        }
+    }
+
+    /// Returns whether the last attempt had failed.
+    fn discard_failed_attempt(&self) -> bool {
+        let mut attempt = self.prune_state.last_attempt.lock();
+        (attempt.take_if(|it| it.outcome.0 == SnapshotState::Failed)).is_some()
     }
 
     /// Returns how far the cluster has got in freeing the input of the epochs that were pruned
@@ -109,10 +161,11 @@ impl HistoryAccess {
     /// Returns the progress in freeing the input that only epochs before `first_stored_epoch` need.
     fn describe_attempts(&self, first_stored_epoch: Epoch) -> Result<PruneProgress, ApiError> {
         let state = &self.prune_state;
-        let attempt = (state.last_attempt.lock().clone()).filter(|it| it.0 >= first_stored_epoch);
+        let attempt = (state.last_attempt.lock().clone())
+            .filter(|it| it.first_stored_epoch >= first_stored_epoch || it.retry_time.is_some());
         let (snapshot, reason) = match (state.stall_cause.lock().clone(), attempt) {
             (Some(cause), _) => (SnapshotState::Failed, Some(cause)),
-            (None, Some((_, outcome))) => outcome,
+            (None, Some(attempt)) => attempt.outcome,
             (None, None) => (SnapshotState::Running, None),
         };
         Ok(PruneProgress {
@@ -138,9 +191,10 @@ impl HistoryAccess {
 
     /// Returns the snapshot that a rebuild for `goal` has written or verified.
     async fn run_rebuild(&self, goal: RebuildGoal) -> Result<InputSnapshot, ApiError> {
+        let after_number = find_last_obsolete_rebuild(&*self.get_pruner_view()?);
         loop {
             self.get_pruner_view()?;
-            let (rebuild, report) = self.request_rebuild(goal, 0).await?;
+            let (rebuild, report) = self.request_rebuild(goal, after_number).await?;
             *self.prune_state.stall_cause.lock() = match report {
                 Some(RebuildReport::Stalled(cause)) => Some(cause),
                 _ => None,
@@ -163,34 +217,50 @@ impl HistoryAccess {
             classifier_matches: BTreeMap::new(),
             epoch_wait_start: None,
         };
-        let (mut outcome, mut attempt_time) = ((SnapshotState::Running, None), Instant::now());
-        let mut job_version = 0;
+        let (mut job_version, mut builds, mut failed_snapshot) = (0, BTreeSet::new(), None);
         loop {
             sleep(ATTEMPT_INTERVAL).await;
             let Ok(view) = self.get_pruner_view() else {
                 continue;
             };
-            let first_stored_epoch = view.get_first_stored_epoch();
             if job_version != view.get_current_job_version() {
-                (job_version, attempt_time) = (view.get_current_job_version(), Instant::now());
+                job_version = view.get_current_job_version();
+                self.discard_failed_attempt();
                 snapshotter.requested_epoch = None;
                 snapshotter.classifier_matches.clear();
             }
-            if Instant::now() >= attempt_time {
-                let result = snapshotter.update_snapshot(&view).await;
-                outcome = result.unwrap_or_else(|error| {
-                    tracing::warn!(%error, "cannot write a snapshot, so the log keeps the pruned input");
-                    if error.is_transient() || error.code() == ErrorCode::EpochPruned {
-                        return (SnapshotState::Running, Some(error.to_string()));
-                    }
-                    attempt_time = Instant::now() + FAILED_SNAPSHOT_DELAY;
-                    snapshotter.requested_epoch = None;
-                    let reason = format!("{error}; the next attempt starts within {FAILED_SNAPSHOT_DELAY:?}");
-                    (SnapshotState::Failed, Some(reason))
-                });
+            let last_attempt = self.prune_state.last_attempt.lock().clone();
+            if last_attempt.is_some_and(|it| it.retry_time > Some(Instant::now())) {
+                continue;
             }
+            // A former build may be the reason why its snapshot has failed the verification.
+            let current_builds = view.nodes.values().filter_map(|it| it.job_build.clone());
+            if std::mem::replace(&mut builds, current_builds.collect()) != builds {
+                snapshotter
+                    .uncommitted_snapshot
+                    .take_if(|it| Some(*it) == failed_snapshot);
+            }
+            let mut retry_time = None;
+            let result = snapshotter.update_snapshot(&view).await;
+            let outcome = result.unwrap_or_else(|error| {
+                tracing::warn!(%error, "cannot write a snapshot, so the log keeps the pruned input");
+                if error.is_transient() || error.code() == ErrorCode::EpochPruned {
+                    return (SnapshotState::Running, Some(error.to_string()));
+                }
+                retry_time = Some(Instant::now() + FAILED_SNAPSHOT_DELAY);
+                snapshotter.requested_epoch = None;
+                failed_snapshot = snapshotter.uncommitted_snapshot;
+                let reason = format!(
+                    "{error}; the next attempt starts within {FAILED_SNAPSHOT_DELAY:?}, or at the next prune"
+                );
+                (SnapshotState::Failed, Some(reason))
+            });
             *self.prune_state.stall_cause.lock() = None;
-            *self.prune_state.last_attempt.lock() = Some((first_stored_epoch, outcome.clone()));
+            *self.prune_state.last_attempt.lock() = Some(Attempt {
+                first_stored_epoch: view.get_first_stored_epoch(),
+                outcome,
+                retry_time,
+            });
         }
     }
 }
@@ -403,8 +473,9 @@ impl Snapshotter<'_> {
     /// Continues a snapshot with its `next_epoch` in `next_epochs` that an earlier pruner has requested.
     /// Otherwise each restart of the pruner would append another snapshot to the log, and commit none.
     fn adopt_rebuilds(&mut self, view: &ClusterView, next_epochs: RangeInclusive<Epoch>) {
-        let rebuilds = view.rebuilds.values();
-        for rebuild in rebuilds.filter(|it| !matches!(it.stage, RebuildStage::Failed(_))) {
+        let rebuilds = view.rebuilds.range(find_last_obsolete_rebuild(view) + 1..);
+        for (_, rebuild) in rebuilds.filter(|(_, it)| !matches!(it.stage, RebuildStage::Failed(_)))
+        {
             match rebuild.goal {
                 RebuildGoal::WriteSnapshot {
                     next_epoch,
@@ -504,4 +575,44 @@ async fn count_page(
     let batches = (page.batches.iter()).filter(|batch| !batch.is_snapshot_part());
     let byte_count = batches.map(|batch| batch.payload.len() as u64).sum();
     Ok((byte_count, page.next_cursor))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn attempt_reuses_neither_a_failure_nor_a_snapshot_of_another_job_version() {
+        let goal = RebuildGoal::WriteSnapshot {
+            next_epoch: 5,
+            is_for_rollout: false,
+        };
+        let create_snapshot = |id| InputSnapshot {
+            id,
+            ..InputSnapshot::default()
+        };
+        for (stage, is_reused) in [
+            (RebuildStage::Running, true),
+            (RebuildStage::Finished(create_snapshot(1 << 16)), true),
+            (RebuildStage::Finished(create_snapshot(7)), false),
+            (
+                RebuildStage::Failed(RebuildError::Interrupted(String::new())),
+                true,
+            ),
+            (
+                RebuildStage::Failed(RebuildError::Permanent(String::new())),
+                false,
+            ),
+            (
+                RebuildStage::Failed(RebuildError::InsufficientMemory(String::new())),
+                false,
+            ),
+        ] {
+            let mut view = ClusterView::default();
+            view.request_rebuild(goal, 0, Some(5)).unwrap();
+            Arc::make_mut(view.rebuilds.values_mut().next().unwrap()).stage = stage.clone();
+            let rebuild = view.find_rebuild(goal, find_last_obsolete_rebuild(&view));
+            assert_eq!(rebuild.is_some(), is_reused, "{stage:?}");
+        }
+    }
 }

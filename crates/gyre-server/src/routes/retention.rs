@@ -88,7 +88,9 @@ pub(super) async fn prune_epochs(
     Query(parameters): Query<PruneParameters>,
 ) -> Result<Json<Retention>, ApiError> {
     let command = AdminCommand::PruneBefore(parameters.before_epoch);
-    change_retention(&server, command, fence).await
+    let view = server.node.administer_after(command, fence).await?;
+    server.history.retry_snapshot(&view).await;
+    Ok(describe_retention(&view))
 }
 
 #[derive(Deserialize, IntoParams)]
