@@ -12,7 +12,9 @@ use gyre_service::ClusterConfig;
 use gyre_service::control::find_binary;
 use gyre_tools::read_text;
 
-use super::directory::{ServerFile, check_no_orphaned_data, create_data_directory};
+use super::directory::{
+    ServerFile, check_free_space, check_no_orphaned_data, create_data_directory,
+};
 use super::parse_directory_index;
 use crate::address::{NodeAddress, PEER_PORT_OFFSET, bind_listener};
 use crate::bundle::Bundle;
@@ -100,6 +102,7 @@ impl JoinOptions {
             .map(|authority| authority.issue_credentials(&address.host))
             .transpose()?;
 
+        check_free_space(path)?;
         let (join_token, is_spare) = (rand::random::<u64>(), self.spare);
         let zone_parameter =
             (self.zone.as_ref()).map_or_else(String::new, |zone| format!("&zone={zone}"));

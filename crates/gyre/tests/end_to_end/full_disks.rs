@@ -287,3 +287,49 @@ fn node_whose_replicas_are_out_of_space_is_drained() {
     let batch = json!({"type": "follow", "source": 1, "target": 2}).to_string();
     api.post(&path, &batch).expect_json();
 }
+
+/// Expects node `index` to exit on the full `disk` without creating a file, and then frees the disk.
+fn check_start_on_full_disk(deployment: &mut Deployment, index: usize, disk: &SmallDisk) {
+    let (status, output) = deployment
+        .processes
+        .get_mut(&index)
+        .unwrap()
+        .wait_for_exit();
+    assert!(
+        !status.success() && output.contains("No space left"),
+        "{output}"
+    );
+    disk.remove_filler();
+    let entries = Vec::from_iter(fs::read_dir(disk.path()).unwrap());
+    assert!(entries.is_empty(), "the failed start has left {entries:?}");
+}
+
+#[test]
+fn first_start_on_a_full_disk_changes_nothing_and_can_be_repeated() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
+    let mount_disk = |name| SmallDisk::mount_tmpfs(&directory.path().join(name), 64 << 20);
+    let Some(disks) = ["node-0", "node-1"]
+        .into_iter()
+        .map(mount_disk)
+        .collect::<Option<Vec<_>>>()
+    else {
+        return;
+    };
+    disks.iter().for_each(|disk| disk.fill_space(0));
+    Deployment::create_bundle(directory.path(), &ports, 1, "init");
+    let deployment = Deployment::spawn_in(directory, ports, 1, "--set min_free_disk_bytes=8388608");
+    let SmallCluster { disks, deployment } = &mut SmallCluster { disks, deployment };
+
+    // The only member starts only if the bundle still holds its activation.
+    check_start_on_full_disk(deployment, 0, &disks[0]);
+    deployment.start_node(0);
+    let api = deployment.get_api(0);
+    api.wait_for_summary(1);
+
+    deployment.start_node(1);
+    check_start_on_full_disk(deployment, 1, &disks[1]);
+    let nodes = api.get_with_retries("/v1/status").expect_json()["nodes"].take();
+    assert_eq!(nodes.as_array().unwrap().len(), 1, "{nodes}");
+    deployment.start_node(1);
+    deployment.get_api(1).wait_until_ready();
+}
