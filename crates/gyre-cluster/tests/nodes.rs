@@ -1,7 +1,9 @@
 //! Runs whole nodes on threads, loopback sockets and real files, through [`NodeHandle`].
 
+use std::collections::HashSet;
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::thread::ThreadId;
 use std::time::Duration;
 
 use gyre_cluster::{DataDirectory, JoinRequest, Node, NodeConfig, NodeHandle, StartError};
@@ -13,6 +15,7 @@ use gyre_service::control::Redundancy;
 use gyre_service::input::{AppendRequest, ProducerSequence, ReadRequest, Receipt};
 use gyre_service::{ClusterConfig, NodeDescriptor, NodeId, Settings};
 use gyre_transport::CertificateAuthority;
+use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
@@ -77,10 +80,18 @@ impl Operator for RunningSum {
     }
 }
 
+const RECORDED_REQUEST: &[u8] = b"recorded";
+
+/// The threads that have answered a [`RECORDED_REQUEST`].
+static RECORDED_THREADS: Mutex<Vec<ThreadId>> = Mutex::new(Vec::new());
+
 struct IndexHandler(usize);
 
 impl QueryHandler for IndexHandler {
-    fn answer(&mut self, _: Option<Epoch>, _: &[u8]) -> Result<Vec<u8>, QueryError> {
+    fn answer(&mut self, _: Option<Epoch>, request: &[u8]) -> Result<Vec<u8>, QueryError> {
+        if request == RECORDED_REQUEST {
+            RECORDED_THREADS.lock().push(std::thread::current().id());
+        }
         Ok(vec![self.0 as u8])
     }
 }
@@ -150,6 +161,15 @@ impl Cluster {
         worker_count: usize,
         authority: Option<&CertificateAuthority>,
     ) -> Self {
+        Self::start_with_copies(node_count, worker_count, 1, authority).await
+    }
+
+    async fn start_with_copies(
+        node_count: usize,
+        worker_count: usize,
+        copy_count: usize,
+        authority: Option<&CertificateAuthority>,
+    ) -> Self {
         let mut machines: Vec<_> = (0..node_count).map(|_| Machine::new()).collect();
         let initial_members = (0..).zip(&machines).map(|(id, machine)| NodeDescriptor {
             id: NodeId(id),
@@ -159,7 +179,9 @@ impl Cluster {
             zone: None,
         });
         let identity = RunningSumJob { factor: 1 }.identity();
-        let cluster = ClusterConfig::generate(initial_members.collect(), worker_count, identity);
+        let mut cluster =
+            ClusterConfig::generate(initial_members.collect(), worker_count, identity);
+        cluster.copy_count = copy_count;
         for (machine, node) in machines.iter_mut().zip(cluster.initial_members.clone()) {
             let config = NodeConfig {
                 node,
@@ -342,4 +364,20 @@ async fn restart_with_other_job_settings_names_the_key() {
         message.starts_with("sum.factor is 2, but the cluster was created with 1"),
         "{message}"
     );
+}
+
+#[tokio::test]
+async fn query_of_all_instances_reaches_both_copies_of_a_worker() {
+    let cluster = Cluster::start_with_copies(3, 1, 2, None).await;
+    let workers = retry(async || cluster.get_handle(2).get_workers().await).await;
+    let query = async || {
+        RECORDED_THREADS.lock().clear();
+        let epoch = cluster.get_handle(2).watch_complete().borrow().unwrap_or(0);
+        workers
+            .query_all_instances(0, Some(epoch), RECORDED_REQUEST.to_vec())
+            .await
+    };
+    assert_eq!(retry(query).await, [0]);
+    let threads: HashSet<_> = RECORDED_THREADS.lock().drain(..).collect();
+    assert!(threads.len() >= 2, "only {threads:?} has answered");
 }

@@ -165,6 +165,17 @@ pub trait QueryTransport {
         epoch: Option<Epoch>,
         request: Vec<u8>,
     ) -> impl Future<Output = Result<Vec<u8>, QueryError>> + Send;
+
+    /// Like [`Self::query`] for a `request` that every instance of `worker` must receive. It fails
+    /// unless all of them answer.
+    fn query_all_instances(
+        &self,
+        worker: usize,
+        epoch: Option<Epoch>,
+        request: Vec<u8>,
+    ) -> impl Future<Output = Result<Vec<u8>, QueryError>> + Send {
+        self.query(worker, epoch, request)
+    }
 }
 
 impl<T: QueryTransport> QueryTransport for &T {
@@ -179,6 +190,15 @@ impl<T: QueryTransport> QueryTransport for &T {
         request: Vec<u8>,
     ) -> impl Future<Output = Result<Vec<u8>, QueryError>> + Send {
         T::query(self, worker, epoch, request)
+    }
+
+    fn query_all_instances(
+        &self,
+        worker: usize,
+        epoch: Option<Epoch>,
+        request: Vec<u8>,
+    ) -> impl Future<Output = Result<Vec<u8>, QueryError>> + Send {
+        T::query_all_instances(self, worker, epoch, request)
     }
 }
 

@@ -264,4 +264,14 @@ impl<T: QueryTransport> QueryTransport for PartTransport<'_, T> {
         request.push(self.part as u8);
         self.transport.query(worker, epoch, request)
     }
+
+    fn query_all_instances(
+        &self,
+        worker: usize,
+        epoch: Option<Epoch>,
+        mut request: Vec<u8>,
+    ) -> impl Future<Output = Result<Vec<u8>, QueryError>> + Send {
+        request.push(self.part as u8);
+        self.transport.query_all_instances(worker, epoch, request)
+    }
 }

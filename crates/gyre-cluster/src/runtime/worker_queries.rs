@@ -106,10 +106,7 @@ impl NodeHandle {
         let may_hedge_early = epoch.is_some() && view.get_copy_count(self.cluster()) > 1;
         let reply = (self.get_router().gateway.hedge_budget).run_query(may_hedge_early, query);
         let result = timeout(REQUEST_TIMEOUT, reply).await.ok().flatten();
-        result.unwrap_or_else(|| {
-            let reason = format!("worker {worker} did not answer within {REQUEST_TIMEOUT:?}");
-            Err(QueryError::Unavailable(reason))
-        })
+        result.unwrap_or_else(|| Err(describe_timeout(worker)))
     }
 
     /// Returns the route to the primary in `placement`, or if `is_hedge` an independent one.
@@ -205,4 +202,27 @@ impl QueryTransport for Workers {
             .query_generation(&self.view, worker, epoch, request)
             .await
     }
+
+    async fn query_all_instances(
+        &self,
+        worker: usize,
+        epoch: Option<Epoch>,
+        request: Vec<u8>,
+    ) -> WorkerReply {
+        let query = |is_hedge| {
+            (self.node).query_instance(is_hedge, self.generation(), worker, epoch, &request)
+        };
+        let replies = async { tokio::join!(query(false), query(true)) };
+        match timeout(REQUEST_TIMEOUT, replies).await {
+            Ok((_, Some(Err(error)))) => Err(error),
+            Ok((Some(reply), _)) => reply,
+            _ => Err(describe_timeout(worker)),
+        }
+    }
+}
+
+fn describe_timeout(worker: usize) -> QueryError {
+    QueryError::Unavailable(format!(
+        "worker {worker} did not answer within {REQUEST_TIMEOUT:?}"
+    ))
 }

@@ -49,7 +49,8 @@ pub(super) async fn start_copy(
     // The task creates the copy, so that it also deletes it if this future is dropped meanwhile.
     tokio::spawn(async move {
         if let Err(error) = task_copy.reserve_copy(content).await {
-            return drop(start_sender.send(Err(describe_error(error))));
+            _ = start_sender.send(Err(describe_error(error)));
+            return task_copy.cancel_reservation().await;
         }
         let start = async {
             let lease = ExportLease::acquire(&node, duration, retention_time).await?;

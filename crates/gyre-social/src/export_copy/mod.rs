@@ -19,6 +19,10 @@ pub const COPY_LIFETIME_EPOCHS: Epoch = 2 * HISTORY_EPOCHS;
 /// A request to fill a copy can outlast the transport's timeout several times.
 const MAX_FILL_ATTEMPTS: usize = 8;
 
+/// The attempts to delete a copy on an unavailable worker. At the default epoch interval, their
+/// timeouts outlast the copy.
+const MAX_DELETE_ATTEMPTS: usize = 20;
+
 /// The export that a copy answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CopyContent {
@@ -97,22 +101,36 @@ impl<T: QueryTransport, GetEpoch: Fn() -> Epoch> ExportCopy<T, GetEpoch> {
             .collect()
     }
 
-    /// Keeps the copy for [`COPY_LIFETIME_EPOCHS`] more.
+    /// Keeps the copy for [`COPY_LIFETIME_EPOCHS`] more. It ignores errors, because the next read
+    /// reports a missing copy.
     pub async fn renew_copy(&self) {
-        self.notify_workers(Request::Renew).await;
+        let (transport, request) = (self.route(), codec::encode(&(self.id, Request::Renew)));
+        let epoch = Some((self.get_latest_epoch)());
+        let workers = 0..transport.partitioner().worker_count();
+        join_all(workers.map(|worker| transport.query(worker, epoch, request.clone()))).await;
+    }
+
+    /// Undoes a failed [`Self::reserve_copy`], which may still have reached an instance of worker 0.
+    pub async fn cancel_reservation(&self) {
+        self.delete_on_worker(0).await;
     }
 
     /// Frees the copy's memory before it expires.
     pub async fn delete_copy(&self) {
-        self.notify_workers(Request::Delete).await;
+        let workers = 0..self.transport.partitioner().worker_count();
+        join_all(workers.map(|worker| self.delete_on_worker(worker))).await;
     }
 
-    /// Ignores errors, because the next read reports a missing copy, and a surplus one expires.
-    async fn notify_workers(&self, request: Request) {
-        let (transport, request) = (self.route(), codec::encode(&(self.id, request)));
-        let epoch = Some((self.get_latest_epoch)());
-        let workers = 0..transport.partitioner().worker_count();
-        join_all(workers.map(|worker| transport.query(worker, epoch, request.clone()))).await;
+    /// Deletes the copy on all instances of `worker`, since a hedged request creates it on several.
+    async fn delete_on_worker(&self, worker: usize) {
+        let (transport, request) = (self.route(), codec::encode(&(self.id, Request::Delete)));
+        for _ in 0..MAX_DELETE_ATTEMPTS {
+            let epoch = Some((self.get_latest_epoch)());
+            let reply = transport.query_all_instances(worker, epoch, request.clone());
+            if !matches!(reply.await, Err(QueryError::Unavailable(_))) {
+                return;
+            }
+        }
     }
 }
 

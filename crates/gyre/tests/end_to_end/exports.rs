@@ -86,6 +86,54 @@ fn large_export_starts_at_once_and_outlasts_its_epoch_without_a_rebuild() {
 }
 
 #[test]
+fn export_whose_reservation_times_out_frees_its_slot() {
+    // An export of these edges needs a copy from the age of 271 epochs on, and a rebuild from 286 on.
+    const AGE: u64 = 274;
+    let edges: String = (0..3_000_000)
+        .map(|index| format!("{} {}\n", index / 1000, 3000 + index % 1000))
+        .collect();
+    let job = format!("{MANUAL_SEAL_JOB}[rank]\niterations = 1\n");
+    let options =
+        "--job job.toml --edges edges --set failure_timeout=20s --set max_epochs_in_flight=64";
+    let cluster = Cluster::start_with_files(3, &[("job.toml", &job), ("edges", &edges)], options);
+    let api = cluster.get_api(1);
+    api.wait_until_healthy(3);
+    api.complete_epochs(AGE);
+    cluster.run_client(1, "settings set epochs.interval_ms 100");
+    let get_latest_epoch = || {
+        let summary = api
+            .get_with_retries("/v1/epochs/latest?allow_stale=true")
+            .expect_json();
+        summary["epoch"].as_u64().unwrap()
+    };
+    let export_edges = |epoch| {
+        let path = format!("/v1/epochs/{epoch}/export?format=edges");
+        api.create_request(Method::GET, &path).send().unwrap()
+    };
+
+    let pid = cluster.get_pid(0);
+    pause_process(pid);
+    let paused_epoch = get_latest_epoch();
+    let reply = export_edges(paused_epoch - AGE);
+    send_signal(pid, libc::SIGCONT);
+    // On a busy machine, the epoch can become old enough for a rebuild.
+    assert!(matches!(reply.status().as_u16(), 202 | 503), "{reply:?}");
+
+    // Worker 0 now creates the copy, which would expire over 300 epochs later.
+    wait_until("a successful export", || {
+        let epoch = get_latest_epoch();
+        let reply = export_edges(epoch - AGE);
+        let status = reply.status();
+        let is_slot_held = status == 429 && reply.text().unwrap().contains("as many copies");
+        assert!(
+            !is_slot_held || epoch < paused_epoch + 200,
+            "the failed export holds its slot"
+        );
+        status == 200
+    });
+}
+
+#[test]
 fn rebuild_that_waits_for_its_rate_limit_is_exact() {
     let edges: String = (0..100_000)
         .map(|index| format!("{} {}\n", mix(index / 16), mix(mix(index) % 6250)))
