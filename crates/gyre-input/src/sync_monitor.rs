@@ -39,6 +39,9 @@ pub(super) struct SyncMonitor {
     /// The total duration of the current streak of slow syncs.
     streak_time: Duration,
     recent_durations: VecDeque<Duration>,
+    /// Whether a streak has made the disk slow, and no later sync or probe has shown its recovery.
+    is_recovery_unconfirmed: bool,
+    is_probe_slow: bool,
 }
 
 impl SyncMonitor {
@@ -55,7 +58,17 @@ impl SyncMonitor {
         }
         if duration > MAX_FAST_SYNC_TIME {
             self.fast_from = ended_at + RECOVERY_TIME;
+            self.is_recovery_unconfirmed |= self.streak_time >= MIN_STREAK_TIME;
+        } else {
+            self.is_recovery_unconfirmed = false;
         }
+    }
+
+    /// Records the `sync_time` of a probe. Probes only keep a disk slow while the log has no syncs, as
+    /// after its replicas have left.
+    pub fn record_probe(&mut self, sync_time: Option<Duration>) {
+        self.is_probe_slow = sync_time >= Some(MIN_SLOW_SYNC_TIME);
+        self.is_recovery_unconfirmed &= self.is_probe_slow;
     }
 
     /// Returns the shortest interval at which a store with this disk keeps up with the checkpoints of
@@ -86,7 +99,9 @@ impl SyncMonitor {
     }
 
     pub fn get_speed(&self, now: Instant) -> DiskSpeed {
-        if now >= self.fast_from {
+        if self.is_recovery_unconfirmed && self.is_probe_slow {
+            DiskSpeed::Slow(self.compute_median_slow_sync_time())
+        } else if now >= self.fast_from {
             DiskSpeed::Fast
         } else if self.streak_time >= MIN_STREAK_TIME {
             DiskSpeed::Slow(self.compute_median_slow_sync_time())
@@ -113,16 +128,22 @@ mod tests {
 
     use super::*;
 
-    /// See `journal/bug-lagging-replicas-stay-on-slow-disk.md`.
     #[test]
-    #[should_panic(expected = "the idle disk counts as fast")]
     fn idle_disk_stays_slow_until_a_sync_is_fast() {
         let (mut monitor, sync_time) = (SyncMonitor::default(), Duration::from_millis(600));
         let get_time = |index| Instant::ZERO + sync_time * index;
         (0..10).for_each(|index| monitor.record_sync(get_time(index), get_time(index + 1)));
         assert_eq!(monitor.get_speed(get_time(10)), DiskSpeed::Slow(sync_time));
-        let speed = monitor.get_speed(get_time(30));
-        assert_ne!(speed, DiskSpeed::Fast, "the idle disk counts as fast");
+        monitor.record_probe(Some(sync_time));
+        assert_eq!(monitor.get_speed(get_time(30)), DiskSpeed::Slow(sync_time));
+        // A single sync of the log starts a new streak.
+        monitor.record_sync(get_time(30), get_time(31));
+        assert_eq!(monitor.get_speed(get_time(50)), DiskSpeed::Slow(sync_time));
+        // After a fast probe, a slow one alone does not count.
+        for probe_time in [Duration::from_millis(5), sync_time] {
+            monitor.record_probe(Some(probe_time));
+            assert_eq!(monitor.get_speed(get_time(50)), DiskSpeed::Fast);
+        }
     }
 
     #[test]

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use gyre_storage::{File, FileSystem, corruption_error};
 
@@ -19,6 +20,8 @@ const MIN_FAILURE_COUNT: u32 = 2;
 pub struct DiskProbe {
     file: Option<Box<dyn File>>,
     failure_count: u32,
+    /// The duration of the sync in the last test, unless that has failed.
+    pub sync_time: Option<Duration>,
 }
 
 impl DiskProbe {
@@ -29,8 +32,9 @@ impl DiskProbe {
         if self.file.is_none() {
             self.file = create_unlinked_file(file_system).ok();
         }
+        self.sync_time = None;
         match self.file.as_deref().map(write_and_verify) {
-            Some(Ok(())) => self.failure_count = 0,
+            Some(Ok(sync_time)) => (self.failure_count, self.sync_time) = (0, Some(sync_time)),
             Some(Err(error)) if error.kind() != io::ErrorKind::StorageFull => {
                 self.failure_count = self.failure_count.saturating_add(1);
                 if self.failure_count == MIN_FAILURE_COUNT {
@@ -50,16 +54,19 @@ fn create_unlinked_file(file_system: &dyn FileSystem) -> io::Result<Box<dyn File
 }
 
 /// Writes random bytes to `file`, and reads them from the device instead of the page cache.
-fn write_and_verify(file: &dyn File) -> io::Result<()> {
+/// Returns the duration of the sync.
+fn write_and_verify(file: &dyn File) -> io::Result<Duration> {
     let bytes: [u8; FILE_LENGTH] = rand::random();
     file.write_all_at(&bytes, 0)?;
+    let start_time = Instant::now();
     file.sync()?;
+    let sync_time = start_time.elapsed();
     file.evict_cached_pages(0..FILE_LENGTH as u64);
     if file.read_range(0, FILE_LENGTH)? != bytes {
         let reason = "its contents differ from the written bytes";
         return Err(corruption_error(Path::new(FILE_NAME), reason));
     }
-    Ok(())
+    Ok(sync_time)
 }
 
 #[cfg(test)]
@@ -124,7 +131,7 @@ mod tests {
                     is_faulty: Arc::clone(&is_faulty),
                     read_fault,
                 })),
-                failure_count: 0,
+                ..DiskProbe::default()
             };
             let results = [false, true, false, true, true, true, false].map(|has_fault| {
                 is_faulty.store(has_fault, Ordering::Relaxed);

@@ -11,8 +11,11 @@ use std::time::Duration;
 
 use gyre_dataflow::{Epoch, Job};
 use gyre_service::control::{ClusterView, ControlMessage, DiskFault, WatchdogReport};
+use gyre_service::input::LogMessage;
 use gyre_service::memory::{is_any_thread_blocked, set_block_handler};
-use gyre_service::{Address, Delivery, Fatal, Notice, Outbox, Output, ServiceContext, ServiceId};
+use gyre_service::{
+    Address, Delivery, Fatal, Message, Notice, Outbox, Output, ServiceContext, ServiceId,
+};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -127,7 +130,11 @@ impl Supervisor {
             std::thread::sleep(DISK_PROBE_INTERVAL);
             supervisor.upgrade()?;
             let is_defective = probe.test_disk(&*file_system);
-            (supervisor.upgrade()?.is_disk_defective).store(is_defective, Ordering::Relaxed);
+            let supervisor = supervisor.upgrade()?;
+            (supervisor.is_disk_defective).store(is_defective, Ordering::Relaxed);
+            let message = LogMessage::ProbeSyncTime(probe.sync_time);
+            // It fails only while the node stops.
+            _ = supervisor.send_message(Address::log(supervisor.context.node_id), message.into());
             Some(())
         };
         let builder = std::thread::Builder::new().name("disk-probe".to_owned());
@@ -149,12 +156,17 @@ impl Supervisor {
             (self.is_disk_defective.load(Ordering::Relaxed))
                 .then_some(DiskFault::VerificationFailed)
         };
-        let mut outbox = Outbox::default();
         let message = ControlMessage::WatchdogReport(WatchdogReport {
             stuck_workers: workers.collect(),
             disk_fault,
         });
-        outbox.send(Address::control(self.context.node_id), message);
+        self.send_message(Address::control(self.context.node_id), message.into())
+    }
+
+    /// Sends `message` to `target` from a thread that runs no service.
+    fn send_message(self: &Arc<Self>, target: Address, message: Message) -> Result<(), Fatal> {
+        let mut outbox = Outbox::default();
+        outbox.send(target, message);
         let mut dispatcher = Dispatcher::new(Arc::clone(&self.router));
         self.dispatch_outbox(ServiceId::Control, &mut outbox, &mut dispatcher)?;
         dispatcher.flush();

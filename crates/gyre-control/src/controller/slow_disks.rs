@@ -13,8 +13,8 @@ use super::draft::Draft;
 /// A node is avoided until its disk has been fast, or no slower than most, for this long.
 const RECOVERY_TIME: Duration = Duration::from_secs(60);
 
-/// That time doubles with each relapse into persistent slowness, up to this. A node that has lost its
-/// replicas has no syncs, so its disk only seems fast.
+/// That time doubles with each relapse into persistent slowness, up to this. A disk may be slow only
+/// under the load of its replicas.
 const MAX_RECOVERY_TIME: Duration = Duration::from_secs(3600);
 
 /// A disk that has been slow for this long without interruption loses the replicas that lag.
@@ -65,7 +65,9 @@ impl SlowDiskTracker {
             .list_reports(now)
             .map(|report| report.node)
         {
-            if has_outlier_disk(draft, node) && self.last_slow_times.insert(node, now).is_none() {
+            if (has_outlier_disk(draft, node) || has_emptied_slow_disk(draft, node))
+                && self.last_slow_times.insert(node, now).is_none()
+            {
                 tracing::info!(%node, "avoiding a node with a slow disk as a log leader");
             }
         }
@@ -110,6 +112,13 @@ pub(super) fn shares_slow_disks(draft: &Draft, node: NodeId) -> bool {
         matches!(report.disk_speed, DiskSpeed::Slow(other) if !is_much_slower(sync_time, other))
     });
     similar_reports.count() * 2 > reports().count()
+}
+
+/// Returns whether `node` holds no log replica, and its disk is still slow, unlike those of most nodes.
+pub(super) fn has_emptied_slow_disk(draft: &Draft, node: NodeId) -> bool {
+    draft.get_load(node).replica_count == 0
+        && matches!(get_disk_speed(draft, node), Some(DiskSpeed::Slow(_)))
+        && !shares_slow_disks(draft, node)
 }
 
 fn is_much_slower(sync_time: Duration, other_sync_time: Duration) -> bool {

@@ -16,6 +16,7 @@ use super::crash_loops::find_crashed_hosts;
 use super::draft::Draft;
 use super::liveness::LivenessPlanner;
 use super::returns::ReturnPlanner;
+use super::slow_disks::{has_emptied_slow_disk, has_outlier_disk};
 
 /// A smaller checkpoint is fetched by the least loaded node. A larger one is restored where it
 /// already is, while a copy starts on a node with free capacity.
@@ -247,6 +248,7 @@ fn rebalance_workers(draft: &mut Draft, liveness: &LivenessPlanner) {
     let mut targets: Vec<_> = (counts.keys().copied())
         .filter(|node| counts[node] + 2 <= max_count)
         .filter(|&node| !draft.has_unusable_disk(node) && !draft.is_short_of_disk_space(node))
+        .filter(|&node| !has_outlier_disk(draft, node) && !has_emptied_slow_disk(draft, node))
         .filter(|&node| liveness.get_stable_time(draft.state.now, node) >= min_uptime)
         .filter(|&node| !draft.is_spare(node) || max_count > nominal_count)
         .collect();

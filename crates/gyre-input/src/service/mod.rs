@@ -14,7 +14,8 @@ use gyre_log::partition::{
 };
 use gyre_log::{Groups, GroupsConfig, Placement};
 use gyre_service::control::{
-    ClusterSettings, ClusterView, ControlMessage, PartitionPlacement, build_initial_view,
+    ClusterSettings, ClusterView, ControlMessage, PartitionPlacement, RebuildGoal,
+    build_initial_view,
 };
 use gyre_service::input::{Attempt, ClientKey, LogError, LogMessage, LogRequest, PeerQueue};
 use gyre_service::{
@@ -244,6 +245,22 @@ impl LogService {
         self.snapshot_bytes / self.view.partitions.len() as u64 * replica_count
     }
 
+    /// Returns whether the pruner is writing a snapshot that leaves its predecessor in the log. It may
+    /// free less than its own size, so it must not take the reserve of the next one.
+    fn is_additional_snapshot_pending(&self) -> bool {
+        let last_part_epoch = self.view.input_snapshot.map(|it| it.last_part_epoch);
+        self.view
+            .rebuilds
+            .values()
+            .any(|rebuild| match rebuild.goal {
+                RebuildGoal::WriteSnapshot {
+                    next_epoch,
+                    is_for_rollout: false,
+                } => rebuild.is_pending() && Some(next_epoch) <= last_part_epoch,
+                _ => false,
+            })
+    }
+
     fn run_housekeeping(&mut self, now: Instant, outbox: &mut Outbox) -> Result<(), Fatal> {
         self.next_housekeeping_at = now + HOUSEKEEPING_INTERVAL;
         let space = self.context.file_system.get_disk_space()?;
@@ -253,8 +270,11 @@ impl LogService {
             (space.available_bytes).saturating_sub(min_free_bytes.saturating_add(snapshot_bytes));
         self.health.record_free_space(space.available_bytes);
         (self.health.disk).record_space(now, usable_bytes, space.total_bytes);
+        // The forecast and the placements ignore this temporary reserve.
+        let snapshot_count = 1 + u64::from(self.is_additional_snapshot_pending());
+        let reserved_bytes = snapshot_bytes.saturating_mul(snapshot_count);
         self.disk_shortage =
-            DiskShortage::from_space(space.available_bytes, min_free_bytes, snapshot_bytes);
+            DiskShortage::from_space(space.available_bytes, min_free_bytes, reserved_bytes);
         self.record_disk_state(self.context.node_id, self.disk_shortage);
 
         let min_interval = (self.health.sync_monitor).compute_min_checkpoint_interval(&self.view);
@@ -345,6 +365,9 @@ impl Service for LogService {
             ) => (self.archive_writer).handle_control_reply(request_id, result, outbox),
             (Message::Log(LogMessage::SnapshotEstimate(byte_count)), _) => {
                 self.snapshot_bytes = byte_count;
+            }
+            (Message::Log(LogMessage::ProbeSyncTime(duration)), _) => {
+                self.health.sync_monitor.record_probe(duration);
             }
             _ => tracing::warn!(%from, "the log service ignored an unexpected message"),
         }

@@ -214,6 +214,12 @@ impl Cluster {
         }
     }
 
+    pub fn set_snapshot_estimate(&mut self, node: usize, byte_count: u64) {
+        let sender = Address::gateway(NodeId(node as u32));
+        let message = LogMessage::SnapshotEstimate(byte_count);
+        self.deliver(node, Delivery::Message(sender, message.into()));
+    }
+
     pub fn send_request(&mut self, node: usize, request: LogRequest) -> RequestId {
         self.next_id += 1;
         let request_id = RequestId(self.next_id);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gyre_service::Settings;
-use gyre_service::control::InputSnapshot;
+use gyre_service::control::{InputSnapshot, RebuildGoal};
 use gyre_service::input::*;
 
 use crate::cluster::Cluster;
@@ -350,6 +350,46 @@ fn snapshot_may_use_half_of_the_space_that_events_must_leave() {
         cluster.run_for(500);
         assert!(cluster.append(1, create_batch(None, "refused")).is_err());
         assert_eq!(cluster.append(1, part.clone()).is_ok(), is_part_saved);
+    }
+}
+
+#[test]
+fn events_leave_space_for_a_pending_snapshot_and_for_its_successor() {
+    let mut cluster = Cluster::start(1, 3, 1, Settings::default());
+    let min_free_bytes = Settings::default().min_free_disk_bytes;
+    cluster.set_snapshot_estimate(2, 1000 << 20);
+    cluster.view.input_snapshot = Some(InputSnapshot {
+        last_part_epoch: 10,
+        ..InputSnapshot::default()
+    });
+    for (next_epoch, spare_mebibytes, is_accepted) in [
+        (Some(10), 2500, true),
+        (Some(10), 1500, false),
+        // This snapshot deletes its predecessor.
+        (Some(11), 1500, true),
+        (None, 1500, true),
+        (None, 500, false),
+    ] {
+        cluster.view.rebuilds.clear();
+        if let Some(next_epoch) = next_epoch {
+            let goal = RebuildGoal::WriteSnapshot {
+                next_epoch,
+                is_for_rollout: false,
+            };
+            cluster.view.request_rebuild(goal, 0, Some(20)).unwrap();
+        }
+        cluster.publish_view();
+        (cluster.nodes[2].disk).set_capacity(min_free_bytes + (spare_mebibytes << 20));
+        cluster.run_for(500);
+        let result = cluster.append(
+            1,
+            create_batch(None, format!("{next_epoch:?} {spare_mebibytes}")),
+        );
+        assert_eq!(
+            result.is_ok(),
+            is_accepted,
+            "next_epoch {next_epoch:?}, {spare_mebibytes} MiB: {result:?}"
+        );
     }
 }
 

@@ -66,6 +66,8 @@ pub enum LogMessage {
         /// The time after which the request expires, unless it is repeated.
         lifetime: Duration,
     },
+    /// The duration of the sync in the latest probe of the node's disk, or `None` if that has failed.
+    ProbeSyncTime(Option<Duration>),
 }
 
 impl LogMessage {

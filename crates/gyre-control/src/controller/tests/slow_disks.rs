@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use gyre_service::NodeId;
-use gyre_service::control::DiskSpeed;
+use gyre_service::control::{AdminCommand, DiskSpeed};
 
 use super::model::Model;
 
@@ -89,7 +89,7 @@ fn lagging_replicas_leave_a_disk_that_stays_slow_on_a_node_that_is_up() {
     assert_eq!(count_replicas(&model), 0);
 }
 
-/// A node without replicas has no syncs, and so reports a fast disk.
+/// The disk is slow only under the load of its replicas.
 #[test]
 fn each_relapse_of_a_slow_disk_doubles_the_time_until_replicas_return() {
     let (mut model, node) = (Model::start(5, 0, 5), NodeId(1));
@@ -106,4 +106,40 @@ fn each_relapse_of_a_slow_disk_doubles_the_time_until_replicas_return() {
         model.run_for_seconds(10);
         assert!(has_replica(&model), "after {expected_seconds} s");
     }
+}
+
+#[test]
+fn emptied_node_gets_no_work_until_its_disk_is_fast() {
+    let (mut model, node) = (Model::start(5, 0, 5), NodeId(4));
+    let has_replica = |model: &Model| model.view.hosted_partitions(node).next().is_some();
+    model.run_for_seconds(10);
+    model.administer(AdminCommand::Drain(node)).unwrap();
+    model.run_until(|model| !model.view.has_placement_on(node));
+    model.disk_speeds.insert(node, SLOW_SPEED);
+    // The new leader has never seen a replica on that disk.
+    model.elect_leader(model.view.metadata_replicas[1], true);
+    model.administer(AdminCommand::Undrain(node)).unwrap();
+    model.run_for_seconds(200);
+    assert_eq!(
+        (model.count_primaries(node), has_replica(&model)),
+        (0, false)
+    );
+
+    model.disk_speeds.clear();
+    model.run_for_seconds(90);
+    assert_eq!(
+        (model.count_primaries(node), has_replica(&model)),
+        (1, true)
+    );
+}
+
+#[test]
+fn emptied_node_gets_a_worker_if_all_disks_are_as_slow() {
+    let (mut model, node) = (Model::start(5, 0, 5), NodeId(4));
+    model.run_for_seconds(10);
+    model.administer(AdminCommand::Drain(node)).unwrap();
+    model.run_until(|model| !model.view.has_placement_on(node));
+    model.disk_speeds = (model.view.nodes.keys().map(|&it| (it, SLOW_SPEED))).collect();
+    model.administer(AdminCommand::Undrain(node)).unwrap();
+    model.run_until(|model| model.count_primaries(node) == 1);
 }
