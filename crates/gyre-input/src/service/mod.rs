@@ -14,7 +14,7 @@ use gyre_log::partition::{
 };
 use gyre_log::{Groups, GroupsConfig, Placement};
 use gyre_service::control::{
-    ClusterSettings, ClusterView, ControlMessage, PartitionPlacement, RebuildGoal,
+    ClusterSettings, ClusterView, ControlMessage, PartitionPlacement, RebuildGoal, RebuildStage,
     build_initial_view,
 };
 use gyre_service::input::{Attempt, ClientKey, LogError, LogMessage, LogRequest, PeerQueue};
@@ -245,20 +245,39 @@ impl LogService {
         self.snapshot_bytes / self.view.partitions.len() as u64 * replica_count
     }
 
-    /// Returns whether the pruner is writing a snapshot that leaves its predecessor in the log. It may
-    /// free less than its own size, so it must not take the reserve of the next one.
-    fn is_additional_snapshot_pending(&self) -> bool {
+    /// Classifies the disk so that `snapshot_bytes` remain for the pruner's next snapshot after those
+    /// that are being written.
+    fn find_disk_shortage(
+        &self,
+        available_bytes: u64,
+        snapshot_bytes: u64,
+    ) -> Option<DiskShortage> {
+        let min_free_bytes = self.context.settings.min_free_disk_bytes;
+        let classify_disk = |reserved_bytes| {
+            DiskShortage::from_space(available_bytes, min_free_bytes, reserved_bytes)
+        };
         let last_part_epoch = self.view.input_snapshot.map(|it| it.last_part_epoch);
-        self.view
-            .rebuilds
-            .values()
-            .any(|rebuild| match rebuild.goal {
-                RebuildGoal::WriteSnapshot {
-                    next_epoch,
-                    is_for_rollout: false,
-                } => rebuild.is_pending() && Some(next_epoch) <= last_part_epoch,
-                _ => false,
-            })
+        let mut reserved_bytes = snapshot_bytes;
+        for rebuild in self.view.rebuilds.values().filter(|_| snapshot_bytes > 0) {
+            let RebuildGoal::WriteSnapshot {
+                next_epoch,
+                is_for_rollout,
+            } = rebuild.goal
+            else {
+                continue;
+            };
+            if is_for_rollout {
+                // It frees no input. If its parts are refused, the candidate replays the log instead.
+                if rebuild.stage == RebuildStage::Running && classify_disk(snapshot_bytes).is_some()
+                {
+                    return Some(DiskShortage::AllBatches);
+                }
+            } else if rebuild.is_pending() && Some(next_epoch) <= last_part_epoch {
+                // It leaves its predecessor in the log, so it may free less than its own size.
+                reserved_bytes = snapshot_bytes.saturating_mul(2);
+            }
+        }
+        classify_disk(reserved_bytes)
     }
 
     fn run_housekeeping(&mut self, now: Instant, outbox: &mut Outbox) -> Result<(), Fatal> {
@@ -270,11 +289,7 @@ impl LogService {
             (space.available_bytes).saturating_sub(min_free_bytes.saturating_add(snapshot_bytes));
         self.health.record_free_space(space.available_bytes);
         (self.health.disk).record_space(now, usable_bytes, space.total_bytes);
-        // The forecast and the placements ignore this temporary reserve.
-        let snapshot_count = 1 + u64::from(self.is_additional_snapshot_pending());
-        let reserved_bytes = snapshot_bytes.saturating_mul(snapshot_count);
-        self.disk_shortage =
-            DiskShortage::from_space(space.available_bytes, min_free_bytes, reserved_bytes);
+        self.disk_shortage = self.find_disk_shortage(space.available_bytes, snapshot_bytes);
         self.record_disk_state(self.context.node_id, self.disk_shortage);
 
         let min_interval = (self.health.sync_monitor).compute_min_checkpoint_interval(&self.view);

@@ -1,10 +1,11 @@
 //! The behavior of a healthy input log.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_service::Settings;
-use gyre_service::control::{InputSnapshot, RebuildGoal};
+use gyre_service::control::{InputSnapshot, RebuildGoal, RebuildStage};
 use gyre_service::input::*;
 
 use crate::cluster::Cluster;
@@ -390,6 +391,35 @@ fn events_leave_space_for_a_pending_snapshot_and_for_its_successor() {
             is_accepted,
             "next_epoch {next_epoch:?}, {spare_mebibytes} MiB: {result:?}"
         );
+    }
+}
+
+#[test]
+fn snapshot_of_a_deployment_does_not_take_the_reserve_of_the_pruner() {
+    let mut cluster = Cluster::start(1, 3, 1, Settings::default());
+    let min_free_bytes = Settings::default().min_free_disk_bytes;
+    cluster.set_snapshot_estimate(2, 1000 << 20);
+    for (id, is_for_rollout, spare_mebibytes, is_saved) in [
+        (1, true, 1500, true),
+        (2, true, 500, false),
+        (3, false, 500, true),
+    ] {
+        cluster.view.rebuilds.clear();
+        let goal = RebuildGoal::WriteSnapshot {
+            next_epoch: 1,
+            is_for_rollout,
+        };
+        cluster.view.request_rebuild(goal, 0, Some(1)).unwrap();
+        let rebuild = cluster.view.rebuilds.values_mut().next().unwrap();
+        Arc::make_mut(rebuild).stage = RebuildStage::Running;
+        cluster.publish_view();
+        (cluster.nodes[2].disk).set_capacity(min_free_bytes + (spare_mebibytes << 20));
+        cluster.run_for(500);
+        let part = AppendRequest {
+            payload: encode_snapshot_part(id, 0, 0, b"edges"),
+            ..AppendRequest::default()
+        };
+        assert_eq!(cluster.append(1, part).is_ok(), is_saved, "snapshot {id}");
     }
 }
 
