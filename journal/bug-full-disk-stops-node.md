@@ -15,7 +15,7 @@ A full simulated disk now refuses a new directory, as ext4 does. A file system w
 
 **Cost:** a node that starts on a full disk runs without its missing owner files or archive marker until its next start.
 
-**What remains:** a start still fails on a full disk if it must create the data directory or the directories and files of the write-ahead logs, or move outdated data away.
+**What remains:** a start still fails on a full disk if it must [create the data directory](bug-first-start-on-full-disk.md) or the directories and files of the write-ahead logs, or move outdated data away.
 
 The set-up of `log/drain-of-full-disk-never-finishes` no longer sees its status. `node_whose_replicas_are_out_of_space_is_drained` waits for the failed write itself.
 An independent model tester of the disk fixes found that its first version passed on 0.2.0, since it drained while the replicas still counted as healthy.

@@ -17,4 +17,4 @@ doubles with each relapse, as a straggler's does. `each_relapse_of_a_slow_disk_d
 
 **Cost:** the copies of those logs. A disk that stays slow is still tried again, in the end once an hour.
 
-**Open:** a worker can move to the emptied node at once, and delays epochs until it is a straggler. The expected failure is `idle_disk_stays_slow_until_a_sync_is_fast`.
+An emptied disk now [stays slow](bug-emptied-slow-disk-counts-as-fast.md) while its probes are, so only one that is slow under load alone is tried again.

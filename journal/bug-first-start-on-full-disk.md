@@ -1,0 +1,13 @@
+# A first start on a full disk could not be repeated
+
+**Found by** a model developer, who started new nodes on ext4 with 0 to 1,100 KiB of free space.
+
+**Symptom.** Once there was space, a one-host cluster never formed, and a joining node had left a member that never ran.
+
+**Cause.** The start removed the bundle's activation, or joined the cluster, before its first write to the data directory.
+
+**Fix.** Before either step, the node writes and syncs 1 MiB to an unnamed file, which also detects a quota. Without space it exits, and names the directory.
+
+**Test.** `first_start_on_a_full_disk_changes_nothing_and_can_be_repeated`, which failed without the fix. On ext4, all 14 sizes passed for a first start and for a join.
+
+**Cost.** That write. A disk that fills up between the check and the next writes still has the old effect, which `--activate` or `gyre remove` undoes.
