@@ -24,4 +24,4 @@ A model developer found both, on one node with 6 million edges, a reserve of 105
 
 **Cost.** Input can be refused one snapshot's size earlier during such a write, which `gyre_disk_usable_bytes` does not show. A deployment on a disk that refuses input takes longer.
 
-**What remains.** The check uses disk reports that are up to 10 s old. Checkpoints can use the reserve, and a deployment has its own beside its predecessor's.
+**What remains.** The check uses disk reports that are up to 10 s old. Checkpoints can use the reserve, and a deployment has its own beside its predecessor's, which were deleted within a minute.
