@@ -261,8 +261,8 @@ impl<const N: usize> ColumnLayout<N> {
             rows.iter()
                 .map(|row| Vec::from_iter(separator.split_fields(row.text))),
         );
-        let last_other_row = preamble.other_rows.last().map(|&row| (row, separator));
-        let header_row = preamble.header.or(last_other_row);
+        let other_row = self.find_likeliest_header(preamble, sample[0].len());
+        let header_row = preamble.header.or(other_row.map(|row| (row, separator)));
         let mut headers = Vec::new();
         if let Some((row, header_separator)) = header_row {
             headers = split_headers(header_separator, row.text);
@@ -308,6 +308,22 @@ impl<const N: usize> ColumnLayout<N> {
         }
         self.direction_reader = (N > 1).then(|| DirectionReader::new(&headers, &sample));
         Ok(())
+    }
+
+    /// Returns the last of `other_rows` that names all columns among `field_count` fields, or else the
+    /// last one that is not an underline.
+    fn find_likeliest_header<'a>(
+        &self,
+        preamble: &Preamble<'a>,
+        field_count: usize,
+    ) -> Option<Row<'a>> {
+        preamble.other_rows.iter().copied().max_by_key(|row| {
+            let headers = split_headers(self.separator, row.text);
+            let has_names = self.columns.find_indexes(&[]).is_none()
+                && headers.len() == field_count
+                && self.columns.find_indexes(&headers).is_some();
+            (has_names, headers.iter().any(|header| !header.is_empty()))
+        })
     }
 
     /// Returns the fields of the last comment that has the usual name of each column at its index.
@@ -376,14 +392,21 @@ impl<const N: usize> ColumnLayout<N> {
 
     /// Returns whether `comment` names the columns in their default order, and refuses another order.
     fn check_comment(&self, comment: Row, field_count: usize) -> Result<bool, RowError> {
-        let indexes = (comment.list_separators())
-            .map(|separator| split_headers(separator, comment.text))
-            .filter(|headers| headers.len() == field_count)
-            .find_map(|headers| self.columns.find_indexes(&headers));
-        if indexes.is_some_and(|indexes| indexes != self.indexes) {
-            let cause = "this comment may be a header with an unusual order of columns";
-            return Err(comment.reject(self.columns.describe_ambiguity(cause.to_owned())));
+        let candidates = comment.list_separators().filter_map(|separator| {
+            let headers = split_headers(separator, comment.text);
+            let indexes = self.columns.find_indexes(&headers)?;
+            let is_aligned = headers.len() == field_count;
+            // Prose such as `from 2019 to 2020` has other words between the names.
+            let are_adjacent = matches!(indexes[..], [first, second]
+                if first.abs_diff(second) == 1 && (headers.len() < field_count || first.min(second) == 0));
+            (is_aligned || are_adjacent).then_some((indexes, is_aligned))
+        });
+        match candidates.min_by_key(|&(_, is_aligned)| !is_aligned) {
+            Some((indexes, _)) if indexes != self.indexes => {
+                let cause = "this comment may be a header with an unusual order of columns";
+                Err(comment.reject(self.columns.describe_ambiguity(cause.to_owned())))
+            }
+            candidate => Ok(candidate.is_some_and(|(_, is_aligned)| is_aligned)),
         }
-        Ok(indexes.is_some())
     }
 }

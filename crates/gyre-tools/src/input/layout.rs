@@ -6,7 +6,8 @@ use super::columns::Columns;
 use super::declaration::Declaration;
 use super::edge_type::DirectionReader;
 use super::fields::{
-    Row, RowError, Separator, describe_invalid_id, is_formatted_number, parse_id, split_rows,
+    Row, RowError, Separator, describe_invalid_id, is_formatted_number, is_numeric, parse_id,
+    split_rows,
 };
 
 /// Where the `N` ids of each row are.
@@ -33,6 +34,8 @@ pub(super) struct Shape {
     field_count: usize,
     /// For each field of the first row, whether it is an integer that no header explains.
     is_unnamed_integer: Vec<bool>,
+    /// Whether a column after the first ones may hold numbers, which pass for ids if they shift.
+    may_have_other_numbers: bool,
 }
 
 impl<const N: usize> ColumnLayout<N> {
@@ -43,6 +46,8 @@ impl<const N: usize> ColumnLayout<N> {
             is_unnamed_integer: fields
                 .map(|(index, field)| index >= header_count && parse_id(field).is_some())
                 .collect(),
+            may_have_other_numbers: header_count > first_row.len()
+                || first_row.iter().skip(N).any(|field| is_numeric(field)),
         });
     }
 
@@ -132,6 +137,17 @@ impl<const N: usize> ColumnLayout<N> {
             (separator.split_fields(row.text).count(), shape.field_count);
         if field_count == expected_count {
             return Ok(());
+        }
+        if separator == Separator::Whitespace
+            && field_count < expected_count
+            && shape.may_have_other_numbers
+            && self.indexes.iter().all(|&index| index < N)
+            && (row.text.split(|&byte| separator.matches(byte)).take(N)).any(<[u8]>::is_empty)
+        {
+            return Err(row.reject(format!(
+                "the row has {field_count} fields instead of {expected_count}, and its spaces may stand for \
+                 a missing id; fill in the missing field, or delete the row"
+            )));
         }
         let surplus_field = separator.split_fields(row.text).nth(expected_count);
         // Whitespace cannot delimit an empty field.

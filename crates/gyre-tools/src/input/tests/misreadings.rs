@@ -406,3 +406,48 @@ fn column_numbers_of_pandas_are_a_header() {
     let edges = read_edges(",0,1\n,2,3\n", &select_columns("2", "3"));
     assert_eq!(edges, Ok(vec![(0, 1), (2, 3)]));
 }
+
+#[test]
+fn missing_id_between_spaces_is_refused() {
+    for rows in [
+        "1 2 2019\n5  2020\n",
+        "1 2 2019\n 7 2021\n",
+        "5  2020\n1 2 2019\n",
+        "1      2      0.5\n5             1.0\n",
+    ] {
+        for args in [EdgeListArgs::default(), select_columns("source", "target")] {
+            let text = format!("source target weight\n{rows}");
+            assert_error(&text, &args, "may stand for a missing id");
+        }
+    }
+    for rows in ["1 2 2019\n3 4 \n", "1   2   friend\n3   4\n"] {
+        let edges = read_edges(
+            &format!("source target label\n{rows}"),
+            &EdgeListArgs::default(),
+        );
+        assert_eq!(edges, Ok(vec![(1, 2), (3, 4)]), "{rows}");
+    }
+}
+
+#[test]
+fn header_applies_across_an_underline_or_a_row_of_types() {
+    let (rows, args) = ("101 1 2\n105 3 4\n", EdgeListArgs::default());
+    for second_row in ["--- ------ ------", "=========", "int int int"] {
+        let edges = read_edges(&format!("id source target\n{second_row}\n{rows}"), &args);
+        assert_eq!(edges, Ok(vec![(1, 2), (3, 4)]), "{second_row}");
+    }
+    assert_error(&format!("id a b\n-- - -\n{rows}"), &args, "primary key");
+}
+
+#[test]
+fn commented_header_of_another_length_is_checked() {
+    for text in [
+        "# followee follower\n2 1 2019\n4 3 2020\n",
+        "# followee follower weight\n2 1\n4 3\n",
+        "# id source target\n101 1 2 2019\n105 3 4 2020\n",
+    ] {
+        assert_error(text, &EdgeListArgs::default(), "this comment may be");
+    }
+    let edges = read_edges("# from 2019 to 2020\n1 2 a b c\n", &EdgeListArgs::default());
+    assert_eq!(edges, Ok(vec![(1, 2)]));
+}
