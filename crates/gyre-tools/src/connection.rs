@@ -37,13 +37,13 @@ pub struct ConnectionArgs {
 }
 
 impl ConnectionArgs {
-    /// Returns a client for the given URLs.
+    /// Returns a client for the given URLs, [pinned](Client::pin_history) to one history.
     ///
     /// # Errors
     ///
     /// Returns an error if the certificate is unreadable or an option is invalid.
     pub fn connect(&self) -> Result<Client> {
-        Ok(Client::new(self.build_config()?)?)
+        Ok(Client::new(self.build_config()?)?.pin_history())
     }
 
     fn build_config(&self) -> Result<ClientConfig> {
@@ -59,20 +59,21 @@ impl ConnectionArgs {
         })
     }
 
-    /// Returns a client that fails over to the nodes that the cluster lists.
+    /// Returns a pinned client that fails over to the nodes that the cluster lists.
     pub async fn connect_to_cluster(&self) -> Result<Client> {
-        Ok(self.discover_cluster().await?.client)
+        Ok(self.discover_pinned_cluster().await?.client)
     }
 
+    /// Returns unpinned clients, for commands whose subscriptions pin their history.
     pub(crate) async fn discover_cluster(&self) -> Result<ClusterClients> {
-        self.discover_cluster_through(self.connect()?).await
+        self.discover_cluster_through(Client::new(self.build_config()?)?)
+            .await
     }
 
     /// Like [`Self::discover_cluster`], with clients that are pinned to one history. A command that
     /// writes needs them, because a restored cluster can lack batches that it has receipts for.
     pub(crate) async fn discover_pinned_cluster(&self) -> Result<ClusterClients> {
-        self.discover_cluster_through(self.connect()?.pin_history())
-            .await
+        self.discover_cluster_through(self.connect()?).await
     }
 
     /// Like [`Self::discover_pinned_cluster`], but waits up to `--retry-timeout` for a node to start.

@@ -62,7 +62,7 @@ impl std::error::Error for TruncationError {}
 
 impl ExportArgs {
     pub(super) async fn run(self) -> Result<()> {
-        let client = self.connection.connect()?.pin_history();
+        let client = self.connection.connect()?;
         let client = client.with_stale_reads(self.allow_stale);
         let Some(path) = &self.output else {
             return self.write_export(&client, &mut io::stdout()).await;

@@ -74,7 +74,7 @@ enum Subject {
 
 impl QueryArgs {
     pub(super) async fn run(self) -> Result<()> {
-        let client = self.connection.connect()?.pin_history();
+        let client = self.connection.connect()?;
         let client = client.with_stale_reads(self.allow_stale);
         match self.subject.as_ref().unwrap_or(&Subject::Summary) {
             Subject::Summary => {

@@ -40,7 +40,7 @@ pub struct JobQueryArgs {
 
 impl JobQueryArgs {
     pub(super) async fn run(self) -> Result<()> {
-        let client = self.connection.connect()?.pin_history();
+        let client = self.connection.connect()?;
         let client = client.with_stale_reads(self.allow_stale);
         if let Some(name) = &self.name {
             return (self

@@ -396,3 +396,39 @@ fn inconsistent_copy_of_data_directories_is_refused() {
         );
     }
 }
+
+#[test]
+fn backup_fails_if_a_restore_replaces_the_cluster() {
+    let mut cluster = Cluster::start_with_files(1, &[("job.toml", JOB)], "--job job.toml");
+    let api = cluster.get_api(0);
+    complete_epoch(&api, 1);
+    cluster.run_client(0, "backup first");
+    // At the lowest rate, the copy of these topics takes about 12 s.
+    let topics = Vec::from_iter((0..64).map(|index| format!("{index:0250}")));
+    for _ in 0..12 {
+        api.send_epoch(
+            (0..64).map(|source| json!({"type": "message", "source": source, "topics": topics})),
+        );
+    }
+    let arguments = format!(
+        "backup second --max-rate 1 --retry-timeout 10m --url {}",
+        api.url
+    );
+    let mut backup = Process::spawn(cluster.path(), &arguments);
+    wait_until("the first file", || {
+        fs::read_dir(cluster.path().join("second")).is_ok_and(|entries| entries.count() > 0)
+    });
+    pause_process(backup.pid());
+    cluster.stop();
+    cluster.up_arguments = (cluster.up_arguments)
+        .replace("--data-dir data", "--data-dir restored")
+        .replace("--job job.toml", "--restore first");
+    cluster.restart();
+    api.complete_epochs(15);
+    send_signal(backup.pid(), libc::SIGCONT);
+    let (status, output) = backup.wait_for_exit();
+    assert!(
+        !status.success() && output.contains("restored or replaced"),
+        "{output}"
+    );
+}

@@ -63,7 +63,7 @@ impl VerifyArgs {
     }
 
     async fn verify_log(self, start_extension: Option<ExtensionFactory>) -> Result<()> {
-        let client = self.connection.connect()?.pin_history();
+        let client = self.connection.connect()?;
         let mut summaries = BTreeMap::new();
         for &epoch in &self.epochs {
             let summary = client.get_summary(epoch).await?;
