@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::EventEffect;
+use crate::key_encoding::encode_key;
 
 /// A key, and the line that assigns it unless it is removed.
 type Change<'a> = (&'a [u8], Option<&'a [u8]>);
@@ -42,8 +43,8 @@ impl<E: DeserializeOwned + 'static, K: Serialize + 'static> InputFolding for Key
             let event = serde_json::from_slice(line)
                 .unwrap_or_else(|error| panic!("the event type rejects a saved event: {error}"));
             let (key, line) = match self.0(event) {
-                EventEffect::Assign(key) => (encode(&key), Some(serde_bytes::Bytes::new(line))),
-                EventEffect::Remove(key) => (encode(&key), None),
+                EventEffect::Assign(key) => (encode_key(&key), Some(serde_bytes::Bytes::new(line))),
+                EventEffect::Remove(key) => (encode_key(&key), None),
                 EventEffect::Transient => continue,
             };
             emit(
@@ -106,7 +107,28 @@ mod tests {
     use gyre_dataflow::Stream;
     use gyre_model::JobSettings;
 
+    use super::{InputFolding, KeyedFolding};
     use crate::{Application, EventEffect};
+
+    #[test]
+    fn keys_with_equal_compact_encodings_stay_distinct() {
+        #[derive(serde::Serialize, serde::Deserialize)]
+        #[serde(untagged)]
+        enum Owner {
+            User { user: u64 },
+            Group { group: u64 },
+            Other(serde_json::Value),
+        }
+        let lines = ["-1", "1", "true", r#"{"group":1}"#, r#"{"user":1}"#];
+        let folding = KeyedFolding(EventEffect::<Owner>::Assign);
+        let mut compactor = folding.create_compactor();
+        let payload = (lines.join("\n") + "\n").repeat(2);
+        folding.split_batch(payload.as_bytes(), &mut |_, event| {
+            compactor.push_event(event)
+        });
+        let snapshot = String::from_utf8(compactor.finish().concat()).unwrap();
+        assert_eq!(Vec::from_iter(itertools::sorted(snapshot.lines())), lines);
+    }
 
     /// A known issue: the function has the same address for every value of the parameter.
     #[test]

@@ -10,6 +10,7 @@ mod builder;
 mod configured;
 mod events;
 mod folding;
+mod key_encoding;
 mod replay;
 mod results;
 mod snapshots;

@@ -27,7 +27,8 @@ impl JobBuilder<'_> {
     /// It declares that the results of an epoch depend only on the `events` of the last
     /// `window_epochs` epochs, and on the last earlier [assignment](EventEffect::Assign) of each key,
     /// whatever its epoch and its order among other keys. `events` must be the job's input. A cluster
-    /// deletes no input before the snapshot has reproduced a stored summary.
+    /// deletes no input before the snapshot has reproduced a stored summary. Two keys are equal if they
+    /// serialize to the same names, types and values, in any order within a map or a `HashSet`.
     ///
     /// ```
     /// use gyre_job::{Application, EventEffect, upsert};

@@ -1,0 +1,16 @@
+# A snapshot merged distinct keys, and split equal ones
+
+**Found by** an independent model tester of the operator's tools, without any fault.
+
+**Symptom.** With an untagged enum as the key of `enable_snapshots`, `deploy --job` dropped the row of user 7 beside that of group 7, and a prune deleted its event.
+With a `HashMap` in the key, about 50 of 100 deleted rows returned.
+
+**Cause.** Keys were compared by their postcard bytes, which have neither names nor types, and follow the hash order.
+
+**Fix.** `gyre-job/src/key_encoding.rs` writes each value's type and names, and sorts maps and hash sets. Keys are not stored, so no format changes.
+
+**Rejected.** A `Hash` bound would stop correct jobs from compiling. JSON and MessagePack do not tell a set from a list, or one newtype from another.
+
+**Cost.** A compactor holds the names in each key too; not measured. Keys that serialize alike, such as two untagged variants around a plain `u64`, are still one key, as `enable_snapshots` now states.
+
+**Tests:** `keys_with_equal_compact_encodings_stay_distinct`, `distinct_keys_have_distinct_bytes` and `key_does_not_depend_on_hash_order`.
