@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use gyre_dataflow::testing::{TestCluster, ThreadedCluster, job_from_fn};
 use gyre_dataflow::{
-    Batch, Context, Dataflow, EpochInput, Grid, InputBatch, Job, Route, Stream, Worker,
+    Batch, Context, Dataflow, DecodeError, EpochInput, Grid, InputBatch, Job, Message, Route, Stream, Worker,
     WorkerConfig, WorkerError, WorkerEvent, WorkerLayout, codec,
 };
 use proptest::prelude::*;
@@ -275,4 +275,34 @@ fn round_takes_a_bounded_number_of_link_bytes() {
         cluster.count_rounds(0)
     };
     assert_eq!(count_rounds(1), count_rounds(1000) + 19);
+}
+
+/// Its encoding is 4 GiB of zeros, in pages that are mapped but never touched.
+#[derive(Clone)]
+struct LargeRecord;
+
+const LARGE_RECORD_BYTES: usize = 4 << 30;
+
+impl Message for LargeRecord {
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        let mut extended_bytes = vec![0; bytes.len() + LARGE_RECORD_BYTES];
+        extended_bytes[..bytes.len()].copy_from_slice(bytes);
+        *bytes = extended_bytes;
+    }
+
+    fn decode(bytes: &mut &[u8]) -> Result<Self, DecodeError> {
+        *bytes = &bytes[LARGE_RECORD_BYTES..];
+        Ok(Self)
+    }
+}
+
+/// A known issue: the length of a batch's section has 32 bits.
+#[test]
+#[should_panic(expected = "of one round exceeds 4 GiB")]
+fn operator_can_send_4_gib_to_one_worker_in_one_round() {
+    let job = job_from_fn(|dataflow| {
+        dataflow.input().map(|_| LargeRecord).send_to(|_| 1);
+    });
+    let mut worker = start_worker(&*job, 0, 2);
+    while worker.step().unwrap() {}
 }

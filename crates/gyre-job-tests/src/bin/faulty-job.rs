@@ -44,6 +44,15 @@ enum Event {
     AbortInThread,
     /// Exits the process.
     Exit,
+    /// Aborts the process that converts it from JSON.
+    AbortInConversion {
+        #[serde(deserialize_with = "abort_conversion")]
+        value: u8,
+    },
+}
+
+fn abort_conversion<'de, D: serde::Deserializer<'de>>(_: D) -> Result<u8, D::Error> {
+    std::process::abort()
 }
 
 fn build(events: Stream<Event>, job: &mut JobBuilder) {
