@@ -116,6 +116,9 @@ By arithmetic, admission is then 4.5 times lighter than in that run in the early
 such rescale takes 200 core-hours. A shadow now lives for 27 minutes of the standard load, and a graph that is loaded within a few percent of a threshold gains little. The
 next step would be to limit each epoch's admission, and let the rescale do what is left.
 
+No test shows the missed freshness. Its cause is saturated cores, and the simulator's graphs are below the 2^20 edges from which growth rescales. In one run of the job alone, with 1.2 million edges,
+eight rank groups and a start 3% below the threshold, the busiest group sent up to 3.1 times its usual bytes. The manual plans for about that, so it is no evidence of an overload.
+
 ## One added seed
 
 Without preparation it misses 2 s: on the idle full-size cluster above, one `add_seed` took 5.7 s, twice. Earlier, with `--scenario seed-churn`, an epoch that adds or removes one of 100 seeds took:

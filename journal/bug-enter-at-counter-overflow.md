@@ -10,5 +10,6 @@ Test: `loop_that_exhausts_its_counter_stops_with_the_remedy`.
 
 **Considered.** Clamping or scaling the counter changes the results of `iterate_times`, and of a loop with several fixed points. It would also retract the records of existing checkpoints at other iterations than they entered at. The fix is a 64-bit counter,
 which changes `Iteration` in the public API, doubles every pointstamp, and enlarges every index entry inside a loop. It has not been tried.
+A mapping of only the highest iterations cannot work either: the reproduction's records can enter at any of 2^32 iterations, so making room merges some whose order a job may depend on.
 
 **Test, expected to fail:** `loop_converges_after_records_enter_at_the_last_iterations`.

@@ -13,5 +13,4 @@ already omits them, so batches do not change.
 
 **Cost:** amortized, up to two lookups per entry.
 
-**Open:** a tester of the fix sent new ids in each epoch, and the job waited for memory in 4 of 9 runs, as did 0.2.0 in 3 of 7. Probably the tables of accounts double
-before input is refused. No fix was tried. The expected failure is `accepted_stream_of_new_accounts_fits_in_memory`.
+A tester of the fix sent new ids in each epoch, and found [another cause](bug-doubling-tables-stop-job.md).

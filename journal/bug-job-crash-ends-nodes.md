@@ -21,4 +21,4 @@ Test: `job_continues_after_a_crash_that_does_not_repeat`.
 
 **Open.** A job that calls `std::process::exit` still ends each node that runs it (`exit_in_an_operator_ends_no_node`, expected to fail).
 The same tester found that a crash outside a worker's thread does too: in a thread that the job has spawned (`abort_in_a_thread_of_the_job_ends_no_node`, expected to fail),
-or in a type's `Serialize` on an HTTP thread. Restarting after every crash would not stop the job, and would turn a node's own faults into endless restarts.
+or in a type's JSON conversion on an HTTP thread (`crash_in_a_json_conversion_ends_no_node`, expected to fail). Restarting after every crash would not stop the job, and would turn a node's own faults into endless restarts.

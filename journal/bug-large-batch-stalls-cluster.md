@@ -16,3 +16,4 @@ Credit per fragment was rejected without being built: a receiver grants credit w
 `only_batches_may_exceed_the_limit_of_a_mailbox` in `gyre-cluster`.
 
 **Cost.** A queue holds a second copy of a batch while it is sent. One operator can still send at most 4 GiB to one worker in a round; beyond that the job stops with an explanation.
+`operator_can_send_4_gib_to_one_worker_in_one_round` is the expected failure. No fix was tried: a wider section length is not enough, because a spilled batch's frame has a 32-bit length too.

@@ -4,8 +4,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use gyre_dataflow::testing::{TestCluster, ThreadedCluster, job_from_fn};
 use gyre_dataflow::{
-    Batch, Context, Dataflow, DecodeError, EpochInput, Grid, InputBatch, Job, Message, Route, Stream, Worker,
-    WorkerConfig, WorkerError, WorkerEvent, WorkerLayout, codec,
+    Batch, Context, Dataflow, DecodeError, EpochInput, Grid, InputBatch, Job, Message, Route,
+    Stream, Worker, WorkerConfig, WorkerError, WorkerEvent, WorkerLayout, codec,
 };
 use proptest::prelude::*;
 

@@ -2,9 +2,9 @@
 
 use std::hash::Hash;
 
-use hashbrown::hash_map::Entry;
-use hashbrown::{Equivalent, HashMap};
+use hashbrown::Equivalent;
 
+use super::sharded_map::ShardedMap;
 use crate::codec::{DecodeError, decode};
 use crate::{Record, TableDelta};
 
@@ -20,7 +20,7 @@ struct Slot<V> {
 /// order must never reach an output.
 #[derive(Clone, Debug)]
 pub struct StateMap<K, V> {
-    slots: HashMap<K, Slot<V>>,
+    slots: ShardedMap<K, Slot<V>>,
     /// Keys written or removed since the last checkpoint. A removed key can repeat.
     dirty_keys: Vec<K>,
 }
@@ -28,7 +28,7 @@ pub struct StateMap<K, V> {
 impl<K, V> Default for StateMap<K, V> {
     fn default() -> Self {
         Self {
-            slots: HashMap::default(),
+            slots: ShardedMap::default(),
             dirty_keys: Vec::new(),
         }
     }
@@ -42,7 +42,7 @@ impl<K: Record + Eq + Hash, V: Record> StateMap<K, V> {
 
     /// Returns whether the map has no entries.
     pub fn is_empty(&self) -> bool {
-        self.slots.is_empty()
+        self.len() == 0
     }
 
     /// Returns the value at `key`.
@@ -65,26 +65,17 @@ impl<K: Record + Eq + Hash, V: Record> StateMap<K, V> {
             value: V::default(),
             is_dirty: false,
         };
-        let slot = self.slots.entry(key.clone()).or_insert_with(new_slot);
+        let slot = self.slots.get_or_insert_with(&key, new_slot);
         Self::mark_dirty(slot, &key, &mut self.dirty_keys)
     }
 
     /// Sets the value at `key`, and returns the previous one.
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
-        match self.slots.entry(key.clone()) {
-            Entry::Occupied(entry) => {
-                let stored = Self::mark_dirty(entry.into_mut(), &key, &mut self.dirty_keys);
-                Some(std::mem::replace(stored, value))
-            }
-            Entry::Vacant(entry) => {
-                entry.insert(Slot {
-                    value,
-                    is_dirty: true,
-                });
-                self.dirty_keys.push(key);
-                None
-            }
+        let (slot, previous_value) = Self::replace_value(&mut self.slots, &key, value);
+        if !std::mem::replace(&mut slot.is_dirty, true) {
+            self.dirty_keys.push(key);
         }
+        previous_value
     }
 
     /// Removes and returns the value at `key`.
@@ -111,21 +102,29 @@ impl<K: Record + Eq + Hash, V: Record> StateMap<K, V> {
                 None => table.set_encoded(&key, None::<&V>),
             }
         }
-        if self.slots.capacity() / 4 > self.slots.len() {
-            self.slots.shrink_to_fit();
-        }
+        self.slots.shrink_sparse_tables();
     }
 
     /// Loads one record that [`Self::checkpoint`] wrote.
     pub fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
-        self.slots.insert(
-            decode(key)?,
-            Slot {
-                value: decode(value)?,
-                is_dirty: false,
-            },
-        );
+        let (slot, _) = Self::replace_value(&mut self.slots, &decode(key)?, decode(value)?);
+        slot.is_dirty = false;
         Ok(())
+    }
+
+    /// Stores `value` at `key`, and returns its slot and the previous value.
+    fn replace_value<'a>(
+        slots: &'a mut ShardedMap<K, Slot<V>>,
+        key: &K,
+        value: V,
+    ) -> (&'a mut Slot<V>, Option<V>) {
+        let mut new_value = Some(value);
+        let slot = slots.get_or_insert_with(key, || Slot {
+            value: new_value.take().expect("the closure runs at most once"),
+            is_dirty: false,
+        });
+        let previous_value = new_value.map(|value| std::mem::replace(&mut slot.value, value));
+        (slot, previous_value)
     }
 
     fn mark_dirty<'a>(slot: &'a mut Slot<V>, key: &K, dirty_keys: &mut Vec<K>) -> &'a mut V {

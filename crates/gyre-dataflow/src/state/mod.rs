@@ -4,6 +4,7 @@ mod delta;
 mod epoch_map;
 mod history;
 mod map;
+mod sharded_map;
 
 pub use delta::{CheckpointReader, RecordVisitor, StateDelta, StateWriter, TableDelta, TableId};
 pub use epoch_map::EpochMap;

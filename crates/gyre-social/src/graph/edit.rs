@@ -85,6 +85,15 @@ fn apply_edge_events(
     changes
 }
 
+/// Appends to the queue of idle accounts. Doubling its capacity could exceed the memory limit.
+fn push_idle_account(graph: &mut Graph, epoch: Epoch, index: u32) {
+    let queue = &mut graph.idle_accounts;
+    if queue.len() == queue.capacity() {
+        queue.reserve_exact(queue.len() / 8 + 16);
+    }
+    queue.push_back((epoch, index));
+}
+
 impl Edit {
     /// Pairs the endpoints with the neighbors that have arrived.
     fn receive_events(&mut self, context: &Context, graph: &Graph) {
@@ -146,7 +155,7 @@ impl Edit {
             if graph.has_edges(index, epoch) || graph.seeds.get(&index).is_some() {
                 self.idle_epochs.remove(&index);
             } else if self.idle_epochs.insert(index, epoch) != Some(epoch) {
-                graph.idle_accounts.push_back((epoch, index));
+                push_idle_account(graph, epoch, index);
             }
         }
         // An entry that precedes a later event of its account releases nothing.
@@ -202,9 +211,7 @@ impl Operator for Edit {
             }
             SEEDS_TABLE => graph.seeds.restore(key, value),
             IDLE_TABLE => {
-                graph
-                    .idle_accounts
-                    .push_back((codec::decode(value)?, codec::decode(key)?));
+                push_idle_account(graph, codec::decode(value)?, codec::decode(key)?);
                 self.idle_epochs.restore(key, value)
             }
             HISTORY_TABLE => graph.history.restore_with(key, |epoch| {

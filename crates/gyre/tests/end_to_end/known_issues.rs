@@ -1,13 +1,10 @@
 //! Expected failures. Each test asserts the promised behavior for a known issue of the README.
 
-use std::thread::sleep;
-use std::time::Duration;
-
 use gyre_storage::{FileSystem, OsFileSystem};
 use reqwest::Method;
 use serde_json::json;
 
-use crate::memory::{LIMIT_BYTES, NO_RESERVE_OPTION, build_batch, send_batch};
+use crate::memory::{LIMIT_BYTES, NO_RESERVE_OPTION, read_process_bytes, send_batch};
 use crate::producers::{finish_delayed_request, start_delayed_request};
 use crate::support::*;
 
@@ -182,34 +179,28 @@ fn prune_frees_a_disk_that_other_files_have_filled() {
     cluster.run_client(0, &format!("prune --before-epoch {epoch}"));
 }
 
-/// The tables of accounts can double before input is refused.
+/// The epoch that starts a level of the contraction relabels the whole chain, however small its
+/// input is. Admission plans up to 85% of the limit, and workers pause at 93%.
 #[test]
-#[should_panic(expected = "accepted input can wait for memory")]
-fn accepted_stream_of_new_accounts_fits_in_memory() {
-    let options = format!("--job job.toml --set memory_limit_bytes={}", 340 << 20);
-    let cluster = Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], &options);
-    let api = cluster.get_api(0);
-    for index in 0..800 {
-        let batch = build_batch("unfollow", 2 * index) + &build_batch("unfollow", 2 * index + 1);
-        // Fast growth is refused early and briefly.
-        let try_send = |_| {
-            let result = send_batch(&api, &batch);
-            result
-                .inspect_err(|_| sleep(Duration::from_millis(100)))
-                .ok()
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "a small epoch can exceed the margin")]
+fn small_epoch_of_a_growing_chain_fits_in_the_margin_of_a_small_node() {
+    let cluster = start_single_node();
+    let (api, pid) = (cluster.get_api(0), cluster.get_pid(0));
+    let margin_bytes = LIMIT_BYTES / 100 * (93 - 85);
+    for index in 0..300 {
+        let format_edge = |source: u64| {
+            json!({"type": "follow", "source": source, "target": source + 1}).to_string() + "\n"
         };
-        let Some(epoch) = (0..100).find_map(try_send) else {
-            panic!("accepted input can wait for memory, but in this run the refusal came first");
-        };
-        api.seal_epoch(epoch);
-        wait_until("the epoch to complete", || {
-            let status = api.get_with_retries("/v1/status").expect_json();
-            let causes = status["blocked_on"].to_string();
-            assert!(
-                !causes.contains("memory limit"),
-                "accepted input can wait for memory: {causes}"
-            );
-            status["complete_epoch"] == epoch
-        });
+        let batch = String::from_iter((index * 500..(index + 1) * 500).map(format_edge));
+        let previous_bytes = read_process_bytes(pid, "VmHWM:");
+        send_batch(&api, &batch).unwrap();
+        api.complete_epoch();
+        let growth_bytes = read_process_bytes(pid, "VmHWM:").saturating_sub(previous_bytes);
+        assert!(
+            growth_bytes < margin_bytes,
+            "a small epoch can exceed the margin: growth_bytes is {growth_bytes} in batch {index}"
+        );
     }
+    panic!("a small epoch can exceed the margin, but in this run it reused free pages");
 }

@@ -84,7 +84,7 @@ pub fn assert_within_limit(pids: &[u32]) {
     assert_peaks_below(pids, LIMIT_BYTES);
 }
 
-fn read_process_bytes(pid: u32, label: &str) -> u64 {
+pub fn read_process_bytes(pid: u32, label: &str) -> u64 {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let line = status.lines().find(|line| line.starts_with(label));
     let field = line.unwrap().split_whitespace().nth(1).unwrap();
@@ -384,4 +384,37 @@ fn repeated_unfollows_of_absent_edges_do_not_fill_the_memory() {
         api.complete_epoch();
     }
     assert_within_limit(&[cluster.get_pid(0)]);
+}
+
+/// A table that doubles at 917,504 accounts per worker would not fit in this limit.
+#[test]
+fn accepted_stream_of_new_accounts_fits_in_memory() {
+    let limit_bytes = 340 << 20;
+    let options = format!("--job job.toml --set memory_limit_bytes={limit_bytes}");
+    let cluster = Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], &options);
+    let api = cluster.get_api(0);
+    for index in 0..800 {
+        let batch = build_batch("unfollow", 2 * index) + &build_batch("unfollow", 2 * index + 1);
+        // Fast growth is refused early and briefly.
+        let try_send = |_| {
+            let result = send_batch(&api, &batch);
+            result
+                .inspect_err(|_| std::thread::sleep(Duration::from_millis(100)))
+                .ok()
+        };
+        let Some(epoch) = (0..100).find_map(try_send) else {
+            break;
+        };
+        api.seal_epoch(epoch);
+        wait_until("the epoch to complete", || {
+            let status = api.get_with_retries("/v1/status").expect_json();
+            let causes = status["blocked_on"].to_string();
+            assert!(
+                !causes.contains("memory limit"),
+                "accepted input can wait for memory: {causes}"
+            );
+            status["complete_epoch"] == epoch
+        });
+    }
+    assert_peaks_below(&[cluster.get_pid(0)], limit_bytes);
 }
