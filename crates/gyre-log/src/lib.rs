@@ -62,7 +62,7 @@ mod storage;
 
 pub use group::{
     GroupEvent, GroupImporter, GroupMessage, GroupStatus, Groups, GroupsConfig, ImportedLog,
-    NotLeader, Placement, ReadError, StateMachine,
+    KnownNodes, NotLeader, Placement, ReadError, StateMachine,
 };
 #[cfg(feature = "fuzzing")]
 pub use storage::fuzzing;

@@ -10,6 +10,9 @@ use super::blocked_on::describe_block;
 use super::group_health::GroupHealth;
 use super::{Controller, LeaderState};
 
+pub(super) const PLACEMENT_WAIT_EXPLANATION: &str =
+    "waits for its placement, which that node has yet to receive from a metadata quorum";
+
 impl Controller {
     /// Returns an entry for each missing voter of those `groups` that cannot elect a leader.
     pub(super) fn list_missing_replicas(
@@ -29,6 +32,10 @@ impl Controller {
                     && report.disk_fault == Some(DiskFault::LogStuck)
                 {
                     ("is stuck, because its disk hangs", Duration::ZERO)
+                } else if (group.leaderless_replicas.iter())
+                    .any(|&(host, replica)| host == node && replica.is_awaiting_placement)
+                {
+                    (PLACEMENT_WAIT_EXPLANATION, Duration::ZERO)
                 } else if group.has_unverified_replica(node) {
                     (
                         "has started on a disk that may be old or empty",

@@ -16,6 +16,7 @@ use super::blocked_on::{
 use super::liveness::EXTENDED_TIMEOUT_FACTOR;
 use super::observations::Observations;
 use super::replicas::is_settled;
+use super::stalled_partitions::PLACEMENT_WAIT_EXPLANATION;
 use super::{Controller, LeaderState};
 use crate::peer_monitor::PeerMonitor;
 
@@ -24,6 +25,8 @@ const MAX_LIST_LENGTH: usize = 32;
 
 const LEADERLESS_GROUP_EXPLANATION: &str = "no metadata replica is known to be down; \
     check this one's log for a wait after a start on an old or empty disk";
+const AWAITED_NODE_EXPLANATION: &str =
+    "a restarted metadata replica waits for this node, which may hold a newer replica";
 
 impl Controller {
     /// Returns the status as the metadata leader sees it.
@@ -263,6 +266,12 @@ impl Controller {
 }
 
 /// Returns the status as a node sees it that cannot reach a metadata leader.
+///
+/// The node's metadata replica waits for the answers of `awaited_nodes`.
+#[expect(
+    clippy::too_many_arguments,
+    reason = "each comes from another component"
+)]
 pub(crate) fn build_local_status(
     now: Instant,
     settings: &Settings,
@@ -271,8 +280,10 @@ pub(crate) fn build_local_status(
     complete_epoch: Option<Epoch>,
     own_report: NodeReport,
     monitor: &PeerMonitor,
+    awaited_nodes: &[NodeId],
 ) -> ClusterStatus {
     let own_node = own_report.node;
+    let placement_waits = list_placement_waits(&own_report, complete_epoch);
     let mut observations = Observations::new(now, settings);
     observations.record_report(now, own_report);
     let mut status = describe_nodes(now, layout, view, complete_epoch, &observations);
@@ -283,14 +294,13 @@ pub(crate) fn build_local_status(
         if monitor.is_unreachable(now, node.id) && node.state.is_live() {
             node.state = NodeState::Down;
         }
-        if node.is_metadata_replica && !node.state.is_live() {
+        if (node.is_metadata_replica || awaited_nodes.contains(&node.id)) && !node.state.is_live() {
             let duration = monitor.get_unanswered_time(now, node.id);
-            status.blocked_on.push(describe_block(
-                node.id,
-                BlockReason::NoMetadataQuorum,
-                complete_epoch,
-                duration,
-            ));
+            let reason = BlockReason::NoMetadataQuorum;
+            status.blocked_on.push(BlockedOn {
+                explanation: (!node.is_metadata_replica).then(|| AWAITED_NODE_EXPLANATION.into()),
+                ..describe_block(node.id, reason, complete_epoch, duration)
+            });
         }
     }
     if status.blocked_on.is_empty() {
@@ -300,7 +310,24 @@ pub(crate) fn build_local_status(
             ..describe_block(node, reason, complete_epoch, Duration::ZERO)
         }));
     }
+    status.blocked_on.extend(placement_waits);
+    status.blocked_on.truncate(MAX_LIST_LENGTH);
     status
+}
+
+/// Returns an entry for each log replica in `report` that waits only for its placement.
+fn list_placement_waits(report: &NodeReport, complete_epoch: Option<Epoch>) -> Vec<BlockedOn> {
+    let (node, reason) = (report.node, BlockReason::NoMetadataQuorum);
+    (report.leaderless_replicas.iter())
+        .filter(|replica| replica.is_awaiting_placement)
+        .map(|replica| BlockedOn {
+            explanation: Some(format!(
+                "the replica of partition {} on node {node} {PLACEMENT_WAIT_EXPLANATION}",
+                replica.partition
+            )),
+            ..describe_block(node, reason, complete_epoch, Duration::ZERO)
+        })
+        .collect()
 }
 
 fn describe_nodes(

@@ -10,7 +10,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use gyre_log::{GroupEvent, GroupId, GroupMessage, Groups, GroupsConfig, NotLeader, Placement};
+use gyre_log::{
+    GroupEvent, GroupId, GroupMessage, Groups, GroupsConfig, KnownNodes, NotLeader, Placement,
+};
 
 use self::state::MetadataChange;
 pub(super) use self::state::{MetadataCommand, MetadataState, SummaryTail};
@@ -41,8 +43,8 @@ pub(super) struct MetadataReplica {
     loss_declarations: BTreeMap<NodeId, Instant>,
     /// The members that have been removed.
     lost_nodes: Vec<gyre_log::NodeId>,
-    /// The version of the view whose removals are in `lost_nodes`.
-    removals_version: Option<u64>,
+    /// The view's version and the `next_node_id` that the group was last given.
+    known_nodes_source: Option<(u64, u32)>,
     /// The epoch before which the log has been pruned.
     pruned_epoch: Epoch,
 }
@@ -74,7 +76,7 @@ impl MetadataReplica {
             placement_source: None,
             loss_declarations: BTreeMap::new(),
             lost_nodes: Vec::new(),
-            removals_version: None,
+            known_nodes_source: None,
             pruned_epoch: 0,
         })
     }
@@ -116,11 +118,20 @@ impl MetadataReplica {
         self.groups.set_lost_nodes(nodes.collect());
     }
 
-    /// Declares lost the nodes that `view` has removed. A removal is final, so any view will do.
-    pub fn adopt_removals(&mut self, view: &ClusterView) {
-        if self.removals_version.replace(view.version) != Some(view.version) {
+    /// Tells the group of the nodes of `view` and those below `min_next_node_id`, and declares the
+    /// removed ones lost. Joins and removals are final, so any view will do.
+    pub fn adopt_known_nodes(&mut self, view: &ClusterView, min_next_node_id: u32) {
+        let next_node_id = view.next_node_id.max(min_next_node_id);
+        let source = (view.version, next_node_id);
+        if self.known_nodes_source.replace(source) != Some(source) {
             self.lost_nodes = view.removed_nodes().map(|node| node.0).collect();
             self.update_lost_nodes();
+            let known_nodes = KnownNodes {
+                next_node_id,
+                removed_nodes: self.lost_nodes.iter().copied().collect(),
+            };
+            let replicas = view.metadata_replicas.iter().map(|node| node.0);
+            self.groups.set_known_nodes(known_nodes, replicas.collect());
         }
     }
 

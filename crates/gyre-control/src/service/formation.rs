@@ -69,6 +69,11 @@ impl FormationGuard {
 }
 
 impl ControlService {
+    /// Passes what this node knows of the cluster's nodes to the metadata group.
+    pub(super) fn update_known_nodes(&mut self) {
+        (self.replica).adopt_known_nodes(self.feed.view(), self.formation_guard.min_next_node_id);
+    }
+
     /// Returns whether the local replica may start although no other replica has a log.
     pub(super) fn may_form_group(&self) -> bool {
         let has_waited = self.formation_guard.round_count > FORMATION_DELAY_IN_ROUNDS

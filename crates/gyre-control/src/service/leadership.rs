@@ -99,7 +99,7 @@ impl ControlService {
             self.leadership = Some(leadership);
         }
         // A restarted replica can wait for a removed member before any view is confirmed.
-        self.replica.adopt_removals(self.feed.view());
+        self.update_known_nodes();
         if self.publisher.is_confirmed() {
             let next_leader = self
                 .leadership

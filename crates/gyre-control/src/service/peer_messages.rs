@@ -135,7 +135,11 @@ impl ControlService {
                 request,
                 unix_time_micros,
             ),
-            ControlPeerMessage::Raft(message) => self.replica.handle_message(peer, message),
+            ControlPeerMessage::Raft(message) => {
+                // A probe can arrive before the first poll.
+                self.update_known_nodes();
+                self.replica.handle_message(peer, message);
+            }
             ControlPeerMessage::SlowCommits(latency) => {
                 self.commit_latency.record_peer_handover(now, latency)
             }

@@ -8,7 +8,7 @@ use gyre_storage::corruption_error;
 use raft::eraftpb::MessageType;
 
 use super::directories::Directories;
-use super::message::{Body, ProbeReply};
+use super::message::{Body, KnownNodes, ProbeReply};
 use super::pacing::CopyRate;
 use super::replica::Replica;
 use super::{GroupEvent, GroupMessage, GroupsConfig, HEARTBEAT_TICKS, Placement, StateMachine};
@@ -60,6 +60,10 @@ pub(super) struct Shared<Output> {
     pub presumed_replicas: Option<Vec<NodeId>>,
     /// See [`GroupsConfig::stores_placements`].
     pub stores_placements: bool,
+    /// See [`Groups::set_known_nodes`].
+    pub known_nodes: KnownNodes,
+    /// See [`Groups::set_known_nodes`].
+    pub last_known_replicas: Vec<NodeId>,
     pub initial_leaders: Vec<NodeId>,
     pub lost_nodes: Vec<NodeId>,
     pub down_nodes: Vec<NodeId>,
@@ -139,6 +143,8 @@ impl<S: StateMachine> Groups<S> {
                 placements: vec![None; placements.len()],
                 presumed_replicas: None,
                 stores_placements: config.stores_placements,
+                known_nodes: KnownNodes::default(),
+                last_known_replicas: Vec::new(),
                 initial_leaders: placements
                     .iter()
                     .map(|initial| initial.preferred_leader)
@@ -190,6 +196,15 @@ impl<S: StateMachine> Groups<S> {
         self.shared.presumed_replicas = nodes;
     }
 
+    /// Sets the cluster's nodes and the `last_known_replicas`, which may both be outdated.
+    ///
+    /// It is for the group that stores the placements. A replica of it that starts without a
+    /// placement asks these nodes whether the group has moved.
+    pub fn set_known_nodes(&mut self, known_nodes: KnownNodes, last_known_replicas: Vec<NodeId>) {
+        self.shared.known_nodes = known_nodes;
+        self.shared.last_known_replicas = last_known_replicas;
+    }
+
     /// Declares that `nodes` will never return, so that starting replicas do not wait for them.
     /// If one of a group's two voters is among them, the other removes it without a quorum.
     ///
@@ -228,8 +243,11 @@ impl<S: StateMachine> Groups<S> {
         }
         match body {
             Body::Probe { nonce, .. } => {
-                let replica = None;
-                let reply = Body::ProbeReply(ProbeReply { nonce, replica });
+                let reply = Body::ProbeReply(ProbeReply {
+                    nonce,
+                    replica: None,
+                    known_nodes: self.shared.known_nodes.clone(),
+                });
                 self.shared.send(from, group, reply);
             }
             Body::Raft(message)

@@ -1,5 +1,7 @@
 //! The messages between the replicas of a group.
 
+use std::collections::BTreeSet;
+
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +68,24 @@ pub(super) struct ProbeReply {
     pub nonce: u64,
     /// `None` if the sender has no replica of the group.
     pub replica: Option<ReplicaSummary>,
+    pub known_nodes: KnownNodes,
+}
+
+/// What a node knows of the cluster's nodes. Both fields only grow, so a value of any age is true.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[cfg_attr(test, derive(PartialEq, Eq, Hash))]
+pub struct KnownNodes {
+    /// Every lower id has been assigned to a node.
+    pub next_node_id: NodeId,
+    /// The nodes whose removal is committed.
+    pub removed_nodes: BTreeSet<NodeId>,
+}
+
+impl KnownNodes {
+    pub(super) fn merge_from(&mut self, other: &Self) {
+        self.next_node_id = self.next_node_id.max(other.next_node_id);
+        self.removed_nodes.extend(&other.removed_nodes);
+    }
 }
 
 /// What a replica reports to one that is rejoining.

@@ -27,7 +27,7 @@ use serde::de::DeserializeOwned;
 
 pub use driver::Groups;
 pub use import::{GroupImporter, ImportedLog};
-pub use message::GroupMessage;
+pub use message::{GroupMessage, KnownNodes};
 pub use reconfiguration::Placement;
 
 use crate::storage::Membership;
@@ -143,6 +143,8 @@ pub struct GroupStatus {
     pub is_current: bool,
     /// The members whose answers a rejoining replica still needs.
     pub awaited_members: Vec<NodeId>,
+    /// Whether a rejoining replica cannot start before [`Groups::set_placement`] is called.
+    pub is_awaiting_placement: bool,
     /// The index of the first retained entry.
     pub first_index: u64,
     /// The index of the last applied entry.

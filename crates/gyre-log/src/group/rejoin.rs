@@ -16,10 +16,14 @@
 //! If no other replica has a log, nothing shows that the membership is current: a sole voter's disk
 //! may be from before the group grew, and blank initial members may all have been replaced. The replica
 //! then also waits until it is told where the group is placed, and for those nodes' answers.
+//!
+//! A voter that has no log, or is lost, may have been the only one to know that the group has moved. The
+//! placement names its successors. The group that stores the placements learns its own only from a
+//! quorum, so until then it waits for [`Rejoin::list_possible_successors`].
 
 use std::collections::BTreeMap;
 
-use super::message::ReplicaSummary;
+use super::message::{KnownNodes, ReplicaSummary};
 use crate::NodeId;
 use crate::storage::{EntryId, Membership};
 
@@ -32,6 +36,8 @@ pub(super) struct Rejoin {
     /// The last entry that any answer has called committed. It matters only if a second disk is
     /// lost before this replica has caught up: the group then stops instead of dropping entries.
     committed_position: EntryId,
+    /// The union of what the answers know of the cluster's nodes.
+    known_nodes: KnownNodes,
 }
 
 /// The conditions under which a starting replica takes part in Raft.
@@ -62,6 +68,10 @@ impl Rejoin {
         self.answers.insert(node, answer);
     }
 
+    pub fn record_known_nodes(&mut self, known_nodes: &KnownNodes) {
+        self.known_nodes.merge_from(known_nodes);
+    }
+
     pub fn committed_position(&self) -> EntryId {
         self.committed_position
     }
@@ -88,6 +98,41 @@ impl Rejoin {
         memberships
             .max_by_key(|membership| membership.index)
             .unwrap_or(own)
+    }
+
+    /// Returns the nodes that may hold a later membership than `node`, whose disk holds `own`, and
+    /// the answers know of. It stands in for a current placement.
+    pub fn list_possible_successors(
+        &self,
+        node: NodeId,
+        own: &ReplicaSummary,
+        lost_nodes: &[NodeId],
+        own_known_nodes: &KnownNodes,
+        last_known_replicas: &[NodeId],
+    ) -> Vec<NodeId> {
+        // A new group has its own rule, and its voters are all blank.
+        if (self.committed_position.max(own.committed_position)).is_blank() {
+            return Vec::new();
+        }
+        let voters = &self.find_membership(&own.membership).voters;
+        // A node learns of a removal together with a placement that follows the removed voter's last move.
+        let successors = match voters.iter().any(|voter| lost_nodes.contains(voter)) {
+            true => last_known_replicas,
+            false => &[],
+        };
+        let is_blank = |&other: &NodeId| match other == node {
+            true => own.last_position.is_blank(),
+            false => self.has_blank_answer(other),
+        };
+        if !voters.iter().chain(successors).any(is_blank) {
+            return successors.to_vec();
+        }
+        // An emptied disk keeps no record of a move, so any node can be a successor.
+        let mut known_nodes = own_known_nodes.clone();
+        known_nodes.merge_from(&self.known_nodes);
+        (0..known_nodes.next_node_id)
+            .filter(|other| !known_nodes.removed_nodes.contains(other))
+            .collect()
     }
 
     /// Returns the conditions for `node`, whose disk holds `own`, once the answers suffice.
@@ -236,15 +281,21 @@ mod tests {
         );
     }
 
-    /// See `journal/bug-old-disk-undoes-a-replica-move.md`.
     #[test]
-    #[should_panic(expected = "admitted without the successor")]
-    fn old_disk_waits_for_a_successor_that_it_does_not_know_of() {
+    fn possible_successors_of_a_blank_voter_are_the_nodes_that_any_answer_knows_of() {
         let (mut rejoin, own) = (Rejoin::default(), create_summary(2, 5));
-        rejoin.record_answer(1, None);
+        let create_known_nodes = |next_node_id, removed_node| KnownNodes {
+            next_node_id,
+            removed_nodes: [removed_node].into(),
+        };
+        let list_successors = |rejoin: &Rejoin| {
+            rejoin.list_possible_successors(0, &own, &[], &create_known_nodes(5, 3), &[0, 1, 2])
+        };
         rejoin.record_answer(2, Some(create_summary(2, 5)));
-        let admission = rejoin.evaluate(0, &own, &[], None);
-        assert_eq!(admission, None, "admitted without the successor");
+        rejoin.record_known_nodes(&create_known_nodes(6, 4));
+        assert!(list_successors(&rejoin).is_empty());
+        rejoin.record_answer(1, None);
+        assert_eq!(list_successors(&rejoin), [0, 1, 2, 5]);
     }
 
     #[test]

@@ -126,7 +126,9 @@ fn old_disk_does_not_undo_a_move_before_it_learns_the_placement() {
     network.nodes.insert(2, paused_node);
     network.run_ticks(300);
     assert!(!has_leader(&network));
+    assert!(network.get_status(0).is_awaiting_placement);
     network.isolated_node = None;
     network.set_placement(&[0, 2, 3]);
+    assert!(!network.get_status(0).is_awaiting_placement);
     network.wait_until_converged();
 }

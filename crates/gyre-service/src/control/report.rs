@@ -240,6 +240,8 @@ pub struct ReplicaReport {
     pub voters: Vec<NodeId>,
     /// See [`GroupStatus::is_current`].
     pub is_current: bool,
+    /// See [`GroupStatus::is_awaiting_placement`].
+    pub is_awaiting_placement: bool,
 }
 
 impl ReplicaReport {
@@ -249,6 +251,7 @@ impl ReplicaReport {
             partition,
             voters: Vec::from_iter(status.membership.voters.iter().copied().map(NodeId)),
             is_current: status.is_current,
+            is_awaiting_placement: status.is_awaiting_placement,
         }
     }
 }

@@ -46,6 +46,7 @@ fn report_leaderless_partition(model: &mut Model, unverified_nodes: &[NodeId]) {
                 partition: 0,
                 voters: voters.clone(),
                 is_current: !unverified_nodes.contains(&report.node),
+                is_awaiting_placement: false,
             });
         }
     });
@@ -139,6 +140,7 @@ fn removal_during_a_replica_move_is_only_postponed() {
                 partition: 0,
                 voters: Vec::new(),
                 is_current: false,
+                is_awaiting_placement: false,
             });
         }
     });
@@ -229,4 +231,23 @@ fn status_names_the_replicas_that_keep_a_partition_leaderless() {
     assert!(entries.iter().map(|entry| entry.node.0).eq([1, 2]));
     let explanation = entries[0].explanation.as_deref().unwrap();
     assert!(explanation.starts_with("partition 0 has no leader"));
+}
+
+#[test]
+fn status_names_the_replicas_that_wait_for_their_placement() {
+    let mut model = Model::start(3, 0, 3);
+    deliver_reports(&mut model, |report| {
+        report.led_partitions.retain(|it| it.partition != 0);
+        report.leaderless_replicas.push(ReplicaReport {
+            partition: 0,
+            voters: Vec::new(),
+            is_current: false,
+            is_awaiting_placement: report.node == NodeId(1),
+        });
+    });
+    let mut entries = model.get_status().blocked_on;
+    entries.retain(|entry| {
+        (entry.explanation.iter()).any(|it| it.contains("waits for its placement"))
+    });
+    assert!(entries.iter().map(|entry| entry.node.0).eq([1]));
 }

@@ -8,6 +8,7 @@ mod handovers;
 mod random_faults;
 mod reads;
 mod removals;
+mod replica_moves;
 mod settings;
 mod stored_files;
 

@@ -213,6 +213,7 @@ impl<S: StateMachine> Replica<S> {
             is_rejoining: self.is_rejoining(),
             is_current: !self.is_rejoining(),
             awaited_members: self.list_awaited_members(shared),
+            is_awaiting_placement: self.is_awaiting_placement(shared),
             first_index: self.log().first_index(),
             applied_index: self.applied_index(),
             last_index: self.get_last_position().index + self.count_queued_proposals(),

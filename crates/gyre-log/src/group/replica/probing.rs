@@ -1,5 +1,7 @@
 //! Sends and answers probes, and enforces the rule in [`crate::group::rejoin`].
 
+use std::collections::BTreeSet;
+
 use raft::eraftpb::{self, MessageType};
 
 use super::Replica;
@@ -83,12 +85,7 @@ impl<S: StateMachine> Replica<S> {
     pub(super) fn tick_probing(&mut self, shared: &mut Shared<S::Output>) {
         self.evaluate_rejoin(shared);
         if self.floor.is_none() && self.tick_count % WARNING_TICKS == WARNING_TICKS / 4 {
-            tracing::warn!(
-                group = self.group,
-                awaited_nodes = ?self.list_awaited_members(shared),
-                "a restarted replica needs every other member, and a quorum with intact disks; \
-                 start the awaited nodes; removing one instead can lose acknowledged input"
-            );
+            self.log_rejoin_wait(shared);
         }
         // A leader stops sending to a member that it removes, so such a member has to ask.
         let may_be_removed = shared.is_undesired(self.group) && self.get_raft_leader().is_none();
@@ -105,6 +102,30 @@ impl<S: StateMachine> Replica<S> {
         targets.extend(shared.get_placed_replicas(self.group).unwrap_or_default());
         for target in targets {
             self.send_probe(target, shared);
+        }
+    }
+
+    fn log_rejoin_wait(&self, shared: &Shared<S::Output>) {
+        let (group, awaited_nodes) = (self.group, self.list_awaited_members(shared));
+        if !awaited_nodes.is_empty() {
+            tracing::warn!(
+                group,
+                ?awaited_nodes,
+                "a restarted replica needs every other member, and a quorum with intact disks; \
+                 start the awaited nodes; removing one instead can lose acknowledged input"
+            );
+        } else if self.is_awaiting_placement(shared) {
+            tracing::warn!(
+                group,
+                "a starting replica waits for its group's placement, which this node has yet to \
+                 receive from a metadata quorum; restore that quorum, or this node's connection to it"
+            );
+        } else {
+            tracing::warn!(
+                group,
+                "a starting replica has every member's answer, but too few voters have a log that \
+                 is known to be current; see GyreNoQuorum in the runbook"
+            );
         }
     }
 
@@ -159,7 +180,11 @@ impl<S: StateMachine> Replica<S> {
         shared.send(
             to,
             self.group,
-            Body::ProbeReply(ProbeReply { nonce, replica }),
+            Body::ProbeReply(ProbeReply {
+                nonce,
+                replica,
+                known_nodes: shared.known_nodes.clone(),
+            }),
         );
     }
 
@@ -182,6 +207,7 @@ impl<S: StateMachine> Replica<S> {
             return;
         };
         rejoin.record_answer(from, reply.replica);
+        rejoin.record_known_nodes(&reply.known_nodes);
         self.evaluate_rejoin(shared);
         for member in self.list_awaited_members(shared) {
             self.add_contact(member, shared);
@@ -199,10 +225,48 @@ impl<S: StateMachine> Replica<S> {
                 .any(|&it| shared.lost_nodes.contains(&it) || rejoin.has_blank_answer(it));
         let possible_members = (placed_replicas.iter().copied())
             .filter(|&node| needs_placement && !membership.contains(node));
-        (membership.iterate_members().chain(possible_members))
+        let mut members: BTreeSet<_> = (membership.iterate_members().chain(possible_members))
             .filter(|&member| member != self.node && !rejoin.has_answer(member))
             .filter(|member| !shared.lost_nodes.contains(member))
-            .collect()
+            .collect();
+        members.extend(self.list_awaited_successors(rejoin, shared));
+        Vec::from_iter(members)
+    }
+
+    /// Returns the nodes that have yet to show that the group that stores the placements has not moved.
+    fn list_awaited_successors(&self, rejoin: &Rejoin, shared: &Shared<S::Output>) -> Vec<NodeId> {
+        if !shared.stores_placements
+            || shared.placements[self.group].is_some()
+            || self.floor.is_some()
+        {
+            return Vec::new();
+        }
+        let mut nodes = rejoin.list_possible_successors(
+            self.node,
+            &self.summarize(),
+            &shared.lost_nodes,
+            &shared.known_nodes,
+            &shared.last_known_replicas,
+        );
+        nodes.retain(|&node| {
+            node != self.node && !rejoin.has_answer(node) && !shared.lost_nodes.contains(&node)
+        });
+        nodes
+    }
+
+    pub(super) fn is_awaiting_placement(&self, shared: &Shared<S::Output>) -> bool {
+        let needs_placement =
+            |rejoin: &Rejoin| !rejoin.is_corroborated() || self.has_blank_voter(rejoin);
+        self.floor.is_none()
+            && !shared.stores_placements
+            && shared.get_placed_replicas(self.group).is_none()
+            && self.rejoin.as_ref().is_some_and(needs_placement)
+            && self.list_awaited_members(shared).is_empty()
+    }
+
+    fn has_blank_voter(&self, rejoin: &Rejoin) -> bool {
+        let mut voters = rejoin.find_membership(&self.membership).voters.iter();
+        voters.any(|&voter| rejoin.has_blank_answer(voter))
     }
 
     fn evaluate_rejoin(&mut self, shared: &Shared<S::Output>) {
@@ -211,11 +275,10 @@ impl<S: StateMachine> Replica<S> {
         };
         let (own, replicas) = (self.summarize(), shared.get_placed_replicas(self.group));
         // Only the placement shows whether a voter without a log has been replaced.
-        let mut voters = rejoin.find_membership(&self.membership).voters.iter();
-        if replicas.is_none()
-            && !shared.stores_placements
-            && voters.any(|&voter| rejoin.has_blank_answer(voter))
-        {
+        if replicas.is_none() && !shared.stores_placements && self.has_blank_voter(rejoin) {
+            return;
+        }
+        if !self.list_awaited_successors(rejoin, shared).is_empty() {
             return;
         }
         if let Some(admission) = rejoin.evaluate(self.node, &own, &shared.lost_nodes, replicas) {
