@@ -30,6 +30,11 @@ const GROUP: GroupId = 0;
 /// The subdirectory of a node that holds its metadata replica.
 pub const DIRECTORY: &str = "metadata";
 
+struct LossDeclaration {
+    expires_at: Instant,
+    accepts_data_loss: bool,
+}
+
 /// This node's replica of the metadata group. It is empty and silent on most nodes.
 pub(super) struct MetadataReplica {
     node: NodeId,
@@ -39,11 +44,12 @@ pub(super) struct MetadataReplica {
     was_sole_voter: bool,
     /// The view's version and the preferred leader that the group was last given.
     placement_source: Option<(u64, NodeId)>,
-    /// The members whose removal an operator is waiting for, and when each declaration expires.
-    loss_declarations: BTreeMap<NodeId, Instant>,
+    /// The members whose removal an operator is waiting for.
+    loss_declarations: BTreeMap<NodeId, LossDeclaration>,
     /// The members that have been removed.
     lost_nodes: Vec<gyre_log::NodeId>,
-    /// The view's version and the `next_node_id` that the group was last given.
+    /// The view's version and the `next_node_id` that the group was last given, unless
+    /// `loss_declarations` has changed since.
     known_nodes_source: Option<(u64, u32)>,
     /// The epoch before which the log has been pruned.
     pruned_epoch: Epoch,
@@ -100,14 +106,20 @@ impl MetadataReplica {
     }
 
     /// Lets the local replica continue without `node` until `expires_at`.
-    pub fn declare_lost(&mut self, node: NodeId, expires_at: Instant) {
-        self.loss_declarations.insert(node, expires_at);
+    pub fn declare_lost(&mut self, node: NodeId, expires_at: Instant, accepts_data_loss: bool) {
+        let declaration = LossDeclaration {
+            expires_at,
+            accepts_data_loss,
+        };
+        self.loss_declarations.insert(node, declaration);
+        self.known_nodes_source = None;
         self.update_lost_nodes();
     }
 
     fn expire_loss_declarations(&mut self, now: Instant) {
-        let expired = self.loss_declarations.extract_if(.., |_, at| *at <= now);
+        let expired = (self.loss_declarations).extract_if(.., |_, it| it.expires_at <= now);
         if expired.count() > 0 {
+            self.known_nodes_source = None;
             self.update_lost_nodes();
         }
     }
@@ -126,9 +138,11 @@ impl MetadataReplica {
         if self.known_nodes_source.replace(source) != Some(source) {
             self.lost_nodes = view.removed_nodes().map(|node| node.0).collect();
             self.update_lost_nodes();
+            let accepted_losses = (self.loss_declarations.iter())
+                .filter_map(|(node, it)| it.accepts_data_loss.then_some(node.0));
             let known_nodes = KnownNodes {
                 next_node_id,
-                removed_nodes: self.lost_nodes.iter().copied().collect(),
+                exempt_nodes: accepted_losses.chain(self.lost_nodes.clone()).collect(),
             };
             let replicas = view.metadata_replicas.iter().map(|node| node.0);
             self.groups.set_known_nodes(known_nodes, replicas.collect());

@@ -68,7 +68,8 @@ impl ControlService {
             send_to_peer(outbox, peer, ControlPeerMessage::RefuseLoss(node));
         } else {
             let expires_at = now + self.context.settings.failure_timeout;
-            self.replica.declare_lost(node, expires_at);
+            self.replica
+                .declare_lost(node, expires_at, accepts_data_loss);
         }
     }
 

@@ -71,21 +71,14 @@ pub(super) struct ProbeReply {
     pub known_nodes: KnownNodes,
 }
 
-/// What a node knows of the cluster's nodes. Both fields only grow, so a value of any age is true.
+/// What a node knows of the cluster's nodes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[cfg_attr(test, derive(PartialEq, Eq, Hash))]
 pub struct KnownNodes {
     /// Every lower id has been assigned to a node.
     pub next_node_id: NodeId,
-    /// The nodes whose removal is committed.
-    pub removed_nodes: BTreeSet<NodeId>,
-}
-
-impl KnownNodes {
-    pub(super) fn merge_from(&mut self, other: &Self) {
-        self.next_node_id = self.next_node_id.max(other.next_node_id);
-        self.removed_nodes.extend(&other.removed_nodes);
-    }
+    /// The nodes that are removed, or that an operator is removing at the risk of data loss.
+    pub exempt_nodes: BTreeSet<NodeId>,
 }
 
 /// What a replica reports to one that is rejoining.

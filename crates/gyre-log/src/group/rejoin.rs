@@ -36,8 +36,8 @@ pub(super) struct Rejoin {
     /// The last entry that any answer has called committed. It matters only if a second disk is
     /// lost before this replica has caught up: the group then stops instead of dropping entries.
     committed_position: EntryId,
-    /// The union of what the answers know of the cluster's nodes.
-    known_nodes: KnownNodes,
+    /// The latest value from each node, because an exemption expires if its removal fails.
+    known_nodes: BTreeMap<NodeId, KnownNodes>,
 }
 
 /// The conditions under which a starting replica takes part in Raft.
@@ -68,8 +68,8 @@ impl Rejoin {
         self.answers.insert(node, answer);
     }
 
-    pub fn record_known_nodes(&mut self, known_nodes: &KnownNodes) {
-        self.known_nodes.merge_from(known_nodes);
+    pub fn record_known_nodes(&mut self, node: NodeId, known_nodes: KnownNodes) {
+        self.known_nodes.insert(node, known_nodes);
     }
 
     pub fn committed_position(&self) -> EntryId {
@@ -128,10 +128,14 @@ impl Rejoin {
             return successors.to_vec();
         }
         // An emptied disk keeps no record of a move, so any node can be a successor.
-        let mut known_nodes = own_known_nodes.clone();
-        known_nodes.merge_from(&self.known_nodes);
-        (0..known_nodes.next_node_id)
-            .filter(|other| !known_nodes.removed_nodes.contains(other))
+        let sources = || {
+            [own_known_nodes]
+                .into_iter()
+                .chain(self.known_nodes.values())
+        };
+        let next_node_id = sources().map(|it| it.next_node_id).max().unwrap_or(0);
+        (0..next_node_id)
+            .filter(|other| !sources().any(|it| it.exempt_nodes.contains(other)))
             .collect()
     }
 
@@ -286,13 +290,13 @@ mod tests {
         let (mut rejoin, own) = (Rejoin::default(), create_summary(2, 5));
         let create_known_nodes = |next_node_id, removed_node| KnownNodes {
             next_node_id,
-            removed_nodes: [removed_node].into(),
+            exempt_nodes: [removed_node].into(),
         };
         let list_successors = |rejoin: &Rejoin| {
             rejoin.list_possible_successors(0, &own, &[], &create_known_nodes(5, 3), &[0, 1, 2])
         };
         rejoin.record_answer(2, Some(create_summary(2, 5)));
-        rejoin.record_known_nodes(&create_known_nodes(6, 4));
+        rejoin.record_known_nodes(2, create_known_nodes(6, 4));
         assert!(list_successors(&rejoin).is_empty());
         rejoin.record_answer(1, None);
         assert_eq!(list_successors(&rejoin), [0, 1, 2, 5]);

@@ -197,6 +197,43 @@ fn restart_beside_an_empty_disk_waits_until_the_down_nodes_start_or_are_removed(
     }
 }
 
+/// Restarts a grown cluster with node 0 on an empty disk and without nodes 2 and 3. Removes those
+/// through node 1, and node 2 also through `second_gateway`.
+fn assert_removals_restore_the_quorum(second_gateway: Option<u32>) {
+    let mut cluster = Cluster::start(3);
+    cluster.join_node(NodeId(1), "host-3:7500");
+    cluster.run_for(OUTAGE);
+    (2..4).for_each(|node| cluster.cut_power(NodeId(node)));
+    restart_cluster(&mut cluster);
+    cluster.run_for(OUTAGE);
+    restart_with_empty_disk(&mut cluster, NodeId(0));
+    cluster.run_for(OUTAGE);
+    for (gateway, node) in [(1, 2), (1, 3)]
+        .into_iter()
+        .chain(second_gateway.zip(Some(2)))
+    {
+        let request = ControlRequest::Administer(AdminCommand::ForceRemove(NodeId(node)));
+        cluster.send_request(NodeId(gateway), request);
+    }
+    cluster.run_for(OUTAGE);
+    assert!(
+        cluster.find_leader().is_some(),
+        "no leader after the removals"
+    );
+}
+
+#[test]
+fn empty_disk_does_not_wait_for_an_unknown_node_whose_loss_is_accepted() {
+    assert_removals_restore_the_quorum(Some(0));
+}
+
+/// A known issue: a node without a history id drops the other nodes' loss declarations.
+#[test]
+#[should_panic(expected = "no leader after the removals")]
+fn removal_through_the_intact_replica_reaches_an_empty_disk() {
+    assert_removals_restore_the_quorum(None);
+}
+
 #[test]
 fn status_without_a_quorum_names_a_log_replica_that_waits_for_its_placement() {
     let (mut cluster, node) = (Cluster::start(3), NodeId(1));

@@ -207,7 +207,7 @@ impl<S: StateMachine> Replica<S> {
             return;
         };
         rejoin.record_answer(from, reply.replica);
-        rejoin.record_known_nodes(&reply.known_nodes);
+        rejoin.record_known_nodes(from, reply.known_nodes);
         self.evaluate_rejoin(shared);
         for member in self.list_awaited_members(shared) {
             self.add_contact(member, shared);
