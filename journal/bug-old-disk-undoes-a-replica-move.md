@@ -14,8 +14,35 @@ The tester's script lost input in 4 of 5 runs without that wait, and in none of 
 
 **Cost.** A restart beside an empty disk also waits for a successor that is down, and for a metadata quorum.
 
-**Open.** A metadata replica that has all answers before it learns the current placement still rejoins. That group learns it only from a quorum, so waiting for it would stall
-a restart beside one empty disk. A fix needs a removed replica to keep its last membership on disk. The expected failure is
-`old_disk_waits_for_a_successor_that_it_does_not_know_of`.
-An independent model tester showed it on real processes. With a second, emptied disk, the stale side acknowledged a batch in 3 of 3 runs, and it was lost in 2.
-Without that, 7 runs lost nothing, but redundancy was not full after 33 s.
+## The metadata group
+
+**Found by** an independent model tester, on real processes. Of five nodes, node 2 was cut off and replaced, and node 0 was drained. Node 1 restarted on an earlier image and node 0
+on an empty disk, while nodes 0 to 2 could not reach 3 and 4. They elected a leader, and acknowledged a batch that was then lost, in 4 of 4 runs. If node 0 kept its disk, nothing was
+lost, but redundancy was not full 60 s after the reconnection, in 2 of 2.
+
+**Cause.** That group learns its placement only from its own quorum, so it was exempt from the wait. It also rejoined without the successors if another node told it that node 0 was removed.
+
+**Fix.** Until a quorum has confirmed its node's view, a metadata replica waits for `Rejoin::list_possible_successors`:
+
+- If a voter is lost, for the replicas of its node's latest view.
+- If a voter or one of those has no log, for every node of the cluster. That includes the replica itself, or an empty disk would elect the lagging voter.
+
+Each probe reply carries the sender's `next_node_id`, from its `view` file and `growth` record, so the wait includes nodes that joined after the image. It also lists the nodes that are removed, or
+are being removed with `--accept-data-loss`, because a node with an empty disk receives neither views nor loss declarations without a leader. The wire version is 8. No stored format changes.
+
+A removed replica could instead keep its last membership on disk. That was rejected: in the case that loses input that disk is empty, and earlier releases have kept none.
+
+**Tests:** `service/tests/replica_moves.rs` of `gyre-control`. `old_disk_waits_for_a_successor_that_it_does_not_know_of`, `old_disk_beside_an_empty_one_waits_for_the_successors` and
+`old_disk_that_learns_of_a_removal_waits_for_the_successors` fail without the fix. The first replaces the expected failure of that name, which gave `Rejoin::evaluate` no evidence of other nodes.
+On real processes, both cases pass in 3 of 3 runs.
+
+**Cost.** If one metadata replica has an empty disk, a second restarts, and any other node is down, the group waits until that node starts or is removed with `--accept-data-loss`.
+
+**Open.** Two cases remain. Each needs two bad disks, a third replica that has missed the move, and unreachable successors.
+
+| Case | The reachable nodes have the same files and memory as in | Expected failure |
+|---|---|---|
+| Node 0 also runs on an old image | A restart of two intact replicas while nodes without a replica are down | `two_old_disks_beside_a_lagging_replica_wait_for_the_successors` |
+| The successors joined after every reachable `view` file and `growth` record was written | A cluster without those nodes that restarts with one empty disk | `old_disk_beside_an_empty_one_waits_for_successors_that_joined_later` |
+
+A rule that waits in the first case makes every restart of a cluster depend on all of its nodes. One that waits in the second never restarts a cluster with one empty disk.
