@@ -63,6 +63,16 @@ impl RetainedHistory {
             .filter(|_| !self.binaries.is_empty())
     }
 
+    /// Returns the deployed versions of the job. The last one is active.
+    pub fn job_versions(&self) -> &[JobVersion] {
+        &self.job_versions
+    }
+
+    /// Replaces the identity of the one of [`Self::job_versions`] with `index`.
+    pub fn set_job_identity(&mut self, index: usize, identity: Vec<(String, String)>) {
+        self.job_versions[index].identity = identity;
+    }
+
     /// Declares `build` equivalent to those of [`Self::get_upgraded_job`], unless it is known.
     pub fn accept_build(&mut self, build: &str) {
         if find_binary(&self.binaries, Some(build)).is_none()

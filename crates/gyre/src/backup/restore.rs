@@ -5,7 +5,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use gyre_cluster::DataDirectory;
-use gyre_control::NodeImporter;
+use gyre_control::{NodeImporter, RetainedHistory};
+use gyre_dataflow::{Job, catch_panic};
 use gyre_job::{Application, ConfiguredJob};
 use gyre_model::JobSettings;
 use gyre_service::control::{ClusterSettings, EncodedSummary};
@@ -21,6 +22,9 @@ use crate::job_file::configure_stored_job;
 pub struct PendingImport {
     location: String,
     backup_id: u64,
+    /// The results of [`Backup::update_operator_graph`], by the index of the deployed job version.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    job_identities: Vec<(usize, Vec<(String, String)>)>,
 }
 
 impl Backup {
@@ -31,7 +35,38 @@ impl Backup {
         if let Some(version) = self.manifest.history.get_upgraded_job() {
             (cluster.job_identity, job_file) = (version.identity.clone(), &version.job_file);
         }
+        if let Some(identity) =
+            self.update_operator_graph(application, &cluster.job_identity, job_file)
+        {
+            cluster.job_identity = identity;
+        }
         configure_stored_job(application, &cluster, &self.update_job_file(job_file)?)
+    }
+
+    /// Returns the identity of `application` with `job_file`, if an earlier release may have stored
+    /// `identity`, and only the operators differ.
+    ///
+    /// That release's library may have built other operators for the same job. A backup has no
+    /// checkpoints that depend on them, and the recomputation compares every summary.
+    fn update_operator_graph(
+        &self,
+        application: &Application,
+        identity: &[(String, String)],
+        job_file: &str,
+    ) -> Option<Vec<(String, String)>> {
+        // Only clusters that release 0.1.0 or 0.2.0 has created lack this flag.
+        if self.manifest.cluster.requires_file_owners {
+            return None;
+        }
+        let settings = JobSettings::from_toml(job_file).ok()?;
+        let updated = catch_panic(|| application.configure(settings))
+            .ok()?
+            .ok()?
+            .identity();
+        let is_compared = |pair: &&(String, String)| pair.0 != "operator_graph";
+        let is_same_job =
+            (updated.iter().filter(is_compared)).eq(identity.iter().filter(is_compared));
+        (is_same_job && updated != identity).then_some(updated)
     }
 
     fn update_job_file(&self, job_file: &str) -> Result<String> {
@@ -48,9 +83,22 @@ impl Backup {
         config: &mut BootstrapConfig,
     ) -> Result<()> {
         let original = &self.manifest.cluster;
+        let versions = self.manifest.history.job_versions();
+        let binary_index = versions.last().map_or(0, |it| it.binary_index);
+        let job_identities = (versions.iter().enumerate())
+            .filter(|(_, it)| it.binary_index == binary_index)
+            .filter_map(|(index, it)| {
+                Some((
+                    index,
+                    self.update_operator_graph(application, &it.identity, &it.job_file)?,
+                ))
+            });
         if self.manifest.history.get_upgraded_job().is_some() {
-            config.cluster.job_identity =
-                original.replace_job_formats(&config.cluster.job_identity);
+            let identity = original.replace_job_formats(&config.cluster.job_identity);
+            let updated_identity = (binary_index == 0).then(|| {
+                self.update_operator_graph(application, &identity, &self.manifest.job_file)
+            });
+            config.cluster.job_identity = updated_identity.flatten().unwrap_or(identity);
             config.job_file = self.update_job_file(&self.manifest.job_file)?;
             config.server.job_build = Some(JobBuild::identify(application)?.name().to_owned());
         }
@@ -66,6 +114,7 @@ impl Backup {
         config.server.pending_import = Some(PendingImport {
             location: self.location.name().to_owned(),
             backup_id: self.manifest.backup_id,
+            job_identities: job_identities.collect(),
         });
         Ok(())
     }
@@ -78,13 +127,14 @@ impl Backup {
         }
     }
 
-    async fn import_replicas(&self, directory: &DataDirectory, build: Option<&str>) -> Result<()> {
-        // The recomputation compares every summary, so any build with the job's identity may try.
-        let mut history = self.manifest.history.clone();
-        build.inspect(|build| history.accept_build(build));
+    async fn import_replicas(
+        &self,
+        directory: &DataDirectory,
+        history: &RetainedHistory,
+    ) -> Result<()> {
         let config = directory.config();
         let mut importer =
-            NodeImporter::create(directory.path(), config.node.id, &config.cluster, &history)?;
+            NodeImporter::create(directory.path(), config.node.id, &config.cluster, history)?;
         for partition in 0..self.manifest.cluster.partition_count() {
             let Some(mut log) = importer.start_partition(partition) else {
                 continue;
@@ -135,7 +185,13 @@ impl PendingImport {
                 "{} holds another backup",
                 backup.location.name()
             );
-            backup.import_replicas(directory, build).await
+            // The recomputation compares every summary, so any build with the job's identity may try.
+            let mut history = backup.manifest.history.clone();
+            build.inspect(|build| history.accept_build(build));
+            for (index, identity) in &self.job_identities {
+                history.set_job_identity(*index, identity.clone());
+            }
+            backup.import_replicas(directory, &history).await
         };
         import.await.with_context(|| {
             format!(
