@@ -53,6 +53,10 @@ impl CheckpointReader for MemoryCheckpoint {
         self.tables.keys().cloned().collect()
     }
 
+    fn count_bytes(&self) -> u64 {
+        self.byte_count() as u64
+    }
+
     fn read_table(&mut self, table: &TableId, visitor: &mut RecordVisitor<'_>) -> io::Result<()> {
         self.tables
             .get(table)

@@ -9,6 +9,7 @@ use std::io;
 
 use super::{JobPhase, WorkerError, catch_panic};
 use crate::graph::Vertex;
+use crate::growth::limit_restored_arrays;
 use crate::progress::{Location, Pointstamp};
 use crate::{CheckpointReader, Epoch, Iteration, StateDelta, StateWriter, Timestamp};
 
@@ -172,6 +173,7 @@ impl Stages {
         };
         let mut tables = reader.list_tables();
         tables.sort_unstable();
+        let byte_count = reader.count_bytes();
         for Vertex { name, operator, .. } in vertices {
             let restore_operator = || {
                 for id in tables.extract_if(.., |id| id.operator == *name) {
@@ -183,7 +185,8 @@ impl Stages {
                 operator.finish_restore(epoch);
                 Ok::<_, io::Error>(())
             };
-            catch_panic(restore_operator).map_err(|message| reject(name, message))??;
+            limit_restored_arrays(byte_count, || catch_panic(restore_operator))
+                .map_err(|message| reject(name, message))??;
         }
         if let Some(id) = tables.first() {
             let message = format!("it has {id:?}, which this job lacks");

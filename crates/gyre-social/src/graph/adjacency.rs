@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use gyre_dataflow::growth::reserve_array;
+use gyre_dataflow::growth::{is_array_length_allowed, reserve_array};
 use hashbrown::HashMap;
 
 use super::changes::ChangeLink;
@@ -206,8 +206,10 @@ impl Adjacency {
     /// The usual growth by an eighth would copy the arrays nine times.
     pub fn reserve_totals(&mut self, list_count: usize, neighbor_count: usize) {
         fn reserve<T>(array: &mut Vec<T>, length: usize) {
-            if array.capacity() < length + length / 16 {
-                reserve_array(array, length + length / 4);
+            let capacity = length + length / 4;
+            // An old block may have the totals of a much larger graph.
+            if array.capacity() < length + length / 16 && is_array_length_allowed::<T>(capacity) {
+                reserve_array(array, capacity);
             }
         }
         reserve(&mut self.headers, list_count);

@@ -3,7 +3,7 @@
 use std::hint::select_unpredictable;
 use std::sync::Arc;
 
-use gyre_dataflow::growth::reserve_array;
+use gyre_dataflow::growth::{assert_array_length, reserve_array};
 use gyre_dataflow::prefetch::prefetch_packed;
 use gyre_dataflow::{DecodeError, StateWriter, TableDelta};
 use hashbrown::HashMap;
@@ -89,6 +89,7 @@ impl Cells {
 
     fn load_block(&mut self, number: usize, block: &MassBlock) {
         let start = number * BLOCK_LENGTH;
+        assert_array_length::<Cell>(start);
         // A block that was never written holds only zeros.
         self.cells.resize(start, Cell::default());
         self.cells

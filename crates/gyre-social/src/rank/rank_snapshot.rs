@@ -1,5 +1,6 @@
 //! The checkpoint of the ranks: blocks of different ages, for which the query history is the log.
 
+use gyre_dataflow::growth::assert_array_length;
 use gyre_dataflow::{DecodeError, Epoch, EpochMap, HISTORY_EPOCHS, TableDelta, codec};
 
 use super::history::PackedChanges;
@@ -48,6 +49,7 @@ impl RankSnapshot {
     pub fn restore(&mut self, mut key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
         let number = u32::from_be_bytes(codec::take_array(&mut key)?) as usize;
         let mut decoder = Decoder::new(value);
+        assert_array_length::<u64>(number * BLOCK_LENGTH);
         grow_to(&mut self.block_epochs, number + 1);
         self.block_epochs[number] = decoder.read_varint()?;
         self.restored_ranks.resize(number * BLOCK_LENGTH, 0);

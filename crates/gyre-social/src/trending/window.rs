@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::num::NonZeroU64;
 
 use bytes::Bytes;
+use gyre_dataflow::growth::assert_array_length;
 use gyre_dataflow::{DecodeError, Epoch, TableDelta, codec};
 use gyre_model::AccountId;
 
@@ -225,6 +226,7 @@ impl<L: Copy> Window<L> {
             .map_or(self.end, |segment| segment.start)
             .get();
         let get_index = |position: u64| ((position - start) / MIN_ENTRY_LENGTH) as usize;
+        assert_array_length::<bool>(get_index(self.end.get()));
         let mut has_successor = vec![false; get_index(self.end.get())];
         let mut newest_mentions = Vec::new();
         for segment in self.segments.iter().rev() {

@@ -1,9 +1,16 @@
 //! Checkpoints that a restored worker continues.
 
-use gyre_dataflow::HISTORY_EPOCHS;
-use gyre_model::{Event, JobSettings};
+use std::io;
 
-use crate::fixture::{Fixture, add_seed, follow};
+use gyre_dataflow::testing::MemoryCheckpoint;
+use gyre_dataflow::{
+    CheckpointReader, Grid, HISTORY_EPOCHS, RecordVisitor, TableId, Worker, WorkerConfig,
+    WorkerLayout, codec,
+};
+use gyre_model::{Event, JobSettings};
+use gyre_social::SocialJob;
+
+use crate::fixture::{Fixture, add_seed, follow, post};
 
 #[test]
 fn ranks_that_are_zero_at_a_restore_stay_zero_once_their_history_expires() {
@@ -22,4 +29,113 @@ fn ranks_that_are_zero_at_a_restore_stay_zero_once_their_history_expires() {
     fixture.cluster.fail_worker(0);
     fixture.push_epoch(&[follow(3, 4)]);
     fixture.complete_and_assert_summaries();
+}
+
+/// A checkpoint in which the record with `record_index` has been passed to `edit_record`.
+struct EditedCheckpoint<'a> {
+    checkpoint: &'a mut MemoryCheckpoint,
+    record_index: usize,
+    edit_record: &'a dyn Fn(&mut Vec<u8>, &mut Vec<u8>),
+    read_count: usize,
+}
+
+impl CheckpointReader for EditedCheckpoint<'_> {
+    fn list_tables(&self) -> Vec<TableId> {
+        self.checkpoint.list_tables()
+    }
+
+    fn count_bytes(&self) -> u64 {
+        self.checkpoint.count_bytes()
+    }
+
+    fn read_table(&mut self, table: &TableId, visitor: &mut RecordVisitor<'_>) -> io::Result<()> {
+        self.checkpoint.read_table(table, &mut |key, value| {
+            let (mut key, mut value) = (key.to_vec(), value.to_vec());
+            if self.read_count == self.record_index {
+                (self.edit_record)(&mut key, &mut value);
+            }
+            self.read_count += 1;
+            visitor(&key, &value)
+        })
+    }
+}
+
+/// A known issue: a block number is not compared with the number of accounts.
+#[test]
+#[should_panic(expected = "the arrays have grown for a malformed block number")]
+fn block_number_within_the_allocation_limit_is_rejected() {
+    let mut fixture = Fixture::new(&JobSettings::default(), &[1], 0);
+    fixture.cluster.set_checkpoint_interval(1);
+    fixture.push_epoch(&[follow(1, 2)]);
+    fixture.complete_and_assert_summaries();
+    let config = WorkerConfig {
+        index: 0,
+        layout: Grid::new(&[1]).into(),
+        seed: 0,
+        max_epochs_in_flight: 1,
+    };
+    // That record is block 0 of the account ids.
+    let mut reader = EditedCheckpoint {
+        checkpoint: &mut fixture.cluster.committed_checkpoint(0).clone(),
+        record_index: 1,
+        edit_record: &|key, _| key[8] = 0xff,
+        read_count: 0,
+    };
+    let job = SocialJob::new(JobSettings::default());
+    let result = Worker::new(config, &job).restore(0, &mut reader);
+    assert!(
+        result.is_err(),
+        "the arrays have grown for a malformed block number"
+    );
+}
+
+#[test]
+fn huge_number_in_a_record_is_rejected_before_its_allocation() {
+    let settings = JobSettings::from_toml("rank.iterations = 2").unwrap();
+    let job = SocialJob::new(settings.clone());
+    let layout = WorkerLayout::from(Grid::new(&[1])).with_region("rank", 1, 1);
+    let mut fixture = Fixture::with_layout(&settings, layout.clone(), 0);
+    fixture.cluster.set_checkpoint_interval(1);
+    fixture.push_epoch(&[follow(1, 2), follow(2, 1), add_seed(1), post(1, &["a"])]);
+    fixture.push_epoch(&[follow(2, 3), post(2, &["b"])]);
+    fixture.complete_and_assert_summaries();
+
+    let mut rejection_count = 0;
+    for index in 0..layout.worker_count() {
+        let checkpoint = &mut fixture.cluster.committed_checkpoint(index).clone();
+        let mut restore_worker = |record_index, edit_record: &dyn Fn(&mut Vec<_>, &mut Vec<_>)| {
+            let config = WorkerConfig {
+                index,
+                layout: layout.clone(),
+                seed: 0,
+                max_epochs_in_flight: 1,
+            };
+            let mut reader = EditedCheckpoint {
+                checkpoint,
+                record_index,
+                edit_record,
+                read_count: 0,
+            };
+            let result = Worker::new(config, &job).restore(1, &mut reader);
+            let is_rejected = result.is_err_and(|it| it.to_string().contains("needs an array of"));
+            rejection_count += usize::from(is_rejected);
+            reader.read_count
+        };
+        for record_index in 0..restore_worker(0, &|_, _| {}) {
+            for offset in 0..16 {
+                restore_worker(record_index, &|key, _| {
+                    // Byte 7 of a block number gives slow allocations just within the limit.
+                    if offset < key.len() && offset != 7 {
+                        key[offset] = 0xff;
+                    }
+                });
+                restore_worker(record_index, &|_, value| {
+                    if offset < value.len() {
+                        value.splice(offset..=offset, codec::encode(&(u32::MAX - 9)));
+                    }
+                });
+            }
+        }
+    }
+    assert!(rejection_count > 0);
 }
