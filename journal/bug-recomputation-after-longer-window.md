@@ -14,4 +14,6 @@ An independent model tester of the operator's tools found this.
 A user's job still runs over all input. The same filter would trust a snapshot declaration that no verified snapshot has confirmed, and that
 accepted builds of one generation may not share. A wrong declaration would then make a good backup unusable. `gyre prune` past the
 deployment commits a snapshot, which avoids the replay. `extension_is_recomputed_without_the_messages_before_its_window` is expected to fail.
-In one CI run the bug did not show, perhaps because the cluster stopped while it still had the candidate's snapshot. The test tolerates such a run.
+
+That test missed the bug in 8 of 78 runs. It waited for `gyre_worker_retired_epochs_total`, which rises at once, and then read `gyre_worker_data_bytes_total`, which rises only with a report every 250 ms.
+So the test of the built-in job could also pass without evidence. Both now wait for the reports. Neither a stop right at the takeover nor an old `view` file hid the bug.

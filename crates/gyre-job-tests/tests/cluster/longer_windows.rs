@@ -44,6 +44,15 @@ fn assert_expired_messages_are_skipped(program: &str) {
         let series = api.get_metric("gyre_worker_retired_epochs_total");
         !series.is_empty() && series.iter().all(|&(_, epoch_count)| epoch_count > epoch)
     });
+    // A worker adds its rounds and then its bytes only with its periodic report. The first increase
+    // may come from a report in progress, and the second proves that that one has ended.
+    for _ in 0..2 {
+        let previous_series = api.get_metric("gyre_worker_rounds_total");
+        wait_until("a report of every worker", || {
+            let series = api.get_metric("gyre_worker_rounds_total");
+            series.iter().all(|it| !previous_series.contains(it))
+        });
+    }
     let byte_count = cluster.sum_metric(1, "gyre_worker_data_bytes_total") as usize;
     assert!(
         byte_count < MESSAGE_COUNT * TOPIC_BYTES / 10,
@@ -61,6 +70,4 @@ fn built_in_job_is_recomputed_without_the_messages_before_its_window() {
 #[should_panic(expected = "the workers have exchanged expired messages")]
 fn extension_is_recomputed_without_the_messages_before_its_window() {
     assert_expired_messages_are_skipped(env!("CARGO_BIN_EXE_rank-gains"));
-    // The bug does not show in every run.
-    panic!("the workers have exchanged expired messages in other runs, but not in this one");
 }
