@@ -8,3 +8,25 @@ the fetch of a successor then finds the corruption. No holder is left, so all wo
 **State.** These are two faults at once, for which the manual does not promise a confined recovery. The simulator's check is stricter, and was left so. Waiting for the crashed
 node cannot help, because the senders have released the batches after its checkpoint. A fix needs a whole checkpoint from the running instance, or a scrub before
 each commit with one holder; neither was tried. The expected failure is `recovery_of_a_copy_is_confined_if_its_twin_has_a_corrupt_checkpoint`.
+
+## Whether an intact copy existed
+
+In four further seeds, the view that declared the twin down also committed the survivor's checkpoint.
+
+| Seed | Committed epoch | Newest on the crashed node | Why the recovery could not be confined |
+|---|---|---|---|
+| 81000119 | 158 | 156 | No intact copy, and the commit had released the batches between |
+| 81000347 | 91 | 80 for worker 0 | The same |
+| 81001177 | 83 | 80 | The same |
+| 81000131 | 66 | 66 | The copy was intact, but saved 16 ms before the crash, and its node was still down. The leader had no report of it. |
+
+Waiting for any down node would help only the last, and would leave the others without a checkpoint for up to two minutes.
+
+**Fixed:** the controller also ignored a copy that had been reported, once its node was no longer a holder. If no holder is left, every member whose last report has the checkpoint now becomes one.
+The test is `lost_checkpoint_is_fetched_from_a_node_that_is_no_longer_its_holder`. **Cost:** if that member is down, the recomputation waits for up to 120 s, as for any down holder. `--deploy --seed 97000037` now passes; none of the four seeds above does.
+
+## A wiped only holder (open)
+
+`--deploy --seed 97000059` has no corruption. Two copies took over while only the faster one had the committed checkpoint, 6 ms after that one's disk was wiped. The slower one had restored epoch 79 of 100, and did not
+save a checkpoint within the two seconds before the recomputation. A takeover that waits for two holders of every worker at once may never come; that was not tried.
+The expected failure is `lagging_copy_continues_when_the_only_holder_loses_its_disk`.

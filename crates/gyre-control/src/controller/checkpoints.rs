@@ -99,6 +99,12 @@ fn update_committed_holders(draft: &mut Draft) {
                 holders.push(node);
             }
         }
+        // A node that was replaced when it went down may have the last intact copy.
+        if holders.is_empty() {
+            holders.extend(draft.view.nodes.keys().filter(|&&node| {
+                !draft.is_gone(node) && draft.stores_checkpoint(node, worker, checkpoint.epoch)
+            }));
+        }
     }
     draft.view.committed_checkpoint = Some(checkpoint);
 }

@@ -350,3 +350,48 @@ fn mirror_without_a_log_becomes_the_successor() {
     assert_eq!(model.started_instances, [(mirror, worker)]);
     assert_ne!(model.view.workers[worker].mirror, Some(mirror));
 }
+
+#[test]
+fn lost_checkpoint_is_fetched_from_a_node_that_is_no_longer_its_holder() {
+    for down_seconds in [0, 10, 150] {
+        let mut model = start_model(&build_grouped_cluster());
+        model.has_job_failed = true;
+        model.run_for_seconds(5);
+        let holders = model.view.workers[3].checkpoint_holders.clone();
+        let former_holder = model.view.workers[4].primary;
+        let epochs = model.stored[&(holders[0], 3)].clone();
+        model.stored.insert((former_holder, 3), epochs);
+        model.run_for_seconds(1);
+        (model.stopped_nodes).extend((down_seconds > 0).then_some(former_holder));
+        model.run_for_seconds(3);
+
+        (model.stored).retain(|&(node, worker), _| worker != 3 || node == former_holder);
+        model.run_for_seconds(down_seconds);
+        model.stopped_nodes.clear();
+        model.run_for_seconds(20);
+        let is_recomputed = !model.view.deployments.former_generations.is_empty();
+        assert_eq!(
+            is_recomputed,
+            down_seconds == 150,
+            "down_seconds {down_seconds}"
+        );
+        if !is_recomputed {
+            assert_eq!(model.view.committed_holders(3), holders);
+        }
+    }
+}
+
+/// See `journal/bug-corrupt-twin-loses-its-checkpoint.md`.
+#[test]
+#[should_panic(expected = "the state is recomputed")]
+fn lagging_copy_continues_when_the_only_holder_loses_its_disk() {
+    let mut model = start_model(&build_grouped_cluster());
+    model.backlog_epoch_count = 16;
+    model.lagging_nodes.insert(NodeId(15), 69);
+    model.run_for_seconds(10);
+    assert_eq!(model.view.committed_holders(3), [NodeId(3)]);
+    model.stalled_store = Some(NodeId(3));
+    model.stored.remove(&(NodeId(3), 3));
+    model.run_for_seconds(5);
+    assert_eq!(model.view.generation, 0, "the state is recomputed");
+}
