@@ -117,6 +117,11 @@ impl Controller {
             .partition
             .and_then(|it| self.observations.get_last_members(it)))
         .unwrap_or(group.placed_replicas);
+        // Restarted replicas wait only for each other, so this group rejoins without `node`.
+        let is_other_live_node = |&member: &NodeId| member != node && state.view.is_live(member);
+        if !group.is_known_member(node) && members.iter().all(is_other_live_node) {
+            return false;
+        }
         (group.leader_report.is_none() && lacks_voters)
             || count_survivors(members) < members.len().div_ceil(2)
     }

@@ -251,3 +251,17 @@ fn status_names_the_replicas_that_wait_for_their_placement() {
     });
     assert!(entries.iter().map(|entry| entry.node.0).eq([1]));
 }
+
+#[test]
+fn removal_of_a_non_member_is_only_postponed_while_all_replicas_rejoin() {
+    let mut model = Model::start(4, 0, 4);
+    let voters = model.view.partitions[0].replicas.clone();
+    let node = (0..4).map(NodeId).find(|it| !voters.contains(it)).unwrap();
+    stop_node(&mut model, node);
+    report_leaderless_partition(&mut model, &voters);
+    let result = model.administer(AdminCommand::Remove(node));
+    assert!(
+        matches!(result, Err(ControlError::Postponed(_))),
+        "{result:?}"
+    );
+}
