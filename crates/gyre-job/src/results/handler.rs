@@ -65,6 +65,7 @@ pub(super) struct Estimate<V> {
     pub epoch: Epoch,
     pub iteration: Option<u32>,
     pub values: Vec<V>,
+    pub is_truncated: bool,
 }
 
 /// Passes each request to its result, or to the base job.

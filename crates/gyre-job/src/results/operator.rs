@@ -154,11 +154,16 @@ impl<K: Data, V: Data> State<K, V> {
                 let rows = self.table.iterate_rows(epoch, key.as_ref(), after);
                 Ok(codec::encode(&take_page(rows, limit, max_bytes)?))
             }
-            (None, Some(key)) => Ok(codec::encode(&Estimate {
-                epoch: self.newest_epoch,
-                iteration: self.pending_iteration,
-                values: take_page(self.table.estimate_values(&key), limit, max_bytes)?.0,
-            })),
+            (None, Some(key)) => {
+                let (values, is_truncated) =
+                    take_page(self.table.estimate_values(&key), limit, max_bytes)?;
+                Ok(codec::encode(&Estimate {
+                    epoch: self.newest_epoch,
+                    iteration: self.pending_iteration,
+                    values,
+                    is_truncated,
+                }))
+            }
             (None, None) => Err(QueryError::Invalid(
                 "a provisional query requires a key".to_owned(),
             )),

@@ -247,6 +247,7 @@ impl ResultReader {
             result: self.name.clone(),
             key: key.json,
             values: estimate.values,
+            is_truncated: estimate.is_truncated,
         })
     }
 
@@ -328,6 +329,7 @@ pub(super) fn decode_estimate<V: Data>(reply: &[u8]) -> Result<Estimate<Json>, Q
     Ok(Estimate {
         epoch: estimate.epoch,
         iteration: estimate.iteration,
+        is_truncated: estimate.is_truncated,
         values: (estimate.values.iter().map(convert_to_json)).collect::<Result<_, _>>()?,
     })
 }

@@ -98,6 +98,9 @@ pub struct ProvisionalValues {
     /// The key.
     #[schema(value_type = Value)]
     pub key: Box<RawValue>,
+    /// Whether the key has more values than fit in one page.
+    #[serde(default)]
+    pub is_truncated: bool,
     /// The estimated values.
     #[schema(value_type = Vec<Value>)]
     pub values: Vec<Box<RawValue>>,

@@ -188,7 +188,8 @@ pub(super) async fn get_provisional_values(
                 || estimate.epoch == latest.epoch && estimate.iteration.is_some())
         {
             let page = ResultPageParameters::default();
-            estimate.values = results.get_values(&latest, path, &page).await?.values;
+            let page = results.get_values(&latest, path, &page).await?;
+            (estimate.values, estimate.is_truncated) = (page.values, page.next_after.is_some());
             reservation.charge_json(measure_values(&estimate.values))?;
             (estimate.epoch, estimate.iteration) = (latest.epoch, None);
         }

@@ -62,6 +62,8 @@ impl JobQueryArgs {
     }
 }
 
+const TRUNCATION_NOTE: &str = " (only the first values)";
+
 /// The part of a result to print.
 #[derive(clap::Args)]
 pub(super) struct KeySelection {
@@ -93,6 +95,7 @@ impl KeySelection {
                     .iteration
                     .map(|iteration| format!("  iteration {iteration}")),
             );
+            label.extend(estimate.is_truncated.then_some(TRUNCATION_NOTE));
             let lines = [vec![label], format_values(&estimate.values)].concat();
             return print_page(&estimate, lines, is_json);
         }
@@ -160,12 +163,19 @@ struct KeyValues {
     result: String,
     key: Box<RawValue>,
     values: Box<RawValue>,
+    /// Set in a `complete` event if the key has more values.
+    next_after: Option<String>,
+    /// Set in a `provisional` event if the key has more values.
+    #[serde(default)]
+    is_truncated: bool,
 }
 
 impl std::fmt::Display for KeyValues {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let (key, values) = (escape_json(&self.key), escape_json(&self.values));
-        write!(formatter, "{} {key}: {values}", self.result)
+        let is_truncated = self.is_truncated || self.next_after.is_some();
+        let note = if is_truncated { TRUNCATION_NOTE } else { "" };
+        write!(formatter, "{} {key}: {values}{note}", self.result)
     }
 }
 
@@ -236,4 +246,22 @@ fn format_estimate(json: &str) -> Result<String> {
     Ok(format!(
         "epoch {epoch} provisional  iteration {iteration:<2}  {key_values}"
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::KeyValues;
+
+    #[test]
+    fn watched_key_says_that_it_omits_values() {
+        for (field, expected) in [
+            (r#""next_after":null"#, "a 1: [2]"),
+            (r#""next_after":"00""#, "a 1: [2] (only the first values)"),
+            (r#""is_truncated":true"#, "a 1: [2] (only the first values)"),
+        ] {
+            let json = format!(r#"{{"result":"a","key":1,"values":[2],{field}}}"#);
+            let values: KeyValues = serde_json::from_str(&json).unwrap();
+            assert_eq!(values.to_string(), expected);
+        }
+    }
 }
