@@ -41,6 +41,8 @@ pub struct JobBuilder<'a> {
     pub(crate) window_epochs: Option<Epoch>,
     pub(crate) folding: Option<Arc<dyn InputFolding>>,
     pub(crate) classifier_id: Option<ClassifierId>,
+    /// Whether a call of `enable_snapshots` has replaced a longer window or another function.
+    pub(crate) has_conflicting_snapshots: bool,
 }
 
 impl<'a> JobBuilder<'a> {
@@ -58,6 +60,7 @@ impl<'a> JobBuilder<'a> {
             window_epochs: None,
             folding: None,
             classifier_id: None,
+            has_conflicting_snapshots: false,
         }
     }
 

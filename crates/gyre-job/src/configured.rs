@@ -76,6 +76,7 @@ pub struct ConfiguredJob {
     snapshot_rule: Option<SnapshotRule>,
     classifier_id: Option<ClassifierId>,
     declared_window_epochs: Option<Epoch>,
+    has_conflicting_snapshots: bool,
     overflowed_parameter: Option<String>,
     omitted_values: BTreeMap<String, serde_json::Value>,
     base: Option<Arc<dyn BaseJob>>,
@@ -159,6 +160,7 @@ impl Application {
             snapshot_rule,
             overflowed_parameter: builder.overflowed_parameter,
             omitted_values: builder.omitted_values,
+            has_conflicting_snapshots: builder.has_conflicting_snapshots,
             classifier_id: builder.classifier_id,
             declared_window_epochs: builder.window_epochs,
             base,
@@ -187,6 +189,27 @@ impl ConfiguredJob {
             )),
             None => Ok(()),
         }
+    }
+
+    /// Checks that snapshots keep all events that the job has declared to matter.
+    ///
+    /// # Errors
+    ///
+    /// Returns a message that names the remedy.
+    pub fn check_snapshot_declaration(&self) -> Result<(), String> {
+        if self.has_conflicting_snapshots {
+            return Err(
+                "a call of enable_snapshots replaces a longer window or another function; \
+                call it once, for all results"
+                    .to_owned(),
+            );
+        }
+        if self.base.is_some() && self.classifier_id.is_some() {
+            return Err("an extension's snapshots hold only edges and seeds, whatever the function of \
+                job.enable_snapshots returns; remove that call, or use social.enable_snapshots if those suffice"
+                .to_owned());
+        }
+        Ok(())
     }
 
     /// Returns the key of a parameter that differs in `other` in a value that the identity omits.

@@ -48,14 +48,16 @@ impl JobBuilder<'_> {
         classify_event: fn(E) -> EventEffect<K>,
     ) {
         _ = events;
-        self.window_epochs = Some(window_epochs.max(1));
+        self.enable_base_snapshots(window_epochs.max(1));
         self.folding = Some(Arc::new(KeyedFolding(classify_event)));
-        self.classifier_id = Some(ClassifierId::new(classify_event));
+        let id = ClassifierId::new(classify_event);
+        self.has_conflicting_snapshots |= self.classifier_id.replace(id).is_some_and(|it| it != id);
     }
 
     /// Like [`Self::enable_snapshots`], for a job whose base job compacts the events.
     #[doc(hidden)]
     pub fn enable_base_snapshots(&mut self, window_epochs: Epoch) {
+        self.has_conflicting_snapshots |= self.window_epochs > Some(window_epochs);
         self.window_epochs = Some(window_epochs);
     }
 }

@@ -1,7 +1,7 @@
 //! Two builds of one job in one cluster.
 
 use gyre_dataflow::{Job, Stream};
-use gyre_job::Application;
+use gyre_job::{Application, EventEffect};
 use gyre_model::JobSettings;
 
 fn create_application(default_minimum: u64) -> Application {
@@ -57,4 +57,23 @@ fn parameter_that_overflows_its_type_is_rejected() {
         let error = check_job(job_file).expect_err(job_file);
         assert!(error.contains("limit"), "{error}");
     }
+}
+
+#[test]
+fn second_snapshot_declaration_must_cover_the_first() {
+    let check_job = |second_window, has_other_function| {
+        let application = Application::new("numbers", move |numbers: Stream<u64>, job| {
+            let mut classify_event: fn(u64) -> _ = EventEffect::Assign;
+            job.enable_snapshots(&numbers, 5, classify_event);
+            if has_other_function {
+                classify_event = |_| EventEffect::Transient;
+            }
+            job.enable_snapshots(&numbers, second_window, classify_event);
+        });
+        let job = application.configure(JobSettings::default()).unwrap();
+        job.check_snapshot_declaration()
+    };
+    assert_eq!(check_job(6, false), Ok(()));
+    assert!(check_job(4, false).unwrap_err().contains("call it once"));
+    assert!(check_job(5, true).unwrap_err().contains("call it once"));
 }

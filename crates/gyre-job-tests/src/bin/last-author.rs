@@ -9,5 +9,8 @@ fn main() -> std::process::ExitCode {
         let mentions = (social.messages())
             .flat_map(|(author, topics)| topics.into_iter().map(move |it| (it, Some(author))));
         job.publish("last_author", upsert(&mentions));
+        if job.get_parameter("has_snapshots", false) {
+            job.enable_snapshots(&mentions, 1, |(topic, _)| gyre::EventEffect::Assign(topic));
+        }
     }))
 }

@@ -259,3 +259,41 @@ fn query_preserves_every_character_of_a_string_key() {
         );
     }
 }
+
+#[test]
+fn estimate_says_that_it_omits_values() {
+    let cluster = Cluster::start_program(MUTUAL_FOLLOWS, 1, MANUAL_SEAL_JOB);
+    let api = cluster.get_api(0);
+    let edges = (1..=1001).flat_map(|account| [(0, account), (account, 0)]);
+    let follows =
+        edges.map(|(source, target)| json!({"type": "follow", "source": source, "target": target}));
+    api.wait_for_summary(api.send_epoch(follows));
+    for (key, is_truncated) in [(0, true), (1, false)] {
+        let output = cluster.run_client(0, &format!("query result mutual {key} --provisional"));
+        assert_eq!(
+            output.contains("only the first values"),
+            is_truncated,
+            "{output:.100}"
+        );
+        let estimate = api.get_with_retries(&format!("/v1/provisional/results/mutual/{key}"));
+        assert_eq!(estimate.expect_json()["is_truncated"], is_truncated);
+    }
+}
+
+#[test]
+fn extension_with_a_snapshot_function_of_its_own_is_refused() {
+    let cluster = Cluster::start_program(env!("CARGO_BIN_EXE_last-author"), 1, MANUAL_SEAL_JOB);
+    std::fs::write(
+        cluster.path().join("new.toml"),
+        "parameters.has_snapshots = true",
+    )
+    .unwrap();
+    let arguments = format!("deploy --job new.toml --url {}", cluster.get_api(0).url);
+    let error = run_program(
+        env!("CARGO_BIN_EXE_last-author").as_ref(),
+        cluster.path(),
+        &arguments,
+    )
+    .unwrap_err();
+    assert!(error.contains("social.enable_snapshots"), "{error}");
+}

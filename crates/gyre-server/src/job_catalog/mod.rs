@@ -33,6 +33,7 @@ const CACHE_CAPACITY: usize = 8;
 /// Returns a message that names the key.
 pub fn check_new_job(job: &ConfiguredJob) -> Result<(), String> {
     job.check_parameter_ranges()?;
+    job.check_snapshot_declaration()?;
     job.settings().check_cluster_limits()
 }
 

@@ -88,7 +88,9 @@ impl InitCommand {
         let node_count = addresses.len();
         check_load_options(application, self.await_load)?;
         let job = configure_job(application, self.job.as_deref())?;
-        gyre_server::check_new_job(&job).map_err(anyhow::Error::msg)?;
+        if backup.is_none() {
+            gyre_server::check_new_job(&job).map_err(anyhow::Error::msg)?;
+        }
         let job = backup.map_or(Ok(job), |backup| backup.configure_job(application))?;
 
         let workers_per_node = self.workers_per_node.map_or_else(
