@@ -34,6 +34,12 @@ The other left its passes 2,100 epochs behind. Longer epochs during the passes w
 
 ## A candidate that gains slowly
 
-A new field in the nodes' reports changed the schedule of seed 5200017. Its candidate then trailed by 550 epochs, gained 5 per second with the longest epochs, and
-would have needed about 135 s instead of the allowed 90. That is not fixed. The seed has moved to the expected failure
-`deployment_that_gains_slowly_on_the_input_ends_in_time`, with the same limit. Any other violation fails that test.
+Any gain counted as progress, so one epoch per period kept a deployment pending without a bound. A period now also fails if it gains less than one epoch
+in ten epoch intervals, unless that rate removes the lag within `catch_up_timeout`. A steady catch-up thus takes at most ten times the duration of its backlog.
+`candidate_that_gains_under_a_tenth_of_the_epoch_rate_is_aborted` tests it. The cost is that such a candidate needs a higher setting.
+
+A limit on the whole catch-up was rejected, because a job without snapshots may replay its log for hours at many times the input's rate.
+
+In one schedule of seed 5200017, the candidate trailed by 550 epochs, gained 5 per second, and would have needed about 135 s instead of the simulator's 90.
+That is progress, and is not aborted. The seed is a strict test again, and passes because its schedule has changed.
+The simulator can still draw a layout that is too slow for its 90 s.

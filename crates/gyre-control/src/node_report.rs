@@ -200,6 +200,7 @@ impl Reporter {
             retired_epoch: report.retired_epoch,
             first_uncompared_epoch: report.first_uncompared_epoch,
             restored_byte_count: report.restored_byte_count,
+            step_count: report.step_count,
             load,
             wait,
         };

@@ -83,6 +83,8 @@ pub struct Instance {
     /// Whether the instance pauses, because its batches fit neither on the disk nor in memory.
     is_out_of_space: bool,
     restored_byte_count: u64,
+    /// See [`WorkerReport::step_count`].
+    step_count: u64,
     activity: Activity,
     /// The statistics that `metrics` already include.
     reported_statistics: WorkerStatistics,
@@ -186,6 +188,7 @@ impl Instance {
             spill_resume_time: Instant::ZERO,
             is_out_of_space: false,
             restored_byte_count,
+            step_count: 0,
             activity: Activity::default(),
             reported_statistics: WorkerStatistics::default(),
             metrics: WorkerMetrics::new(context, view, index),
@@ -359,6 +362,7 @@ impl Instance {
                 if needs_credit {
                     self.subscriber.handle_credit_request(from);
                 }
+                self.step_count += fragments.len() as u64;
                 // Another core wrote the payloads.
                 fragments.iter().for_each(|it| prefetch(&it.data, 0));
                 for fragment in fragments {
@@ -568,6 +572,7 @@ impl Instance {
             refusal_reason: self.worker.refusal_reason().map(str::to_owned),
             retired_epoch: self.get_retired_epoch(),
             restored_byte_count: self.restored_byte_count,
+            step_count: self.step_count,
             busy_time: self.activity.busy_time(),
             thread_times: self.context.clock.get_thread_times(),
             sent_byte_count: statistics.data_bytes,
@@ -588,6 +593,7 @@ impl Instance {
         let mut step_count = 0;
         while self.advance_epochs()? {
             step_count += 1;
+            self.step_count += 1;
             if step_count == MAX_STEP_COUNT
                 || self.worker.take_urgent_flag()
                 || self.context.clock.now() - start_time >= max_run_time

@@ -21,7 +21,9 @@ fn fixed_seeds_keep_every_promise() {
 
 #[test]
 fn seeds_with_formerly_stalled_deployments_keep_every_promise() {
-    let seeds = [5200057, 5200084, 92000058, 92000168, 330035];
+    let seeds = [
+        5200017, 5200057, 5200084, 92000058, 92000168, 330035, 82000262,
+    ];
     let scenarios = seeds.into_iter().map(|seed| Scenario {
         has_deployments: true,
         ..Scenario::generate(seed, None)
@@ -29,20 +31,6 @@ fn seeds_with_formerly_stalled_deployments_keep_every_promise() {
     run_simulations(scenarios, 4, |Scenario { seed, .. }, report| {
         assert!(report.violation.is_none(), "seed {seed}: {report}");
     });
-}
-
-/// A known issue; see `journal/bug-candidate-neither-catches-up-nor-aborts.md`.
-#[test]
-#[should_panic(expected = "the deployment can outlast the timeout")]
-fn deployment_that_gains_slowly_on_the_input_ends_in_time() {
-    let report = run_simulation(&Scenario {
-        has_deployments: true,
-        ..Scenario::generate(5200017, None)
-    });
-    let is_late = (report.to_string()).contains("stall: waited for the end of a deployment");
-    assert!(is_late || report.violation.is_none(), "{report}");
-    // The bug depends on the schedule, which any commit can change.
-    panic!("the deployment can outlast the timeout; in this schedule, is_late is {is_late}");
 }
 
 #[test]

@@ -26,6 +26,9 @@ const MAX_RELATIVE_RATE: f64 = 3.0;
 /// The periods that may fail to reduce the lag before it is lower than at the start of the first.
 const MAX_FAILED_PERIODS: usize = 2;
 
+/// A candidate that will outlast `catch_up_timeout` must gain an epoch in this many epoch intervals.
+const MAX_INTERVALS_PER_GAINED_EPOCH: u64 = 10;
+
 /// How far the slowest worker of a candidate had got at `time`.
 #[derive(Clone, Copy)]
 pub(super) struct Progress {
@@ -45,7 +48,7 @@ impl Progress {
 /// A period ends only when an epoch is retired, so a load or an outage of any length is within one.
 pub(super) struct ProgressMonitor {
     period_start: Progress,
-    /// Whether the previous period did not reduce the lag.
+    /// Whether the previous period did not reduce the lag enough.
     has_previous_period_failed: bool,
     /// The starts of all such periods since the lag was last lower than at the first of them.
     failed_period_starts: Vec<Progress>,
@@ -62,9 +65,14 @@ impl ProgressMonitor {
         }
     }
 
-    /// Fails if two successive periods of at least half of `timeout` have not reduced the lag, or if
-    /// the other periods only undo the increases.
-    pub fn check_progress(&mut self, progress: Progress, timeout: Duration) -> Result<(), String> {
+    /// Fails if two successive periods of at least half of `timeout` have not reduced the lag enough,
+    /// or if the other periods only undo the increases. An epoch lasts `interval_factor` intervals.
+    pub fn check_progress(
+        &mut self,
+        progress: Progress,
+        interval_factor: u32,
+        timeout: Duration,
+    ) -> Result<(), String> {
         let previous_epoch = std::mem::replace(&mut self.retired_epoch, progress.retired_epoch);
         if progress.retired_epoch < previous_epoch {
             *self = Self::new(progress);
@@ -75,7 +83,12 @@ impl ProgressMonitor {
             return Ok(());
         }
         let start = std::mem::replace(&mut self.period_start, progress);
-        let has_failed = progress.get_lag() >= start.get_lag();
+        let gain = start.get_lag().saturating_sub(progress.get_lag());
+        let interval_count =
+            (progress.complete_epoch - start.complete_epoch) * u64::from(interval_factor);
+        let will_outlast_timeout = 2 * gain < progress.get_lag();
+        let has_failed = gain == 0
+            || (will_outlast_timeout && gain * MAX_INTERVALS_PER_GAINED_EPOCH < interval_count);
         let had_failed = std::mem::replace(&mut self.has_previous_period_failed, has_failed);
         let starts = &mut self.failed_period_starts;
         if starts
@@ -101,9 +114,17 @@ impl ProgressMonitor {
     }
 }
 
-/// The next step of a candidate, if neither a load nor an outage delays it.
+/// The next step of a candidate, if no outage delays it.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum AwaitedStep {
+    /// Any work of the rebuild that writes or delays its snapshot, after this `step_count`.
+    RebuildWorkAfter(u64),
+    /// The placement of its workers.
+    Placement,
+    /// A running instance of every worker. Their checkpoints may take `max_transfer_time` to arrive.
+    Start { max_transfer_time: Duration },
+    /// Any work in a load, a pass or an incomplete epoch, after this total `step_count`.
+    WorkAfter(u64),
     /// The end of this complete epoch.
     Epoch(Epoch),
     /// The commit of a checkpoint after this one.
@@ -126,8 +147,29 @@ impl StallMonitor {
     ) -> Result<(), String> {
         let previous = self.awaited_since.filter(|it| Some(it.0) == step);
         self.awaited_since = previous.or(step.map(|it| (it, now)));
-        match self.awaited_since.filter(|it| now - it.1 >= timeout) {
+        let max_duration = match step {
+            Some(AwaitedStep::Start { max_transfer_time }) => {
+                timeout.saturating_add(max_transfer_time)
+            }
+            _ => timeout,
+        };
+        match self.awaited_since.filter(|it| now - it.1 >= max_duration) {
             None => Ok(()),
+            Some((AwaitedStep::RebuildWorkAfter(_), _)) => Err(format!(
+                "its snapshot has made no progress within the catch_up_timeout of {timeout:?}"
+            )),
+            Some((AwaitedStep::Placement, _)) => Err(format!(
+                "fewer nodes than its copy_count could run it within the catch_up_timeout of \
+                 {timeout:?}; add nodes with its binary, and deploy again"
+            )),
+            Some((AwaitedStep::Start { .. }, _)) => Err(format!(
+                "it has not started or restored all workers within the catch_up_timeout of \
+                 {timeout:?}; fix the job, check the disks of its nodes, or raise that setting"
+            )),
+            Some((AwaitedStep::WorkAfter(_), _)) => Err(format!(
+                "it has made no progress within the catch_up_timeout of {timeout:?}; check the \
+                 job's operators for an infinite loop or a deadlock, or raise that setting"
+            )),
             Some((AwaitedStep::Epoch(epoch), _)) => Err(format!(
                 "it has not finished epoch {epoch} within the catch_up_timeout of {timeout:?}; fix \
                  the job, choose another layout, or raise that setting"
@@ -230,7 +272,7 @@ mod tests {
             progress.time = Instant::ZERO + Duration::from_secs(second);
             progress.retired_epoch += get_rate(second);
             progress.complete_epoch += 10;
-            (monitor.check_progress(progress, Duration::from_secs(600))).is_err()
+            (monitor.check_progress(progress, 1, Duration::from_secs(600))).is_err()
         })
     }
 
@@ -239,6 +281,33 @@ mod tests {
         assert_eq!(find_abort_second(|_| 11), None);
         assert_eq!(find_abort_second(|_| 10), Some(600));
         assert_eq!(find_abort_second(|it| u64::from(it % 400 == 0)), Some(800));
+    }
+
+    #[test]
+    fn candidate_that_gains_under_a_tenth_of_the_epoch_rate_is_aborted() {
+        assert_eq!(
+            find_abort_second(|it| 10 + u64::from(it % 2 == 0)),
+            Some(600)
+        );
+        assert_eq!(
+            find_abort_second(|it| 10 + u64::from(it % 300 == 0)),
+            Some(600)
+        );
+    }
+
+    #[test]
+    fn small_gain_suffices_if_it_removes_the_lag_within_the_timeout() {
+        let get_progress = |second| Progress {
+            time: Instant::ZERO + Duration::from_secs(second),
+            retired_epoch: 10 * second + second / 10,
+            complete_epoch: 10 * second + 90,
+        };
+        let mut monitor = ProgressMonitor::new(get_progress(0));
+        for progress in (1..900).map(get_progress) {
+            monitor
+                .check_progress(progress, 1, Duration::from_secs(600))
+                .unwrap();
+        }
     }
 
     /// Returns the final interval factor and the duration in seconds of the catch-up of a candidate that

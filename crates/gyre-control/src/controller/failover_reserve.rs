@@ -90,60 +90,55 @@ impl FailoverReserve {
     }
 }
 
-/// The memory of the nodes just before a candidate started. Only a node's total can be measured, so
-/// the growth of a shared node stands for the candidate's memory there.
-pub(super) struct MemoryBaseline {
-    resident_bytes: BTreeMap<NodeId, u64>,
+/// Returns the resident bytes of the nodes, just before a candidate starts.
+///
+/// Returns `None` unless the `active` deployment runs and has the reserve. A candidate is
+/// otherwise no worse without it.
+pub(super) fn measure_memory_baseline(active: &Draft) -> Option<BTreeMap<NodeId, u64>> {
+    let usages = list_usages(active)?;
+    let has_failed = (0..active.view.workers.len())
+        .flat_map(|worker| active.iterate_instances(worker))
+        .filter_map(|(_, instance)| instance.wait.as_ref())
+        .any(|wait| matches!(wait.cause, WaitCause::Failure { .. }));
+    let resident_bytes = (active.observations.list_reports(active.state.now))
+        .filter_map(|report| Some((report.node, report.memory?.resident_bytes)))
+        .collect();
+    (active.is_steady() && !has_failed && find_refusal_cause(active, &usages).is_none())
+        .then_some(resident_bytes)
 }
 
-impl MemoryBaseline {
-    /// Returns `None` unless the `active` deployment runs and has the reserve. A candidate is
-    /// otherwise no worse without it.
-    pub fn measure(active: &Draft) -> Option<Self> {
-        let usages = list_usages(active)?;
-        let has_failed = (0..active.view.workers.len())
-            .flat_map(|worker| active.iterate_instances(worker))
-            .filter_map(|(_, instance)| instance.wait.as_ref())
-            .any(|wait| matches!(wait.cause, WaitCause::Failure { .. }));
-        let resident_bytes = (active.observations.list_reports(active.state.now))
-            .filter_map(|report| Some((report.node, report.memory?.resident_bytes)))
-            .collect();
-        (active.is_steady() && !has_failed && find_refusal_cause(active, &usages).is_none())
-            .then_some(Self { resident_bytes })
+/// Returns a node whose workers would make the cluster refuse input, once the `candidate` has
+/// taken over and the former workers have stopped.
+///
+/// Only a node's total can be measured, so the growth of a shared node stands for the candidate's
+/// memory there.
+pub(super) fn predict_refusal(candidate: &Draft) -> Option<NodeId> {
+    let baseline = candidate.view.deployments.memory_baseline.as_ref()?;
+    let mut usages = list_usages(candidate)?;
+    // A member that is down, or still has the former binary, will add its memory later.
+    if usages.len() < baseline.len() {
+        return None;
     }
-
-    /// Returns a node whose workers would make the cluster refuse input, once the `candidate` has
-    /// taken over and the former workers have stopped.
-    pub fn predict_refusal(&self, candidate: &Draft) -> Option<NodeId> {
-        let mut usages = list_usages(candidate)?;
-        // A member that is down, or still has the former binary, will add its memory later.
-        if usages.len() < self.resident_bytes.len() {
-            return None;
+    for (node, usage) in &mut usages {
+        if candidate.view.is_shared(*node) {
+            let former_bytes = baseline.get(node)?.saturating_sub(FIXED_NODE_BYTES);
+            usage.resident_bytes = usage.resident_bytes.saturating_sub(former_bytes);
         }
-        for (node, usage) in &mut usages {
-            if candidate.view.is_shared(*node) {
-                let former_bytes = self
-                    .resident_bytes
-                    .get(node)?
-                    .saturating_sub(FIXED_NODE_BYTES);
-                usage.resident_bytes = usage.resident_bytes.saturating_sub(former_bytes);
-            }
-        }
-        let mut view = candidate.view.clone();
-        view.get_rollout_mut().other = None;
-        let state = LeaderState {
-            view: &view,
-            metadata_health: candidate.state.metadata_health.clone(),
-            ..*candidate.state
-        };
-        let draft = Draft::new(
-            &state,
-            candidate.layout,
-            candidate.settings,
-            candidate.observations,
-        );
-        find_refusal_cause(&draft, &usages)
     }
+    let mut view = candidate.view.clone();
+    view.get_rollout_mut().other = None;
+    let state = LeaderState {
+        view: &view,
+        metadata_health: candidate.state.metadata_health.clone(),
+        ..*candidate.state
+    };
+    let draft = Draft::new(
+        &state,
+        candidate.layout,
+        candidate.settings,
+        candidate.observations,
+    );
+    find_refusal_cause(&draft, &usages)
 }
 
 /// Returns a node for whose failover input is refused at the resident memory of `usages`.

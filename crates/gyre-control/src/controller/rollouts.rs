@@ -1,11 +1,13 @@
 //! Places a candidate, keeps it running, and decides between its takeover and an abort.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_service::control::{
     CHECKPOINT_COPY_COUNT, ClusterView, Computation, Deployment, DeploymentRole, InstanceReport,
-    MemoryUsage, RolloutPhase, SnapshotStart, WaitCause, WorkerPlacement, WorkerWait, count_epochs,
+    MemoryUsage, NodeState, RebuildReport, RebuildStage, RolloutPhase, SnapshotStart, WaitCause,
+    WorkerPlacement, WorkerWait, count_epochs,
 };
 use gyre_service::{Epoch, Instant, NodeId};
 
@@ -14,7 +16,7 @@ use super::checkpoints::CheckpointPlanner;
 use super::copies::COPY_CATCH_UP_TIMEOUT;
 use super::crash_loops::MAX_FAILED_HOST_COUNT;
 use super::draft::Draft;
-use super::failover_reserve::MemoryBaseline;
+use super::failover_reserve::{measure_memory_baseline, predict_refusal};
 use super::liveness::LivenessPlanner;
 use super::summary_pause::SummaryPause;
 use super::workers::WorkerPlanner;
@@ -27,6 +29,10 @@ const MAX_TAKEOVER_LAG: u64 = 4;
 
 /// How long a candidate may be short of memory on a node of its own. A load's peak ends sooner.
 const MEMORY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The lower bound of `catch_up_timeout` once a node has failed or restarted. Elections, repeated
+/// checkpoint offers and the next checkpoint take seconds, whatever that setting is.
+const MIN_TIMEOUT_AFTER_OUTAGE: Duration = Duration::from_secs(30);
 
 /// How long a replaced deployment finishes the requests that it has begun.
 const RETIREMENT_DELAY: Duration = Duration::from_secs(5);
@@ -47,8 +53,9 @@ pub(super) struct RolloutPlanner {
     pub throttle: EpochThrottle,
     progress_monitor: Option<ProgressMonitor>,
     stall_monitor: StallMonitor,
+    /// The result of [`list_incarnations`] at the placement, until it or the leader changes.
+    initial_incarnations: Option<Vec<Option<u64>>>,
     short_of_memory_since: BTreeMap<NodeId, Instant>,
-    memory_baseline: Option<MemoryBaseline>,
     short_of_reserve_since: Option<Instant>,
     superseded_since: Option<Instant>,
     /// Since when a base worker of the replaced deployment has been unable to answer queries.
@@ -67,8 +74,8 @@ impl RolloutPlanner {
             throttle: EpochThrottle::new(),
             progress_monitor: None,
             stall_monitor: StallMonitor::default(),
+            initial_incarnations: None,
             short_of_memory_since: BTreeMap::new(),
-            memory_baseline: None,
             short_of_reserve_since: None,
             superseded_since: None,
             unavailable_since: None,
@@ -87,8 +94,12 @@ impl RolloutPlanner {
             // A view numbers at most one new generation.
             _ if draft.view.generation != draft.state.view.generation => {}
             RolloutPhase::Placing(start) => {
-                self.memory_baseline = MemoryBaseline::measure(draft);
-                place_candidate(draft, start);
+                self.initial_incarnations = Some(list_incarnations(draft));
+                let step = place_candidate(draft, start);
+                let (now, timeout) = (draft.state.now, draft.settings.catch_up_timeout);
+                if let Err(reason) = self.stall_monitor.check_step(now, step, timeout) {
+                    draft.view.abort_rollout(reason);
+                }
             }
             RolloutPhase::CatchingUp => match self.plan_candidate(draft, liveness) {
                 Ok(true) => draft.view.activate_candidate(draft.state.next_epoch),
@@ -96,11 +107,33 @@ impl RolloutPlanner {
                 Err(reason) => draft.view.abort_rollout(reason),
             },
             RolloutPhase::Active { .. } => self.plan_retirement(draft),
-            RolloutPhase::Snapshotting { .. } | RolloutPhase::Aborted(_) => {}
+            RolloutPhase::Snapshotting { .. } => self.check_snapshot(draft),
+            RolloutPhase::Aborted(_) => {}
         }
         if draft.view.get_pending_rollout().is_none() {
             self.summary_pause = SummaryPause::new();
             self.throttle = EpochThrottle::new();
+        }
+    }
+
+    /// Makes the candidate replay the log if its snapshot has stalled, as it does if that fails.
+    fn check_snapshot(&mut self, draft: &mut Draft) {
+        let step = count_rebuild_steps(draft).map(AwaitedStep::RebuildWorkAfter);
+        let timeout = self.get_timeout(draft);
+        if let Err(reason) = self
+            .stall_monitor
+            .check_step(draft.state.now, step, timeout)
+        {
+            tracing::warn!("the new deployment replays the log, because {reason}");
+            draft.view.start_candidate(None);
+        }
+    }
+
+    /// Returns `catch_up_timeout`, with a lower bound unless an outage is ruled out.
+    fn get_timeout(&self, draft: &Draft) -> Duration {
+        match self.initial_incarnations {
+            Some(_) => draft.settings.catch_up_timeout,
+            None => MIN_TIMEOUT_AFTER_OUTAGE.max(draft.settings.catch_up_timeout),
         }
     }
 
@@ -130,9 +163,11 @@ impl RolloutPlanner {
         }
         let is_caught_up = !is_coalescing(&draft.view)
             && self.is_caught_up(&draft, active.view.checkpoint_epoch());
-        self.check_progress(&draft)?;
+        (self.initial_incarnations).take_if(|it| *it != list_incarnations(&draft));
+        let timeout = self.get_timeout(&draft);
+        self.check_progress(&draft, timeout)?;
         let step = self.find_awaited_step(&draft);
-        (self.stall_monitor).check_step(state.now, step, draft.settings.catch_up_timeout)?;
+        (self.stall_monitor).check_step(state.now, step, timeout)?;
         let has_memory = self.check_memory(&draft, is_caught_up)?;
         let is_ready = is_caught_up && has_memory && self.check_failover_reserve(&draft)?;
         let has_compared = has_compared_proposed_summaries(&draft);
@@ -165,10 +200,8 @@ impl RolloutPlanner {
         }
         // In a large cluster, some copy is being replaced at most times.
         (self.redundant_workers).extend((0..instances.len()).filter(|&it| is_redundant(draft, it)));
-        let reports = draft.observations.list_reports(draft.state.now);
-        let open_epoch = reports.filter_map(|it| it.open_epoch).max();
         let incomplete_epoch = Some(count_epochs(complete_epoch));
-        let target_epoch = match incomplete_epoch < open_epoch {
+        let target_epoch = match incomplete_epoch < find_open_epoch(draft) {
             true => incomplete_epoch,
             false => complete_epoch,
         };
@@ -183,14 +216,14 @@ impl RolloutPlanner {
         list_leading_instances(draft).filter(|it| it.iter().all(|it| it.lag <= max_lag))
     }
 
-    /// Adapts the epoch rate to the candidate, and fails if that has run for `catch_up_timeout` without
-    /// reducing its lag.
-    fn check_progress(&mut self, draft: &Draft) -> Result<(), String> {
-        let (progress, timeout) = (measure_progress(draft), draft.settings.catch_up_timeout);
+    /// Adapts the epoch rate to the candidate, and fails if that has run for `timeout` without
+    /// reducing its lag enough.
+    fn check_progress(&mut self, draft: &Draft, timeout: Duration) -> Result<(), String> {
+        let (progress, target_time) = (measure_progress(draft), draft.settings.catch_up_timeout);
         let is_behind = self.list_current_instances(draft).is_none();
         let interval = get_epoch_interval(&draft.view);
         match draft.view.has_seal_timer() {
-            true => (self.throttle).record_progress(progress, is_behind, interval, timeout),
+            true => (self.throttle).record_progress(progress, is_behind, interval, target_time),
             false => self.throttle = EpochThrottle::new(),
         }
         let Some(progress) = progress.filter(|_| is_behind) else {
@@ -200,42 +233,56 @@ impl RolloutPlanner {
         (self
             .progress_monitor
             .get_or_insert(ProgressMonitor::new(progress)))
-        .check_progress(progress, timeout)
+        .check_progress(progress, self.throttle.get_interval_factor(), timeout)
     }
 
-    /// Returns what the candidate must achieve next, unless it waits for a node, its input or a load.
+    /// Returns what the candidate must achieve next, unless it waits for a node or its input.
     fn find_awaited_step(&self, draft: &Draft) -> Option<AwaitedStep> {
-        let (view, complete_epoch) = (&draft.view, draft.state.complete_epoch?);
-        let instances = list_leading_instances(draft)?;
-        let retired_epoch = instances.iter().map(|it| it.retired_epoch).min()??;
+        let (view, complete_epoch) = (&draft.view, draft.state.complete_epoch);
+        let Some(instances) = list_leading_instances(draft) else {
+            return find_awaited_start(draft);
+        };
+        let retired_epoch = instances.iter().map(|it| it.retired_epoch).min()?;
         let lagging_instances = instances.iter().filter(|it| it.lag > 0);
-        let mut waits = lagging_instances.filter_map(|it| it.wait.as_ref());
-        let has_unsaved_checkpoints = waits.clone().any(|it| {
-            it.explanation.as_deref() == Some(WorkerWait::UNSAVED_CHECKPOINTS_EXPLANATION)
-        });
+        let has_unsaved_checkpoints =
+            (lagging_instances.filter_map(|it| it.wait.as_ref())).any(|it| {
+                it.explanation.as_deref() == Some(WorkerWait::UNSAVED_CHECKPOINTS_EXPLANATION)
+            });
         let required_epoch = (view.get_stop_epoch().or(view.get_resume_epoch()))
             .or(self.target_epochs.map(|(_, epoch)| epoch.unwrap_or(0)));
         let checkpoint_epoch = view.checkpoint_epoch();
         if has_unsaved_checkpoints
-            || (checkpoint_epoch < required_epoch && required_epoch <= Some(retired_epoch))
+            || (checkpoint_epoch < required_epoch
+                && required_epoch <= retired_epoch.min(complete_epoch))
         {
             return Some(AwaitedStep::CheckpointAfter(checkpoint_epoch));
         }
-        (retired_epoch < complete_epoch
-            && !is_coalescing(view)
-            && !waits.any(|it| it.cause == WaitCause::Input && it.epoch == retired_epoch + 1))
-        .then_some(AwaitedStep::Epoch(retired_epoch + 1))
+        let next_epoch = count_epochs(retired_epoch);
+        let mut waits = instances.iter().filter_map(|it| it.wait.as_ref());
+        if waits.any(|it| it.cause == WaitCause::Input && it.epoch == next_epoch) {
+            return None;
+        }
+        let is_complete = retired_epoch < complete_epoch;
+        if is_complete && retired_epoch.is_some() && !is_coalescing(view) {
+            return Some(AwaitedStep::Epoch(next_epoch));
+        }
+        let is_required = is_complete
+            || (retired_epoch == complete_epoch && Some(next_epoch) < find_open_epoch(draft));
+        let step_counts = iterate_instances(draft).filter_map(|(_, it)| Some(it?.step_count));
+        is_required.then(|| AwaitedStep::WorkAfter(step_counts.sum()))
     }
 
     /// Returns whether the candidate would leave the memory for a failover, and fails if waiting has
     /// not helped.
     fn check_failover_reserve(&mut self, draft: &Draft) -> Result<bool, String> {
-        let baseline = self.memory_baseline.as_ref();
-        let Some(node) = baseline.and_then(|it| it.predict_refusal(draft)) else {
+        let (now, observations) = (draft.state.now, draft.observations);
+        let Some(node) = predict_refusal(draft) else {
             self.short_of_reserve_since = None;
-            return Ok(true);
+            // A new leader cannot predict a refusal before every host has reported its memory.
+            let is_report_missing = (draft.view.nodes.keys())
+                .any(|&it| draft.is_usable_host(it) && observations.get_last_report(it).is_none());
+            return Ok(!is_report_missing || now - observations.term_started_at >= MEMORY_TIMEOUT);
         };
-        let now = draft.state.now;
         if now - *self.short_of_reserve_since.get_or_insert(now) < MEMORY_TIMEOUT {
             return Ok(false);
         }
@@ -330,6 +377,56 @@ fn is_coalescing(view: &ClusterView) -> bool {
     view.get_stop_epoch().or(view.get_resume_epoch()).is_some()
 }
 
+fn find_open_epoch(draft: &Draft) -> Option<Epoch> {
+    let reports = draft.observations.list_reports(draft.state.now);
+    reports.filter_map(|it| it.open_epoch).max()
+}
+
+/// Returns the incarnation of each member's running process.
+fn list_incarnations(draft: &Draft) -> Vec<Option<u64>> {
+    (draft.view.nodes.keys())
+        .map(|&node| {
+            draft
+                .observations
+                .get_running_incarnation(draft.state.now, node)
+        })
+        .collect()
+}
+
+/// Returns the steps of all running rebuilds, if there are any.
+fn count_rebuild_steps(draft: &Draft) -> Option<u64> {
+    let count_steps = |generation: u64| -> u64 {
+        (draft.observations.list_reports(draft.state.now))
+            .map(|report| match report.rebuilds.get(&generation) {
+                Some(&RebuildReport::Running { step_count, .. }) => step_count,
+                _ => 0,
+            })
+            .sum()
+    };
+    (draft.view.rebuilds.values())
+        .filter(|it| it.stage == RebuildStage::Running)
+        .filter_map(|it| Some(count_steps(it.attempt.as_ref()?.generation)))
+        .reduce(|left, right| left + right)
+}
+
+/// Returns whether `node` is down or does not report, and has been neither removed nor replaced.
+fn may_return(draft: &Draft, node: NodeId) -> bool {
+    (!draft.view.is_live(node) || draft.get_report(node).is_none()) && !draft.is_gone(node)
+}
+
+/// Returns the step of a candidate that lacks a running instance, unless a worker waits for a node.
+fn find_awaited_start(draft: &Draft) -> Option<AwaitedStep> {
+    let view = &draft.view;
+    let awaits_node = |worker: usize| {
+        may_return(draft, view.workers[worker].primary)
+            || (view.committed_checkpoint.is_some()
+                && (view.committed_holders(worker).iter()).all(|&it| may_return(draft, it)))
+    };
+    let mut workers = 0..view.workers.len();
+    let max_transfer_time = (workers.clone().map(|it| draft.get_max_transfer_time(it))).max()?;
+    (!workers.any(awaits_node)).then_some(AwaitedStep::Start { max_transfer_time })
+}
+
 fn get_epoch_interval(view: &ClusterView) -> Duration {
     (view.settings.as_ref()).map_or(Duration::ZERO, |it| it.get_epoch_interval())
 }
@@ -364,8 +461,9 @@ fn can_answer_queries(draft: &Draft, retired: &ClusterView) -> bool {
     })
 }
 
-/// Gives consecutive workers to the nodes that the active deployment needs least.
-fn place_candidate(draft: &mut Draft, start: Option<SnapshotStart>) {
+/// Gives consecutive workers to the nodes that the active deployment needs least. Returns
+/// [`AwaitedStep::Placement`] if the nodes do not suffice, even with those that may return.
+fn place_candidate(draft: &mut Draft, start: Option<SnapshotStart>) -> Option<AwaitedStep> {
     let view = &draft.view;
     let rollout = view.get_pending_rollout().expect("a rollout is pending");
     let request = &rollout.request;
@@ -374,8 +472,15 @@ fn place_candidate(draft: &mut Draft, start: Option<SnapshotStart>) {
     let job_version = view.deployments.job_versions.len();
     let mut nodes =
         Vec::from_iter((view.iterate_job_nodes(job_version)).filter(|&it| view.is_up(it)));
+    // A quarantine can last an hour, and starts again under a new leader.
+    let slow_nodes = (view.iterate_job_nodes(job_version))
+        .filter(|&it| draft.get_state(it) == NodeState::Slow && !draft.is_impaired(it));
+    nodes.extend(slow_nodes.take(request.copy_count.saturating_sub(nodes.len())));
     if nodes.len() < request.copy_count {
-        return;
+        let down_nodes = (view.iterate_job_nodes(job_version))
+            .filter(|&it| may_return(draft, it) && !nodes.contains(&it));
+        return (nodes.len() + down_nodes.count() < request.copy_count)
+            .then_some(AwaitedStep::Placement);
     }
     nodes.sort_by_key(|&node| {
         let load = draft.get_load(node);
@@ -426,7 +531,9 @@ fn place_candidate(draft: &mut Draft, start: Option<SnapshotStart>) {
         }),
     };
     (rollout.phase, rollout.other) = (RolloutPhase::CatchingUp, Some(candidate));
+    Arc::make_mut(&mut draft.view.deployments).memory_baseline = measure_memory_baseline(draft);
     *draft.view.get_rollout_mut() = rollout;
+    None
 }
 
 /// Returns the running instance of each worker that trails least, if each has one.

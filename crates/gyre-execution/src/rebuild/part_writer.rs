@@ -124,6 +124,10 @@ impl PartWriter {
         Ok(())
     }
 
+    pub fn count_saved_parts(&self) -> u64 {
+        self.saved_parts.part_count.into()
+    }
+
     /// Returns the report of a worker that has finished or is stalled.
     pub fn describe_state(&self) -> Option<RebuildReport> {
         match (&self.part, self.next_append_time) {

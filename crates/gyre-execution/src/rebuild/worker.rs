@@ -452,11 +452,16 @@ impl RebuildWorker {
                 .is_ready
                 .then(|| RebuildReport::Ready(now - self.queried_at)),
         };
+        let part_count = self
+            .part_writer
+            .as_ref()
+            .map_or(0, PartWriter::count_saved_parts);
         outcome.unwrap_or(RebuildReport::Running {
             is_computing: count_epochs(report.retired_epoch) >= self.schedule.window_start,
             replayed_epoch: report.retired_epoch,
             replayed_bytes: input.byte_count,
             window_start: Some(self.schedule.window_start),
+            step_count: report.step_count + input.byte_count + part_count,
         })
     }
 }

@@ -72,6 +72,56 @@ fn differing_result_aborts_the_deployment() {
     assert_eq!(api.get_rows("values", epoch), [("key".to_owned(), 7)]);
 }
 
+#[test]
+fn candidate_that_hangs_is_aborted() {
+    for (hangs_at_start, expected_text) in
+        [(true, "has not started"), (false, "has made no progress")]
+    {
+        let options = "--set catch_up_timeout=8s";
+        let cluster = Cluster::start_program_with_options(FAULTY_JOB, 1, MANUAL_SEAL_JOB, options);
+        let api = cluster.get_api(0);
+        api.wait_for_summary(api.send_epoch([set_value("key", 7)]));
+        match hangs_at_start {
+            true => std::fs::write(cluster.path().join("block-restores"), "").unwrap(),
+            false => _ = api.send_epoch([json!({"type": "hang"})]),
+        }
+        let arguments = format!("deploy --group base=1 --url {}", api.url);
+        let error = run_program(FAULTY_JOB.as_ref(), cluster.path(), &arguments).unwrap_err();
+        assert!(error.contains(expected_text), "{error}");
+    }
+}
+
+/// A known issue: nothing can interrupt the job's code.
+#[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "the candidate's thread has outlived the abort")]
+fn abort_ends_the_thread_of_a_hung_candidate() {
+    let options = "--set catch_up_timeout=5s";
+    let cluster = Cluster::start_program_with_options(FAULTY_JOB, 1, MANUAL_SEAL_JOB, options);
+    let api = cluster.get_api(0);
+    api.wait_for_summary(api.send_epoch([set_value("key", 7)]));
+    let task_directory = format!("/proc/{}/task", cluster.get_pid(0));
+    let active_count = count_worker_threads(&task_directory);
+    std::fs::write(cluster.path().join("block-restores"), "").unwrap();
+    let arguments = format!("deploy --group base=1 --url {}", api.url);
+    run_program(FAULTY_JOB.as_ref(), cluster.path(), &arguments).unwrap_err();
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert!(
+        count_worker_threads(&task_directory) <= active_count,
+        "the candidate's thread has outlived the abort"
+    );
+}
+
+#[cfg(target_os = "linux")]
+fn count_worker_threads(task_directory: &str) -> usize {
+    let tasks = std::fs::read_dir(task_directory)
+        .into_iter()
+        .flatten()
+        .flatten();
+    let names = tasks.filter_map(|task| std::fs::read_to_string(task.path().join("comm")).ok());
+    names.filter(|name| name.starts_with("worker-")).count()
+}
+
 /// A known issue: an allocator must not unwind, so only a restart ends a thread that waits inside it.
 #[test]
 #[cfg(target_os = "linux")]
@@ -82,15 +132,7 @@ fn abort_of_a_candidate_that_waits_inside_an_allocation_restarts_no_node() {
     let api = cluster.get_api(0);
     api.wait_for_summary(api.send_epoch([set_value("key", 7)]));
     let task_directory = format!("/proc/{}/task", cluster.get_pid(0));
-    let count_worker_threads = || {
-        let tasks = std::fs::read_dir(&task_directory)
-            .into_iter()
-            .flatten()
-            .flatten();
-        let names = tasks.filter_map(|task| std::fs::read_to_string(task.path().join("comm")).ok());
-        names.filter(|name| name.starts_with("worker-")).count()
-    };
-    let active_count = count_worker_threads();
+    let active_count = count_worker_threads(&task_directory);
     let job_file = format!(
         "{MANUAL_SEAL_JOB}\n[parameters]\nallocation_bytes = {}",
         300 << 20
@@ -100,7 +142,7 @@ fn abort_of_a_candidate_that_waits_inside_an_allocation_restarts_no_node() {
     let error = run_program(FAULTY_JOB.as_ref(), cluster.path(), &arguments).unwrap_err();
     assert!(error.contains("lacks the memory"), "{error}");
     gyre_testing::wait_until("the end of the candidate's threads", || {
-        count_worker_threads() <= active_count
+        count_worker_threads(&task_directory) <= active_count
     });
     // A running worker shows that a restart has ended.
     api.get_with_retries("/v1/epochs/latest/results/values")

@@ -6,7 +6,7 @@
 //! planners each see a view with only their own deployment in it.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::swap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -38,6 +38,9 @@ pub struct Deployments {
     pub rollout: Option<Rollout>,
     /// [`ClusterView::get_first_summary_epoch`], if that precedes the first stored epoch.
     pub first_summary_epoch: Option<Epoch>,
+    /// The resident bytes of each node just before the pending candidate started, if the active
+    /// deployment then left enough memory for a failover.
+    pub memory_baseline: Option<BTreeMap<NodeId, u64>>,
     /// Whether `current` is not the active deployment.
     pub is_projection: bool,
 }

@@ -1,11 +1,11 @@
 //! The serialized form of [`Deployments`], which extends that of release 0.2.0.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::{Deployment, Deployments, JobVersion, Rollout};
-use crate::Epoch;
+use crate::{Epoch, NodeId};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct EncodedDeployments {
@@ -22,6 +22,7 @@ enum OptionalFields {
     None,
     Rollout(Rollout),
     RolloutAndSummaryEpoch(Option<Rollout>, Epoch),
+    WithMemoryBaseline(Option<Rollout>, Option<Epoch>, BTreeMap<NodeId, u64>),
 }
 
 impl From<Deployments> for EncodedDeployments {
@@ -31,10 +32,19 @@ impl From<Deployments> for EncodedDeployments {
             former_generations: deployments.former_generations,
             job_versions: deployments.job_versions,
             binaries: deployments.binaries,
-            optional_fields: match (deployments.rollout, deployments.first_summary_epoch) {
-                (None, None) => OptionalFields::None,
-                (Some(rollout), None) => OptionalFields::Rollout(rollout),
-                (rollout, Some(epoch)) => OptionalFields::RolloutAndSummaryEpoch(rollout, epoch),
+            optional_fields: match (
+                deployments.rollout,
+                deployments.first_summary_epoch,
+                deployments.memory_baseline,
+            ) {
+                (None, None, None) => OptionalFields::None,
+                (Some(rollout), None, None) => OptionalFields::Rollout(rollout),
+                (rollout, Some(epoch), None) => {
+                    OptionalFields::RolloutAndSummaryEpoch(rollout, epoch)
+                }
+                (rollout, epoch, Some(baseline)) => {
+                    OptionalFields::WithMemoryBaseline(rollout, epoch, baseline)
+                }
             },
         }
     }
@@ -42,10 +52,13 @@ impl From<Deployments> for EncodedDeployments {
 
 impl From<EncodedDeployments> for Deployments {
     fn from(encoded: EncodedDeployments) -> Self {
-        let (rollout, first_summary_epoch) = match encoded.optional_fields {
-            OptionalFields::None => (None, None),
-            OptionalFields::Rollout(rollout) => (Some(rollout), None),
-            OptionalFields::RolloutAndSummaryEpoch(rollout, epoch) => (rollout, Some(epoch)),
+        let (rollout, first_summary_epoch, memory_baseline) = match encoded.optional_fields {
+            OptionalFields::None => (None, None, None),
+            OptionalFields::Rollout(rollout) => (Some(rollout), None, None),
+            OptionalFields::RolloutAndSummaryEpoch(rollout, epoch) => (rollout, Some(epoch), None),
+            OptionalFields::WithMemoryBaseline(rollout, epoch, baseline) => {
+                (rollout, epoch, Some(baseline))
+            }
         };
         Self {
             current: encoded.current,
@@ -54,6 +67,7 @@ impl From<EncodedDeployments> for Deployments {
             binaries: encoded.binaries,
             rollout,
             first_summary_epoch,
+            memory_baseline,
             is_projection: false,
         }
     }

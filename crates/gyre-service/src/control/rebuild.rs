@@ -129,6 +129,8 @@ pub enum RebuildReport {
         replayed_bytes: u64,
         /// The first epoch that is not compacted, once known. Each host derives it from its own build.
         window_start: Option<Epoch>,
+        /// Grows with any progress: input, work of the dataflow, or a saved part of a snapshot.
+        step_count: u64,
     },
     /// The log keeps refusing a part of a snapshot, for this reason.
     Stalled(String),
@@ -176,18 +178,21 @@ impl RebuildReport {
                     replayed_epoch,
                     replayed_bytes,
                     window_start,
+                    step_count,
                 },
                 Running {
                     is_computing: is_other_computing,
                     replayed_epoch: other_epoch,
                     replayed_bytes: other_bytes,
                     window_start: other_start,
+                    step_count: other_step_count,
                 },
             ) => Running {
                 is_computing: is_computing && is_other_computing,
                 replayed_epoch: replayed_epoch.min(other_epoch),
                 replayed_bytes: replayed_bytes + other_bytes,
                 window_start: window_start.or(other_start),
+                step_count: step_count + other_step_count,
             },
             (report @ Running { .. }, _) | (_, report @ Running { .. }) => report,
             (Ready(left), Ready(right)) => Ready(left.min(right)),
@@ -207,6 +212,7 @@ impl Default for RebuildReport {
             replayed_epoch: None,
             replayed_bytes: 0,
             window_start: None,
+            step_count: 0,
         }
     }
 }

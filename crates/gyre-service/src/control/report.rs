@@ -40,6 +40,8 @@ pub struct WorkerReport {
     pub first_uncompared_epoch: Option<Epoch>,
     /// Bytes of checkpoint that the instance has loaded.
     pub restored_byte_count: u64,
+    /// The units of work that the dataflow has done, plus the fragments of batches that it has received.
+    pub step_count: u64,
     /// Wall-clock time spent running the dataflow.
     pub busy_time: Duration,
     /// The scheduler's totals for the worker's thread and the network thread.
@@ -322,6 +324,8 @@ pub struct InstanceReport {
     /// See [`WorkerReport::first_uncompared_epoch`].
     pub first_uncompared_epoch: Option<Epoch>,
     pub restored_byte_count: u64,
+    /// See [`WorkerReport::step_count`].
+    pub step_count: u64,
     pub load: WorkerLoad,
     pub wait: Option<WorkerWait>,
 }

@@ -355,9 +355,9 @@ impl ClusterView {
     pub fn abort_rollout(&mut self, reason: String) {
         tracing::warn!("aborting the deployment: {reason}");
         let version = self.get_current_job_version();
-        Arc::make_mut(&mut self.deployments)
-            .job_versions
-            .truncate(version);
+        let deployments = Arc::make_mut(&mut self.deployments);
+        deployments.job_versions.truncate(version);
+        deployments.memory_baseline = None;
         self.remove_unused_binaries();
         (self.rebuilds).retain(|_, it| {
             it.attempt
@@ -380,6 +380,7 @@ impl ClusterView {
         self.get_rollout_mut().phase = RolloutPhase::Active { first_epoch };
         let deployments = Arc::make_mut(&mut self.deployments);
         deployments.is_projection = false;
+        deployments.memory_baseline = None;
         deployments.former_generations.clear();
         if let Some(version) = deployments.job_versions.last_mut() {
             version.first_epoch = version.first_epoch.min(first_epoch);

@@ -669,6 +669,7 @@ impl Model {
             base_bytes_per_event: self.base_bytes_per_event,
             first_uncompared_epoch: None,
             restored_byte_count: 0,
+            step_count: 0,
             load: WorkerLoad {
                 busy_fraction: if is_busy {
                     0.95

@@ -195,8 +195,8 @@ fn set_epoch_interval(model: &mut Model, milliseconds: u64) {
     }));
 }
 
-/// Returns a cluster with a failed job and a rollout whose snapshot has a part in the open epoch.
-fn write_rollout_snapshot() -> (Model, InputSnapshot) {
+/// Returns a cluster with a failed job and a rollout that waits for a snapshot, and the generation of its writer.
+fn start_rollout_snapshot() -> (Model, u64) {
     let mut model = Model::start(3, 0, 3);
     model.has_job_failed = true;
     set_epoch_interval(&mut model, 100);
@@ -220,13 +220,19 @@ fn write_rollout_snapshot() -> (Model, InputSnapshot) {
     let find_generation =
         |model: &Model| Some(model.view.iterate_rebuild_attempts().next()?.1.generation);
     model.run_until(|model| find_generation(model).is_some());
+    let generation = find_generation(&model).unwrap();
+    (model, generation)
+}
+
+/// Returns a cluster with a failed job and a rollout whose snapshot has a part in the open epoch.
+fn write_rollout_snapshot() -> (Model, InputSnapshot) {
+    let (mut model, generation) = start_rollout_snapshot();
     let snapshot = InputSnapshot {
         next_epoch: 1,
         last_part_epoch: model.build_report(NodeId(0)).open_epoch.unwrap(),
         part_count: 1,
         ..InputSnapshot::default()
     };
-    let generation = find_generation(&model).unwrap();
     (model.rebuild_reports).insert(generation, RebuildReport::Written(snapshot));
     model.run_for_seconds(70);
     assert_eq!(
@@ -256,6 +262,24 @@ fn candidate_starts_from_its_snapshot_after_the_seal_of_the_last_part() {
 fn candidate_replays_the_log_if_the_timer_stops_before_that_seal() {
     let (mut model, _) = write_rollout_snapshot();
     set_epoch_interval(&mut model, 0);
+    assert_eq!(wait_for_candidate(&mut model), None);
+}
+
+#[test]
+fn candidate_replays_the_log_once_its_snapshot_makes_no_progress() {
+    let (mut model, generation) = start_rollout_snapshot();
+    for step_count in 1..3 {
+        let report = RebuildReport::Running {
+            is_computing: false,
+            replayed_epoch: None,
+            replayed_bytes: 0,
+            window_start: None,
+            step_count,
+        };
+        model.rebuild_reports.insert(generation, report);
+        model.run_for_seconds(595);
+        assert_eq!(model.view.get_other_computation(), None);
+    }
     assert_eq!(wait_for_candidate(&mut model), None);
 }
 

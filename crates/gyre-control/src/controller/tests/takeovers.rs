@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use gyre_dataflow::Grid;
 use gyre_service::control::{
-    AdminCommand, DeploymentRequest, RequiredHistory, RolloutPhase, WaitCause, WorkerWait,
+    AdminCommand, DeploymentRequest, NodeState, RequiredHistory, RolloutPhase, WaitCause,
+    WorkerWait,
 };
-use gyre_service::{Epoch, NodeId};
+use gyre_service::{Epoch, NodeId, Settings};
 
 use super::model::Model;
 
@@ -15,11 +16,15 @@ fn start_candidate() -> Model {
     add_candidate(Model::start(3, 0, 3))
 }
 
-fn add_candidate(mut model: Model) -> Model {
+fn add_candidate(model: Model) -> Model {
+    add_candidate_with_copies(model, 1)
+}
+
+fn add_candidate_with_copies(mut model: Model, copy_count: usize) -> Model {
     let request = DeploymentRequest {
         number: 1,
         layout: Grid::for_worker_count(3).into(),
-        copy_count: 1,
+        copy_count,
         node_count: 3,
         job: None,
         window_epochs: Epoch::MAX,
@@ -152,14 +157,85 @@ fn candidate_that_cannot_save_its_checkpoints_is_aborted() {
     assert_aborted(&model, "has committed no checkpoint");
 }
 
-/// A load can take any time, so no timeout applies to it.
 #[test]
-#[should_panic(expected = "expected an abort, got CatchingUp")]
 fn candidate_that_hangs_in_its_load_is_aborted() {
     let mut model = start_stalled_candidate(WaitCause::Computation);
     model.candidate_report.retired_epoch = None;
     model.run_for_seconds(1300);
     assert_aborted(&model, "catch_up_timeout");
+}
+
+#[test]
+fn load_that_makes_progress_may_outlast_the_timeout() {
+    let mut model = start_stalled_candidate(WaitCause::Computation);
+    model.candidate_report.retired_epoch = None;
+    for _ in 0..3 {
+        model.candidate_report.step_count += 1;
+        model.run_for_seconds(590);
+    }
+    assert_eq!(get_phase(&model), RolloutPhase::CatchingUp);
+}
+
+#[test]
+fn candidate_that_hangs_in_the_first_incomplete_epoch_is_aborted() {
+    let mut model = start_candidate();
+    model.has_job_failed = true;
+    model.candidate_report.retired_epoch = model.complete_epoch;
+    model.run_for_seconds(610);
+    assert_aborted(&model, "has made no progress");
+}
+
+#[test]
+fn candidate_that_hangs_in_its_restore_is_aborted() {
+    let mut model = start_candidate();
+    model.candidate_report.is_restoring = true;
+    model.run_for_seconds(590);
+    assert_eq!(get_phase(&model), RolloutPhase::CatchingUp);
+    model.run_for_seconds(20);
+    assert_aborted(&model, "has not started or restored");
+}
+
+#[test]
+fn short_timeout_is_extended_after_the_restart_of_a_node() {
+    for (has_restart, expected_seconds) in [(false, 8), (true, 30)] {
+        let settings = Settings {
+            catch_up_timeout: Duration::from_secs(8),
+            ..Settings::default()
+        };
+        let mut model = Model::new(3, 0, 3, settings);
+        model.run_for_seconds(7);
+        let mut model = add_candidate(model);
+        model.candidate_checkpoint_epochs.clear();
+        run_current_candidate(&mut model, 1);
+        model
+            .incarnations
+            .extend(has_restart.then_some((NodeId(2), 7)));
+        run_current_candidate(&mut model, expected_seconds - 2);
+        assert_eq!(get_phase(&model), RolloutPhase::CatchingUp);
+        run_current_candidate(&mut model, 2);
+        assert_aborted(&model, "has committed no checkpoint");
+    }
+}
+
+/// Returns two nodes, one of which has entered `state` after a request for two copies.
+fn request_two_copies(state: NodeState) -> Model {
+    let mut model = add_candidate_with_copies(Model::start(2, 0, 2), 2);
+    model.view.nodes.get_mut(&NodeId(1)).unwrap().state = state;
+    model
+}
+
+#[test]
+fn candidate_is_placed_on_a_slow_node_if_the_others_do_not_suffice() {
+    let mut model = request_two_copies(NodeState::Slow);
+    model.run_for_seconds(1);
+    assert_eq!(get_phase(&model), RolloutPhase::CatchingUp);
+}
+
+#[test]
+fn deployment_without_enough_nodes_for_its_copies_is_aborted() {
+    let mut model = request_two_copies(NodeState::Draining);
+    model.run_for_seconds(610);
+    assert_aborted(&model, "fewer nodes than its copy_count");
 }
 
 /// Sets the memory of each node, whose limit is 1,000 MiB.
@@ -196,13 +272,31 @@ fn candidate_takes_over_after_a_peak_or_if_the_reserve_was_already_in_use() {
     }
 }
 
-/// Only the leader that has placed the candidate knows the nodes' memory without it.
 #[test]
-#[should_panic(expected = "expected an abort, got Active")]
 fn new_leader_aborts_a_candidate_that_would_use_the_failover_reserve() {
     let mut model = start_large_candidate(150, 650);
     model.elect_leader(NodeId(1), true);
     (model.candidate_checkpoint_epochs).extend(model.complete_epoch.map(|it| it + 50));
     run_current_candidate(&mut model, 40);
     assert_aborted(&model, "reserve_failover_memory");
+}
+
+#[test]
+fn new_leader_waits_for_the_memory_report_of_every_host() {
+    let mut model = add_candidate(Model::start(3, 1, 3));
+    model.run_for_seconds(1);
+    let workers = model.view.project_other().unwrap().workers;
+    model.silent_node = (0..4)
+        .map(NodeId)
+        .find(|&node| !workers.iter().any(|it| it.is_hosted_on(node)));
+    let rollout = model.view.get_rollout_mut();
+    for placement in &mut rollout.other.as_mut().unwrap().workers {
+        placement.checkpoint_holders = workers.iter().map(|it| it.primary).collect();
+    }
+    model.elect_leader(NodeId(1), true);
+    run_current_candidate(&mut model, 1);
+    assert_eq!(get_phase(&model), RolloutPhase::CatchingUp);
+    model.silent_node = None;
+    run_current_candidate(&mut model, 1);
+    assert!(matches!(get_phase(&model), RolloutPhase::Active { .. }));
 }
