@@ -156,6 +156,7 @@ pub(crate) mod tests {
     use std::time::Duration;
 
     use gyre_dataflow::{Grid, HISTORY_EPOCHS};
+    use gyre_service::Address;
     use gyre_service::input::{LogRequest, LogResponse};
 
     use super::*;
@@ -374,9 +375,20 @@ pub(crate) mod tests {
                 }
                 let copy = get_view(handle).project_other().unwrap().workers[0].copy;
                 // The takeover does wait for a copy that has not loaded epoch 0, which could not recover.
-                handle.sleep_millis(30..31).await;
+                let generation = get_view(handle).project_other().unwrap().generation;
+                let address = Address::worker(copy.unwrap(), generation, 0);
+                let get_retired_epoch =
+                    || handle.world().checker.retired_epochs.get(&address).copied();
+                while get_retired_epoch().is_none() {
+                    handle.sleep(Duration::from_millis(1)).await;
+                }
                 // It then computes fewer epochs than are sealed.
                 handle.world().machines[copy.unwrap().0 as usize].slowdown = 2000;
+                for _ in 0..10 {
+                    _ = handle
+                        .request_log(0, LogRequest::Seal { epoch: None })
+                        .await;
+                }
                 // An active deployment evicts the copy at once.
                 while check_deployment(handle)? {
                     handle.sleep_millis(1..2).await;
@@ -384,6 +396,9 @@ pub(crate) mod tests {
                 expect_takeover(handle).await?;
                 let instances = Vec::from_iter(get_view(handle).workers[0].instances());
                 assert!(instances.contains(&copy.unwrap()), "{instances:?}");
+                let retired_epoch = get_retired_epoch().unwrap();
+                let lag = handle.world().checker.announced_epoch.unwrap() - retired_epoch;
+                assert!(lag > 4, "the copy's lag of {lag} would allow any takeover");
                 Ok(())
             });
         }

@@ -64,6 +64,8 @@ pub struct Checker {
     partial_batches: BTreeMap<(Address, Address), Vec<u8>>,
     /// The worker, subscription and epoch of each delivery that holds a snapshot instead of input.
     snapshot_deliveries: BTreeSet<(Address, u64, Epoch)>,
+    /// The last epoch that each worker instance has reported as retired.
+    pub retired_epochs: BTreeMap<Address, Epoch>,
     worker_reports: BTreeMap<Address, WorkerReport>,
     /// The job version of each generation that has been active.
     job_versions: BTreeMap<u64, usize>,
@@ -89,6 +91,7 @@ impl Checker {
             batch_hashes: HashMap::new(),
             partial_batches: BTreeMap::new(),
             snapshot_deliveries: BTreeSet::new(),
+            retired_epochs: BTreeMap::new(),
             worker_reports: BTreeMap::new(),
             job_versions: BTreeMap::new(),
         }
@@ -343,6 +346,7 @@ impl Checker {
         address: Address,
         report: &WorkerReport,
     ) -> Result<(), Violation> {
+        (self.retired_epochs).extend(report.retired_epoch.map(|epoch| (address, epoch)));
         let is_primary = |view: &Arc<ClusterView>| {
             view.generation == report.generation
                 && view.workers[report.worker].primary == address.node
