@@ -18,3 +18,6 @@ doubles with each relapse, as a straggler's does. `each_relapse_of_a_slow_disk_d
 **Cost:** the copies of those logs. A disk that stays slow is still tried again, in the end once an hour.
 
 An emptied disk now [stays slow](bug-emptied-slow-disk-counts-as-fast.md) while its probes are, so only one that is slow under load alone is tried again.
+
+An independent model tester of the probe found that an emptied disk kept its former sync time, and so stayed empty after it had recovered to the speed of other slow disks.
+It now reports the probe's time (`idle_disk_stays_slow_until_a_sync_is_fast`).

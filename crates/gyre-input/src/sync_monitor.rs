@@ -41,7 +41,8 @@ pub(super) struct SyncMonitor {
     recent_durations: VecDeque<Duration>,
     /// Whether a streak has made the disk slow, and no later sync or probe has shown its recovery.
     is_recovery_unconfirmed: bool,
-    is_probe_slow: bool,
+    /// The duration of the last probe, if that was slow.
+    slow_probe_time: Option<Duration>,
 }
 
 impl SyncMonitor {
@@ -67,8 +68,8 @@ impl SyncMonitor {
     /// Records the `sync_time` of a probe. Probes only keep a disk slow while the log has no syncs, as
     /// after its replicas have left.
     pub fn record_probe(&mut self, sync_time: Option<Duration>) {
-        self.is_probe_slow = sync_time >= Some(MIN_SLOW_SYNC_TIME);
-        self.is_recovery_unconfirmed &= self.is_probe_slow;
+        self.slow_probe_time = sync_time.filter(|&time| time >= MIN_SLOW_SYNC_TIME);
+        self.is_recovery_unconfirmed &= self.slow_probe_time.is_some();
     }
 
     /// Returns the shortest interval at which a store with this disk keeps up with the checkpoints of
@@ -99,8 +100,15 @@ impl SyncMonitor {
     }
 
     pub fn get_speed(&self, now: Instant) -> DiskSpeed {
-        if self.is_recovery_unconfirmed && self.is_probe_slow {
-            DiskSpeed::Slow(self.compute_median_slow_sync_time())
+        if let Some(probe_time) = self
+            .slow_probe_time
+            .filter(|_| self.is_recovery_unconfirmed)
+        {
+            // The log's durations are outdated once it has no syncs.
+            DiskSpeed::Slow(match now >= self.fast_from {
+                true => probe_time,
+                false => self.compute_median_slow_sync_time(),
+            })
         } else if now >= self.fast_from {
             DiskSpeed::Fast
         } else if self.streak_time >= MIN_STREAK_TIME {
@@ -139,6 +147,12 @@ mod tests {
         // A single sync of the log starts a new streak.
         monitor.record_sync(get_time(30), get_time(31));
         assert_eq!(monitor.get_speed(get_time(50)), DiskSpeed::Slow(sync_time));
+        // A disk that has recovered to the speed of other slow disks is comparable with them.
+        monitor.record_probe(Some(MIN_SLOW_SYNC_TIME));
+        assert_eq!(
+            monitor.get_speed(get_time(50)),
+            DiskSpeed::Slow(MIN_SLOW_SYNC_TIME)
+        );
         // After a fast probe, a slow one alone does not count.
         for probe_time in [Duration::from_millis(5), sync_time] {
             monitor.record_probe(Some(probe_time));
