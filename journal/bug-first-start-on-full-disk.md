@@ -11,3 +11,6 @@
 **Test.** `first_start_on_a_full_disk_changes_nothing_and_can_be_repeated`, which failed without the fix. On ext4, all 14 sizes passed for a first start and for a join.
 
 **Cost.** That write. A disk that fills up between the check and the next writes still has the old effect, which `--activate` or `gyre remove` undoes.
+
+An independent model tester of that check found that a read-only disk or a lack of inodes still consumed the activation. Every error of the check now stops the start, and it creates 16 files
+(`first_start_on_an_unwritable_disk_can_be_repeated`).

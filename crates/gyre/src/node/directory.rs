@@ -1,6 +1,6 @@
 //! Creating and opening a node's data directory, together with the server's file in it.
 
-use std::io::{ErrorKind, Write};
+use std::io::Write;
 use std::net::UdpSocket;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -22,6 +22,7 @@ const SERVER_FILE: &str = "server.json";
 
 /// The space that a new data directory needs for its configuration and its empty logs, with a margin.
 const NEW_DIRECTORY_BYTES: usize = 1 << 20;
+const NEW_DIRECTORY_INODE_COUNT: usize = 16;
 
 /// How long to wait for the lock, which a killed predecessor holds until its memory is freed.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -74,34 +75,29 @@ pub fn check_no_orphaned_data(path: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Fails if the disk or the quota has no space for a new data directory at `path`. It leaves no file.
+/// Fails unless a new data directory at `path` can be written, and fits the disk and the quota. It leaves no file.
 ///
 /// It must precede a join and the use of a bundle's activation, which a failed start cannot undo.
 pub fn check_free_space(path: &Path) -> Result<()> {
     let write_test_file = || {
         let directory = path.ancestors().find(|it| it.is_dir());
-        let mut file = tempfile::tempfile_in(directory.unwrap_or(Path::new(".")))?;
+        let create_file = |_| tempfile::tempfile_in(directory.unwrap_or(Path::new(".")));
+        let files =
+            std::io::Result::<Vec<_>>::from_iter((0..NEW_DIRECTORY_INODE_COUNT).map(create_file))?;
+        let mut file = &files[0];
         // A file system may compress other contents.
         let mut bytes = vec![0_u8; NEW_DIRECTORY_BYTES];
         rand::fill(&mut bytes[..]);
         file.write_all(&bytes)?;
         file.sync_data()
     };
-    match write_test_file() {
-        Err(error)
-            if matches!(
-                error.kind(),
-                ErrorKind::StorageFull | ErrorKind::QuotaExceeded
-            ) =>
-        {
-            bail!(
-                "cannot create a node in --data-dir {}: {error}; free space on its disk, and repeat the command",
-                path.display()
-            )
-        }
-        // The creation of the directory reports any other error with the path of its file.
-        _ => Ok(()),
+    if let Err(error) = write_test_file() {
+        bail!(
+            "cannot create a node in --data-dir {}: {error}; make it writable or free space on its disk, and repeat the command",
+            path.display()
+        );
     }
+    Ok(())
 }
 
 /// Creates the data directory at `path`. An interrupted call can be repeated.

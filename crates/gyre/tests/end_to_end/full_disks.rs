@@ -333,3 +333,33 @@ fn first_start_on_a_full_disk_changes_nothing_and_can_be_repeated() {
     deployment.start_node(1);
     deployment.get_api(1).wait_until_ready();
 }
+
+#[test]
+fn first_start_on_an_unwritable_disk_can_be_repeated() {
+    for mount_option in ["ro", "nr_inodes=4"] {
+        let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
+        let Some(disk) = SmallDisk::mount_tmpfs(&directory.path().join("node-0"), 64 << 20) else {
+            return;
+        };
+        let remount_disk = |options: &str| {
+            let mut command = create_command("mount");
+            command
+                .args(["-o", &format!("remount,{options}")])
+                .arg(disk.path());
+            assert!(command.status().unwrap().success());
+        };
+        remount_disk(mount_option);
+        Deployment::create_bundle(directory.path(), &ports, 1, "init");
+        let mut deployment =
+            Deployment::spawn_in(directory, ports, 1, "--set min_free_disk_bytes=8388608");
+        let (status, output) = deployment.processes.get_mut(&0).unwrap().wait_for_exit();
+        assert!(!status.success(), "{output}");
+        remount_disk("rw,nr_inodes=10000");
+        let cluster = &mut SmallCluster {
+            disks: vec![disk],
+            deployment,
+        };
+        cluster.deployment.start_node(0);
+        cluster.deployment.get_api(0).wait_for_summary(1);
+    }
+}
