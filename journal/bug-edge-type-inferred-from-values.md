@@ -26,3 +26,4 @@ That rule missed `Undirected` after `9:30`, and refused `mutual` beside `friends
 a word beyond the header continues a text only as part of a phrase: `undirected` after `not`, or a synonym after a word without digits.
 Tests: `edge_type_after_a_short_time_is_refused`, `edge_type_after_a_column_of_text_is_refused` and `comments_and_notes_add_no_edges`.
 A valid `Type` still decides over a column with another header, as the manual now says.
+A tester of that rule found that `January 2019` counted as text, so the name of a month makes a date too.

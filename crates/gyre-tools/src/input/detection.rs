@@ -44,6 +44,22 @@ fn is_numbered_header(text: &[u8], row: Row) -> bool {
     })
 }
 
+/// Returns whether two names are adjacent, unlike those in prose such as `from 2019 to 2020`.
+fn are_adjacent(indexes: &[usize]) -> bool {
+    matches!(indexes, &[first, second] if first.abs_diff(second) == 1)
+}
+
+/// Returns whether `row` has a run of dashes for each of the several fields of `header`.
+fn is_underline(header: Row, row: Row) -> bool {
+    row.list_separators().any(|separator| {
+        let fields = Vec::from_iter(separator.split_fields(row.text));
+        fields.len() > 1
+            && fields.len() == separator.split_fields(header.text).count()
+            && (fields.iter())
+                .all(|it| !it.is_empty() && it.iter().all(|byte| b"-=".contains(byte)))
+    })
+}
+
 impl<const N: usize> ColumnLayout<N> {
     /// Skips the comments, titles and headers at the start of `text` and finds `columns`.
     pub fn detect(
@@ -92,7 +108,11 @@ impl<const N: usize> ColumnLayout<N> {
         let size_offset = self.declaration.matrix_size.map(|size| size.offset);
         let mut preamble = Preamble::default();
         for row in split_rows(text, self.quoted_newlines != Some(false)) {
-            if row.is_blank() || Some(row.offset) == size_offset {
+            let header = (preamble.header.map(|it| it.0)).or(preamble.other_rows.last().copied());
+            if row.is_blank()
+                || Some(row.offset) == size_offset
+                || header.is_some_and(|header| is_underline(header, row))
+            {
                 continue;
             }
             let comment = row.get_comment().map(|text| Row { text, ..row });
@@ -261,8 +281,8 @@ impl<const N: usize> ColumnLayout<N> {
             rows.iter()
                 .map(|row| Vec::from_iter(separator.split_fields(row.text))),
         );
-        let other_row = self.find_likeliest_header(preamble, sample[0].len());
-        let header_row = preamble.header.or(other_row.map(|row| (row, separator)));
+        let last_other_row = preamble.other_rows.last().map(|&row| (row, separator));
+        let header_row = preamble.header.or(last_other_row);
         let mut headers = Vec::new();
         if let Some((row, header_separator)) = header_row {
             headers = split_headers(header_separator, row.text);
@@ -286,8 +306,12 @@ impl<const N: usize> ColumnLayout<N> {
         if headers.is_empty() {
             self.indexes = self.columns.get_default_indexes();
         }
+        if self.columns.find_indexes(&headers).is_none() {
+            (preamble.other_rows.iter())
+                .try_for_each(|&row| self.check_skipped_row(row, sample[0].len()))?;
+        }
         if self.columns.find_indexes(&[]).is_none() {
-            self.expect_shape(headers.len(), &sample[0]);
+            self.expect_shape(headers.len(), &sample);
         }
         if headers.is_empty() {
             // An invalid row is a more specific cause than the ambiguities below.
@@ -310,20 +334,19 @@ impl<const N: usize> ColumnLayout<N> {
         Ok(())
     }
 
-    /// Returns the last of `other_rows` that names all columns among `field_count` fields, or else the
-    /// last one that is not an underline.
-    fn find_likeliest_header<'a>(
-        &self,
-        preamble: &Preamble<'a>,
-        field_count: usize,
-    ) -> Option<Row<'a>> {
-        preamble.other_rows.iter().copied().max_by_key(|row| {
-            let headers = split_headers(self.separator, row.text);
-            let has_names = self.columns.find_indexes(&[]).is_none()
-                && headers.len() == field_count
-                && self.columns.find_indexes(&headers).is_some();
-            (has_names, headers.iter().any(|header| !header.is_empty()))
-        })
+    /// Refuses a skipped `row` that has `field_count` fields, and names other adjacent columns than `indexes`.
+    fn check_skipped_row(&self, row: Row, field_count: usize) -> Result<(), RowError> {
+        let headers = split_headers(self.separator, row.text);
+        let indexes = self.columns.find_indexes(&headers);
+        if headers.len() == field_count
+            && indexes.is_some_and(|it| it != self.indexes && are_adjacent(&it))
+        {
+            let cause = "this row may be a title or a header that selects other columns";
+            return Err(
+                row.reject(self.columns.describe_ambiguity(cause.to_owned()) + ", by index")
+            );
+        }
+        Ok(())
     }
 
     /// Returns the fields of the last comment that has the usual name of each column at its index.
@@ -392,14 +415,20 @@ impl<const N: usize> ColumnLayout<N> {
 
     /// Returns whether `comment` names the columns in their default order, and refuses another order.
     fn check_comment(&self, comment: Row, field_count: usize) -> Result<bool, RowError> {
-        let candidates = comment.list_separators().filter_map(|separator| {
-            let headers = split_headers(separator, comment.text);
+        let match_text = |separator, text: &[u8]| {
+            let mut headers = split_headers(separator, text);
+            // An arrow between the names is no column.
+            headers.retain(|header| separator != Separator::Whitespace || !header.is_empty());
             let indexes = self.columns.find_indexes(&headers)?;
             let is_aligned = headers.len() == field_count;
-            // Prose such as `from 2019 to 2020` has other words between the names.
-            let are_adjacent = matches!(indexes[..], [first, second]
-                if first.abs_diff(second) == 1 && (headers.len() < field_count || first.min(second) == 0));
-            (is_aligned || are_adjacent).then_some((indexes, is_aligned))
+            let may_be_header = headers.len() < field_count || indexes.contains(&0);
+            (is_aligned || may_be_header && are_adjacent(&indexes)).then_some((indexes, is_aligned))
+        };
+        // The names may follow a label such as `Columns:`.
+        let label_length = memchr::memmem::find(comment.text, b": ").map_or(0, |index| index + 1);
+        let candidates = comment.list_separators().filter_map(|separator| {
+            match_text(separator, &comment.text[label_length..])
+                .or_else(|| match_text(separator, comment.text))
         });
         match candidates.min_by_key(|&(_, is_aligned)| !is_aligned) {
             Some((indexes, _)) if indexes != self.indexes => {

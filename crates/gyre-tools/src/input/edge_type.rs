@@ -21,6 +21,9 @@ const SYNONYMS: [&str; 6] = [
     "bothways",
 ];
 
+const MONTHS: &str =
+    "january february march april may june july august september october november december";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum EdgeType {
     Directed,
@@ -34,11 +37,14 @@ fn parse_edge_type(field: &[u8]) -> Option<EdgeType> {
     (field.eq_ignore_ascii_case(b"undirected")).then_some(EdgeType::Undirected)
 }
 
-/// A date or a time has digits, and no more letters than those.
+/// A date or a time has digits, and either no more letters than those or the name of a month.
 fn may_be_date(field: &[u8]) -> bool {
-    let text = String::from_utf8_lossy(field);
+    let text = String::from_utf8_lossy(field).to_lowercase();
     let letter_count = text.chars().filter(|it| it.is_alphabetic()).count();
-    text.chars().filter(char::is_ascii_digit).count() >= letter_count.max(1)
+    let digit_count = text.chars().filter(char::is_ascii_digit).count();
+    let is_month = |word: &str| word.len() >= 3 && MONTHS.split(' ').any(|it| it.starts_with(word));
+    digit_count > 0
+        && (digit_count >= letter_count || text.split(|it: char| !it.is_alphabetic()).any(is_month))
 }
 
 /// `DIRECTED` is also the name of a relation, beside `ACTED_IN`.

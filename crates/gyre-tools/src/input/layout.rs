@@ -39,7 +39,8 @@ pub(super) struct Shape {
 }
 
 impl<const N: usize> ColumnLayout<N> {
-    pub fn expect_shape(&mut self, header_count: usize, first_row: &[&[u8]]) {
+    pub fn expect_shape(&mut self, header_count: usize, sample: &[Vec<&[u8]>]) {
+        let first_row = &sample[0];
         let fields = first_row.iter().enumerate();
         self.shape = Some(Shape {
             field_count: header_count.max(first_row.len()),
@@ -47,7 +48,10 @@ impl<const N: usize> ColumnLayout<N> {
                 .map(|(index, field)| index >= header_count && parse_id(field).is_some())
                 .collect(),
             may_have_other_numbers: header_count > first_row.len()
-                || first_row.iter().skip(N).any(|field| is_numeric(field)),
+                || sample
+                    .iter()
+                    .flat_map(|row| row.iter().skip(N))
+                    .any(|field| is_numeric(field)),
         });
     }
 

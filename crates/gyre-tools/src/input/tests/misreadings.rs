@@ -265,6 +265,7 @@ fn edge_type_beyond_the_header_is_refused() {
         "source target date\n1 2 Jan-01-2020\n5 6 Jan-02-2020\n3 4 Jan-03-2020 Undirected\n",
         "source target date\n1 2 2020-01-01\n5 6 2020-01-02\n3 4 2020-01-03 Undirected\n",
         "Source,Target,Weight\n1,2,0.5\n3,4,Undirected\n",
+        "Source,Target,Date\n1,2,January 2019\n3,4,Undirected\n",
         "Source,Target,Label\n1,2,a\n5,6,b\n3,4,c,Undirected\n",
         "Source Target Label\n1 2 a Directed\n3 4 b Undirected\n",
     ] {
@@ -412,6 +413,7 @@ fn missing_id_between_spaces_is_refused() {
     for rows in [
         "1 2 2019\n5  2020\n",
         "1 2 2019\n 7 2021\n",
+        "1 2 unknown\n3 4 2019\n5  2020\n",
         "5  2020\n1 2 2019\n",
         "1      2      0.5\n5             1.0\n",
     ] {
@@ -430,19 +432,56 @@ fn missing_id_between_spaces_is_refused() {
 }
 
 #[test]
-fn header_applies_across_an_underline_or_a_row_of_types() {
+fn header_above_another_row_is_read_or_refused() {
     let (rows, args) = ("101 1 2\n105 3 4\n", EdgeListArgs::default());
-    for second_row in ["--- ------ ------", "=========", "int int int"] {
-        let edges = read_edges(&format!("id source target\n{second_row}\n{rows}"), &args);
-        assert_eq!(edges, Ok(vec![(1, 2), (3, 4)]), "{second_row}");
+    for text in [
+        &format!("id source target\n--- ------ ------\n{rows}"),
+        "source target\n------ ------\n1 2\n3 4\n",
+    ] {
+        assert_eq!(read_edges(text, &args), Ok(vec![(1, 2), (3, 4)]), "{text}");
+    }
+    for second_row in ["=========", "int int int"] {
+        assert_error(
+            &format!("id source target\n{second_row}\n{rows}"),
+            &args,
+            "--source-column",
+        );
     }
     assert_error(&format!("id a b\n-- - -\n{rows}"), &args, "primary key");
+}
+
+#[test]
+fn titles_and_prose_select_no_columns() {
+    for text in [
+        "Follows from 2020 to 2024\nu v weight count year\n1 2 7 30 2020\n",
+        "Follows from 2020 to 2024\n=====\n1 2 7 30 2020\n",
+        "Edge list\n=====\n1 2\n",
+        "Social graph\n-----\n1 2 7\n",
+        "# Format: source target\n1 2 7 2020\n",
+    ] {
+        assert_eq!(
+            read_edges(text, &EdgeListArgs::default()),
+            Ok(vec![(1, 2)]),
+            "{text}"
+        );
+    }
+}
+
+/// A known issue: the row equals one with a surplus space and a note of one word.
+#[test]
+#[should_panic(expected = "the file was not refused")]
+fn missing_id_before_a_note_with_spaces_is_refused() {
+    let text = "source target year note\n1 2 2019 a\n5  2020 b c\n";
+    assert_error(text, &EdgeListArgs::default(), "missing id");
 }
 
 #[test]
 fn commented_header_of_another_length_is_checked() {
     for text in [
         "# followee follower\n2 1 2019\n4 3 2020\n",
+        "# Columns: followee follower\n2 1\n4 3\n",
+        "# Columns: followee, follower\n2 1\n4 3\n",
+        "# followee <- follower\n2 1\n4 3\n",
         "# followee follower weight\n2 1\n4 3\n",
         "# id source target\n101 1 2 2019\n105 3 4 2020\n",
     ] {
