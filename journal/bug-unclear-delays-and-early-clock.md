@@ -6,9 +6,12 @@ Model testers saw these without writing scripts.
 |---|---|---|---|
 | `blocked_on` explained a user's slow loop as "recomputing all ranks" | Any operator's explanation replaced the name of the loop for the whole epoch | The loop is always named, and the explanation follows as a fact of the epoch | `slow_loop_is_named_beside_the_explanation_of_another_operator` |
 | With a clock before 1970, HTTP requests panicked | `hyper` formats the date on each thread's first connection, even if the header is off | The node refuses to start, and names the clock | `node_refuses_to_start_with_a_clock_before_1970` |
-| A query of a restoring worker waited ten seconds, not four | The worker's thread loads the checkpoint in one call, so it cannot expire queries | After four seconds, the asking node fails the query if the status shows that instance as restoring. A worker in a long step keeps its ten seconds, as does any without a metadata leader. It costs at most two status requests per second and node, only while a query is that late. | `query_of_a_restoring_worker_fails_within_four_seconds` |
 
 ## Open
+
+**A query of a restoring worker waits ten seconds, not four.** The worker's thread loads the checkpoint in one call, so it cannot expire queries. A gateway timeout of four seconds was rejected, because it would
+also fail the queries of a worker in a long step. Applying it only if the status shows a restore was tried and undone: an independent model tester saw queries
+that had been answered after a restore of seven seconds get 503 instead, and no sooner. Loading on another thread was not tried. `query_of_a_restoring_worker_fails_within_four_seconds` is an expected failure.
 
 **A cut-off node answers for a pruned epoch,** with that epoch's true results. It cannot tell a prune from an outage, so the only fix is a quorum for every read of a numbered epoch. That was rejected,
 because no result could then be read during an outage. `cut_off_node_does_not_answer_for_a_pruned_epoch` is an expected failure.

@@ -10,7 +10,6 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::IncomingCall;
 use super::hedging::HedgeBudget;
-use super::restore_timeout::RestoreStatusCache;
 
 /// Matches replies to pending requests. It has no thread: whoever delivers a reply completes it.
 pub struct Gateway {
@@ -18,7 +17,6 @@ pub struct Gateway {
     pending: Mutex<HashMap<RequestId, (Address, oneshot::Sender<Reply>)>>,
     calls: OnceLock<mpsc::UnboundedSender<IncomingCall>>,
     pub hedge_budget: HedgeBudget,
-    pub restore_status: RestoreStatusCache,
 }
 
 /// A request that has not been answered. Dropping it discards the reply.
@@ -37,7 +35,6 @@ impl Gateway {
             pending: Mutex::default(),
             calls: OnceLock::new(),
             hedge_budget: HedgeBudget::default(),
-            restore_status: RestoreStatusCache::default(),
         }
     }
 

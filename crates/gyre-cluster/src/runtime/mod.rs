@@ -12,7 +12,6 @@ mod mailbox;
 #[cfg(target_os = "linux")]
 mod realtime;
 mod receiver;
-mod restore_timeout;
 mod router;
 mod supervisor;
 mod watchdog;

@@ -140,14 +140,13 @@ impl NodeHandle {
     ) -> Option<WorkerReply> {
         let mut views = self.supervisor.view.subscribe();
         let mut failed_target = None;
-        let id = WorkerId {
-            generation,
-            index: worker,
-        };
         loop {
             let get_route = move |view: &Option<Arc<ClusterView>>| {
                 let view = view.as_ref()?;
-                let placement = view.find_placement(id)?;
+                let placement = view.find_placement(WorkerId {
+                    generation,
+                    index: worker,
+                })?;
                 let route = self.find_route(view, &placement, is_hedge)?;
                 let target = Address::worker(route.target, generation, worker);
                 let relay = route.relay.filter(|_| failed_target != Some(target));
@@ -177,7 +176,6 @@ impl NodeHandle {
                         return Some(reply);
                     },
                     _ = views.wait_for(|view| get_route(view) != route) => continue,
-                    error = self.wait_for_restore_timeout(target.node, id) => return Some(Err(error)),
                 }
                 failed_target = Some(target);
             } else {
