@@ -207,6 +207,11 @@ fn subscriber_that_is_far_behind_catches_up_from_one_replay() {
     let options = "--job job.toml GYRE_LOG=warn,gyre_control=info";
     let cluster = Cluster::start_with_files(3, &[("job.toml", &job)], options);
     let count_rebuilds = || cluster.up.get_output().matches("rebuilt an epoch").count();
+    // A node's log passes through `up`, so it can arrive after the reply.
+    let assert_rebuild_count = |expected| {
+        wait_until("the log of a rebuild", || count_rebuilds() >= expected);
+        assert_eq!(count_rebuilds(), expected);
+    };
     let api = cluster.get_api(2);
     api.wait_until_healthy(3);
     let query = "changes=true&min_rank_change=1&accounts=3,70&communities=5";
@@ -231,7 +236,7 @@ fn subscriber_that_is_far_behind_catches_up_from_one_replay() {
     for (expected, actual) in expected[101..].iter().zip(events) {
         assert_eq!(&actual, expected);
     }
-    assert_eq!(count_rebuilds(), 1);
+    assert_rebuild_count(1);
 
     // That replay has moved on. The next one loses a worker and a metadata replica.
     let assert_changes = |epoch: usize| {
@@ -239,7 +244,7 @@ fn subscriber_that_is_far_behind_catches_up_from_one_replay() {
         assert_eq!(Value::from(rows), expected[epoch]["changes"]);
     };
     [101, 121].into_iter().for_each(assert_changes);
-    assert_eq!(count_rebuilds(), 2);
+    assert_rebuild_count(2);
     cluster.kill_node(0);
     [241, 0, 1].into_iter().for_each(assert_changes);
 }
