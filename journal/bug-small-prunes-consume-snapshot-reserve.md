@@ -25,3 +25,6 @@ A model developer found both, on one node with 6 million edges, a reserve of 105
 **Cost.** Input can be refused one snapshot's size earlier during such a write, which `gyre_disk_usable_bytes` does not show. A deployment on a disk that refuses input takes longer.
 
 **What remains.** The check uses disk reports that are up to 10 s old. Checkpoints can use the reserve, and a deployment has its own beside its predecessor's, which were deleted within a minute.
+
+An independent model tester of the doubled reserve saw ten queued rebuilds prolong the refusal of input to 180 s. The pruner's snapshot now precedes them
+(`snapshot_of_the_pruner_precedes_queued_rebuilds`).

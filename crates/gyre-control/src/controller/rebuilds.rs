@@ -224,7 +224,18 @@ impl RebuildPlanner {
             let is_writer = matches!(rebuild.goal, RebuildGoal::WriteSnapshot { .. });
             rebuild.stage == RebuildStage::Queued && (!is_writer || stalled_numbers.is_empty())
         };
-        let Some((&number, rebuild)) = (view.rebuilds.iter().find(|(_, it)| can_start(it)))
+        // The pruner's snapshot comes first, because input may be refused until it is written.
+        let candidates = view.rebuilds.iter().filter(|(_, it)| can_start(it));
+        let Some((&number, rebuild)) = candidates
+            .min_by_key(|(_, it)| {
+                !matches!(
+                    it.goal,
+                    RebuildGoal::WriteSnapshot {
+                        is_for_rollout: false,
+                        ..
+                    }
+                )
+            })
             .filter(|_| !is_any_running && self.next_start_time.is_none_or(|time| now >= time))
         else {
             return;

@@ -312,3 +312,23 @@ fn stalled_snapshot_keeps_its_attempt_and_does_not_block_the_queue() {
     model.run_until(|model| get_attempt(model).is_some());
     assert_eq!(get_stage(&model, 2), Some(&RebuildStage::Queued));
 }
+
+#[test]
+fn snapshot_of_the_pruner_precedes_queued_rebuilds() {
+    let mut model = Model::start(3, 0, 3);
+    (1..=2).for_each(|epoch| request_replica(&mut model, epoch));
+    model.run_until(|model| get_stage(model, 1) == Some(&RebuildStage::Running));
+    let goal = RebuildGoal::WriteSnapshot {
+        next_epoch: 1,
+        is_for_rollout: false,
+    };
+    let after_number = 0;
+    (model.administer(AdminCommand::Rebuild { goal, after_number })).unwrap();
+    end_attempt(&mut model, 1, RebuildReport::Ready(Duration::ZERO));
+    model.run_for_seconds(5);
+    assert_eq!(
+        model.view.find_rebuild(goal, 0).unwrap().stage,
+        RebuildStage::Running
+    );
+    assert_eq!(get_stage(&model, 2), Some(&RebuildStage::Queued));
+}
