@@ -29,6 +29,9 @@ fn build(visits: Stream<Visit>, job: &mut JobBuilder) {
     if window_epochs == 0 {
         return;
     }
+    if std::env::var_os("HAS_SECOND_DECLARATION").is_some() {
+        job.enable_snapshots(&visits, window_epochs, |it| EventEffect::Assign(it.2));
+    }
     if is_per_device {
         job.enable_snapshots(&visits, window_epochs, |it| {
             EventEffect::Assign((it.0, it.1))

@@ -274,3 +274,23 @@ fn prune_succeeds_once_the_cause_of_a_failed_snapshot_has_gone() {
         "{output}"
     );
 }
+
+#[test]
+fn build_with_conflicting_declarations_is_not_accepted() {
+    let mut cluster = start_cluster(false);
+    cluster.stop();
+    let program = copy_as_other_build(cluster.path(), LAST_PAGE, "other-build");
+    let arguments = format!(
+        "{} HAS_SECOND_DECLARATION=1",
+        cluster.up_arguments.trim_end()
+    );
+    let error = run_program(&program, cluster.path(), &arguments).unwrap_err();
+    let option = error.split('`').find(|it| it.starts_with("--accept-build"));
+    let arguments = format!("{arguments} {}", option.unwrap());
+    cluster.up = Process::spawn_program(&program, cluster.path(), &arguments);
+    wait_for("the refusal", || {
+        let output = cluster.up.get_output();
+        assert!(!output.contains("Ready"), "{output}");
+        output.contains("call it once").then_some(())
+    });
+}

@@ -43,6 +43,7 @@ impl NodeJob<'_> {
         if self.build.0.is_none() || options.accept_build != self.build.0 {
             return Ok(None);
         }
+        (self.job.check_snapshot_declaration()).map_err(anyhow::Error::msg)?;
         let (job, first_job) = (Arc::clone(self.job), self.first_job);
         let declaration = BuildDeclaration(Arc::new(move |view| {
             has_stored_identities(&job, first_job, view)

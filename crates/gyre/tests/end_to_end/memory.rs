@@ -403,6 +403,7 @@ fn accepted_stream_of_new_accounts_fits_in_memory() {
                 .ok()
         };
         let Some(epoch) = (0..100).find_map(try_send) else {
+            assert!(index > 0, "the first batch was refused");
             break;
         };
         api.seal_epoch(epoch);
