@@ -84,7 +84,17 @@ fn detects_early_completion() {
             std::fs::remove_dir_all(cluster.get_path(&format!("node-{}", leaders[0]))).unwrap();
             let restart_time = cluster.get_recorder_time();
             (3..6).for_each(|node| cluster.start_node(node));
-            // The workers would complete the lost epochs again, so they start only after this reply.
+            // Beside an empty disk, the metadata group needs one answer from every node.
+            let has_leader = (0..10).any(|round| {
+                for node in 0..3 {
+                    cluster.start_node(node);
+                    sleep(Duration::from_secs(2 + round));
+                    cluster.kill_nodes(&[node]);
+                }
+                (3..6).any(|node| cluster.read_metric(node, "gyre_metadata_leader") == Some(1))
+            });
+            assert!(has_leader, "the metadata group has no leader");
+            // The workers would complete the lost epochs again, so they run together only after this reply.
             cluster.wait_for_record("the latest summary", |record| {
                 record.invoked_at > restart_time
                     && matches!(
