@@ -437,6 +437,7 @@ fn header_above_another_row_is_read_or_refused() {
     for text in [
         &format!("id source target\n--- ------ ------\n{rows}"),
         "source target\n------ ------\n1 2\n3 4\n",
+        "followee\u{a0}follower\n2 1\n4 3\n",
     ] {
         assert_eq!(read_edges(text, &args), Ok(vec![(1, 2), (3, 4)]), "{text}");
     }
