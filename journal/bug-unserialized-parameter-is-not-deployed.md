@@ -13,3 +13,6 @@ Identities are unchanged, so stored clusters open.
 **Cost.** A deployment that only spells out a default is a change of the job. A restart does not notice a value that a custom serializer replaces with a constant; it runs the stored job file.
 
 **Tests:** `deployment_changes_a_field_that_is_not_serialized` and `restart_refuses_another_value_of_a_field_that_is_not_serialized`.
+
+An independent model tester of this fix saw a restart refuse an alias or an explicit default. It now refuses only a field to which both files give different values
+(`equivalent_parameters_have_no_unidentified_difference`). With any other such edit, it runs the stored job file.

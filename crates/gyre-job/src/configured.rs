@@ -212,11 +212,19 @@ impl ConfiguredJob {
         Ok(())
     }
 
-    /// Returns the key of a parameter that differs in `other` in a value that the identity omits.
-    pub fn find_unidentified_difference<'a>(&'a self, other: &'a Self) -> Option<&'a String> {
-        let (values, other_values) = (&self.omitted_values, &other.omitted_values);
-        (values.keys().chain(other_values.keys()))
-            .find(|&key| values.get(key) != other_values.get(key))
+    /// Returns the key of a parameter for which `other` gives another value that the identity omits.
+    /// A value that only one job gives may be a default, or have an alias.
+    pub fn find_unidentified_difference(&self, other: &Self) -> Option<&String> {
+        fn has_conflict(first: &serde_json::Value, second: &serde_json::Value) -> bool {
+            match first.as_object().zip(second.as_object()) {
+                Some((fields, others)) => (fields.iter())
+                    .any(|(key, it)| others.get(key).is_some_and(|other| has_conflict(it, other))),
+                None => first != second,
+            }
+        }
+        self.omitted_values.iter().find_map(|(key, value)| {
+            has_conflict(value, other.omitted_values.get(key)?).then_some(key)
+        })
     }
 
     /// Returns the job's definition.

@@ -77,3 +77,23 @@ fn second_snapshot_declaration_must_cover_the_first() {
     assert!(check_job(4, false).unwrap_err().contains("call it once"));
     assert!(check_job(5, true).unwrap_err().contains("call it once"));
 }
+
+#[test]
+fn equivalent_parameters_have_no_unidentified_difference() {
+    #[derive(Default, serde::Serialize, serde::Deserialize)]
+    #[serde(default)]
+    struct Filter {
+        #[serde(alias = "min")]
+        minimum: u64,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        tags: Vec<String>,
+    }
+    let application = Application::new("filtered", |_: Stream<u64>, job| {
+        job.get_parameter("filter", Filter::default());
+    });
+    let [first_job, second_job] = ["{ min = 1 }", "{ minimum = 1, tags = [] }"].map(|value| {
+        let settings = JobSettings::from_toml(&format!("parameters.filter = {value}")).unwrap();
+        application.configure(settings).unwrap()
+    });
+    assert_eq!(first_job.find_unidentified_difference(&second_job), None);
+}

@@ -92,7 +92,8 @@ fn check_given_job(
     }));
     match differing_keys {
         Some(keys) => Err(anyhow!(
-            "parameters.{} differs from the cluster's in a value that its type does not serialize;              restore it, and change it with `gyre deploy --job`",
+            "parameters.{} differs from the cluster's in a value that its type does not serialize; \
+             restore it, and change it with `gyre deploy --job`",
             keys[0]
         )),
         None => Ok(()),
