@@ -14,3 +14,9 @@ With a `HashMap` in the key, about 50 of 100 deleted rows returned.
 **Cost.** A compactor holds the names in each key too; not measured. Keys that serialize alike, such as two untagged variants around a plain `u64`, are still one key, as `enable_snapshots` now states.
 
 **Tests:** `keys_with_equal_compact_encodings_stay_distinct`, `distinct_keys_have_distinct_bytes` and `key_does_not_depend_on_hash_order`.
+
+**Found by an independent model tester of this fix.**
+
+- A custom serializer hid a `HashSet`. Each event is now classified twice, and differing keys fail the snapshot (`key_in_an_unrecognized_hash_order_fails_the_snapshot`).
+  That doubles the parsing, and can miss such a key if only a few small ones exist.
+- A snapshot of 0.2.0 could hold one assignment twice under split keys, which now aborted every deployment. Equal assignments are no longer ambiguous (`equal_assignments_of_one_key_are_not_ambiguous`).

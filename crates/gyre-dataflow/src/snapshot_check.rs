@@ -7,8 +7,11 @@ use std::sync::Arc;
 
 use crate::{Context, Dataflow, Epoch, Job, QueryHandler, SnapshotRule, Stream};
 
-/// Returns, for each event of a payload that has a key, a hash of the key and whether it is assigned.
-pub type KeyReader = Box<dyn Fn(&[u8]) -> Vec<(u128, bool)>>;
+/// The hash of an event's key, and that of the event unless it is a removal.
+type KeyedEvent = (u128, Option<u64>);
+
+/// Returns the hashes of each event of a payload that has a key: of the key, and of an assignment.
+pub type KeyReader = Box<dyn Fn(&[u8]) -> Vec<KeyedEvent>>;
 
 /// A job followed by the operators that check its snapshot.
 ///
@@ -24,7 +27,7 @@ pub struct SnapshotCheckedJob {
 }
 
 impl SnapshotCheckedJob {
-    fn read_keys(&self, dataflow: &Dataflow, key_reader: KeyReader) -> Stream<(u128, bool)> {
+    fn read_keys(&self, dataflow: &Dataflow, key_reader: KeyReader) -> Stream<KeyedEvent> {
         let mut builder = dataflow.root().new_operator("snapshot.keys");
         let input = builder.new_input(&dataflow.input());
         let ((output, keys), snapshot_epoch) = (builder.new_output(), self.snapshot_epoch);
@@ -38,16 +41,19 @@ impl SnapshotCheckedJob {
     }
 }
 
-fn check_unique_keys(keys: &Stream<(u128, bool)>) {
+/// Only removals and equal assignments commute.
+fn has_ambiguous_key(mut events: Vec<KeyedEvent>) -> bool {
+    events.sort_unstable();
+    events.dedup();
+    events.windows(2).any(|pair| pair[0].0 == pair[1].0)
+}
+
+fn check_unique_keys(keys: &Stream<KeyedEvent>) {
     let mut builder = keys.scope().new_operator("snapshot.check");
     let input = builder.new_input(&keys.exchange(|&(hash, _)| hash as u64));
     builder.build(move |context: &mut Context| {
-        let mut keys = input.take(context);
-        keys.sort_unstable();
-        // Only removals commute, and they sort before the assignments of their key.
-        let is_ambiguous = |pair: &[(u128, bool)]| pair[1] == (pair[0].0, true);
         assert!(
-            !keys.windows(2).any(is_ambiguous),
+            !has_ambiguous_key(input.take(context)),
             "the snapshot of the pruned input has several events for one key of this job's \
              enable_snapshots, and their order is lost; keep the former job's keys, or load the \
              input into a new cluster"
@@ -67,5 +73,25 @@ impl Job for SnapshotCheckedJob {
             check_unique_keys(&self.read_keys(dataflow, key_reader));
         }
         handler
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::has_ambiguous_key;
+
+    #[test]
+    fn equal_assignments_of_one_key_are_not_ambiguous() {
+        for (first, second, expected) in [
+            (Some(7), Some(7), false),
+            (None, None, false),
+            (Some(7), Some(8), true),
+            (Some(7), None, true),
+        ] {
+            assert_eq!(
+                has_ambiguous_key(vec![(1, first), (2, Some(9)), (1, second)]),
+                expected
+            );
+        }
     }
 }

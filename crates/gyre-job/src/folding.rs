@@ -40,13 +40,25 @@ pub(crate) struct KeyedFolding<E, K>(pub fn(E) -> EventEffect<K>);
 impl<E: DeserializeOwned + 'static, K: Serialize + 'static> InputFolding for KeyedFolding<E, K> {
     fn split_batch(&self, payload: &[u8], emit: &mut dyn FnMut(u64, &[u8])) {
         for (line, _) in split_typed_lines(payload) {
-            let event = serde_json::from_slice(line)
-                .unwrap_or_else(|error| panic!("the event type rejects a saved event: {error}"));
-            let (key, line) = match self.0(event) {
-                EventEffect::Assign(key) => (encode_key(&key), Some(serde_bytes::Bytes::new(line))),
-                EventEffect::Remove(key) => (encode_key(&key), None),
-                EventEffect::Transient => continue,
+            let classify_line = || {
+                let event = serde_json::from_slice(line).unwrap_or_else(|error| {
+                    panic!("the event type rejects a saved event: {error}")
+                });
+                match self.0(event) {
+                    EventEffect::Assign(key) => {
+                        Some((encode_key(&key), Some(serde_bytes::Bytes::new(line))))
+                    }
+                    EventEffect::Remove(key) => Some((encode_key(&key), None)),
+                    EventEffect::Transient => None,
+                }
             };
+            let Some((key, line)) = classify_line() else {
+                continue;
+            };
+            assert!(
+                classify_line().is_some_and(|it| it.0 == key),
+                "a key of enable_snapshots serializes differently each time; sort its elements"
+            );
             emit(
                 xxh3_64(&key),
                 &encode(&(serde_bytes::Bytes::new(&key), line)),
@@ -64,7 +76,7 @@ impl<E: DeserializeOwned + 'static, K: Serialize + 'static> InputFolding for Key
             let mut keys = Vec::new();
             folding.split_batch(payload, &mut |_, event| {
                 let (key, line): Change = decode(event).expect("split_batch has encoded the event");
-                keys.push((xxh3_128(key), line.is_some()));
+                keys.push((xxh3_128(key), line.map(xxh3_64)));
             });
             keys
         }))
@@ -128,6 +140,19 @@ mod tests {
         });
         let snapshot = String::from_utf8(compactor.finish().concat()).unwrap();
         assert_eq!(Vec::from_iter(itertools::sorted(snapshot.lines())), lines);
+    }
+
+    #[test]
+    #[should_panic(expected = "serializes differently each time")]
+    fn key_in_an_unrecognized_hash_order_fails_the_snapshot() {
+        struct Members(std::collections::HashSet<u64>);
+        impl serde::Serialize for Members {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.collect_seq(self.0.iter().map(u64::to_string))
+            }
+        }
+        let folding = KeyedFolding(|ids| EventEffect::Assign(Members(ids)));
+        folding.split_batch("[1,2,3,4,5,6]\n".repeat(10).as_bytes(), &mut |_, _| {});
     }
 
     /// A known issue: the function has the same address for every value of the parameter.
