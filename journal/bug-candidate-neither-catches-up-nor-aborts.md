@@ -35,8 +35,12 @@ The other left its passes 2,100 epochs behind. Longer epochs during the passes w
 ## A candidate that gains slowly
 
 Any gain counted as progress, so one epoch per period kept a deployment pending without a bound. A period now also fails if it gains less than one epoch
-in ten epoch intervals, unless that rate removes the lag within `catch_up_timeout`. A steady catch-up thus takes at most ten times the duration of its backlog.
+per ten completed ones, unless that rate removes the lag within `catch_up_timeout`.
 `candidate_that_gains_under_a_tenth_of_the_epoch_rate_is_aborted` tests it. The cost is that such a candidate needs a higher setting.
+
+The first version counted intervals instead of completions. An independent model tester saw it abort a candidate with lengthened epochs 32 s before its takeover
+(`steady_gain_over_lengthened_epochs_suffices`). That tester also saw a pause of a one-node cluster count as a stall; it now counts as at most a quarter of the timeout
+(`pause_of_the_leader_is_not_a_stall_of_the_candidate`).
 
 A limit on the whole catch-up was rejected, because a job without snapshots may replay its log for hours at many times the input's rate.
 

@@ -26,8 +26,8 @@ const MAX_RELATIVE_RATE: f64 = 3.0;
 /// The periods that may fail to reduce the lag before it is lower than at the start of the first.
 const MAX_FAILED_PERIODS: usize = 2;
 
-/// A candidate that will outlast `catch_up_timeout` must gain an epoch in this many epoch intervals.
-const MAX_INTERVALS_PER_GAINED_EPOCH: u64 = 10;
+/// A candidate that will outlast `catch_up_timeout` must gain an epoch while this many are completed.
+const MAX_COMPLETIONS_PER_GAINED_EPOCH: u64 = 10;
 
 /// How far the slowest worker of a candidate had got at `time`.
 #[derive(Clone, Copy)]
@@ -66,13 +66,8 @@ impl ProgressMonitor {
     }
 
     /// Fails if two successive periods of at least half of `timeout` have not reduced the lag enough,
-    /// or if the other periods only undo the increases. An epoch lasts `interval_factor` intervals.
-    pub fn check_progress(
-        &mut self,
-        progress: Progress,
-        interval_factor: u32,
-        timeout: Duration,
-    ) -> Result<(), String> {
+    /// or if the other periods only undo the increases.
+    pub fn check_progress(&mut self, progress: Progress, timeout: Duration) -> Result<(), String> {
         let previous_epoch = std::mem::replace(&mut self.retired_epoch, progress.retired_epoch);
         if progress.retired_epoch < previous_epoch {
             *self = Self::new(progress);
@@ -84,11 +79,10 @@ impl ProgressMonitor {
         }
         let start = std::mem::replace(&mut self.period_start, progress);
         let gain = start.get_lag().saturating_sub(progress.get_lag());
-        let interval_count =
-            (progress.complete_epoch - start.complete_epoch) * u64::from(interval_factor);
+        let complete_count = progress.complete_epoch - start.complete_epoch;
         let will_outlast_timeout = 2 * gain < progress.get_lag();
         let has_failed = gain == 0
-            || (will_outlast_timeout && gain * MAX_INTERVALS_PER_GAINED_EPOCH < interval_count);
+            || (will_outlast_timeout && gain * MAX_COMPLETIONS_PER_GAINED_EPOCH < complete_count);
         let had_failed = std::mem::replace(&mut self.has_previous_period_failed, has_failed);
         let starts = &mut self.failed_period_starts;
         if starts
@@ -135,6 +129,7 @@ pub(super) enum AwaitedStep {
 #[derive(Default)]
 pub(super) struct StallMonitor {
     awaited_since: Option<(AwaitedStep, Instant)>,
+    last_check_time: Option<Instant>,
 }
 
 impl StallMonitor {
@@ -145,7 +140,10 @@ impl StallMonitor {
         step: Option<AwaitedStep>,
         timeout: Duration,
     ) -> Result<(), String> {
-        let previous = self.awaited_since.filter(|it| Some(it.0) == step);
+        // A pause of this node may have paused the candidate too, so a long gap counts only in part.
+        let gap = now - self.last_check_time.replace(now).unwrap_or(now);
+        let previous = (self.awaited_since.filter(|it| Some(it.0) == step))
+            .map(|(step, since)| (step, since + gap.saturating_sub(timeout / 4)));
         self.awaited_since = previous.or(step.map(|it| (it, now)));
         let max_duration = match step {
             Some(AwaitedStep::Start { max_transfer_time }) => {
@@ -272,7 +270,7 @@ mod tests {
             progress.time = Instant::ZERO + Duration::from_secs(second);
             progress.retired_epoch += get_rate(second);
             progress.complete_epoch += 10;
-            (monitor.check_progress(progress, 1, Duration::from_secs(600))).is_err()
+            (monitor.check_progress(progress, Duration::from_secs(600))).is_err()
         })
     }
 
@@ -296,6 +294,32 @@ mod tests {
     }
 
     #[test]
+    fn steady_gain_over_lengthened_epochs_suffices() {
+        let get_progress = |second| Progress {
+            time: Instant::ZERO + Duration::from_secs(second),
+            retired_epoch: 2 * second,
+            complete_epoch: second * 5 / 4 + 1500,
+        };
+        let mut monitor = ProgressMonitor::new(get_progress(0));
+        for progress in (1..2000).map(get_progress) {
+            assert_eq!(
+                monitor.check_progress(progress, Duration::from_secs(600)),
+                Ok(())
+            );
+        }
+    }
+
+    #[test]
+    fn pause_of_the_leader_is_not_a_stall_of_the_candidate() {
+        let mut monitor = StallMonitor::default();
+        let abort_second = (0..=1).chain(36..60).find(|&second| {
+            let now = Instant::ZERO + Duration::from_secs(second);
+            (monitor.check_step(now, Some(AwaitedStep::Epoch(1)), Duration::from_secs(8))).is_err()
+        });
+        assert_eq!(abort_second, Some(41));
+    }
+
+    #[test]
     fn small_gain_suffices_if_it_removes_the_lag_within_the_timeout() {
         let get_progress = |second| Progress {
             time: Instant::ZERO + Duration::from_secs(second),
@@ -305,7 +329,7 @@ mod tests {
         let mut monitor = ProgressMonitor::new(get_progress(0));
         for progress in (1..900).map(get_progress) {
             monitor
-                .check_progress(progress, 1, Duration::from_secs(600))
+                .check_progress(progress, Duration::from_secs(600))
                 .unwrap();
         }
     }

@@ -233,7 +233,7 @@ impl RolloutPlanner {
         (self
             .progress_monitor
             .get_or_insert(ProgressMonitor::new(progress)))
-        .check_progress(progress, self.throttle.get_interval_factor(), timeout)
+        .check_progress(progress, timeout)
     }
 
     /// Returns what the candidate must achieve next, unless it waits for a node or its input.
