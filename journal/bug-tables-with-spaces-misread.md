@@ -11,7 +11,9 @@
 **Cost:** an aligned table with a missing number in its last column is refused too, unless indexes select the columns.
 
 **Found by an independent model tester of this fix.** Its first version preferred any skipped row that named the columns, so the title `Follows from 2020 to 2024` selected wrong ones.
-Now an earlier row can only cause a refusal (`titles_and_prose_select_no_columns`). A comment's names may follow a label or surround an arrow, non-breaking spaces separate headers, and all sampled rows show whether a column holds numbers.
+Now an earlier row can only cause a refusal (`titles_and_prose_select_no_columns`). A comment's names may follow a label or surround an arrow, and all sampled rows show whether a column holds numbers.
+A second tester found that symbols in a comment, non-breaking spaces and an underlined title could then shift the columns. Those further readings now only cause refusals too
+(`header_with_a_second_reading_is_refused`).
 
 **Open.** A note with spaces can make up for a missing id, and that row equals a valid one with a surplus space. The expected failure is `missing_id_before_a_note_with_spaces_is_refused`.
 A commented header with other words between or around its names cannot be told from prose.

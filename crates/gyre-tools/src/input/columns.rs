@@ -120,13 +120,7 @@ impl Column {
 
 /// Returns the fields of `row` without letter case, spaces and punctuation.
 pub(super) fn split_headers(separator: Separator, row: &[u8]) -> Vec<String> {
-    // A header from a web page may have non-breaking spaces.
-    let row =
-        String::from_utf8_lossy(row).replace(|it: char| !it.is_ascii() && it.is_whitespace(), " ");
-    separator
-        .split_fields(row.as_bytes())
-        .map(normalize_header)
-        .collect()
+    separator.split_fields(row).map(normalize_header).collect()
 }
 
 fn normalize_header(header: &[u8]) -> String {

@@ -108,11 +108,14 @@ impl<const N: usize> ColumnLayout<N> {
         let size_offset = self.declaration.matrix_size.map(|size| size.offset);
         let mut preamble = Preamble::default();
         for row in split_rows(text, self.quoted_newlines != Some(false)) {
+            if row.is_blank() || Some(row.offset) == size_offset {
+                continue;
+            }
             let header = (preamble.header.map(|it| it.0)).or(preamble.other_rows.last().copied());
-            if row.is_blank()
-                || Some(row.offset) == size_offset
-                || header.is_some_and(|header| is_underline(header, row))
-            {
+            if let Some(header) = header.filter(|&header| is_underline(header, row)) {
+                if preamble.header.is_none() {
+                    self.check_underlined_row(header)?;
+                }
                 continue;
             }
             let comment = row.get_comment().map(|text| Row { text, ..row });
@@ -334,17 +337,31 @@ impl<const N: usize> ColumnLayout<N> {
         Ok(())
     }
 
+    /// Refuses an underlined `row` that may be prose, because other words lie between the usual names.
+    fn check_underlined_row(&self, row: Row) -> Result<(), RowError> {
+        let indexes = (self.columns).find_indexes(&split_headers(Separator::Whitespace, row.text));
+        match N > 1 && indexes.is_some_and(|it| it != self.indexes && !are_adjacent(&it)) {
+            true => Err(self.reject_possible_header(row)),
+            false => Ok(()),
+        }
+    }
+
+    fn reject_possible_header(&self, row: Row) -> RowError {
+        let cause = "this row may be a title or a header that selects other columns";
+        row.reject(self.columns.describe_ambiguity(cause.to_owned()) + ", by index")
+    }
+
     /// Refuses a skipped `row` that has `field_count` fields, and names other adjacent columns than `indexes`.
     fn check_skipped_row(&self, row: Row, field_count: usize) -> Result<(), RowError> {
-        let headers = split_headers(self.separator, row.text);
+        // A header from a web page may have non-breaking spaces.
+        let text = String::from_utf8_lossy(row.text)
+            .replace(|it: char| !it.is_ascii() && it.is_whitespace(), " ");
+        let headers = split_headers(self.separator, text.as_bytes());
         let indexes = self.columns.find_indexes(&headers);
         if headers.len() == field_count
             && indexes.is_some_and(|it| it != self.indexes && are_adjacent(&it))
         {
-            let cause = "this row may be a title or a header that selects other columns";
-            return Err(
-                row.reject(self.columns.describe_ambiguity(cause.to_owned()) + ", by index")
-            );
+            return Err(self.reject_possible_header(row));
         }
         Ok(())
     }
@@ -415,27 +432,24 @@ impl<const N: usize> ColumnLayout<N> {
 
     /// Returns whether `comment` names the columns in their default order, and refuses another order.
     fn check_comment(&self, comment: Row, field_count: usize) -> Result<bool, RowError> {
-        let match_text = |separator, text: &[u8]| {
-            let mut headers = split_headers(separator, text);
-            // An arrow between the names is no column.
-            headers.retain(|header| separator != Separator::Whitespace || !header.is_empty());
-            let indexes = self.columns.find_indexes(&headers)?;
-            let is_aligned = headers.len() == field_count;
-            let may_be_header = headers.len() < field_count || indexes.contains(&0);
-            (is_aligned || may_be_header && are_adjacent(&indexes)).then_some((indexes, is_aligned))
-        };
-        // The names may follow a label such as `Columns:`.
+        let aligned_indexes = (comment.list_separators())
+            .map(|separator| split_headers(separator, comment.text))
+            .filter(|headers| headers.len() == field_count)
+            .find_map(|headers| self.columns.find_indexes(&headers));
+        // Adjacent names may also follow a label such as `Columns:`, or surround an arrow.
         let label_length = memchr::memmem::find(comment.text, b": ").map_or(0, |index| index + 1);
-        let candidates = comment.list_separators().filter_map(|separator| {
-            match_text(separator, &comment.text[label_length..])
-                .or_else(|| match_text(separator, comment.text))
-        });
-        match candidates.min_by_key(|&(_, is_aligned)| !is_aligned) {
-            Some((indexes, _)) if indexes != self.indexes => {
-                let cause = "this comment may be a header with an unusual order of columns";
-                Err(comment.reject(self.columns.describe_ambiguity(cause.to_owned())))
-            }
-            candidate => Ok(candidate.is_some_and(|(_, is_aligned)| is_aligned)),
+        let find_adjacent_indexes = |separator| {
+            let mut headers = split_headers(separator, &comment.text[label_length..]);
+            headers.retain(|header| separator != Separator::Whitespace || !header.is_empty());
+            (self.columns.find_indexes(&headers))
+                .filter(|it| are_adjacent(it) && (headers.len() <= field_count || it.contains(&0)))
+        };
+        let indexes =
+            aligned_indexes.or_else(|| comment.list_separators().find_map(find_adjacent_indexes));
+        if indexes.is_some_and(|indexes| indexes != self.indexes) {
+            let cause = "this comment may be a header with an unusual order of columns";
+            return Err(comment.reject(self.columns.describe_ambiguity(cause.to_owned())));
         }
+        Ok(aligned_indexes.is_some())
     }
 }

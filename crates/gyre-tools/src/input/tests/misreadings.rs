@@ -437,7 +437,6 @@ fn header_above_another_row_is_read_or_refused() {
     for text in [
         &format!("id source target\n--- ------ ------\n{rows}"),
         "source target\n------ ------\n1 2\n3 4\n",
-        "followee\u{a0}follower\n2 1\n4 3\n",
     ] {
         assert_eq!(read_edges(text, &args), Ok(vec![(1, 2), (3, 4)]), "{text}");
     }
@@ -456,6 +455,8 @@ fn titles_and_prose_select_no_columns() {
     for text in [
         "Follows from 2020 to 2024\nu v weight count year\n1 2 7 30 2020\n",
         "Follows from 2020 to 2024\n=====\n1 2 7 30 2020\n",
+        "# Period: from 2019 to 2020\n1 2 7 2020\n",
+        "Source\u{a0}ID Target\u{a0}ID weight\n1 2 7\n",
         "Edge list\n=====\n1 2\n",
         "Social graph\n-----\n1 2 7\n",
         "# Format: source target\n1 2 7 2020\n",
@@ -465,6 +466,19 @@ fn titles_and_prose_select_no_columns() {
             Ok(vec![(1, 2)]),
             "{text}"
         );
+    }
+}
+
+#[test]
+fn header_with_a_second_reading_is_refused() {
+    for text in [
+        "followee\u{a0}follower\n2 1\n4 3\n",
+        "Source\u{a0}ID Target weight created\n1 2 7 2020-01-01 10:00\n",
+        "# source +/- target\n10 1 20\n",
+        "% # source target\n101 1 2\n",
+        "Follows from 2020 to 2024\n------- ---- ---- -- ----\n1 2 7 30 2020\n",
+    ] {
+        assert_error(text, &EdgeListArgs::default(), "--source-column");
     }
 }
 
