@@ -54,6 +54,8 @@ fn is_underline(header: Row, row: Row) -> bool {
     row.list_separators().any(|separator| {
         let fields = Vec::from_iter(separator.split_fields(row.text));
         fields.len() > 1
+            // Single dashes may stand for missing values.
+            && fields.iter().any(|it| it.len() > 1)
             && fields.len() == separator.split_fields(header.text).count()
             && (fields.iter())
                 .all(|it| !it.is_empty() && it.iter().all(|byte| b"-=".contains(byte)))
@@ -311,7 +313,7 @@ impl<const N: usize> ColumnLayout<N> {
         }
         if self.columns.find_indexes(&headers).is_none() {
             (preamble.other_rows.iter())
-                .try_for_each(|&row| self.check_skipped_row(row, sample[0].len()))?;
+                .try_for_each(|&row| self.check_skipped_row(row, &sample[0]))?;
         }
         if self.columns.find_indexes(&[]).is_none() {
             self.expect_shape(headers.len(), &sample);
@@ -351,15 +353,17 @@ impl<const N: usize> ColumnLayout<N> {
         row.reject(self.columns.describe_ambiguity(cause.to_owned()) + ", by index")
     }
 
-    /// Refuses a skipped `row` that has `field_count` fields, and names other adjacent columns than `indexes`.
-    fn check_skipped_row(&self, row: Row, field_count: usize) -> Result<(), RowError> {
+    /// Refuses a skipped `row` that names other columns than `indexes`, if `first_row` has ids in them.
+    fn check_skipped_row(&self, row: Row, first_row: &[&[u8]]) -> Result<(), RowError> {
         // A header from a web page may have non-breaking spaces.
         let text = String::from_utf8_lossy(row.text)
             .replace(|it: char| !it.is_ascii() && it.is_whitespace(), " ");
         let headers = split_headers(self.separator, text.as_bytes());
         let indexes = self.columns.find_indexes(&headers);
-        if headers.len() == field_count
-            && indexes.is_some_and(|it| it != self.indexes && are_adjacent(&it))
+        let has_id = |&index: &usize| first_row.get(index).copied().and_then(parse_id).is_some();
+        if let Some(indexes) = indexes.filter(|it| N > 1 && *it != self.indexes)
+            && indexes.iter().all(has_id)
+            && (are_adjacent(&indexes) || headers[indexes[0]] != "from")
         {
             return Err(self.reject_possible_header(row));
         }

@@ -447,6 +447,7 @@ fn header_above_another_row_is_read_or_refused() {
             "--source-column",
         );
     }
+    assert_error("source target\n- -\n1 2\n", &args, "got \"-\"");
     assert_error(&format!("id a b\n-- - -\n{rows}"), &args, "primary key");
 }
 
@@ -474,12 +475,22 @@ fn header_with_a_second_reading_is_refused() {
     for text in [
         "followee\u{a0}follower\n2 1\n4 3\n",
         "Source\u{a0}ID Target weight created\n1 2 7 2020-01-01 10:00\n",
+        "id source year target\n=========\n101 1 2019 2\n",
+        "id source target created at\n-- ------ ------ ----------\n101 1 2 2019\n",
         "# source +/- target\n10 1 20\n",
         "% # source target\n101 1 2\n",
         "Follows from 2020 to 2024\n------- ---- ---- -- ----\n1 2 7 30 2020\n",
     ] {
         assert_error(text, &EdgeListArgs::default(), "--source-column");
     }
+}
+
+/// A known issue: the comment has more words than the rows have fields, as prose does.
+#[test]
+#[should_panic(expected = "the file was not refused")]
+fn commented_header_that_resembles_prose_is_refused() {
+    let text = "# id source target created at\n101 1 2 2019\n105 3 4 2020\n";
+    assert_error(text, &EdgeListArgs::default(), "--source-column");
 }
 
 /// A known issue: the row equals one with a surplus space and a note of one word.
