@@ -14,3 +14,4 @@
 
 An independent model tester of that check found that a read-only disk or a lack of inodes still consumed the activation. Every error of the check now stops the start, and it creates 16 files
 (`first_start_on_an_unwritable_disk_can_be_repeated`).
+A second tester found the same for a dangling link (`file_or_dangling_link_is_no_new_data_directory`).

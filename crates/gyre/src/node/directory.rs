@@ -80,7 +80,7 @@ pub fn check_no_orphaned_data(path: &Path) -> Result<()> {
 /// It must precede a join and the use of a bundle's activation, which a failed start cannot undo.
 pub fn check_free_space(path: &Path) -> Result<()> {
     let write_test_file = || {
-        let directory = path.ancestors().find(|it| it.is_dir());
+        let directory = path.ancestors().find(|it| it.symlink_metadata().is_ok());
         let create_file = |_| tempfile::tempfile_in(directory.unwrap_or(Path::new(".")));
         let files =
             std::io::Result::<Vec<_>>::from_iter((0..NEW_DIRECTORY_INODE_COUNT).map(create_file))?;
@@ -258,4 +258,20 @@ pub fn add_checksums(directory: &DataDirectory, server: &ServerFile) {
 pub async fn is_in_use(path: &Path) -> bool {
     let error = open_data_directory(path).await.err();
     error.is_some_and(|error| matches!(error.downcast_ref(), Some(DirectoryError::Locked(_))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::check_free_space;
+
+    #[test]
+    fn file_or_dangling_link_is_no_new_data_directory() {
+        let directory = tempfile::tempdir().unwrap();
+        let get_path = |name| directory.path().join(name);
+        std::fs::write(get_path("file"), "").unwrap();
+        std::os::unix::fs::symlink(get_path("absent/node"), get_path("link")).unwrap();
+        let results =
+            ["file", "link", "absent/node"].map(|name| check_free_space(&get_path(name)).is_ok());
+        assert_eq!(results, [false, false, true]);
+    }
 }
