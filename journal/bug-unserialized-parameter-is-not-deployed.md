@@ -15,4 +15,4 @@ Identities are unchanged, so stored clusters open.
 **Tests:** `deployment_changes_a_field_that_is_not_serialized` and `restart_refuses_another_value_of_a_field_that_is_not_serialized`.
 
 An independent model tester of this fix saw a restart refuse an alias or an explicit default. It now refuses only a field to which both files give different values
-(`equivalent_parameters_have_no_unidentified_difference`). With any other such edit, it runs the stored job file.
+(`equivalent_parameters_have_no_unidentified_difference`). Fields within arrays are not compared (`reordered_set_has_no_unidentified_difference`). With any other such edit, it runs the stored job file.

@@ -16,9 +16,9 @@ use crate::results::PublishedResult;
 
 const MAX_NAME_BYTES: usize = 64;
 
-/// The round trips in which a parameter must keep its order. A hash set of two elements passes each
+/// The round trips in which a parameter or a key must keep its order. A hash set of two elements passes each
 /// with a probability of about a half.
-const ORDER_CHECK_COUNT: usize = 48;
+pub(crate) const ORDER_CHECK_COUNT: usize = 48;
 
 /// Declares a job's parameters and results while one worker's dataflow is being built.
 pub struct JobBuilder<'a> {
@@ -186,19 +186,15 @@ fn has_overflowed(given: &Value, serialized: &Value) -> bool {
 
 /// Returns the parts of `given` that are absent or null in `serialized`, as after `skip_serializing`.
 fn find_omitted_values(given: &Value, serialized: &Value) -> Option<Value> {
-    let parts = match (given, serialized) {
-        (_, Value::Null) => return Some(given.clone()),
-        (Value::Array(elements), Value::Array(others)) => {
-            let pairs = elements.iter().zip(others).enumerate();
-            serde_json::Map::from_iter(pairs.filter_map(|(index, (it, other))| {
-                Some((index.to_string(), find_omitted_values(it, other)?))
-            }))
-        }
-        (Value::Object(fields), Value::Object(_)) => (fields.iter())
-            .filter_map(|(key, it)| Some((key.clone(), find_omitted_values(it, &serialized[key])?)))
-            .collect(),
-        _ => return None,
+    if serialized.is_null() {
+        return Some(given.clone());
+    }
+    // The elements of an array cannot be paired, because a set reorders them.
+    let (fields, _) = given.as_object().zip(serialized.as_object())?;
+    let find_part = |(key, value): (&String, &Value)| {
+        Some((key.clone(), find_omitted_values(value, &serialized[key])?))
     };
+    let parts = serde_json::Map::from_iter(fields.iter().filter_map(find_part));
     (!parts.is_empty()).then_some(Value::Object(parts))
 }
 

@@ -97,3 +97,23 @@ fn equivalent_parameters_have_no_unidentified_difference() {
     });
     assert_eq!(first_job.find_unidentified_difference(&second_job), None);
 }
+
+#[test]
+fn reordered_set_has_no_unidentified_difference() {
+    #[derive(PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+    struct Rule {
+        name: String,
+        limit: Option<u64>,
+    }
+    let application = Application::new("rules", |_: Stream<u64>, job| {
+        job.get_parameter("rules", std::collections::BTreeSet::<Rule>::new());
+    });
+    let (first, second) = ("{ name = 'b', limit = 1 }", "{ name = 'c', limit = 2 }");
+    let [first_job, second_job] = [[first, second], [second, first]].map(|rules| {
+        let job_file = format!("parameters.rules = [{}, {{ name = 'a' }}]", rules.join(","));
+        application
+            .configure(JobSettings::from_toml(&job_file).unwrap())
+            .unwrap()
+    });
+    assert_eq!(first_job.find_unidentified_difference(&second_job), None);
+}
