@@ -18,5 +18,6 @@ With a `HashMap` in the key, about 50 of 100 deleted rows returned.
 **Found by an independent model tester of this fix.**
 
 - A custom serializer hid a `HashSet`. Each event is now classified twice, and differing keys fail the snapshot (`key_in_an_unrecognized_hash_order_fails_the_snapshot`).
-  That doubles the parsing, and can miss such a key if only a few small ones exist.
+  A second tester saw a single key of two members pass, so a key with a custom sequence is now checked 48 times. That multiplies the parsing in a snapshot; it was not measured.
+  Such a job must sort its key before it can prune or deploy, even if it never assigns a key twice.
 - A snapshot of 0.2.0 could hold one assignment twice under split keys, which now aborted every deployment. Equal assignments are no longer ambiguous (`equal_assignments_of_one_key_are_not_ambiguous`).

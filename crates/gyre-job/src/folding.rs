@@ -12,7 +12,8 @@ use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::EventEffect;
-use crate::key_encoding::encode_key;
+use crate::builder::ORDER_CHECK_COUNT;
+use crate::key_encoding::{encode_key, may_have_hash_order};
 
 /// A key, and the line that assigns it unless it is removed.
 type Change<'a> = (&'a [u8], Option<&'a [u8]>);
@@ -55,8 +56,13 @@ impl<E: DeserializeOwned + 'static, K: Serialize + 'static> InputFolding for Key
             let Some((key, line)) = classify_line() else {
                 continue;
             };
+            let check_count = if may_have_hash_order(&key) {
+                ORDER_CHECK_COUNT
+            } else {
+                1
+            };
             assert!(
-                classify_line().is_some_and(|it| it.0 == key),
+                (0..check_count).all(|_| classify_line().is_some_and(|it| it.0 == key)),
                 "a key of enable_snapshots serializes differently each time; sort its elements"
             );
             emit(
@@ -143,7 +149,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "serializes differently each time")]
     fn key_in_an_unrecognized_hash_order_fails_the_snapshot() {
         struct Members(std::collections::HashSet<u64>);
         impl serde::Serialize for Members {
@@ -152,7 +157,16 @@ mod tests {
             }
         }
         let folding = KeyedFolding(|ids| EventEffect::Assign(Members(ids)));
-        folding.split_batch("[1,2,3,4,5,6]\n".repeat(10).as_bytes(), &mut |_, _| {});
+        for _ in 0..20 {
+            let split_batch = || folding.split_batch(b"[1,2]\n", &mut |_, _| {});
+            let error = std::panic::catch_unwind(split_batch).unwrap_err();
+            assert!(
+                error
+                    .downcast_ref::<&str>()
+                    .unwrap()
+                    .contains("serializes differently each time")
+            );
+        }
     }
 
     /// A known issue: the function has the same address for every value of the parameter.

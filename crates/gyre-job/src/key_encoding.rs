@@ -15,6 +15,14 @@ pub(crate) fn encode_key(key: &impl Serialize) -> Vec<u8> {
         .unwrap_or_else(|error| panic!("a key of enable_snapshots cannot be encoded: {error}"))
 }
 
+/// Starts a sequence that a custom serializer has written, possibly from a hash table.
+const CUSTOM_SEQUENCE_PREFIX: [u8; 4] = [0xff, 0xfe, 0xfd, 0xfc];
+
+/// Returns whether the encoded `key` may have a sequence whose order is arbitrary.
+pub(crate) fn may_have_hash_order(key: &[u8]) -> bool {
+    (key.windows(CUSTOM_SEQUENCE_PREFIX.len())).any(|bytes| bytes == CUSTOM_SEQUENCE_PREFIX)
+}
+
 /// The first byte of an encoded value.
 #[derive(Clone, Copy)]
 enum Tag {
@@ -153,11 +161,11 @@ impl ser::Serializer for KeyEncoder {
     }
 
     fn serialize_seq(self, _: Option<usize>) -> Result<Compound> {
-        Ok(Compound(vec![Tag::Sequence as u8]))
+        Ok(Compound(CUSTOM_SEQUENCE_PREFIX.to_vec()))
     }
 
     fn serialize_tuple(self, _: usize) -> Result<Compound> {
-        self.serialize_seq(None)
+        Ok(Compound(vec![Tag::Sequence as u8]))
     }
 
     fn serialize_map(self, _: Option<usize>) -> Result<MapEntries> {
@@ -172,10 +180,15 @@ impl ser::Serializer for KeyEncoder {
             .split('<')
             .next()
             .unwrap_or_default();
-        Ok(match path.ends_with("HashSet") {
-            true => encode_unordered(Tag::Set, elements),
-            false => Compound([vec![Tag::Sequence as u8], elements.concat()].concat()).finish(),
-        })
+        if path.ends_with("HashSet") {
+            return Ok(encode_unordered(Tag::Set, elements));
+        }
+        // A collection passes a reference to itself, and a custom serializer an iterator.
+        let Compound(prefix) = match path.starts_with('&') {
+            true => self.serialize_tuple(elements.len())?,
+            false => self.serialize_seq(None)?,
+        };
+        Ok(Compound([prefix, elements.concat()].concat()).finish())
     }
 
     fn is_human_readable(&self) -> bool {
