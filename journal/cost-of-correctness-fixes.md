@@ -2,7 +2,7 @@
 
 With tokens, [each write takes a quorum read](bug-revoked-token-takes-effect.md). [A `seal_epoch` batch takes two more round trips](bug-seal-epoch.md),
 and a timed epoch waits for one more commit. These runs compare `f57edf5`, which precedes the fixes, with `f3a439c` and the later `6018275`.
-They measure all commits in between together, and attribute nothing to a single fix.
+They measure all commits in between together, and attribute nothing to a single fix. The [latest figures](#release-030-with-sharded-state-maps) are at the end.
 
 ## Results
 
@@ -157,4 +157,43 @@ The columns below are those of [Every run](#every-run).
 | `a73ba3ca` | 97.8 / 151.6 | 1.7 / 5.2 | 696,413 | 101.9 / 136.2 | 10.6 / 49.4 | 112,011 | 51.5 / 89.1 | 7.4 / 35.3 | 332 | 0.64 |
 
 **Not measured:** the fixes of 0.3.0 after `a73ba3ca`; the cost of any single fix; a real network; more than three nodes; TLS; a cluster without tokens;
+memory use; failover and recovery.
+
+## Release 0.3.0 with sharded state maps
+
+These runs compare `f57edf5` (0.2.0) with `d51482aa`, in which [every `StateMap` lookup is sharded](bug-doubling-tables-stop-job.md), by the same method, on a fifth VM of the same kind.
+They measure all commits in between together. Cells are the median and the range of three alternating runs of each commit, without a warm-up run. No run was discarded.
+
+| Figure | `f57edf5` | `d51482aa` | Ratio |
+|---|---|---|---|
+| Open loop: freshness p50, ms | 94.2 (94.2–100.9) | 99.3 (97.8–100.9) | 1.05 |
+| Open loop: freshness p99, ms | 149.5 (149.5–155.6) | 154.6 (152.6–155.6) | 1.03 |
+| Open loop: acknowledgement p50, ms | 1.3 (1.2–1.5) | 1.9 (1.9–2.0) | 1.46 |
+| Open loop: acknowledgement p99, ms | 4.1 (3.5–4.6) | 5.6 (5.6–6.0) | 1.37 |
+| 4,500 per epoch: events/s | 789,573 (724,044–817,148) | 772,181 (716,137–782,461) | 0.98 |
+| 4,500 per epoch: acknowledgement p50, ms | 3.3 (3.2–4.1) | 8.8 (8.7–10.0) | 2.67 |
+| 4,500 per epoch: acknowledgement p99, ms | 16.1 (13.5–18.7) | 46.1 (37.4–48.4) | 2.86 |
+| 375 per epoch: events/s | 129,356 (119,335–132,227) | 115,397 (113,697–120,254) | 0.89 |
+| 375 per epoch: acknowledgement p50, ms | 1.8 (1.7–2.0) | 6.9 (6.9–7.2) | 3.83 |
+| 375 per epoch: acknowledgement p99, ms | 8.7 (6.4–9.7) | 38.9 (33.5–39.9) | 4.47 |
+| CPU time of a whole run, s | 287 (285–314) | 326 (322–327) | 1.14 |
+
+- Throughput is 2% lower with 4,500 events per epoch, and 11% lower with 375. Open-loop freshness is 5% higher at p50 and 3% at p99. The ranges of all four overlap,
+  but only through the second run of `f57edf5`, whose cores waited longest for the host's.
+- Acknowledgements take 1.4 to 4.5 times as long, and a run takes 14% more CPU time. These ranges are disjoint.
+- The closed loops of `d51482aa` took more checkpoints: 5 or 6 instead of 2 with 4,500 events per epoch, and 4 instead of 1 with 375.
+- The throughput ratios are no lower than those of `a73ba3ca`. They come from different VMs, so they do not isolate the cost of sharding.
+
+`gyre verify` matched the reference in all 18 clusters. No event was refused or unfinished, and no query failed. All six runs ended with the digests listed above.
+
+| Commit | Open loop: freshness | Acknowledgement | 4,500: events/s | Freshness | Acknowledgement | 375: events/s | Freshness | Acknowledgement | CPU, s | Wait, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `f57edf5` | 94.2 / 149.5 | 1.2 / 3.5 | 817,148 | 85.0 / 139.3 | 3.2 / 13.5 | 129,356 | 44.8 / 72.2 | 1.8 / 6.4 | 285 | 0.21 |
+| `d51482aa` | 97.8 / 152.6 | 1.9 / 5.6 | 772,181 | 91.1 / 137.2 | 8.8 / 48.4 | 113,697 | 50.7 / 84.0 | 7.2 / 38.9 | 326 | 0.44 |
+| `f57edf5` | 100.9 / 155.6 | 1.5 / 4.6 | 724,044 | 96.3 / 143.4 | 4.1 / 18.7 | 119,335 | 47.9 / 89.6 | 2.0 / 8.7 | 314 | 3.62 |
+| `d51482aa` | 99.3 / 154.6 | 1.9 / 6.0 | 782,461 | 90.1 / 154.6 | 8.7 / 37.4 | 115,397 | 49.9 / 76.8 | 6.9 / 39.9 | 322 | 0.27 |
+| `f57edf5` | 94.2 / 149.5 | 1.3 / 4.1 | 789,573 | 88.6 / 143.4 | 3.3 / 16.1 | 132,227 | 43.8 / 69.1 | 1.7 / 9.7 | 287 | 0.15 |
+| `d51482aa` | 100.9 / 155.6 | 2.0 / 5.6 | 716,137 | 98.3 / 154.6 | 10.0 / 46.1 | 120,254 | 47.9 / 77.8 | 6.9 / 33.5 | 327 | 0.39 |
+
+**Not measured:** the fixes of 0.3.0 after `d51482aa`; the cost of any single fix; a real network; more than three nodes; TLS; a cluster without tokens;
 memory use; failover and recovery.
