@@ -102,11 +102,25 @@ impl RemoveCommand {
     pub async fn run(self) -> Result<()> {
         let client = self.connection.connect()?.with_membership_fences();
         let status = client.get_status().await?;
-        let id = find_node(&status, &self.node)?.id;
+        let id = resolve_node_id(&status, &self.node)?;
         let path = format!("/v1/nodes/{id}?accept_data_loss={}", self.accept_data_loss);
         let _: MembershipReply = client.request(Method::DELETE, &path).await?;
         print_outcome(format_args!("Node {id} is removed."))?;
         Ok(())
+    }
+}
+
+/// Returns the id for `name`. A `status` without a quorum can lack members, so an id that it does
+/// not list is left for the leader to check.
+fn resolve_node_id(status: &Status, name: &str) -> Result<u32> {
+    match find_node(status, name) {
+        Err(_) if !status.has_quorum => name.parse().ok().with_context(|| {
+            format!(
+                "the replying node has no metadata quorum, and does not know the address {name:?}; \
+                 pass the node's id, as in `blocked_on` of `gyre status --json`"
+            )
+        }),
+        result => Ok(result?.id),
     }
 }
 

@@ -303,6 +303,15 @@ pub(crate) fn build_local_status(
             });
         }
     }
+    // The view of an empty or old disk lacks the nodes that have joined since.
+    let unknown_nodes = (awaited_nodes.iter()).filter(|node| !view.nodes.contains_key(node));
+    for &node in unknown_nodes {
+        let reason = BlockReason::NoMetadataQuorum;
+        status.blocked_on.push(BlockedOn {
+            explanation: Some(AWAITED_NODE_EXPLANATION.to_owned()),
+            ..describe_block(node, reason, complete_epoch, Duration::ZERO)
+        });
+    }
     if status.blocked_on.is_empty() {
         let reason = BlockReason::NoMetadataQuorum;
         (status.blocked_on).extend(view.metadata_replicas.iter().map(|&node| BlockedOn {

@@ -62,7 +62,12 @@ impl ControlService {
         if !self.replica.is_present() && !replicas.contains(&self.context.node_id) {
             return;
         }
-        if !self.monitor.is_unreachable(now, node) {
+        // The view has no address at which to probe a node that joined later.
+        let is_unreachable = match node.0 < self.feed.view().next_node_id {
+            true => self.monitor.is_unreachable(now, node),
+            false => accepts_data_loss && !self.monitor.is_connected(node),
+        };
+        if !is_unreachable {
             self.monitor.suspect_node(now, node);
         } else if self.replica.may_lack_entries() && !accepts_data_loss {
             send_to_peer(outbox, peer, ControlPeerMessage::RefuseLoss(node));

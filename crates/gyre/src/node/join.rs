@@ -1,7 +1,10 @@
 //! Adding a new or wiped node to a running cluster.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::path::Path;
+use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use gyre_client::{Client, ClientConfig, Method};
@@ -19,6 +22,11 @@ use super::parse_directory_index;
 use crate::address::{NodeAddress, PEER_PORT_OFFSET, bind_listener};
 use crate::bundle::Bundle;
 use crate::job_build::{JobBuild, configure_node_job};
+
+/// The time between two checks for a metadata quorum while a join is pending.
+const QUORUM_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct JoinOptions {
@@ -109,9 +117,7 @@ impl JoinOptions {
         let request = format!(
             "/v1/nodes?join_token={join_token}&http_address={address}&peer_address={peer_address}&is_spare={is_spare}{zone_parameter}"
         );
-        let config: NodeConfig = client
-            .with_membership_fences()
-            .request(Method::POST, &request)
+        let config = request_admission(&client, &request)
             .await
             .context("cannot join")?;
         let server = ServerFile {
@@ -130,6 +136,47 @@ impl JoinOptions {
             credentials.as_ref(),
         )
     }
+}
+
+/// Sends the join request to `path`. The log and the error explain a missing metadata quorum.
+async fn request_admission(client: &Client, path: &str) -> Result<NodeConfig> {
+    let fenced_client = client.with_membership_fences();
+    let mut reply = pin!(fenced_client.request(Method::POST, path));
+    let error = loop {
+        let quorum_check = async {
+            tokio::time::sleep(QUORUM_CHECK_INTERVAL).await;
+            if let Some(description) = describe_missing_quorum(client).await {
+                tracing::warn!("{description}");
+            }
+        };
+        tokio::select! {
+            result = &mut reply => match result {
+                Ok(config) => return Ok(config),
+                Err(error) if error.is_transient() => break anyhow::Error::from(error),
+                Err(error) => return Err(error.into()),
+            },
+            () = quorum_check => {}
+        }
+    };
+    Err(match describe_missing_quorum(client).await {
+        Some(description) => error.context(description),
+        None => error,
+    })
+}
+
+/// Returns the awaited nodes and the remedy, if a member reports that it has no metadata quorum.
+async fn describe_missing_quorum(client: &Client) -> Option<String> {
+    let client = (client.with_first_node(0)).with_timeouts(STATUS_TIMEOUT, STATUS_TIMEOUT);
+    let status = client.get_status().await.ok()?;
+    let nodes = BTreeSet::from_iter(status.blocked_on.iter().map(|entry| entry.node));
+    (!status.has_quorum).then(|| {
+        format!(
+            "the metadata group has no quorum, and `blocked_on` names the nodes {nodes:?}; start \
+             those that are down; if one is lost for good, even at this node's address, run \
+             `gyre remove NODE --accept-data-loss`, which can lose acknowledged input; see \
+             GyreNoQuorum in the runbook"
+        )
+    })
 }
 
 /// Appends the default port to a bare host, and leaves a URL as it is.

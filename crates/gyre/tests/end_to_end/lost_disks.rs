@@ -33,6 +33,26 @@ fn next_disk_may_be_lost_as_soon_as_redundancy_is_full() {
     load.stop_and_verify(&apis);
 }
 
+#[test]
+fn join_at_an_awaited_address_names_the_removal_that_restores_the_quorum() {
+    let mut deployment = Deployment::start(3, "");
+    let apis = deployment.list_apis(4);
+    deployment.join_node(3);
+    apis[3].wait_until_ready();
+    apis[1].wait_until_healthy(4);
+    deployment.run_client("drain 3").unwrap();
+    (1..3).for_each(|index| deployment.kill_node(index));
+    deployment.wipe_node(0);
+    deployment.wipe_node(3);
+    (0..4).for_each(|index| deployment.start_node(index));
+    let joining_node = deployment.processes.get_mut(&3).unwrap();
+    joining_node.wait_for_output("gyre remove NODE --accept-data-loss");
+
+    // Node 0 is first in `GYRE_URL`, and its view lacks node 3.
+    (deployment.run_client("remove 3 --accept-data-loss")).unwrap();
+    apis[3].wait_until_ready();
+}
+
 /// Grows one initial member to four nodes under load. `image` is its data directory from before that.
 fn grow_cluster() -> (Deployment, Load) {
     let mut deployment = Deployment::start(1, "");

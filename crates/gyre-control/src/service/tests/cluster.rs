@@ -54,6 +54,8 @@ pub struct Cluster {
     pub is_existing_cluster: bool,
     /// Likewise.
     pub is_activated: bool,
+    /// The `next_node_id` in the `growth` record of each node that starts.
+    pub min_next_node_id: u32,
     /// The history id that each node's packets carry.
     history_ids: BTreeMap<NodeId, Option<u64>>,
     clock_errors: BTreeMap<NodeId, i64>,
@@ -101,6 +103,7 @@ impl Cluster {
             proposals: BTreeMap::new(),
             is_existing_cluster: false,
             is_activated: true,
+            min_next_node_id: 0,
             history_ids: BTreeMap::new(),
             expected_failures: BTreeMap::new(),
             expected_outdated_node: None,
@@ -132,6 +135,7 @@ impl Cluster {
         }
         let settings = Arc::new(Settings {
             is_activated: self.is_activated,
+            min_next_node_id: self.min_next_node_id,
             proposal: self.proposals.get(&node).cloned(),
             is_existing_cluster: self.is_existing_cluster,
             ..Settings::default()

@@ -1,5 +1,6 @@
 //! Old and empty disks after the metadata group has moved to other nodes.
 
+use std::cell::RefCell;
 use std::time::Duration;
 
 use gyre_service::NodeId;
@@ -232,6 +233,80 @@ fn empty_disk_does_not_wait_for_an_unknown_node_whose_loss_is_accepted() {
 #[should_panic(expected = "no leader after the removals")]
 fn removal_through_the_intact_replica_reaches_an_empty_disk() {
     assert_removals_restore_the_quorum(None);
+}
+
+fn list_blocking_nodes(cluster: &mut Cluster, node: NodeId) -> Vec<u32> {
+    Vec::from_iter(get_blocked_on(cluster, node).iter().map(|it| it.node.0))
+}
+
+#[test]
+fn status_of_an_empty_disk_names_an_awaited_node_that_has_joined() {
+    let mut cluster = Cluster::start(3);
+    cluster.join_node(NodeId(1), "host-3:7500");
+    cluster.run_for(OUTAGE);
+    (2..4).for_each(|node| cluster.cut_power(NodeId(node)));
+    cluster.cut_power(NodeId(0));
+    cluster.run_for(OUTAGE);
+    cluster.disks.remove(&NodeId(0));
+    cluster.start_node(NodeId(0));
+    cluster.run_for(OUTAGE);
+    assert_eq!(list_blocking_nodes(&mut cluster, NodeId(0)), [2, 3]);
+}
+
+#[test]
+fn removal_ends_the_wait_for_a_node_that_only_a_growth_record_knows() {
+    let mut cluster = Cluster::start(3);
+    cluster.min_next_node_id = 4;
+    restart_cluster(&mut cluster);
+    restart_with_empty_disk(&mut cluster, NodeId(0));
+    cluster.run_for(OUTAGE);
+    assert_eq!(cluster.find_leader(), None);
+    assert_eq!(list_blocking_nodes(&mut cluster, NodeId(1)), [3]);
+    let request = ControlRequest::Administer(AdminCommand::ForceRemove(NodeId(3)));
+    cluster.send_request(NodeId(1), request);
+    wait_until_replicas_are_current(&mut cluster);
+}
+
+/// A known issue: 0.2.0 confirmed a removal before it had stored the commit index or the view.
+#[test]
+#[should_panic(expected = "the group waits for the removed node")]
+fn empty_disk_does_not_wait_for_a_node_whose_removal_is_only_in_the_log() {
+    let (mut cluster, node) = (Cluster::start(4), NodeId(3));
+    let is_removed = |cluster: &Cluster| {
+        let mut views = (cluster.processes.values()).map(|it| it.host.service.feed.view());
+        views.any(|view| view.removed_nodes().any(|removed| removed == node))
+    };
+    cluster.cut_power(node);
+    cluster.run_for(OUTAGE);
+    let request = ControlRequest::Administer(AdminCommand::ForceRemove(node));
+    cluster.send_request(NodeId(1), request);
+    // The last images from before any replica has applied the removal.
+    let images = RefCell::new(Vec::new());
+    cluster.run_until(|cluster| {
+        if !is_removed(cluster) {
+            let disks = cluster.disks.range(..node);
+            images.replace(disks.map(|(&id, it)| (id, it.capture_image())).collect());
+        }
+        is_removed(cluster)
+    });
+    let restart_on_images = |cluster: &mut Cluster| {
+        for (id, image) in images.borrow().iter() {
+            cluster.cut_power(*id);
+            cluster.disks[id].restore_image(image);
+        }
+        (0..3).for_each(|id| cluster.start_node(NodeId(id)));
+    };
+    // With intact disks, the removal takes effect.
+    restart_on_images(&mut cluster);
+    cluster.run_until(is_removed);
+
+    restart_on_images(&mut cluster);
+    restart_with_empty_disk(&mut cluster, NodeId(0));
+    cluster.run_for(OUTAGE);
+    assert!(
+        cluster.find_leader().is_some(),
+        "the group waits for the removed node"
+    );
 }
 
 #[test]
