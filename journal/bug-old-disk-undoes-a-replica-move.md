@@ -38,6 +38,7 @@ On real processes, both cases pass in 3 of 3 runs.
 
 **Cost.** If one metadata replica has an empty disk, a second restarts, and any other node is down, the group waits until that node starts or is removed with `--accept-data-loss`.
 `detects_early_completion` had relied on a quorum in that state. It now starts the other nodes one at a time first, with the same faults and assertions.
+The wait also caused [stalls without a clear remedy](bug-awaited-node-outside-the-view.md).
 
 **Open.** Two cases remain. Each needs two bad disks, a third replica that has missed the move, and unreachable successors.
 

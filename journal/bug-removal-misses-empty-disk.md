@@ -3,7 +3,7 @@
 **Found by** the developers, on real processes. It is open.
 
 **Symptom.** One metadata replica is lost, and a second starts on an empty disk while the group has no leader. `gyre remove --accept-data-loss` through the third had not returned after 45 s.
-It returns if the same command runs against the emptied node at the same time. That node knows only the initial members, so it cannot remove a node that has joined.
+It returns if the same command runs against the emptied node at the same time. That node knows only the initial members, so it [needs the id](bug-awaited-node-outside-the-view.md) of a node that has joined.
 
 **Cause.** A node without a history id drops `DeclareLost` from a node that has one (`NodeHistory::accepts_message`), and it learns the id only from a leader.
 
