@@ -110,14 +110,15 @@ impl RemoveCommand {
     }
 }
 
-/// Returns the id for `name`. A `status` without a quorum can lack members, so an id that it does
-/// not list is left for the leader to check.
+/// Returns the id for `name`. A `status` without a quorum can lack members, but names those that it
+/// waits for in `blocked_on`. Any other id may be that of a node that has yet to join.
 fn resolve_node_id(status: &Status, name: &str) -> Result<u32> {
+    let mut awaited_ids = status.blocked_on.iter().map(|entry| entry.node);
     match find_node(status, name) {
-        Err(_) if !status.has_quorum => name.parse().ok().with_context(|| {
+        Err(_) if !status.has_quorum => awaited_ids.find(|id| id.to_string() == name).with_context(|| {
             format!(
-                "the replying node has no metadata quorum, and does not know the address {name:?}; \
-                 pass the node's id, as in `blocked_on` of `gyre status --json`"
+                "there is no node {name:?} in the status of the replying node, which has no metadata \
+                 quorum; pass an id from `blocked_on` of `gyre status --json`, with the same --url"
             )
         }),
         result => Ok(result?.id),

@@ -48,6 +48,11 @@ fn join_at_an_awaited_address_names_the_removal_that_restores_the_quorum() {
     let joining_node = deployment.processes.get_mut(&3).unwrap();
     joining_node.wait_for_output("gyre remove NODE --accept-data-loss");
 
+    // A pending removal of an unused id would remove the node that joins next.
+    let error = deployment
+        .run_client("remove 4 --retry-timeout 5s")
+        .unwrap_err();
+    assert!(error.contains("there is no node"), "{error}");
     // Node 0 is first in `GYRE_URL`, and its view lacks node 3.
     (deployment.run_client("remove 3 --accept-data-loss")).unwrap();
     apis[3].wait_until_ready();
