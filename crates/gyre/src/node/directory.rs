@@ -80,7 +80,12 @@ pub fn check_no_orphaned_data(path: &Path) -> Result<()> {
 /// It must precede a join and the use of a bundle's activation, which a failed start cannot undo.
 pub fn check_free_space(path: &Path) -> Result<()> {
     let write_test_file = || {
-        let directory = path.ancestors().find(|it| it.symlink_metadata().is_ok());
+        // A trailing slash would resolve a link.
+        let directory = path
+            .components()
+            .as_path()
+            .ancestors()
+            .find(|it| it.symlink_metadata().is_ok());
         let create_file = |_| tempfile::tempfile_in(directory.unwrap_or(Path::new(".")));
         let files =
             std::io::Result::<Vec<_>>::from_iter((0..NEW_DIRECTORY_INODE_COUNT).map(create_file))?;
@@ -270,8 +275,8 @@ mod tests {
         let get_path = |name| directory.path().join(name);
         std::fs::write(get_path("file"), "").unwrap();
         std::os::unix::fs::symlink(get_path("absent/node"), get_path("link")).unwrap();
-        let results =
-            ["file", "link", "absent/node"].map(|name| check_free_space(&get_path(name)).is_ok());
-        assert_eq!(results, [false, false, true]);
+        let results = ["file", "link", "link/", "absent/node"]
+            .map(|name| check_free_space(&get_path(name)).is_ok());
+        assert_eq!(results, [false, false, false, true]);
     }
 }
