@@ -17,3 +17,5 @@ A second tester found that symbols in a comment, non-breaking spaces and an unde
 
 **Open.** A note with spaces can make up for a missing id, and that row equals a valid one with a surplus space. The expected failure is `missing_id_before_a_note_with_spaces_is_refused`.
 A commented header with other words between or around its names cannot be told from prose.
+The expected failure for that is `commented_header_that_resembles_prose_is_refused`. A third tester found more headers that are still ignored: with non-breaking spaces in a comment, with unknown names above
+another row, or above another row and a first row with `NULL`. Each wider rule that was tried refused valid titles.

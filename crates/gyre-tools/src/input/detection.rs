@@ -109,15 +109,14 @@ impl<const N: usize> ColumnLayout<N> {
         let mut missing_name = self.columns.0.iter().find_map(Column::get_selected_name);
         let size_offset = self.declaration.matrix_size.map(|size| size.offset);
         let mut preamble = Preamble::default();
+        let mut underlined_row = None;
         for row in split_rows(text, self.quoted_newlines != Some(false)) {
             if row.is_blank() || Some(row.offset) == size_offset {
                 continue;
             }
             let header = (preamble.header.map(|it| it.0)).or(preamble.other_rows.last().copied());
             if let Some(header) = header.filter(|&header| is_underline(header, row)) {
-                if preamble.header.is_none() {
-                    self.check_underlined_row(header)?;
-                }
+                underlined_row = Some(header);
                 continue;
             }
             let comment = row.get_comment().map(|text| Row { text, ..row });
@@ -146,6 +145,9 @@ impl<const N: usize> ColumnLayout<N> {
                 preamble.other_rows.push(row);
             }
             self.check_quoted_lines(row, 0)?;
+        }
+        if let Some(row) = underlined_row.filter(|_| preamble.header.is_none()) {
+            self.check_underlined_row(row)?;
         }
         match missing_name {
             Some(name) => Err(RowError {
