@@ -18,6 +18,11 @@ With a `HashMap` in the key, about 50 of 100 deleted rows returned.
 **Found by an independent model tester of this fix.**
 
 - A custom serializer hid a `HashSet`. Each event is now classified twice, and differing keys fail the snapshot (`key_in_an_unrecognized_hash_order_fails_the_snapshot`).
-  A second tester saw a single key of two members pass, so a key with a custom sequence is now checked 48 times. That multiplies the parsing in a snapshot; it was not measured.
+  A second tester saw a single key of two members pass, so a key with a custom sequence is now checked 48 times. That multiplies the parsing in a snapshot.
   Such a job must sort its key before it can prune or deploy, even if it never assigns a key twice.
 - A snapshot of 0.2.0 could hold one assignment twice under split keys, which now aborted every deployment. Equal assignments are no longer ambiguous (`equal_assignments_of_one_key_are_not_ambiguous`).
+
+A third tester measured that check in debug builds: a deployment over 50,000 events with a custom sequence took 74 s instead of 5.7 s, and 8.1 s with a plain set.
+
+**Open.** A `Vec` that was filled from a hash set looks like any list, so it is checked once. With a single key of two members, 6 of 40 deployments restored a removed row.
+No finite check proves an order, and 48 checks of every list would slow most jobs as above. The expected failure is `list_in_hash_order_fails_the_snapshot`.

@@ -169,6 +169,20 @@ mod tests {
         }
     }
 
+    /// A known issue: a `Vec` is checked once, and two elements keep their order in half of the checks.
+    #[test]
+    #[should_panic(expected = "a key in hash order was accepted")]
+    fn list_in_hash_order_fails_the_snapshot() {
+        let folding = KeyedFolding(|ids: std::collections::HashSet<u64>| {
+            EventEffect::Assign(Vec::from_iter(ids))
+        });
+        for _ in 0..200 {
+            let result =
+                std::panic::catch_unwind(|| folding.split_batch(b"[1,2]\n", &mut |_, _| {}));
+            assert!(result.is_err(), "a key in hash order was accepted");
+        }
+    }
+
     /// A known issue: the function has the same address for every value of the parameter.
     #[test]
     #[should_panic(expected = "the change of the classifier is not detected")]
