@@ -447,8 +447,11 @@ impl<const N: usize> ColumnLayout<N> {
         let find_adjacent_indexes = |separator| {
             let mut headers = split_headers(separator, &comment.text[label_length..]);
             headers.retain(|header| separator != Separator::Whitespace || !header.is_empty());
-            (self.columns.find_indexes(&headers))
-                .filter(|it| are_adjacent(it) && (headers.len() <= field_count || it.contains(&0)))
+            let may_be_prose = separator == Separator::Whitespace;
+            (self.columns.find_indexes(&headers)).filter(|it| {
+                (are_adjacent(it) || N > 1 && !may_be_prose)
+                    && (headers.len() <= field_count || it.contains(&0))
+            })
         };
         let indexes =
             aligned_indexes.or_else(|| comment.list_separators().find_map(find_adjacent_indexes));

@@ -478,6 +478,7 @@ fn header_with_a_second_reading_is_refused() {
         "Source\u{a0}ID Target weight created\n1 2 7 2020-01-01 10:00\n",
         "id source year target\n=========\n101 1 2019 2\n",
         "id source target created at\n-- ------ ------ ----------\n101 1 2 2019\n",
+        "# Columns: source,weight,target\n1,50,2\n",
         "# source +/- target\n10 1 20\n",
         "% # source target\n101 1 2\n",
         "Follows from 2020 to 2024\n------- ---- ---- -- ----\n1 2 7 30 2020\n",
