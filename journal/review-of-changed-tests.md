@@ -29,3 +29,14 @@ The simulator's `finish_deployments` again repeats a layout that was aborted as 
 - The simulator no longer excuses a final deployment that does not take over, and its fixed seeds include 92000058 and 92000168.
 - It checks confined recovery with short disks and with unscrubbed corruption.
 - 1d05e703 restored the seed that ffb06c4 had dropped, and narrowed the range that f1bf6d5 had widened.
+
+## Changes after 0710a8fc
+
+Independent model testers read every changed test through 002515f4. These are less strict than they appear, and are kept:
+
+| Test | Limit |
+|---|---|
+| `detects_early_completion` | It no longer covers a metadata election with all other nodes down, which [now waits](bug-old-disk-undoes-a-replica-move.md) |
+| `accepted_stream_of_new_accounts_fits_in_memory` | It requires only one accepted batch |
+| `small_epoch_of_a_growing_chain_fits_in_the_margin_of_a_small_node` | As the expected failure of a race, it cannot show a fix |
+| Seed 5200017 | It is strict again, but passes because its schedule has changed |

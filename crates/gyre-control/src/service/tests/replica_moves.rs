@@ -267,6 +267,22 @@ fn removal_ends_the_wait_for_a_node_that_only_a_growth_record_knows() {
     wait_until_replicas_are_current(&mut cluster);
 }
 
+/// A known issue: the leader's view lacks the node, so it records no removal.
+#[test]
+#[should_panic(expected = "the next join reuses the id")]
+fn removal_of_a_node_that_only_a_growth_record_knows_retires_its_id() {
+    let mut cluster = Cluster::start(3);
+    cluster.min_next_node_id = 4;
+    restart_cluster(&mut cluster);
+    restart_with_empty_disk(&mut cluster, NodeId(0));
+    cluster.run_for(OUTAGE);
+    let request = ControlRequest::Administer(AdminCommand::ForceRemove(NodeId(3)));
+    cluster.send_request(NodeId(1), request);
+    wait_until_replicas_are_current(&mut cluster);
+    let view = cluster.processes[&NodeId(1)].host.service.feed.view();
+    assert!(view.next_node_id > 3, "the next join reuses the id");
+}
+
 /// A known issue: 0.2.0 confirmed a removal before it had stored the commit index or the view.
 #[test]
 #[should_panic(expected = "the group waits for the removed node")]
