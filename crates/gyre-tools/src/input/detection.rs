@@ -449,7 +449,8 @@ impl<const N: usize> ColumnLayout<N> {
             headers.retain(|header| separator != Separator::Whitespace || !header.is_empty());
             let may_be_prose = separator == Separator::Whitespace;
             (self.columns.find_indexes(&headers)).filter(|it| {
-                (are_adjacent(it) || N > 1 && !may_be_prose)
+                (are_adjacent(it)
+                    || N > 1 && !may_be_prose && it.iter().all(|&index| index < field_count))
                     && (headers.len() <= field_count || it.contains(&0))
             })
         };

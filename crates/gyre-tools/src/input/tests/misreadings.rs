@@ -459,6 +459,7 @@ fn titles_and_prose_select_no_columns() {
         "# Period: from 2019 to 2020\n1 2 7 2020\n",
         "Source\u{a0}ID Target\u{a0}ID weight\n1 2 7\n",
         "Follows from 2020 to 2024\n------- ---- ---- -- ----\nsource,target\n1,2\n",
+        "# source\t->\ttarget\n1 2\n",
         "Edge list\n=====\n1 2\n",
         "Social graph\n-----\n1 2 7\n",
         "# Format: source target\n1 2 7 2020\n",
