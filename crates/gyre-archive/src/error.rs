@@ -9,6 +9,9 @@ pub enum ArchiveError {
     /// The store is unreachable or has refused a request.
     #[error("{0}")]
     Store(String),
+    /// The store has answered 403. S3 also does that for a missing object, if the caller may not list it.
+    #[error("{0}")]
+    Denied(String),
     /// The store lacks an object, because it was pruned, lost or stored elsewhere.
     #[error("the store lacks object {0}; restore it, or give all nodes the same archive_url")]
     Missing(String),
@@ -44,6 +47,7 @@ impl From<object_store::Error> for ArchiveError {
                 Self::Store("the S3 bucket does not exist".to_owned())
             }
             object_store::Error::NotFound { path, .. } => Self::Missing(path),
+            object_store::Error::PermissionDenied { .. } => Self::Denied(message),
             _ => Self::Store(message),
         }
     }

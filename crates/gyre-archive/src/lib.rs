@@ -285,10 +285,29 @@ impl Drop for Archive {
 
 /// Returns the object at `path`, or `None` if there is none.
 async fn read_object(store: &dyn ObjectStore, path: &Path) -> Result<Option<Bytes>, ArchiveError> {
-    match store.get(path).await.map_err(ArchiveError::from) {
+    match detect_missing_object(store, path, store.get(path).await).await {
         Err(ArchiveError::Missing(_)) => Ok(None),
         result => Ok(Some(result?.bytes().await?)),
     }
+}
+
+/// Converts the `result` of reading `path`. A denial counts as [`ArchiveError::Missing`] only if a
+/// listing proves that there is no such object.
+async fn detect_missing_object<T>(
+    store: &dyn ObjectStore,
+    path: &Path,
+    result: object_store::Result<T>,
+) -> Result<T, ArchiveError> {
+    if matches!(result, Err(object_store::Error::PermissionDenied { .. }))
+        && let Ok(listing) = store.list_with_delimiter(path.parent().as_ref()).await
+        && listing
+            .objects
+            .iter()
+            .all(|object| object.location != *path)
+    {
+        return Err(ArchiveError::Missing(path.to_string()));
+    }
+    Ok(result?)
 }
 
 #[cfg(test)]

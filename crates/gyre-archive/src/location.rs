@@ -6,7 +6,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryError};
+use reqwest::StatusCode;
 
 use crate::{ArchiveError, read_object, s3};
 
@@ -14,6 +15,14 @@ use crate::{ArchiveError, read_object, s3};
 pub struct Location {
     name: String,
     store: Box<dyn ObjectStore>,
+}
+
+/// What a store does with a write that must not replace a file.
+#[derive(PartialEq)]
+enum CreationOutcome {
+    Written,
+    AlreadyExists,
+    Unsupported,
 }
 
 impl Location {
@@ -69,29 +78,52 @@ impl Location {
     /// `contents`. So a call can be repeated after an error.
     pub async fn create_file(&self, path: &str, contents: Bytes) -> Result<bool, ArchiveError> {
         // The two reads narrow the race on a store that ignores or refuses the condition.
-        if self.read_file(path).await?.is_none() {
-            let (key, payload) = (path.into(), contents.clone().into());
-            match self
-                .store
-                .put_opts(&key, payload, PutMode::Create.into())
-                .await
-            {
-                Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => {}
-                // In a directory, the condition needs a file system with hard links.
-                Err(error)
-                    if !is_url(&self.name) || error.to_string().contains("NotImplemented") =>
-                {
+        match self.read_file(path).await {
+            Ok(Some(_)) => {}
+            Ok(None) => {
+                if self.write_if_absent(path, &contents).await? == CreationOutcome::Unsupported {
                     self.write_file(path, contents.clone()).await?;
                 }
-                Err(error) => return Err(error.into()),
             }
+            // The file may exist, so only the condition protects it. The second write tests that.
+            Err(ArchiveError::Denied(message)) => {
+                self.write_if_absent(path, &contents).await?;
+                if self.write_if_absent(path, &contents).await? != CreationOutcome::AlreadyExists {
+                    return Err(ArchiveError::Denied(format!(
+                        "{message}; a store without conditional writes needs the permission to list {}",
+                        self.name
+                    )));
+                }
+            }
+            Err(error) => return Err(error),
         }
         Ok(self.read_file(path).await? == Some(contents))
     }
 
+    async fn write_if_absent(
+        &self,
+        path: &str,
+        contents: &Bytes,
+    ) -> Result<CreationOutcome, ArchiveError> {
+        let (key, payload) = (path.into(), contents.clone().into());
+        let request = self.store.put_opts(&key, payload, PutMode::Create.into());
+        match request.await {
+            Ok(_) => Ok(CreationOutcome::Written),
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(CreationOutcome::AlreadyExists),
+            // In a directory, the condition needs a file system with hard links.
+            Err(error) if !is_url(&self.name) || is_not_implemented(&error) => {
+                Ok(CreationOutcome::Unsupported)
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
     /// Deletes all files below the relative `path`.
     pub async fn delete_directory(&self, path: &str) -> Result<(), ArchiveError> {
-        let paths = self.store.list(Some(&path.into())).map_ok(|it| it.location);
+        let paths = self
+            .store
+            .list(Some(&path.into()))
+            .map_ok(|file| file.location);
         let mut results = self.store.delete_stream(paths.boxed());
         while results.try_next().await?.is_some() {}
         Ok(())
@@ -102,6 +134,17 @@ impl Location {
         self.store.put(&path.into(), contents.into()).await?;
         Ok(())
     }
+}
+
+/// Returns whether the client's configuration or the store has refused a request as not implemented.
+fn is_not_implemented(error: &object_store::Error) -> bool {
+    let object_store::Error::Generic { source, .. } = error else {
+        return matches!(error, object_store::Error::NotImplemented { .. });
+    };
+    source.downcast_ref::<RetryError>().is_some_and(|reply| {
+        reply.status() == Some(StatusCode::NOT_IMPLEMENTED)
+            || (reply.body()).is_some_and(|body| body.contains("<Code>NotImplemented</Code>"))
+    })
 }
 
 fn is_url(text: &str) -> bool {

@@ -5,19 +5,30 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use gyre_log::Epoch;
 use gyre_log::partition::{ArchivePage, ObjectId, RecordPage, RecordRange};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
+use tokio::task::JoinHandle;
 
 use crate::object::{
     Directory, MAX_ANCESTOR_COUNT, MAX_DIRECTORY_BYTES, decode_directory, encode_object,
     format_name, parse_name,
 };
-use crate::{ArchiveError, ArchiveId};
+use crate::{ArchiveError, ArchiveId, detect_missing_object};
+
+type ListingResult = object_store::Result<Vec<ObjectId>>;
+
+/// A listing of all objects that runs in the background, because a long one outlasts a task's timeout.
+/// It could not resume after its last name, since a store may list names in any order.
+struct FullListing {
+    /// The newest committed object at its start.
+    head: ObjectId,
+    task: JoinHandle<ListingResult>,
+}
 
 pub(crate) struct PartitionArchive {
     store: Arc<dyn ObjectStore>,
@@ -26,8 +37,8 @@ pub(crate) struct PartitionArchive {
     chain: futures::lock::Mutex<Vec<ObjectId>>,
     /// The directory of the object that was read last. Reads are mostly sequential.
     last_directory: Mutex<Option<(ObjectId, Arc<Directory>)>>,
-    /// The first objects of a full listing that was interrupted. A long one outlasts a task's timeout.
-    partial_listing: futures::lock::Mutex<Vec<ObjectId>>,
+    /// The listing whose result no call has taken yet.
+    full_listing: futures::lock::Mutex<Option<FullListing>>,
 }
 
 impl PartitionArchive {
@@ -37,7 +48,7 @@ impl PartitionArchive {
             prefix,
             chain: Default::default(),
             last_directory: Mutex::default(),
-            partial_listing: Default::default(),
+            full_listing: Default::default(),
         }
     }
 
@@ -86,7 +97,9 @@ impl PartitionArchive {
     }
 
     pub async fn find_uploaded_object(&self, id: ObjectId) -> Result<(), ArchiveError> {
-        self.store.get_range(&self.build_path(id), 0..1).await?;
+        let path = self.build_path(id);
+        let result = self.store.get_range(&path, 0..1).await;
+        detect_missing_object(&*self.store, &path, result).await?;
         Ok(())
     }
 
@@ -135,7 +148,7 @@ impl PartitionArchive {
         if last_known.is_none_or(|id| !range.starts_before(id.end) && id.end.index < head.end.index)
         {
             let stored_ids = match last_known {
-                Some(_) => self.list_objects(last_known).try_collect().await?,
+                Some(_) => self.list_objects(last_known).await?,
                 None => self.list_all_objects(head).await?,
             };
             chain.extend(self.follow_chain(head, stored_ids).await?.into_iter().rev());
@@ -192,38 +205,45 @@ impl PartitionArchive {
         {
             return Err(ArchiveError::Corrupt(path.to_string()));
         }
-        Ok(result?)
+        detect_missing_object(&*self.store, path, result).await
     }
 
     /// Returns the stored objects whose names follow that of `after_id`, including those that were
     /// never committed.
-    fn list_objects(
-        &self,
-        after_id: Option<ObjectId>,
-    ) -> BoxStream<'static, object_store::Result<ObjectId>> {
+    fn list_objects(&self, after_id: Option<ObjectId>) -> BoxFuture<'static, ListingResult> {
         let objects = match after_id {
             Some(id) => (self.store).list_with_offset(Some(&self.prefix), &self.build_path(id)),
             None => self.store.list(Some(&self.prefix)),
         };
         let ids = objects
             .try_filter_map(async |object| Ok(object.location.filename().and_then(parse_name)));
-        ids.boxed()
+        ids.try_collect().boxed()
     }
 
-    /// Returns all stored objects. It continues where a failed or dropped call has stopped.
+    /// Returns at least the stored objects up to `head`. It takes over the listing of a dropped call.
     async fn list_all_objects(&self, head: ObjectId) -> Result<Vec<ObjectId>, ArchiveError> {
-        let mut first_ids = self.partial_listing.lock().await;
-        let (mut ids, mut later_ids) = (self.list_objects(first_ids.last().copied()), Vec::new());
-        while let Some(id) = ids.try_next().await? {
-            // After `head`, an upload can still add a name before one that has been listed.
-            if id.end.index < head.end.index {
-                first_ids.push(id);
-            } else {
-                later_ids.push(id);
+        let mut full_listing = self.full_listing.lock().await;
+        let listing = match &mut *full_listing {
+            Some(listing) => listing,
+            None => {
+                let mut request = self.list_objects(None);
+                // An archive in memory answers at once, and has no runtime.
+                if let Some(result) = (&mut request).now_or_never() {
+                    return Ok(result?);
+                }
+                let task = tokio::spawn(request);
+                full_listing.insert(FullListing { head, task })
             }
+        };
+        let (listed_head, result) = (listing.head, (&mut listing.task).await);
+        *full_listing = None;
+        let mut ids = result.map_err(std::io::Error::from)??;
+        if listed_head.end.index < head.end.index {
+            let last_name = format_name(listed_head);
+            ids.retain(|&id| format_name(id) <= last_name);
+            ids.extend(self.list_objects(Some(listed_head)).await?);
         }
-        first_ids.extend(later_ids);
-        Ok(std::mem::take(&mut first_ids))
+        Ok(ids)
     }
 
     /// Returns the objects before `first_epoch` that belong to the chain of `head`, oldest first.

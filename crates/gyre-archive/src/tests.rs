@@ -227,6 +227,48 @@ async fn listing_that_outlasts_the_timeout_is_continued() {
         || tokio::time::timeout(TASK_TIMEOUT, partition.list_pruned_objects(ids[19], 100));
     assert!(list_objects().await.is_err() && list_objects().await.is_err());
     assert_eq!(list_objects().await.unwrap().unwrap(), ids);
+
+    // The chain grows while a listing runs.
+    assert!(list_objects().await.is_err());
+    let ids = upload_chain(&archive, 22, 1);
+    assert_eq!(
+        partition.list_pruned_objects(ids[21], 100).await.unwrap(),
+        ids
+    );
+}
+
+#[tokio::test]
+async fn interrupted_listing_of_an_unsorted_store_is_complete() {
+    use object_store::local::LocalFileSystem;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+    // A file system lists names in an order of its own, which may be that of their creation.
+    let (archive, directory) = (Archive::create_in_memory(), tempfile::tempdir().unwrap());
+    let store = LocalFileSystem::new_with_prefix(directory.path()).unwrap();
+    let ids = upload_chain(&archive, 50, 1);
+    for index in 0..50 {
+        let id = ids[index * 17 % 50];
+        let path = archive.get_partition(0).build_path(id);
+        store
+            .put(&path, delete_object(&archive, id).into())
+            .await
+            .unwrap();
+    }
+    let config = ThrottleConfig {
+        wait_list_per_entry: Duration::from_millis(10),
+        ..ThrottleConfig::default()
+    };
+    // `ThrottledStore` needs contents as a stream.
+    let store = object_store::chunked::ChunkedStore::new(Arc::new(store), 4096);
+    let store = Arc::new(ThrottledStore::new(store, config));
+    let partition = PartitionArchive::new(store, "partition-0".into());
+    let list_objects = || partition.list_pruned_objects(ids[49], 200);
+    assert!(
+        tokio::time::timeout(Duration::from_millis(200), list_objects())
+            .await
+            .is_err()
+    );
+    assert_eq!(list_objects().await.unwrap(), ids);
 }
 
 #[test]

@@ -208,10 +208,13 @@ impl Backup {
     /// Marks the location as used, and fails if it already is.
     pub(super) async fn reserve_location(&self) -> Result<()> {
         let (location, name) = (&self.location, self.location.name());
+        let read_manifest = async || match location.read_file(MANIFEST_PATH).await {
+            // If this hides a backup, the conditional writes protect it.
+            Err(ArchiveError::Denied(_)) => Ok(None),
+            result => result,
+        };
         ensure!(
-            retry_request(async || location.read_file(MANIFEST_PATH).await)
-                .await?
-                .is_none(),
+            retry_request(read_manifest).await?.is_none(),
             "{name} already holds a backup; choose another location"
         );
         let contents = format!("{:016x}\n", self.manifest.backup_id);

@@ -1,6 +1,7 @@
 //! Archiving to an S3-compatible store.
 
 mod copies;
+mod limited_stores;
 mod locations;
 mod store;
 

@@ -32,6 +32,11 @@ pub struct Bucket {
 impl Bucket {
     /// Serves each file below `directory` as the object of its relative path.
     pub fn serve(directory: PathBuf) -> Self {
+        Self::serve_through(directory, |router| router)
+    }
+
+    /// Like [`Self::serve`], behind the middleware that `add_layers` adds.
+    pub fn serve_through(directory: PathBuf, add_layers: impl FnOnce(Router) -> Router) -> Self {
         let runtime = Runtime::new().unwrap();
         let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
         let variables = format!(
@@ -43,7 +48,7 @@ impl Bucket {
             .route("/logs", get(list_objects).post(delete_objects))
             .route("/logs/{*key}", get(get_object).put(put_object))
             .with_state(directory);
-        runtime.spawn(axum::serve(listener, router).into_future());
+        runtime.spawn(axum::serve(listener, add_layers(router)).into_future());
         Self {
             up_options: format!("--set archive_url=s3://logs {variables}"),
             variables,
