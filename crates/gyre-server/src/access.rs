@@ -164,16 +164,13 @@ fn find_foreign_origin(
     }
     let site = get_header(headers, HeaderName::from_static("sec-fetch-site"));
     if let Some(origin) = get_header(headers, header::ORIGIN) {
-        let is_same_origin = origin
-            .split_once("://")
-            .is_some_and(|(scheme, origin_host)| {
-                // A proxy can change the scheme, so the browser's own comparison takes precedence.
-                let is_same_scheme = match site {
-                    Some(site) => site == "same-origin",
-                    None => scheme == if has_tls { "https" } else { "http" },
-                };
-                is_same_scheme && host == Some(origin_host)
-            });
+        // A proxy can change the scheme and `Host`, so the browser's own comparison takes precedence.
+        let is_same_origin = match site {
+            Some(site) => site == "same-origin",
+            None => host.is_some_and(|host| {
+                origin.split_once("://") == Some((if has_tls { "https" } else { "http" }, host))
+            }),
+        };
         return Ok((!is_same_origin).then_some(origin));
     }
     // Browsers omit `Origin` when a page embeds a URL, as in an image element.
@@ -202,7 +199,10 @@ pub(crate) async fn check_origin(
     next: Next,
 ) -> Result<Response, ApiError> {
     let requires_token = access.stored_config.requires_token();
-    if let Some(origin) = find_foreign_origin(request.headers(), requires_token, access.has_tls)? {
+    if let Some(origin) = find_foreign_origin(request.headers(), requires_token, access.has_tls)?
+        // A page sends `Origin` for its own modules too, and over plain HTTP no `Sec-Fetch-Site`.
+        && !crate::dashboard::is_asset_path(request.uri().path())
+    {
         access
             .check_foreign_origin(origin)
             .await

@@ -1,4 +1,4 @@
-//! The dashboard's static files. They contain no data, so they need no token.
+//! The dashboard's static files. They contain no data, so they need no token and no allowed origin.
 
 use axum::Router;
 use axum::http::header;
@@ -35,6 +35,10 @@ const ASSETS: &[Asset] = embed_assets! {
         "ranks.js", "results.js", "selection.js", "timeline.js", "token.js"
     ],
 };
+
+pub(crate) fn is_asset_path(path: &str) -> bool {
+    ASSETS.iter().any(|asset| asset.path == path)
+}
 
 /// Creates one route per file of the dashboard.
 pub(crate) fn create_routes() -> Router {

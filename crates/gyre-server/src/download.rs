@@ -100,10 +100,14 @@ pub(crate) async fn stream_chunks(
     });
     Ok((
         [(header::CONTENT_TYPE, content_type)],
+        [UNBUFFERED_HEADER],
         Body::from_stream(chunks),
     )
         .into_response())
 }
+
+/// Without this header, nginx holds a streaming reply back until it fills a buffer.
+pub(crate) const UNBUFFERED_HEADER: (&str, &str) = ("x-accel-buffering", "no");
 
 /// Appends the line `{"end":true}` to `chunks` if `has_end_line`.
 pub(crate) fn append_end_line(chunks: Chunks, has_end_line: bool) -> Chunks {

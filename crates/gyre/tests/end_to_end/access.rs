@@ -221,3 +221,33 @@ fn foreign_web_page_cannot_use_a_loopback_cluster() {
     assert_eq!(preflight.headers["access-control-allow-methods"], "POST");
     assert_eq!(api.complete_epoch()["event_count"], 2);
 }
+
+#[test]
+fn dashboard_and_downloads_work_through_a_proxy_that_rewrites_the_host() {
+    let cluster = Cluster::start_with_files(1, &[], "");
+    let api = cluster.get_api(0);
+    // Browsers omit `Sec-Fetch-Site` over plain HTTP, except to a loopback address.
+    for (path, site, expected_status) in [
+        ("/assets/main.js", Some("same-origin"), 200),
+        ("/assets/main.js", None, 200),
+        ("/v1/status", Some("same-origin"), 200),
+        ("/v1/status", Some("same-site"), 403),
+        ("/v1/status", None, 403),
+    ] {
+        let mut request =
+            (api.create_request(Method::GET, path)).header("Origin", "http://proxy.example");
+        if let Some(site) = site {
+            request = request.header("Sec-Fetch-Site", site);
+        }
+        assert_eq!(
+            Reply::receive(request).status,
+            expected_status,
+            "{path} {site:?}"
+        );
+    }
+    api.complete_epoch();
+    assert_eq!(
+        api.get_with_retries("/v1/events").headers["x-accel-buffering"],
+        "no"
+    );
+}
