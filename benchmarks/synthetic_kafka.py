@@ -6,16 +6,19 @@ They follow Apache Kafka's rules for waiting fetches and for the byte limits of 
 import contextlib
 import functools
 import gzip
+import multiprocessing
 import socket
 import struct
 import threading
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from multiprocessing.sharedctypes import Synchronized
 
 TOPIC = "events"
+TOPIC_ID = bytes(range(16))
 PRODUCE, FETCH, LIST_OFFSETS, METADATA, API_VERSIONS = 0, 1, 2, 3, 18
 # librdkafka infers the record format from the version of Produce.
-MAX_VERSIONS = {PRODUCE: 3, FETCH: 4, LIST_OFFSETS: 2, METADATA: 4, API_VERSIONS: 0}
+MAX_VERSIONS = {PRODUCE: 3, FETCH: 4, LIST_OFFSETS: 2, METADATA: 12, API_VERSIONS: 0}
 UNSUPPORTED_VERSION = 35
 LATEST_TIMESTAMP = -1
 # A topic repeats this many record batches. Their checksums do not cover the offset.
@@ -30,8 +33,18 @@ def encode_array(items: list[bytes]) -> bytes:
     return b"".join([struct.pack(">i", len(items)), *items])
 
 
+def encode_compact(items: bytes | list[bytes]) -> bytes:
+    """Returns a string or an array in the encoding of the protocol's flexible versions."""
+    contents = items if isinstance(items, bytes) else b"".join(items)
+    return encode_unsigned_varint(len(items) + 1) + contents
+
+
 def encode_varint(value: int) -> bytes:
-    value, output = value << 1 ^ value >> 63, bytearray()
+    return encode_unsigned_varint(value << 1 ^ value >> 63)
+
+
+def encode_unsigned_varint(value: int) -> bytes:
+    output = bytearray()
     while value >= 0x80:
         output.append(value & 0x7F | 0x80)
         value >>= 7
@@ -60,6 +73,10 @@ class Topic:
     is_compressed: bool
     # The monotonic time at which the topic starts to grow.
     start_time: float = 0
+    # Shared by the processes of all brokers.
+    metadata_request_count: "Synchronized[int]" = field(
+        default_factory=lambda: multiprocessing.Value("q")
+    )
 
     @functools.cached_property
     def batches(self) -> list[bytes]:
@@ -88,17 +105,20 @@ class Topic:
         return max(0, int(elapsed_seconds / self.batch_interval_seconds))
 
     def describe_cluster(self) -> bytes:
+        with self.metadata_request_count.get_lock():
+            self.metadata_request_count.value += 1
         brokers = [
-            struct.pack(">i", index) + encode_string("127.0.0.1") + struct.pack(">ih", port, -1)
+            struct.pack(">i", index) + encode_compact(b"127.0.0.1") + struct.pack(">ixx", port)
             for index, port in enumerate(self.ports)
         ]
         partitions = [
-            struct.pack(">hiiii", 0, index, index % len(self.ports), 0, 0)
+            struct.pack(">hiii3Bx", 0, index, index % len(self.ports), -1, 1, 1, 1)
             for index in range(self.partition_count)
         ]
-        topic = bytes(2) + encode_string(TOPIC) + bytes(1) + encode_array(partitions)
-        cluster = encode_array(brokers) + encode_string("cluster") + bytes(4)
-        return bytes(4) + cluster + encode_array([topic])
+        topic = bytes(2) + encode_compact(TOPIC.encode()) + TOPIC_ID + bytes(1)
+        topic += encode_compact(partitions) + bytes(5)
+        cluster = encode_compact(brokers) + encode_compact(b"cluster") + bytes(4)
+        return bytes(5) + cluster + encode_compact([topic]) + bytes(1)
 
     def list_offsets(self, request: bytes) -> bytes:
         replies = []

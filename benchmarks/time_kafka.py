@@ -24,7 +24,6 @@ from typing import Any
 from support import print_header, print_row, run_server
 from synthetic_kafka import TOPIC, Topic, run_broker
 
-BROKER_COUNT = 3
 STARTUP_SECONDS = 3
 WARMUP_SECONDS = 3
 PRODUCER_LINGER_SECONDS = 0.01
@@ -70,7 +69,7 @@ def sample_latencies(api: http.client.HTTPConnection, topic: Topic, seconds: flo
 
 
 def start_brokers(stack: contextlib.ExitStack, args: argparse.Namespace) -> Topic:
-    listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(BROKER_COUNT)]
+    listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(args.brokers)]
     ports = [listener.getsockname()[1] for listener in listeners]
     partition_rate = args.rate / args.partitions
     record_count = max(1, round(partition_rate * PRODUCER_LINGER_SECONDS))
@@ -87,6 +86,8 @@ def start_brokers(stack: contextlib.ExitStack, args: argparse.Namespace) -> Topi
 def start_bridges(stack: contextlib.ExitStack, args: argparse.Namespace, topic: Topic) -> list[int]:
     command = [args.bridge_binary or args.binary, "kafka", "--topic", TOPIC]
     command += ["--brokers", f"127.0.0.1:{topic.ports[0]}", "--url", f"127.0.0.1:{args.port}"]
+    # Every partition repeats the same keys.
+    command.append("--ignore-keys")
     pids = []
     for index in range(args.bridges):
         options = ["--shard", f"{index}/{args.bridges}"] if args.bridges > 1 else []
@@ -99,13 +100,16 @@ def start_bridges(stack: contextlib.ExitStack, args: argparse.Namespace, topic: 
 def measure_bridges(args: argparse.Namespace, topic: Topic, pids: list[int]) -> None:
     api = http.client.HTTPConnection("127.0.0.1", args.port)
     start_count, start_cpu_seconds = count_saved_events(api), read_cpu_seconds(pids)
-    start_time = time.monotonic()
+    start_time, start_request_count = time.monotonic(), topic.metadata_request_count.value
     percentiles = statistics.quantiles(sample_latencies(api, topic, args.seconds), n=100)
     event_count = count_saved_events(api) - start_count
+    request_count = topic.metadata_request_count.value - start_request_count
+    elapsed_seconds = time.monotonic() - start_time
     cells = {
-        "Events/s": f"{event_count / (time.monotonic() - start_time):,.0f}",
+        "Events/s": f"{event_count / elapsed_seconds:,.0f}",
         "p50": f"{percentiles[49]:.0f} ms",
         "p99": f"{percentiles[98]:.0f} ms",
+        "Metadata requests/s": f"{request_count / elapsed_seconds:.0f}",
         "CPU/event": f"{1e6 * (read_cpu_seconds(pids) - start_cpu_seconds) / event_count:.2f} µs",
         "Peak memory": f"{max(map(read_peak_mebibytes, pids))} MiB",
         "Load average": f"{os.getloadavg()[0]:.0f}",
@@ -120,6 +124,7 @@ def main() -> None:
     parser.add_argument("--bridge-binary", help="another build to run as the bridge")
     parser.add_argument("--rate", type=int, default=1_500_000, help="records per second")
     parser.add_argument("--partitions", type=int, default=48)
+    parser.add_argument("--brokers", type=int, default=3)
     parser.add_argument("--bridges", type=int, default=1)
     parser.add_argument("--gzip", action="store_true")
     parser.add_argument("--seconds", type=float, default=10)

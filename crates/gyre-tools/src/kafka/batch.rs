@@ -15,6 +15,8 @@ pub(super) struct Record {
     pub offset: i64,
     /// That of the last Kafka record at or before `offset`.
     pub fingerprint: Option<Fingerprint>,
+    /// Whether the producer has chosen the timestamp, so that it proves no order.
+    pub has_producer_timestamp: bool,
     pub key: Option<Vec<u8>>,
     pub value: Vec<u8>,
 }

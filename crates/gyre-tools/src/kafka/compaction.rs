@@ -1,5 +1,4 @@
-//! Refuses compacted topics. A gap that compaction leaves looks like an aborted transaction, so the
-//! loss could not be reported when it happens.
+//! Refuses compacted topics, before a record is lost, and even if `--assume no-compaction` hides the gaps.
 
 use std::convert::Infallible;
 use std::time::Duration;

@@ -12,12 +12,13 @@ use jiff::Timestamp;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
+use super::assumptions::Assumption;
 use super::consumer::{Offsets, TopicConsumer};
 use super::cursor::Cursor;
 use super::lookup::OffsetLookups;
 use super::merge::{MergeConfig, MergeStep, RecordMerger};
 use super::merge_state::{
-    begin_deferred_merge, begin_merge, finish_merge, is_merge_deferred, wait_for_merge,
+    RoundLock, begin_deferred_merge, begin_merge, finish_merge, is_merge_deferred, wait_for_merge,
 };
 use super::messages::{print_message, print_warning};
 use super::monitor::TopicMonitor;
@@ -38,6 +39,8 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// barrier costs more than the memory that it frees.
 const MAX_KEY_COUNT: usize = 1_500_000;
 const MAX_SHORT_EPOCH_INTERVAL: Duration = Duration::from_secs(1);
+const FOREIGN_ROUND_REASON: &str =
+    "a merge is partly saved, and this run lacks its keys to check that none has moved";
 
 /// Why [`Copier::run`] has returned.
 #[derive(Clone, Copy, PartialEq)]
@@ -54,6 +57,7 @@ pub(super) struct Copier<'a> {
     partition_count: i32,
     reader: TopicReader<'a>,
     merger: Option<RecordMerger>,
+    round_lock: RoundLock,
     /// It pauses partitions only while no merge does.
     scheduler: PartitionScheduler,
     /// The time after which no key moves, if the saved state has an unfinished merge.
@@ -96,6 +100,10 @@ impl<'a> Copier<'a> {
         }
         let monitor = &destination.monitor;
         let mut cursors = initialize_cursors(&mut writers, consumer, monitor, args.start).await?;
+        // The cursors are read first, because another bridge takes the lock before it advances them.
+        if merge.is_some() && RoundLock::is_taken(&destination).await? {
+            require_ordered_timestamps(args, FOREIGN_ROUND_REASON)?;
+        }
         let has_read_records = cursors.values().any(|cursor| cursor.last_record.is_some());
         let next_offsets: Vec<_> = cursors.values().map(|cursor| cursor.next_offset).collect();
 
@@ -114,6 +122,7 @@ impl<'a> Copier<'a> {
 
         let config = MergeConfig {
             ignores_keys: merge.is_none(),
+            trusts_producer_timestamps: args.has_assumption(Assumption::OrderedTimestamps),
             // The next run merges the records that arrive while keys can still move.
             stops_at_first_end_offsets: args.until_end
                 && merge.is_some_and(|merge| merge.deadline > Timestamp::now()),
@@ -130,6 +139,7 @@ impl<'a> Copier<'a> {
             reader: TopicReader::open(args, consumer, lookups, &cursors)?,
             merger: (merge.is_some() || args.until_end)
                 .then(|| RecordMerger::new(config, next_offsets.into_iter())),
+            round_lock: RoundLock::new(),
             scheduler: PartitionScheduler::new(Instant::now()),
             merge_deadline: merge.map(|merge| merge.deadline),
             stops_at_first_end_offsets: config.stops_at_first_end_offsets,
@@ -202,6 +212,7 @@ impl<'a> Copier<'a> {
                     {
                         self.unsealed_epoch = None;
                     }
+                    self.release_round_lock().await?;
                     // A slow check must leave time for the consumer's events.
                     stall_timer.reset();
                 }
@@ -281,7 +292,18 @@ impl<'a> Copier<'a> {
         }
         while let Some(merger) = &mut self.merger {
             match merger.take_step() {
-                MergeStep::Save(index, record) => self.writers.queue_record(index, record).await?,
+                MergeStep::Save(index, record) => {
+                    if record.key.is_some()
+                        && merger.has_untrusted_timestamps()
+                        && self.merge_deadline.is_some()
+                        && !self.round_lock.is_held()
+                        && !self.round_lock.try_acquire(&self.destination).await?
+                    {
+                        require_ordered_timestamps(self.args, FOREIGN_ROUND_REASON)?;
+                    }
+                    self.writers.queue_record(index, record).await?;
+                }
+                MergeStep::Unproven(reason) => require_ordered_timestamps(self.args, &reason)?,
                 MergeStep::Barrier if self.writers.pass_barrier().await? => {}
                 MergeStep::Barrier => return Ok(ControlFlow::Break(())),
                 _ if merger.take_pausing_change() => {
@@ -295,8 +317,20 @@ impl<'a> Copier<'a> {
         self.complete_merge().await
     }
 
+    /// Releases `round_lock` if the merge has caught up.
+    async fn release_round_lock(&mut self) -> Result<()> {
+        if self.round_lock.is_held()
+            && !(self.merger.as_ref()).is_some_and(RecordMerger::has_untrusted_timestamps)
+            && self.writers.wait_until_saved().await?.is_some()
+        {
+            self.round_lock.release(&self.destination).await?;
+        }
+        Ok(())
+    }
+
     /// Handles [`MergeStep::Finish`]. It breaks if no further record may be saved.
     async fn complete_merge(&mut self) -> Result<ControlFlow<()>> {
+        self.release_round_lock().await?;
         if self.stops_at_first_end_offsets {
             return Ok(ControlFlow::Break(()));
         }
@@ -333,6 +367,16 @@ impl<'a> Copier<'a> {
         }
         Ok(ControlFlow::Continue(()))
     }
+}
+
+fn require_ordered_timestamps(args: &KafkaArgs, reason: &str) -> Result<()> {
+    args.require_assumption(
+        Assumption::OrderedTimestamps,
+        format_args!(
+            "cannot prove the order of the records of topic {}, which lack LogAppendTime: {reason}",
+            args.topic
+        ),
+    )
 }
 
 fn report_leaderless_partitions(destination: &Destination, partition_count: i32) -> Result<()> {

@@ -3,6 +3,10 @@
 //! Adding partitions moves keys, between old partitions too, and Kafka does not record at which
 //! offsets. Events of different producers apply in order only if their epochs differ, so a record
 //! whose key was last seen in another partition must follow a barrier.
+//!
+//! Only a broker's timestamps prove an order. Without them, the merge relies on the points at which it
+//! has caught up: no later record precedes a merged one. Between two such points, which bound a round,
+//! no key may be in two partitions.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, HashMap, VecDeque};
@@ -26,6 +30,8 @@ pub(super) enum MergeStep {
     Save(i32, Record),
     /// Wait until all earlier records are saved in sealed epochs.
     Barrier,
+    /// Stop, because timestamps that producers have set would decide the order, for this reason.
+    Unproven(String),
     /// Supply more records, or end offsets if [`RecordMerger::needs_end_offsets`].
     Wait,
     /// Every partition has been merged up to its final end offset, or as far as
@@ -37,6 +43,8 @@ pub(super) enum MergeStep {
 pub(super) struct MergeConfig {
     /// Whether records pass at once, so that only the end offsets are tracked.
     pub ignores_keys: bool,
+    /// Whether the timestamps that producers have set count as proof of the order.
+    pub trusts_producer_timestamps: bool,
     /// Whether the merge finishes once the records before the first end offsets are saved. Brokers
     /// answer at different times, so records beyond those offsets may have to precede them.
     pub stops_at_first_end_offsets: bool,
@@ -60,6 +68,13 @@ struct PartitionQueue {
     is_paused: bool,
 }
 
+/// Where a key was last merged.
+#[derive(Clone, Copy)]
+struct KeyLocation {
+    partition: i32,
+    round: u32,
+}
+
 pub(super) struct RecordMerger {
     config: MergeConfig,
     queues: Vec<PartitionQueue>,
@@ -73,9 +88,13 @@ pub(super) struct RecordMerger {
     /// and if [`MergeConfig::stops_at_first_end_offsets`].
     stop_offsets: Option<Offsets>,
     has_pausing_changed: bool,
-    /// The partition of each key hash since the last barrier.
-    key_partitions: HashMap<u64, i32>,
-    /// Whether `key_partitions` accepts new keys.
+    /// The number of times that the merge has caught up.
+    round: u32,
+    /// Whether a timestamp that proves no order takes part in this round.
+    has_untrusted_timestamps: bool,
+    /// Each key hash since the last barrier, and with `has_untrusted_timestamps` each of this round.
+    key_locations: HashMap<u64, KeyLocation>,
+    /// Whether `key_locations` accepts new keys.
     adds_keys: bool,
     /// The number of barriers that moved keys have caused.
     move_count: u64,
@@ -97,7 +116,9 @@ impl RecordMerger {
             are_end_offsets_final: false,
             stop_offsets: None,
             has_pausing_changed: false,
-            key_partitions: HashMap::new(),
+            round: 0,
+            has_untrusted_timestamps: false,
+            key_locations: HashMap::new(),
             adds_keys: true,
             move_count: 0,
         }
@@ -133,6 +154,9 @@ impl RecordMerger {
     }
 
     pub fn push_record(&mut self, partition: i32, record: Record) {
+        self.has_untrusted_timestamps |= record.has_producer_timestamp
+            && !(self.config.trusts_producer_timestamps || self.config.ignores_keys)
+            && self.queues.len() > 1;
         let max_byte_count = MAX_QUEUED_BYTES / self.queues.len();
         let queue = &mut self.queues[partition as usize];
         queue.next_offset = record.offset + 1;
@@ -160,7 +184,12 @@ impl RecordMerger {
 
     /// Returns whether a record since the last barrier has a key that another partition can have.
     pub fn has_movable_keys(&self) -> bool {
-        self.queues.len() > 1 && !self.key_partitions.is_empty()
+        self.queues.len() > 1 && !self.key_locations.is_empty()
+    }
+
+    /// Returns whether only the remembered keys prove the order of this round.
+    pub fn has_untrusted_timestamps(&self) -> bool {
+        self.has_untrusted_timestamps
     }
 
     /// Returns whether the record at `offset` of `partition` is merged with all earlier records.
@@ -194,10 +223,13 @@ impl RecordMerger {
     }
 
     pub fn take_step(&mut self) -> MergeStep {
+        let is_awaiting = !self.awaited_partitions.is_empty();
+        if self.heads.is_empty() && !is_awaiting {
+            (self.round, self.has_untrusted_timestamps) = (self.round.wrapping_add(1), false);
+        }
         if self.stop_offsets.as_ref().is_some_and(Offsets::is_empty) {
             return MergeStep::Finish;
         }
-        let is_awaiting = !self.awaited_partitions.is_empty();
         let Some(&Reverse((_, partition))) = self.heads.peek() else {
             return match self.are_end_offsets_final && !is_awaiting {
                 true => MergeStep::Finish,
@@ -208,9 +240,8 @@ impl RecordMerger {
             if is_awaiting || self.needs_end_offsets() {
                 return MergeStep::Wait;
             }
-            if self.record_key(partition) {
-                self.key_partitions.clear();
-                return MergeStep::Barrier;
+            if let Some(step) = self.record_key(partition) {
+                return step;
             }
         }
         let queue = &mut self.queues[partition as usize];
@@ -227,26 +258,43 @@ impl RecordMerger {
         MergeStep::Save(partition, record)
     }
 
-    /// Remembers the key of the first record of `partition`, and returns whether it needs a barrier.
-    fn record_key(&mut self, partition: i32) -> bool {
-        let key = self.queues[partition as usize].records[0].key.as_deref();
-        let Some(hash) = key.map(xxh3_64) else {
-            return false;
+    /// Remembers the key of the first record of `partition`, or returns the step that must precede it.
+    fn record_key(&mut self, partition: i32) -> Option<MergeStep> {
+        let record = &self.queues[partition as usize].records[0];
+        let (hash, round) = (xxh3_64(record.key.as_deref()?), self.round);
+        let previous = match self.adds_keys {
+            true => (self.key_locations).insert(hash, KeyLocation { partition, round }),
+            false => self.key_locations.get(&hash).copied(),
         };
-        if !self.adds_keys {
-            return (self.key_partitions.get(&hash)).is_some_and(|&previous| previous != partition);
+        let max_key_count = self.config.max_key_count;
+        match previous.filter(|previous| previous.partition != partition) {
+            Some(previous) if self.has_untrusted_timestamps && previous.round == round => {
+                return Some(MergeStep::Unproven(format!(
+                    "the key at offset {} of partition {partition} is in partition {} too",
+                    record.offset, previous.partition
+                )));
+            }
+            Some(_) => self.report_move(),
+            None if self.key_locations.len() > max_key_count => {}
+            None => return None,
         }
-        let previous_partition = self.key_partitions.insert(hash, partition);
-        if previous_partition.is_none_or(|previous| previous == partition) {
-            return self.key_partitions.len() > self.config.max_key_count;
-        }
+        let keeps_round = self.has_untrusted_timestamps;
+        (self.key_locations).retain(|_, location| keeps_round && location.round == round);
+        Some(match self.key_locations.len() > max_key_count {
+            true => MergeStep::Unproven(format!(
+                "the merge has over {max_key_count} keys, too many to check that none has moved"
+            )),
+            false => MergeStep::Barrier,
+        })
+    }
+
+    fn report_move(&mut self) {
         self.move_count += 1;
         if self.move_count == 1 || self.move_count.is_multiple_of(WARNING_MOVE_COUNT) {
             print_warning(
                 "a key has changed its partition, and each change waits for a seal, which can limit the merge to one record per epoch; pass --ignore-keys if keys do not determine partitions",
             );
         }
-        true
     }
 
     /// Adds the first record of `partition` to `heads`, which has none of that partition.
@@ -272,6 +320,7 @@ mod tests {
     fn create_merger(end_offsets: [i64; 2], is_final: bool) -> RecordMerger {
         let config = MergeConfig {
             ignores_keys: false,
+            trusts_producer_timestamps: false,
             stops_at_first_end_offsets: false,
             max_key_count: 2,
         };
@@ -280,24 +329,27 @@ mod tests {
         merger
     }
 
+    /// A negative `timestamp` counts as set by the producer.
     fn push_record(merger: &mut RecordMerger, partition: i32, key: &str, timestamp: i64) {
         let offset = merger.queues[partition as usize].next_offset;
         let record = Record {
             offset,
             fingerprint: Some(Fingerprint::new(offset, Some(timestamp), b"", b"")),
+            has_producer_timestamp: timestamp < 0,
             key: Some(key.into()),
             value: Vec::new(),
         };
         merger.push_record(partition, record);
     }
 
-    /// Returns the partition of each saved record, `|` for a barrier and `.` for the finish.
+    /// Returns the partition of each saved record, `|` for a barrier, `!` for a stop and `.` for the finish.
     fn take_steps(merger: &mut RecordMerger) -> String {
         let mut steps = String::new();
         loop {
             match merger.take_step() {
                 MergeStep::Save(partition, _) => steps += &partition.to_string(),
                 MergeStep::Barrier => steps += "|",
+                MergeStep::Unproven(_) => return steps + "!",
                 MergeStep::Wait => return steps,
                 MergeStep::Finish => return steps + ".",
             }
@@ -375,6 +427,28 @@ mod tests {
             push_record(&mut merger, 0, key, 0);
         }
         assert_eq!(take_steps(&mut merger), "000|00.");
+    }
+
+    #[test]
+    fn keys_with_producer_timestamps_are_not_forgotten_within_a_round() {
+        let mut merger = create_merger([3, 0], true);
+        for key in ["a", "b", "c"] {
+            push_record(&mut merger, 0, key, -1);
+        }
+        assert_eq!(take_steps(&mut merger), "00!");
+    }
+
+    #[test]
+    fn key_with_producer_timestamps_may_move_only_between_rounds() {
+        let mut merger = create_merger([1, 0], true);
+        push_record(&mut merger, 0, "a", -1);
+        assert_eq!(take_steps(&mut merger), "0.");
+        // The barrier for "a" lies between the two records of "b".
+        for (partition, key, timestamp) in [(0, "b", -4), (1, "a", -3), (1, "b", -2)] {
+            push_record(&mut merger, partition, key, timestamp);
+        }
+        merger.set_end_offsets(&[(0, 2), (1, 2)].into(), false);
+        assert_eq!(take_steps(&mut merger), "0|1!");
     }
 
     #[test]

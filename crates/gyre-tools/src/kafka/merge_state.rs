@@ -1,5 +1,6 @@
 //! Whether the partitions of a topic must be merged, saved as the cursor of one more producer.
 
+use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -32,6 +33,9 @@ struct MergeState {
     /// The epoch that was open when a merge of keyed records finished without a barrier.
     #[serde(skip_serializing_if = "Option::is_none")]
     last_merged_epoch: Option<Epoch>,
+    /// The [`RoundLock`] that is held.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    round_lock_id: Option<u32>,
 }
 
 impl MergeState {
@@ -89,12 +93,14 @@ pub(super) async fn begin_merge(
             merge_until: Some(now),
             deferred_until: may_have_grown.then_some(transition_end),
             last_merged_epoch: None,
+            round_lock_id: None,
         }),
         _ => Some(MergeState {
             partition_count,
             merge_until: Some(transition_end),
             deferred_until: None,
             last_merged_epoch: None,
+            round_lock_id: saved.and_then(|state| state.round_lock_id),
         }),
     });
     let state = state.await?;
@@ -140,6 +146,7 @@ pub(super) async fn finish_merge(
         if state.partition_count <= partition_count {
             state.merge_until.take_if(|time| *time <= deadline);
         }
+        state.round_lock_id = state.merge_until.and(state.round_lock_id);
         state.last_merged_epoch = state.last_merged_epoch.max(last_epoch);
         state
     };
@@ -185,6 +192,55 @@ pub(super) async fn wait_for_merge(
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     Ok(())
+}
+
+/// Is held while only the keys in one merger's memory prove that no saved record has overtaken an
+/// unsaved one. It outlasts its process, so that a restart cannot hide a moved key.
+pub(super) struct RoundLock {
+    id: u32,
+    is_held: bool,
+}
+
+impl RoundLock {
+    pub fn new() -> Self {
+        Self {
+            id: RandomState::new().hash_one(()) as u32,
+            is_held: false,
+        }
+    }
+
+    /// Returns whether any merger holds the lock.
+    pub async fn is_taken(destination: &Destination) -> Result<bool> {
+        let (_, state) = load_state(destination).await?;
+        Ok(state.is_some_and(|state| state.round_lock_id.is_some()))
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.is_held
+    }
+
+    /// Takes the lock, or returns `false` if another merger holds it.
+    pub async fn try_acquire(&mut self, destination: &Destination) -> Result<bool> {
+        let acquire = |state: MergeState| MergeState {
+            // A finished merge needs no lock.
+            round_lock_id: state.merge_until.and(state.round_lock_id.or(Some(self.id))),
+            ..state
+        };
+        let state = update_state(destination, |saved| saved.map(acquire)).await?;
+        self.is_held = (state.and_then(|state| state.round_lock_id)).is_none_or(|id| id == self.id);
+        Ok(self.is_held)
+    }
+
+    /// Releases the lock. The merger must have caught up, and its records must be saved.
+    pub async fn release(&mut self, destination: &Destination) -> Result<()> {
+        let release = |state: MergeState| MergeState {
+            round_lock_id: state.round_lock_id.filter(|&id| id != self.id),
+            ..state
+        };
+        update_state(destination, |saved| saved.map(release)).await?;
+        self.is_held = false;
+        Ok(())
+    }
 }
 
 async fn load_state(destination: &Destination) -> Result<(Producer, Option<MergeState>)> {

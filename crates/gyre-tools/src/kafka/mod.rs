@@ -3,12 +3,12 @@
 //! Each Kafka partition has one Gyre producer, whose cursor has the next offset to read. The cursor
 //! is saved atomically with the events, so the bridge has no state of its own.
 
+mod assumptions;
 mod batch;
 mod bootstrap;
 mod broker_poll;
 mod compaction;
 mod consumer;
-mod continuity;
 mod copier;
 mod cursor;
 mod dead_letters;
@@ -23,7 +23,6 @@ mod partition;
 mod progress;
 mod properties;
 mod rediscovery;
-mod rereader;
 mod scheduler;
 pub(crate) mod sink;
 mod topic;
@@ -39,6 +38,7 @@ use gyre_client::ClientError;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
+use self::assumptions::Assumption;
 use self::consumer::TopicConsumer;
 use self::copier::{Copier, CopyOutcome};
 use self::dead_letters::DeadLetterFile;
@@ -86,6 +86,9 @@ pub struct KafkaArgs {
     /// Continue if Kafka has deleted records that were not read, or compacts the topic
     #[arg(long)]
     skip_deleted: bool,
+    /// Continue where Kafka cannot prove these facts, separated by commas [default: stop]
+    #[arg(long, value_name = "LIST", value_delimiter = ',')]
+    assume: Vec<Assumption>,
     /// Do not order the records of a key across partitions
     #[arg(long)]
     ignore_keys: bool,
@@ -165,13 +168,15 @@ impl KafkaArgs {
             // Polling prints why a connection fails.
             Err(error) = consumer.receive_event() => return Err(error),
         };
-        let create_rereader = || rereader::RecordRereader::new(&config, topic, self.skip_deleted);
+        if monitor.topic_id().is_none() {
+            self.require_assumption(
+                Assumption::NoRecreation,
+                format_args!(
+                    "Kafka reports no id for topic {topic}, as before release 2.8, so the records of a recreated topic could be skipped"
+                ),
+            )?;
+        }
         let destination = Arc::new(Destination {
-            rereader: monitor
-                .topic_id()
-                .is_none()
-                .then(create_rereader)
-                .transpose()?,
             dead_letters,
             epoch_interval,
             cluster,

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::ffi::CString;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -29,6 +30,11 @@ use crate::parallel::run_blocking;
 /// The least time between two requests, and so between two batches of a partition that are not
 /// full. The log's cost follows the batch count.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
+/// An observation costs one request for each broker. Unless it confirms this many records for each,
+/// it waits for [`INTERVAL_PER_BROKER`], up to [`MAX_REQUEST_INTERVAL`].
+const MIN_RECORDS_PER_BROKER: usize = 10;
+const INTERVAL_PER_BROKER: Duration = Duration::from_millis(10);
+const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 /// The time after which the list of brokers is requested again.
 const BROKER_LIST_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -76,6 +82,8 @@ pub(super) struct TopicMonitor {
     topic_id: Option<String>,
     state: watch::Receiver<TopicState>,
     refresh_request: Arc<Notify>,
+    /// The records that have been queued since the last observation began.
+    waiting_record_count: Arc<AtomicUsize>,
 }
 
 impl TopicMonitor {
@@ -91,16 +99,20 @@ impl TopicMonitor {
         let mut last = Arc::new(observer.observe_topic(None).await?);
         let (sender, state) = watch::channel(Ok(Arc::clone(&last)));
         let refresh_request = Arc::new(Notify::new());
+        let waiting_record_count = Arc::<AtomicUsize>::default();
         let monitor = Self {
             client,
             topic_id: last.description.id.clone(),
             state,
             refresh_request: Arc::clone(&refresh_request),
+            waiting_record_count: Arc::clone(&waiting_record_count),
         };
         tokio::spawn(async move {
             let error = loop {
                 refresh_request.notified().await;
-                sleep_until(last.requested_at + REQUEST_INTERVAL).await;
+                observer
+                    .limit_rate(last.requested_at, &waiting_record_count)
+                    .await;
                 match observer.refresh_observation(&last).await {
                     Ok(observation) => last = Arc::new(observation),
                     Err(error) => break error,
@@ -121,6 +133,11 @@ impl TopicMonitor {
     pub fn get_observation(&self) -> Result<Arc<Observation>> {
         let state = self.state.borrow();
         state.as_ref().cloned().map_err(|error| anyhow!("{error}"))
+    }
+
+    /// Reports that `record_count` more records will wait for [`Self::confirm_topic`].
+    pub fn add_waiting_records(&self, record_count: usize) {
+        (self.waiting_record_count).fetch_add(record_count, Ordering::Relaxed);
     }
 
     /// Waits until a request made after `time` confirms the topic's id. Concurrent calls share a
@@ -196,6 +213,20 @@ impl TopicObserver {
             broker_ids: client.fetch_broker_ids().await?,
             broker_list_request: JoinSet::new(),
         })
+    }
+
+    /// Waits until an observation may follow that of `last_requested_at`, and resets `waiting_record_count`.
+    async fn limit_rate(&self, last_requested_at: Instant, waiting_record_count: &AtomicUsize) {
+        let broker_count = self.broker_ids.len();
+        let max_interval = MAX_REQUEST_INTERVAL.min(INTERVAL_PER_BROKER * broker_count as u32);
+        for interval in (1..).map(|step_count| REQUEST_INTERVAL * step_count) {
+            sleep_until(last_requested_at + interval).await;
+            let record_count = waiting_record_count.load(Ordering::Relaxed);
+            if interval >= max_interval || record_count >= MIN_RECORDS_PER_BROKER * broker_count {
+                break;
+            }
+        }
+        waiting_record_count.store(0, Ordering::Relaxed);
     }
 
     /// Returns the observation that follows `last`. It outlasts an outage.

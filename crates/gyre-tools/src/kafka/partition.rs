@@ -17,7 +17,6 @@ use super::dead_letters::{DeadLetter, DeadLetterFile};
 use super::messages::print_warning;
 use super::monitor::TopicMonitor;
 use super::progress::Progress;
-use super::rereader::RecordRereader;
 use crate::connection::ClusterClients;
 use crate::output::escape_text;
 
@@ -43,8 +42,6 @@ pub(super) struct Destination {
     pub producer_group: String,
     pub topic: &'static str,
     pub monitor: TopicMonitor,
-    /// Present if the topic has no id.
-    pub rereader: Option<RecordRereader>,
     pub dead_letters: Option<DeadLetterFile>,
     pub progress: Arc<Progress>,
 }
@@ -158,32 +155,12 @@ impl PartitionWriter {
             byte_count += chunk.permit.num_permits();
             chunk_count += 1;
         }
-        self.confirm_pending_records(confirmed_at).await?;
         while self.discard_saved_records()? {
             self.save_prefix().await?;
         }
         // Otherwise every partition would keep the capacity of its longest backlog.
         self.pending.shrink_to_fit();
         self.chunks.drain(..chunk_count);
-        Ok(())
-    }
-
-    /// Fails if a topic without an id was recreated before `time`, when all pending records had arrived.
-    async fn confirm_pending_records(&self, time: Instant) -> Result<()> {
-        let Some(rereader) = &self.destination.rereader else {
-            return Ok(());
-        };
-        let saved_record = self.require_cursor()?.last_record;
-        let first_record = || self.pending.iter().find_map(|record| record.fingerprint);
-        let Some(record) = saved_record.or_else(first_record) else {
-            return Ok(());
-        };
-        let (record, mut attempt_index) = ((record, saved_record.is_some()), 0);
-        while !(rereader.confirm_record(self.partition, record, time, attempt_index)).await? {
-            // This fails if the topic was deleted.
-            (self.destination.monitor.confirm_topic(Instant::now())).await?;
-            attempt_index += 1;
-        }
         Ok(())
     }
 

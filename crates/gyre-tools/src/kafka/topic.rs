@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::FutureExt;
-use rdkafka::Message;
+use rdkafka::{Message, Timestamp};
 
+use super::assumptions::Assumption;
 use super::batch::{Record, TARGET_BATCH_BYTES};
 use super::consumer::{Offsets, TopicConsumer};
 use super::cursor::{Cursor, Fingerprint};
@@ -23,7 +24,7 @@ const FINGERPRINT_SEARCH_LENGTH: i64 = 100;
 const REASSIGN_DELAY: Duration = Duration::from_millis(100);
 /// The most consumer events whose records are passed on together.
 const MAX_EVENTS_PER_POLL: usize = 4096;
-pub(super) const REUSED_OFFSETS_REMEDY: &str = "if the topic was recreated or truncated, pass another --name, and --start to choose a position";
+const REUSED_OFFSETS_REMEDY: &str = "if the topic was recreated or truncated, pass another --name, and --start to choose a position";
 
 pub(super) enum ReaderEvent {
     Consumer(ConsumerEvent<'static>),
@@ -68,6 +69,11 @@ impl Partition {
     /// Returns the first of the offsets before `next_offset` that are known to have no record.
     fn get_gap_offset(&self) -> i64 {
         (self.last_record).map_or(self.start_offset, |record| record.offset + 1)
+    }
+
+    /// Returns the offset from which the partition must be read again, as proof that it is unchanged.
+    fn get_proof_offset(&self) -> i64 {
+        (self.last_record).map_or(self.start_offset, |record| record.offset)
     }
 
     /// Returns whether the record at `offset` cancels the search for `preceding_record`. Tansu's
@@ -216,9 +222,14 @@ impl<'a> TopicReader<'a> {
                 let (key, value) = (message.key(), message.payload().unwrap_or_default());
                 let fingerprint = Fingerprint::from_message(&message);
                 self.check_record(index, fingerprint)?;
+                self.check_gap(index, offset)?;
                 let record = Record {
                     offset,
                     fingerprint: Some(fingerprint),
+                    has_producer_timestamp: !matches!(
+                        message.timestamp(),
+                        Timestamp::LogAppendTime(_)
+                    ),
                     key: key.map(Vec::from),
                     value: value.into(),
                 };
@@ -256,6 +267,7 @@ impl<'a> TopicReader<'a> {
         if let Some(expected) = self.get_partition(index)?.expected_record.take() {
             self.report_missing_record(index, expected.offset)?;
         }
+        self.check_gap(index, end_offset)?;
         let partition = self.get_partition(index)?;
         (partition.has_reached_end, partition.stall_count) = (true, Some(0));
         if partition.last_record.is_none() && partition.preceding_record.is_some() {
@@ -303,8 +315,28 @@ impl<'a> TopicReader<'a> {
         }
     }
 
+    /// Fails if Kafka has yielded no record for some unread offsets before `offset` of partition
+    /// `index`. librdkafka hides transaction markers, so they cannot be told from deleted records.
+    fn check_gap(&mut self, index: i32, offset: i64) -> Result<()> {
+        let next_offset = self.get_partition(index)?.next_offset;
+        if offset <= next_offset {
+            return Ok(());
+        }
+        self.args.require_assumption(
+            Assumption::NoCompaction,
+            format_args!(
+                "offsets {next_offset} to {} of {} partition {index} hold no record, so compaction may have deleted unread records",
+                offset - 1,
+                self.args.topic
+            ),
+        )
+    }
+
     fn report_missing_record(&self, index: i32, offset: i64) -> Result<()> {
-        self.report_loss(describe_missing_record(&self.args.topic, index, offset))
+        self.report_loss(format!(
+            "Kafka compacted or truncated offset {offset} of {} partition {index}, and may have deleted the unread records after it too",
+            self.args.topic
+        ))
     }
 
     /// Fails with `message`, or prints it if deleted records may be skipped.
@@ -396,6 +428,16 @@ impl<'a> TopicReader<'a> {
                 ))?;
                 self.skip_to_offset(index, first_offset)?;
             }
+            let proof_offset = self.get_partition(index)?.get_proof_offset();
+            if proof_offset < first_offset {
+                self.args.require_assumption(
+                    Assumption::NoTruncation,
+                    format_args!(
+                        "Kafka deleted offset {proof_offset} of {} partition {index}, which must be read again to prove that no offset before {next_offset} was reused",
+                        self.args.topic
+                    ),
+                )?;
+            }
             let partition = self.get_partition(index)?;
             partition.expected_record =
                 (partition.last_record).filter(|record| record.offset >= first_offset);
@@ -424,12 +466,6 @@ impl<'a> TopicReader<'a> {
         self.consumer.unassign_partitions(&assigned_indexes)?;
         Ok(self.consumer.assign_partitions(&fetch_offsets)?)
     }
-}
-
-pub(super) fn describe_missing_record(topic: &str, index: i32, offset: i64) -> String {
-    format!(
-        "Kafka compacted or truncated offset {offset} of {topic} partition {index}, and may have deleted the unread records after it too"
-    )
 }
 
 pub(super) fn get_offset(offsets: &Offsets, partition: i32) -> Result<&i64> {

@@ -83,6 +83,7 @@ impl Writers {
     pub async fn flush_records(&mut self) -> Result<()> {
         self.buffered_byte_count = 0;
         for (partition, records) in std::mem::take(&mut self.buffers) {
+            self.destination.monitor.add_waiting_records(records.len());
             let byte_count: usize = records.iter().map(Record::count_bytes).sum();
             let byte_count = byte_count.min(MAX_PENDING_BYTES as usize) as u32;
             // A writer that stops releases its memory, so this cannot wait forever.

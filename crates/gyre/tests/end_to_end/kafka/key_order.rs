@@ -98,7 +98,7 @@ fn moved_keys_wait_for_an_open_transaction_across_a_crash() {
     broker.lock_state().partitions[2].max_fetch_record_count = Some(20);
     produce_round(&mut broker.lock_state(), 3, 3);
     let spawn_waiting_bridge = || {
-        let mut bridge = spawn_bridge(&cluster, &broker.format_options(), "");
+        let mut bridge = spawn_bridge(&cluster, &broker.format_transactional_options(), "");
         bridge.wait_for_output("open transaction at offset 300 of events partition 1");
         bridge
     };
@@ -188,18 +188,62 @@ fn broker_with_stale_metadata_does_not_hide_that_keys_have_moved() {
 }
 
 #[test]
-#[should_panic(expected = "the key is reordered")]
-fn moved_key_with_decreasing_timestamps_keeps_its_order() {
-    let (broker, cluster) = (FakeBroker::start(), Cluster::start(""));
+fn moved_key_with_producer_timestamps_stops_every_run() {
+    let (broker, cluster) = (start_broker_with_producer_timestamps(), Cluster::start(""));
+    {
+        let mut state = broker.lock_state();
+        // The first record of the key is saved long before the second is fetched.
+        state.partitions[1].max_fetch_record_count = Some(1);
+        (0..50).for_each(|number| state.partitions[1].append_keyed_event(4, number, 1500));
+        state.partitions[1].append_keyed_event(3, 0, 2000);
+        state.partitions[0].append_keyed_event(3, 1, 1000);
+    }
+    let (source, option) = (broker.format_options(), "--assume ordered-timestamps");
+    for expected in [
+        "offset 50 of partition 1 is in partition 0 too",
+        "partly saved",
+    ] {
+        let error = run_to_end(&cluster, &source, "").unwrap_err();
+        assert!(
+            error.contains(expected) && error.contains(option),
+            "{error}"
+        );
+    }
+    assert!(read_cursor(&cluster, "1")["next_offset"].as_u64() <= Some(50));
+    run_to_end(&cluster, &source, option).unwrap();
+    assert_eq!(read_saved_offsets(&cluster)[&3], [1, 0]);
+    run_to_end(&cluster, &source, "").unwrap();
+}
+
+fn start_broker_with_producer_timestamps() -> FakeBroker {
+    let broker = FakeBroker::start();
     (broker.lock_state().partitions).resize_with(3, Default::default);
-    broker.lock_state().partitions[1].append_keyed_event(3, 0, 2000);
-    broker.lock_state().partitions[0].append_keyed_event(3, 1, 1000);
-    run_to_end(&cluster, &broker.format_options(), "").unwrap();
-    assert_eq!(
-        read_saved_offsets(&cluster)[&3],
-        [0, 1],
-        "the key is reordered"
-    );
+    for log in &mut broker.lock_state().partitions {
+        log.has_producer_timestamps = true;
+    }
+    broker
+}
+
+#[test]
+fn producer_timestamps_need_no_option_if_keys_move_only_after_the_bridge_has_caught_up() {
+    let broker = start_broker_with_producer_timestamps();
+    let (cluster, source) = (Cluster::start(MANUAL_SEAL_JOB), broker.format_options());
+    for number in 0..3 {
+        produce_round(&mut broker.lock_state(), 2, number);
+        run_to_end(&cluster, &source, "").unwrap();
+    }
+    let bridge = spawn_bridge(&cluster, &source, "");
+    for (number, partition_count) in [(3, 3), (4, 2)] {
+        produce_round(&mut broker.lock_state(), partition_count, number);
+        wait_until_saved(&broker, &cluster);
+    }
+    wait_until("the release of the lock", || {
+        read_cursor(&cluster, "merge")["round_lock_id"].is_null()
+    });
+    drop(bridge);
+    produce_round(&mut broker.lock_state(), 3, 5);
+    run_to_end(&cluster, &source, "").unwrap();
+    assert_keys_in_order(&cluster, 0..6);
 }
 
 #[test]

@@ -204,7 +204,7 @@ fn cursor_passes_transaction_markers_and_a_wrong_checksum_stops_the_bridge() {
     topic.reconnect_producer(&[("transactional.id", "test")]);
     topic.producer.init_transactions(TIMEOUT).unwrap();
     // The mock broker writes its markers without a checksum.
-    let options = "-X check.crcs=false";
+    let options = "-X check.crcs=false --assume no-compaction";
     for offsets in [0..2, 3..5] {
         topic.producer.begin_transaction().unwrap();
         topic.produce_events(0, offsets.clone());
@@ -283,10 +283,14 @@ fn only_committed_transactions_are_copied() {
     for (start, is_committed) in [(0, true), (3, false), (6, true), (9, false)] {
         broker.lock_state().partitions[0].begin_transaction();
         broker.lock_state().partitions[0].append_events(0, start..start + 2);
-        spawn_bridge(&cluster, &broker.format_options(), "--start latest")
-            .wait_for_output("reading 1 partitions");
+        spawn_bridge(
+            &cluster,
+            &broker.format_transactional_options(),
+            "--start latest",
+        )
+        .wait_for_output("reading 1 partitions");
         broker.lock_state().partitions[0].end_transaction(is_committed);
-        run_to_end(&cluster, &broker.format_options(), "").unwrap();
+        run_to_end(&cluster, &broker.format_transactional_options(), "").unwrap();
         wait_for_cursor(&cluster, 0, start + 3);
     }
     assert_eq!(read_saved_offsets(&cluster)[&0], [0, 1, 6, 7]);
@@ -299,7 +303,7 @@ fn until_end_waits_for_the_records_behind_an_open_transaction() {
     broker.lock_state().partitions[0].begin_transaction();
     broker.lock_state().partitions[0].append_events(0, 10..5010);
     let options = "--until-end -X check.crcs=false";
-    let mut bridge = spawn_bridge(&cluster, &broker.format_options(), options);
+    let mut bridge = spawn_bridge(&cluster, &broker.format_transactional_options(), options);
     bridge.wait_for_output("open transaction at offset 10 of events partition 0");
     {
         let log = &mut broker.lock_state().partitions[0];
@@ -323,6 +327,25 @@ fn until_end_fails_if_a_signal_interrupts_it() {
     bridge.wait_for_output("reading 1 partitions");
     send_signal(bridge.pid(), libc::SIGTERM);
     expect_failure(bridge, "interrupted before the end of topic events");
+}
+
+#[test]
+fn slow_topic_on_many_brokers_needs_few_metadata_requests() {
+    let (broker, cluster) = (FakeBroker::start(), Cluster::start(""));
+    (1..12).for_each(|_| broker.add_broker());
+    broker.lock_state().partitions[0].append_events(0, 0..1);
+    let _bridge = spawn_bridge(&cluster, &broker.format_options(), "");
+    wait_for_cursor(&cluster, 0, 1);
+    let started_at = std::time::Instant::now();
+    broker.lock_state().metadata_request_count = 0;
+    for number in 1..300 {
+        broker.lock_state().partitions[0].append_events(0, number..number + 1);
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    wait_for_cursor(&cluster, 0, 300);
+    let request_count = broker.lock_state().metadata_request_count;
+    let rate = request_count as f64 / started_at.elapsed().as_secs_f64();
+    assert!(rate < 120.0, "{rate} requests per second");
 }
 
 #[test]

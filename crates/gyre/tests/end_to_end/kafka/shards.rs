@@ -29,7 +29,7 @@ fn append_transactions(broker: &FakeBroker, round: u64, is_committed: bool) {
 #[test]
 fn shard_copies_only_its_partitions() {
     let (broker, cluster) = (start_broker(), Cluster::start(""));
-    let source = broker.format_options();
+    let source = broker.format_transactional_options();
     let mut bridge = spawn_bridge(&cluster, &source, "--shard 1/2");
     bridge.wait_for_output("waiting until the bridge with --shard 0/2 has merged");
     spawn_bridge(&cluster, &source, "--shard 0/2").wait_for_output("reading 3 partitions");
@@ -51,7 +51,11 @@ fn overlapping_splits_and_crashes_save_each_committed_record_once() {
     let is_committed = |round: u64| round % 3 != 1;
     let mut bridges = Vec::new();
     for (round, shard_count) in (0..).zip([2, 3, 1, 4, 2, 3]) {
-        let new_bridges = spawn_shards(&cluster, &broker.format_options(), shard_count);
+        let new_bridges = spawn_shards(
+            &cluster,
+            &broker.format_transactional_options(),
+            shard_count,
+        );
         let old_bridges = std::mem::replace(&mut bridges, new_bridges);
         for bridge in &mut bridges {
             bridge.wait_for_output("reading ");

@@ -41,13 +41,14 @@ fn recreated_topic_that_has_outgrown_the_cursor_stops_the_bridge() {
 
 #[test]
 fn reused_offsets_stop_the_bridge_without_a_topic_id() {
-    let (broker, cluster, bridge) = start_caught_up_bridge(0, "--skip-deleted");
+    let options = "--skip-deleted --assume no-recreation";
+    let (broker, cluster, bridge) = start_caught_up_bridge(0, options);
     broker.lock_state().partitions[0].truncate_to(0..9);
     let too_short = "ends at offset 9, but offset 10 is next";
     expect_failure(bridge, too_short);
     let replaced = "offset 9 of events partition 0 holds another record";
     for expected in [too_short, replaced] {
-        let error = run_to_end(&cluster, &broker.format_options(), "--skip-deleted").unwrap_err();
+        let error = run_to_end(&cluster, &broker.format_options(), options).unwrap_err();
         assert!(error.contains(expected), "{error}");
         broker.lock_state().partitions[0].append_events(0, 100..110);
     }
@@ -70,7 +71,7 @@ fn compaction_of_the_last_read_record_stops_the_bridge_unless_it_may_skip() {
     run_to_end(&cluster, &source, "").unwrap();
     broker.lock_state().partitions[0].truncate_to(15..15);
     broker.lock_state().partitions[0].append_events(0, 15..17);
-    run_to_end(&cluster, &source, "").unwrap();
+    run_to_end(&cluster, &source, "--assume no-truncation").unwrap();
     let expected_offsets = Vec::from_iter((0..10).chain(12..17));
     assert_eq!(read_saved_offsets(&cluster)[&0], expected_offsets);
 }
@@ -174,11 +175,16 @@ fn truncation_of_an_aborted_transaction_stops_the_bridge() {
         log.append_events(0, 10..15);
         log.end_transaction(false);
         broker.lock_state().partitions[0] = log;
-        run_to_end(&cluster, &broker.format_options(), "").unwrap();
+        run_to_end(&cluster, &broker.format_transactional_options(), "").unwrap();
         let mut log = create_log(0, 0..20);
         log.truncate_to(first_offset..20);
         broker.lock_state().partitions[0] = log;
-        let error = run_to_end(&cluster, &broker.format_options(), "").unwrap_err();
+        let error = run_to_end(
+            &cluster,
+            &broker.format_transactional_options(),
+            "--assume no-truncation",
+        )
+        .unwrap_err();
         assert!(error.contains("held none when it was read"), "{error}");
     }
 }
@@ -196,15 +202,6 @@ fn truncation_before_the_first_record_after_start_latest_stops_the_bridge() {
 }
 
 #[test]
-fn idle_topic_without_an_id_that_is_recreated_between_two_fetches_stops_the_bridge() {
-    let (broker, cluster, bridge) = start_caught_up_bridge(0, "");
-    wait_for_fetches(&broker, 60);
-    broker.lock_state().partitions[0] = create_log(0, 100..120);
-    expect_failure(bridge, "holds another record");
-    assert_eq!(read_saved_offsets(&cluster)[&0], Vec::from_iter(0..10));
-}
-
-#[test]
 fn compaction_that_is_enabled_later_or_cannot_be_excluded_stops_the_bridge() {
     let (broker, cluster, bridge) = start_caught_up_bridge(0xa, "");
     broker.lock_state().is_compacted = true;
@@ -215,55 +212,83 @@ fn compaction_that_is_enabled_later_or_cannot_be_excluded_stops_the_bridge() {
     run_to_end(&cluster, &broker.format_options(), "--skip-deleted").unwrap();
 }
 
-/// Applies `change` to a partition whose offsets 0 to 9 are saved, and expects the next run to fail.
-fn assert_loss_is_reported(change: fn(&mut PartitionLog)) {
+/// Applies `change` to a partition whose offsets 0 to 9 are saved. Asserts that the bridge does not pass
+/// `max_offset` without `assumption`, and returns the further events that it saves with it.
+fn copy_with_required_assumption(
+    change: fn(&mut PartitionLog),
+    max_offset: u64,
+    assumption: &str,
+) -> Vec<u64> {
     let (broker, cluster, _) = start_caught_up_bridge(0xa, "");
     change(&mut broker.lock_state().partitions[0]);
-    let result = run_to_end(&cluster, &broker.format_options(), "");
-    assert!(result.is_err(), "the loss is not reported");
+    let option = format!("--assume {assumption}");
+    for _ in 0..2 {
+        let error = run_to_end(&cluster, &broker.format_options(), "").unwrap_err();
+        assert!(error.contains(&option), "{error}");
+    }
+    assert!(read_cursor(&cluster, "0")["next_offset"].as_u64() <= Some(max_offset));
+    run_to_end(&cluster, &broker.format_options(), &option).unwrap();
+    read_saved_offsets(&cluster)[&0][10..].to_vec()
 }
 
 #[test]
-#[should_panic(expected = "the loss is not reported")]
 fn compaction_that_is_disabled_again_before_a_restart_stops_the_bridge() {
-    assert_loss_is_reported(|log| {
+    let change = |log: &mut PartitionLog| {
         log.append_events(0, 10..15);
         log.compact_records(11..13);
-    });
+    };
+    assert_eq!(
+        copy_with_required_assumption(change, 11, "no-compaction"),
+        [10, 13, 14]
+    );
 }
 
 #[test]
-#[should_panic(expected = "the loss is not reported")]
+fn gap_at_the_end_of_a_partition_stops_the_bridge() {
+    let change = |log: &mut PartitionLog| {
+        log.begin_transaction();
+        log.append_events(0, 10..13);
+        log.end_transaction(true);
+        log.compact_records(11..13);
+    };
+    assert_eq!(
+        copy_with_required_assumption(change, 11, "no-compaction"),
+        [10]
+    );
+}
+
+#[test]
 fn truncation_whose_reused_offsets_have_expired_stops_the_bridge() {
-    assert_loss_is_reported(|log| {
+    let change = |log: &mut PartitionLog| {
         log.truncate_to(0..5);
         log.append_events(0, 100..110);
         log.truncate_to(10..15);
-    });
+    };
+    assert_eq!(
+        copy_with_required_assumption(change, 10, "no-truncation"),
+        Vec::from_iter(105..110)
+    );
 }
 
-/// A known issue: without a topic id, this looks like retention that has deleted only saved records.
 #[test]
-#[should_panic(expected = "the loss is not reported")]
-fn recreated_topic_without_an_id_whose_saved_offsets_have_expired_stops_the_bridge() {
-    let (broker, cluster, _) = start_caught_up_bridge(0, "");
+fn topic_without_an_id_is_refused_with_or_without_saved_offsets() {
+    let option = "--assume no-recreation";
+    let (broker, cluster, _) = start_caught_up_bridge(0, option);
     let mut log = create_log(0, 100..115);
     log.truncate_to(10..15);
     broker.lock_state().partitions[0] = log;
-    let result = run_to_end(&cluster, &broker.format_options(), "");
-    assert!(result.is_err(), "the loss is not reported");
+    for options in ["", "--skip-deleted", "--name other"] {
+        let error = run_to_end(&cluster, &broker.format_options(), options).unwrap_err();
+        assert!(error.contains(option), "{error}");
+    }
+    assert_eq!(read_saved_offsets(&cluster)[&0], Vec::from_iter(0..10));
 }
 
 #[test]
-fn busy_topic_without_an_id_that_is_recreated_between_two_fetches_stops_the_bridge() {
-    let (broker, cluster) = (FakeBroker::start(), Cluster::start(""));
-    broker.lock_state().topic_id = 0;
-    broker.lock_state().partitions[0].append_events(0, 0..1000);
-    broker.lock_state().partitions[0].max_fetch_record_count = Some(1);
-    let bridge = spawn_bridge(&cluster, &broker.format_options(), "");
-    wait_for_cursor(&cluster, 0, 10);
-    broker.lock_state().partitions[0] = create_log(0, 2000..4000);
-    expect_failure(bridge, "holds another record");
-    let offsets = &read_saved_offsets(&cluster)[&0];
-    assert!(offsets.iter().all(|&offset| offset < 1000), "{offsets:?}");
+fn cursor_without_a_topic_id_continues_after_an_upgrade_of_the_brokers() {
+    let (broker, cluster, _) = start_caught_up_bridge(0, "--assume no-recreation");
+    broker.lock_state().topic_id = 0xa;
+    broker.lock_state().partitions[0].append_events(0, 10..15);
+    run_to_end(&cluster, &broker.format_options(), "").unwrap();
+    assert_eq!(read_saved_offsets(&cluster)[&0], Vec::from_iter(0..15));
 }

@@ -10,6 +10,9 @@ use kafka_protocol::records::*;
 use crate::kafka::bridge::format_event;
 
 const TRANSACTIONAL_PRODUCER_ID: i64 = 7;
+/// The position of the checksum in a record batch. The attributes follow it.
+const CHECKSUM_RANGE: Range<usize> = 17..21;
+const LOG_APPEND_TIME_ATTRIBUTE: u8 = 8;
 
 #[derive(Default)]
 pub struct PartitionLog {
@@ -21,6 +24,8 @@ pub struct PartitionLog {
     pub replica_end_offset: Option<i64>,
     /// The error of the next `Fetch`.
     pub next_fetch_error: Option<ResponseError>,
+    /// Whether the timestamp type is `CreateTime` instead of `LogAppendTime`.
+    pub has_producer_timestamps: bool,
     pub fetch_count: u64,
     records: Vec<Record>,
     /// From the log start offset to the high watermark.
@@ -155,6 +160,9 @@ impl PartitionLog {
         for record in records.take(self.max_fetch_record_count.unwrap_or(usize::MAX)) {
             let start = bytes.len();
             RecordBatchEncoder::encode(&mut bytes, [record], &options).unwrap();
+            if !self.has_producer_timestamps {
+                set_log_append_time(&mut bytes[start..]);
+            }
             if self.emptied_offset == Some(record.offset) {
                 // Of the header's 61 bytes, 49 follow the length, and the last 4 count the records.
                 bytes.truncate(start + 61);
@@ -176,6 +184,13 @@ impl PartitionLog {
             .with_aborted_transactions(Some(transactions.collect()))
             .with_records(Some(bytes.freeze()))
     }
+}
+
+/// Sets the timestamp type of `batch`, which the encoder ignores.
+fn set_log_append_time(batch: &mut [u8]) {
+    batch[CHECKSUM_RANGE.end + 1] |= LOG_APPEND_TIME_ATTRIBUTE;
+    let checksum = crc_fast::crc32_iscsi(&batch[CHECKSUM_RANGE.end..]);
+    batch[CHECKSUM_RANGE].copy_from_slice(&checksum.to_be_bytes());
 }
 
 pub(super) fn create_fetch_error(error: ResponseError) -> PartitionData {

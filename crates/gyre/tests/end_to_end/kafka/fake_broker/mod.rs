@@ -37,6 +37,7 @@ pub struct BrokerState {
     pub denies_groups: bool,
     /// Whether `Metadata` lists no brokers and no topic, as a starting broker's does.
     pub lacks_metadata: bool,
+    pub metadata_request_count: u64,
     /// The partition count that broker 1 reports instead of the actual one.
     pub stale_partition_count: Option<usize>,
     /// The length of the longest value that `Produce` accepts.
@@ -83,6 +84,11 @@ impl FakeBroker {
             "--brokers {} --topic {TOPIC}",
             self.lock_state().addresses[0]
         )
+    }
+
+    /// Like [`Self::format_options`], for a topic with transactions.
+    pub fn format_transactional_options(&self) -> String {
+        self.format_options() + " --assume no-compaction"
     }
 
     /// Clients see all changes under one guard at once.

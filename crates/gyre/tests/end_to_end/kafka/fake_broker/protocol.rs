@@ -149,7 +149,8 @@ fn find_coordinator(
         .with_port(state.addresses[0].port().into())
 }
 
-fn describe_topic(state: &BrokerState, address: SocketAddr) -> MetadataResponse {
+fn describe_topic(state: &mut BrokerState, address: SocketAddr) -> MetadataResponse {
+    state.metadata_request_count += 1;
     let topic = MetadataResponseTopic::default().with_name(Some(TopicName(TOPIC.into())));
     if state.lacks_metadata {
         let topic = topic.with_error_code(ResponseError::UnknownTopicOrPartition.code());
