@@ -3,21 +3,26 @@
 use std::io;
 use std::path::Path;
 
-use gyre_service::ClusterId;
 use gyre_service::control::ClusterView;
+use gyre_service::{ClusterId, tagged};
 use gyre_storage::{FileFormat, FileSystem, is_corruption, read_atomic_file, write_atomic_file};
+use serde::{Deserialize, Serialize};
 
 use super::history_file::load_history_id;
-use super::metadata::release_0_1;
+use super::metadata::legacy;
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYREVIEW",
-    version: 5,
+    version: 6,
 };
 const FILE_NAME: &str = "view";
 
 /// The contents of the file.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct ViewFile {
+    /// `None` if release 0.1.0 wrote the file.
+    cluster_id: Option<ClusterId>,
     /// `None` if the node had none yet, or if release 0.1.0 or 0.2.0 wrote the file.
     pub history_id: Option<u64>,
     pub view: ClusterView,
@@ -39,7 +44,11 @@ pub(crate) fn write_view_file(
     history_id: Option<u64>,
     view: &ClusterView,
 ) -> io::Result<()> {
-    let bytes = postcard::to_vec(&(cluster_id, history_id, view)).map_err(io::Error::other)?;
+    let bytes = tagged::encode(&ViewFile {
+        cluster_id: Some(cluster_id),
+        history_id,
+        view: view.clone(),
+    });
     write_atomic_file(file_system, Path::new(FILE_NAME), FORMAT, &bytes)
 }
 
@@ -75,31 +84,29 @@ pub(crate) fn load_view_file(
         let format = FileFormat { version, ..FORMAT };
         read_atomic_file(file_system, Path::new(FILE_NAME), format)
     };
-    let (stored_cluster_id, history_id, view) = match read_version(FORMAT.version) {
+    let bytes = match read_version(FORMAT.version) {
         Ok(None) => return Ok(None),
-        Ok(Some(bytes)) => postcard::from_bytes(&bytes).map_err(io::Error::other)?,
+        Ok(Some(bytes)) => bytes,
         Err(error) if is_corruption(&error) => {
             tracing::warn!(%error, "ignoring the stored view");
             return Ok(None);
         }
-        Err(error) => {
-            if let Ok(Some(bytes)) = read_version(4) {
-                let (stored_id, view) = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
-                (stored_id, None::<u64>, view)
-            } else if let Ok(Some(bytes)) = read_version(3) {
-                (cluster_id, None, release_0_1::decode_view(&bytes)?)
-            } else {
-                return Err(error);
-            }
-        }
+        Err(error) => (1..FORMAT.version)
+            .find_map(|version| legacy::convert_view_file(version, &read_version(version).ok()??))
+            .unwrap_or(Err(error))?,
     };
-    let is_other_history = (load_history_id(file_system)?.zip(history_id))
+    let file: ViewFile = tagged::decode(&bytes)?;
+    let is_other_history = (load_history_id(file_system)?.zip(file.history_id))
         .is_some_and(|(own_id, stored_id)| own_id != stored_id);
-    if stored_cluster_id != cluster_id || is_other_history {
+    if file
+        .cluster_id
+        .is_some_and(|stored_id| stored_id != cluster_id)
+        || is_other_history
+    {
         tracing::warn!("ignoring the stored view, which belongs to another cluster or history");
         return Ok(None);
     }
-    Ok(Some(ViewFile { history_id, view }))
+    Ok(Some(file))
 }
 
 /// Returns whether a node that knows `left` would look for the cluster where `right` has it, and

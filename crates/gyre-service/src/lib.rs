@@ -18,6 +18,7 @@ pub mod metrics;
 mod rate_limiter;
 mod service;
 mod settings;
+pub mod tagged;
 #[cfg(any(test, feature = "testing"))]
 pub mod testing;
 mod time;

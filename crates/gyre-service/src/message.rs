@@ -63,7 +63,7 @@ pub enum Reply {
     /// An answer from the log service.
     Log(LogReply),
     /// An answer from the control service.
-    Control(ControlResult),
+    Control(#[serde(with = "crate::tagged")] ControlResult),
     /// An answer from a worker service.
     Worker(#[serde(with = "worker_reply")] WorkerReply),
     /// An answer from a gateway.

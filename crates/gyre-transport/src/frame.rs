@@ -15,7 +15,7 @@
 use bytes::{Buf, BufMut, BytesMut};
 
 /// The version of the framing and of every message's encoding.
-pub const WIRE_VERSION: u32 = 8;
+pub const WIRE_VERSION: u32 = 9;
 
 /// The limit on one record. It bounds the memory that a peer can make a decoder hold.
 pub const MAX_RECORD_BYTES: usize = 320 << 20;
@@ -355,8 +355,8 @@ mod tests {
             Some(WireError::Magic)
         );
         assert_eq!(
-            decode_in_chunks(b"GYRE\x09\0\0\0", 3).1,
-            Some(WireError::Version(9))
+            decode_in_chunks(b"GYRE\x08\0\0\0", 3).1,
+            Some(WireError::Version(8))
         );
     }
 

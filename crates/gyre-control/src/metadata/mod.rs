@@ -1,8 +1,8 @@
 //! The metadata group: one Raft group that orders views and summaries.
 
 pub(super) mod import;
+pub(super) mod legacy;
 mod payload_delta;
-pub(super) mod release_0_1;
 mod state;
 mod summary_reader;
 

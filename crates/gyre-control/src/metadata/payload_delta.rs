@@ -17,6 +17,7 @@ const SIGNATURE_OPTIONS: SignatureOptions = SignatureOptions {
 
 /// An inline payload that later records refer to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct DeltaBase {
     pub epoch: Epoch,
     pub payload: Bytes,

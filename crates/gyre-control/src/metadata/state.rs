@@ -5,25 +5,27 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use gyre_log::StateMachine;
-use gyre_service::Epoch;
 use gyre_service::control::{ClusterView, EncodedSummary, SummaryOffer, ViewDelta, count_epochs};
+use gyre_service::{Epoch, tagged};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::legacy;
 use super::payload_delta::{DeltaBase, apply_delta};
-use super::release_0_1;
 use crate::cluster_clock::ClusterTime;
 
 /// The first byte of every encoded [`MetadataCommand`].
-const COMMAND_FORMAT_VERSION: u8 = 5;
+const COMMAND_FORMAT_VERSION: u8 = 6;
 
 /// The first byte of an encoded [`MetadataState`].
-const STATE_FORMAT_VERSION: u8 = 3;
+const STATE_FORMAT_VERSION: u8 = 4;
 
 /// An entry of the metadata log.
 ///
 /// A leader proposes only after it has applied its whole log, and each proposal follows from the
 /// previous one. So every committed command is valid, and the summaries in the log are consecutive.
 #[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub enum MetadataCommand {
     /// The first view, and a random number that distinguishes this history from any other.
     Initialize {
@@ -33,68 +35,80 @@ pub enum MetadataCommand {
     /// The next view.
     ChangeView(Arc<ViewDelta>),
     /// The next complete epoch.
+    #[serde(rename = "s")]
     AppendSummary(SummaryRecord),
 }
 
-/// A summary as the log stores it.
+/// A summary as the log stores it. The names are short, because a year has 315 million epochs.
 #[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct SummaryRecord {
+    #[serde(rename = "e")]
     pub epoch: Epoch,
+    #[serde(rename = "t")]
     pub sealed_at: u64,
     /// Whether two clocks confirmed that this epoch and all earlier ones were sealed by `sealed_at`.
+    #[serde(rename = "c")]
     pub is_time_confirmed: bool,
+    #[serde(rename = "p")]
     pub payload: StoredPayload,
 }
 
 /// The payload of a [`SummaryRecord`]. An idle cluster repeats its payload, which is stored once.
 #[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub enum StoredPayload {
+    #[serde(rename = "i")]
     Inline(Bytes),
     /// The payload is that of this epoch, whose record has one of the other variants.
+    #[serde(rename = "s")]
     SameAs(Epoch),
     /// The payload differs by `delta` from the inline one of `base_epoch`.
-    Delta {
-        base_epoch: Epoch,
-        delta: Bytes,
-    },
+    Delta { base_epoch: Epoch, delta: Bytes },
 }
 
 impl MetadataCommand {
     pub fn encode(&self) -> Bytes {
-        let bytes = postcard::to_vec(&(COMMAND_FORMAT_VERSION, self));
-        bytes.expect("a command is serializable").into()
+        tagged::encode_with_header(&[COMMAND_FORMAT_VERSION], self).into()
     }
 
     pub fn decode(bytes: &[u8]) -> io::Result<Self> {
-        match bytes.split_first() {
-            Some((&COMMAND_FORMAT_VERSION, body)) => {
-                postcard::from_bytes(body).map_err(io::Error::other)
-            }
-            Some((4, body)) => release_0_1::decode_command(body),
-            _ => Err(create_version_error(
-                "command",
-                bytes,
-                COMMAND_FORMAT_VERSION,
-            )),
-        }
+        decode_any_version(
+            "command",
+            COMMAND_FORMAT_VERSION,
+            bytes,
+            legacy::convert_command,
+        )
     }
 }
 
-fn create_version_error(format_name: &str, bytes: &[u8], supported_version: u8) -> io::Error {
-    io::Error::other(format!(
-        "metadata {format_name} has format version {}, but this build supports version {supported_version}",
-        bytes.first().unwrap_or(&0)
-    ))
+/// Decodes `bytes`, which start with `current_version` or with a version that `convert_legacy` knows.
+fn decode_any_version<T: DeserializeOwned>(
+    format_name: &str,
+    current_version: u8,
+    bytes: &[u8],
+    convert_legacy: fn(&[u8]) -> Option<io::Result<Vec<u8>>>,
+) -> io::Result<T> {
+    if let Some(body) = bytes.strip_prefix(&[current_version]) {
+        return tagged::decode(body);
+    }
+    match convert_legacy(bytes) {
+        Some(converted) => tagged::decode(&converted?),
+        None => Err(io::Error::other(format!(
+            "metadata {format_name} has format version {}, but this build supports version {current_version}",
+            bytes.first().unwrap_or(&0)
+        ))),
+    }
 }
 
 /// The end of the sequence of summaries.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct SummaryTail {
     pub latest: Option<EncodedSummary>,
     /// The last epoch whose payload differs from that of its predecessor.
     pub(super) payload_epoch: Epoch,
-    /// Set if the record of `payload_epoch` is a delta. It is encoded after the [`MetadataState`].
-    #[serde(skip)]
+    /// Set if the record of `payload_epoch` is a delta.
     pub(super) delta_base: Option<DeltaBase>,
 }
 
@@ -210,6 +224,7 @@ impl SummaryTail {
 
 /// The replicated state. Earlier summaries are read from the log itself.
 #[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct MetadataState {
     pub view: Option<Arc<ClusterView>>,
     /// 0 until a [`MetadataCommand::Initialize`], which follows the summaries of an imported log.
@@ -229,23 +244,11 @@ impl StateMachine for MetadataState {
     type Output = MetadataChange;
 
     fn encode_state(&self) -> Vec<u8> {
-        let fields = (STATE_FORMAT_VERSION, self, &self.summaries.delta_base);
-        postcard::to_vec(&fields).expect("the state is serializable")
+        tagged::encode_with_header(&[STATE_FORMAT_VERSION], self)
     }
 
     fn decode_state(bytes: &[u8]) -> io::Result<Self> {
-        match bytes.split_first() {
-            Some((&STATE_FORMAT_VERSION, body)) => {
-                let (mut state, delta_base): (Self, _) =
-                    postcard::from_bytes(body).map_err(io::Error::other)?;
-                state.summaries.delta_base = delta_base;
-                Ok(state)
-            }
-            Some((2, body)) => postcard::from_bytes(body).map_err(io::Error::other),
-            // Version 1 has no version field, and starts with the tag of an `Option`.
-            Some((0 | 1, _)) => release_0_1::decode_state(bytes),
-            _ => Err(create_version_error("state", bytes, STATE_FORMAT_VERSION)),
-        }
+        decode_any_version("state", STATE_FORMAT_VERSION, bytes, legacy::convert_state)
     }
 
     fn apply(&mut self, _index: u64, command: &Bytes) -> io::Result<MetadataChange> {

@@ -15,6 +15,7 @@ pub type SettingValues = BTreeMap<String, String>;
 
 /// The settings that every node of a cluster applies, whatever its own files say.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct ClusterSettings {
     /// Increases with every change.
     pub version: u64,

@@ -14,7 +14,6 @@ use std::sync::Arc;
 use gyre_dataflow::WorkerLayout;
 use serde::{Deserialize, Serialize};
 
-use super::deployment_encoding::EncodedDeployments;
 use super::rebuild::place_on_host;
 use super::{
     ClusterView, CommittedCheckpoint, Rollout, RolloutPhase, SnapshotStart, WorkerPlacement,
@@ -23,7 +22,7 @@ use crate::{ClusterConfig, Epoch, NodeId, WorkerId};
 
 /// What has changed since the cluster was created with its [`ClusterConfig`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "EncodedDeployments", into = "EncodedDeployments")]
+#[serde(default, deny_unknown_fields)]
 pub struct Deployments {
     /// The deployment that the view describes, unless that is the first.
     pub current: Option<Deployment>,
@@ -42,11 +41,13 @@ pub struct Deployments {
     /// deployment then left enough memory for a failover.
     pub memory_baseline: Option<BTreeMap<NodeId, u64>>,
     /// Whether `current` is not the active deployment.
+    #[serde(skip)]
     pub is_projection: bool,
 }
 
 /// One layout of one job version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Deployment {
     /// The worker groups.
     pub layout: WorkerLayout,
@@ -64,6 +65,7 @@ pub struct Deployment {
 
 /// Settings or a binary of the job that a deployment has introduced.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct JobVersion {
     /// The first epoch with these settings. It is [`Epoch::MAX`] until the takeover.
     pub first_epoch: Epoch,
@@ -80,6 +82,7 @@ pub struct JobVersion {
 /// The deployment that runs beside the one that a view describes. Its fields are those of a view.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the other fields are described by their names")]
+#[serde(deny_unknown_fields)]
 pub struct Computation {
     pub deployment: Option<Deployment>,
     pub generation: u64,

@@ -41,6 +41,7 @@ pub enum ControlMessage {
         /// Identifies the reply.
         request_id: RequestId,
         /// What the client asks for.
+        #[serde(with = "crate::tagged")]
         request: ControlRequest,
     },
     /// An instance of worker 0 has finished an epoch. One offer per epoch is
@@ -82,6 +83,7 @@ pub struct SummaryOffer {
 
 /// The result of one complete epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct EncodedSummary {
     /// The epoch.
     pub epoch: Epoch,

@@ -2,7 +2,6 @@
 
 mod cluster_settings;
 mod deployment;
-mod deployment_encoding;
 mod job_builds;
 mod layout;
 mod memory_usage;

@@ -13,6 +13,10 @@ use super::{
 use crate::{Address, Epoch, NodeId, Outbox};
 
 /// A message from one Control service to another.
+///
+/// Views, requests and replies are [tagged](crate::tagged). What each node sends with every heartbeat or
+/// epoch is positional, so its types cannot use `skip_serializing_if` or `flatten`. They are never
+/// stored, and both ends have the same wire version, so they can gain fields freely.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ControlPeerMessage {
     /// Asks for a [`ControlPeerMessage::Pong`].
@@ -27,6 +31,7 @@ pub enum ControlPeerMessage {
         /// The sender's path to the leader, if it has one.
         root: Option<LeaderPath>,
         /// The sender's view, if it is newer than the `stale_view_version` of the ping.
+        #[serde(with = "crate::tagged")]
         view: Option<Arc<ClusterView>>,
         /// As in a ping.
         history_id: Option<u64>,
@@ -64,6 +69,7 @@ pub enum ControlPeerMessage {
         /// Identifies the response.
         forward_id: u64,
         /// The request.
+        #[serde(with = "crate::tagged")]
         request: ControlRequest,
         /// The answer must cover the epochs before this one.
         next_epoch: Epoch,
@@ -73,10 +79,14 @@ pub enum ControlPeerMessage {
         /// The id of the request.
         forward_id: u64,
         /// The answer.
+        #[serde(with = "crate::tagged")]
         result: ControlResult,
     },
     /// Child to parent: what a node asks the cluster's settings to be.
-    ProposeSettings(NodeId, Arc<super::SettingsProposal>),
+    ProposeSettings(
+        NodeId,
+        #[serde(with = "crate::tagged")] Arc<super::SettingsProposal>,
+    ),
     /// To a metadata replica: an operator waits for a removal that no leader can commit.
     DeclareLost {
         /// The node to remove.
@@ -145,7 +155,9 @@ impl FeedPosition {
 pub struct Update {
     pub root: Option<LeaderPath>,
     /// The whole view, if the child is too far behind for `view_deltas`.
+    #[serde(with = "crate::tagged")]
     pub view: Option<Arc<ClusterView>>,
+    #[serde(with = "crate::tagged")]
     pub view_deltas: Vec<Arc<ViewDelta>>,
     /// The version of the sender's view.
     pub view_version: u64,

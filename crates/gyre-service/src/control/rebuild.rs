@@ -25,6 +25,7 @@ pub const REBUILD_GENERATION_FLAG: u64 = 1 << 63;
 
 /// What a rebuild computes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub enum RebuildGoal {
     /// Answers the queries of a range of epochs with one job version.
     Replica {
@@ -48,6 +49,7 @@ pub enum RebuildGoal {
 
 /// One entry of [`ClusterView::rebuilds`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Rebuild {
     /// What it computes.
     pub goal: RebuildGoal,
@@ -87,6 +89,7 @@ pub enum MemoryRemedy {
 
 /// One generation of the workers of a [`Rebuild`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct RebuildAttempt {
     /// The version of the view that has started it, with [`REBUILD_GENERATION_FLAG`].
     pub generation: u64,

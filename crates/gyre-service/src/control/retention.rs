@@ -20,6 +20,7 @@ const JOB_VERSION_MASK: u64 = 0xffff;
 /// Its parts are batches in any partitions of the input log; see
 /// [`SavedBatch::is_snapshot_part`](crate::input::SavedBatch::is_snapshot_part).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct InputSnapshot {
     /// The first epoch that the snapshot does not cover. The log deletes the earlier ones.
     pub next_epoch: Epoch,
@@ -79,6 +80,7 @@ impl InputSnapshot {
 ///
 /// It determines their batches, so it does not change until a checkpoint is committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct SnapshotStart {
     /// The input of their first epoch.
     pub snapshot: InputSnapshot,

@@ -39,6 +39,7 @@ const MAX_WORKERS_PER_NODE: usize = 256;
 
 /// What an operator asks the cluster to run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct DeploymentRequest {
     /// Counts the requests from 1, so that a delayed duplicate cannot undo a later one.
     pub number: u64,
@@ -59,6 +60,7 @@ pub struct DeploymentRequest {
 
 /// A version of the job that an operator asks for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct NewJob {
     /// See [`JobVersion::job_file`].
     pub job_file: String,
@@ -70,6 +72,7 @@ pub struct NewJob {
 
 /// One attempt to replace the active deployment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Rollout {
     /// What replaces it.
     pub request: DeploymentRequest,
@@ -89,6 +92,7 @@ pub struct Rollout {
 
 /// The state of a [`Rollout`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub enum RolloutPhase {
     /// It waits for a [rebuild](super::Rebuild) that writes a snapshot.
     Snapshotting {

@@ -17,6 +17,7 @@ use crate::{Epoch, NodeId, Zone};
 /// they have reached. Acting on a stale view costs time but never correctness,
 /// because a second instance of a worker sends the same batches as the first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct ClusterView {
     /// Increases with every change. The initial view has version 0.
     pub version: u64,
@@ -63,6 +64,7 @@ pub struct ClusterView {
 
 /// The nodes that failed while one epoch was the oldest incomplete one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct HostFailures {
     /// The epoch.
     pub epoch: Epoch,
@@ -72,6 +74,7 @@ pub struct HostFailures {
 
 /// A node that is about to exceed its memory limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct MemoryShortage {
     /// The node.
     pub node: NodeId,
@@ -96,6 +99,7 @@ impl fmt::Display for MemoryShortage {
 
 /// One member of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct NodeInfo {
     /// The `host:port` on which the node accepts connections from other nodes.
     pub peer_address: String,
@@ -140,6 +144,7 @@ impl NodeState {
 
 /// Where one logical worker runs and where its checkpoints are stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct WorkerPlacement {
     /// The node of the only instance, of the source of a move, or of the healthier of two copies.
     pub primary: NodeId,
@@ -156,6 +161,7 @@ pub struct WorkerPlacement {
 
 /// Where one partition of the input log is stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct PartitionPlacement {
     /// The nodes that should hold a replica. The partition's leader changes
     /// the Raft membership until it matches, adding before it removes.
@@ -166,6 +172,7 @@ pub struct PartitionPlacement {
 
 /// An epoch that every worker has checkpointed durably.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct CommittedCheckpoint {
     /// The checkpoint holds the state at all timestamps up to this epoch.
     pub epoch: Epoch,

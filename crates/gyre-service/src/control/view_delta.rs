@@ -9,39 +9,60 @@ use super::{
     ClusterSettings, ClusterView, CommittedCheckpoint, Deployments, HostFailures, InputSnapshot,
     MemoryShortage, NodeInfo, PartitionPlacement, Rebuild, WorkerPlacement,
 };
+use crate::tagged::is_default;
 use crate::{Epoch, NodeId};
 
 /// Turns the view with `base_version` into the next one.
 ///
-/// The most frequent change, a newer checkpoint on the same holders, takes a few bytes at any
-/// cluster size.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The most frequent change, a newer checkpoint on the same holders, takes about 100 bytes at any
+/// cluster size. Every field of a [`ClusterView`] needs a counterpart here.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct ViewDelta {
     pub base_version: u64,
+    #[serde(skip_serializing_if = "is_default")]
     pub generation: u64,
     /// `None` if the deployments are unchanged.
+    #[serde(skip_serializing_if = "is_default")]
     pub deployments: Option<Arc<Deployments>>,
     /// The rebuilds that have changed, with `None` for those that are removed.
+    #[serde(skip_serializing_if = "is_default")]
     pub rebuilds: Vec<(u64, Option<Arc<Rebuild>>)>,
     /// `None` if the number of workers is unchanged.
+    #[serde(skip_serializing_if = "is_default")]
     pub worker_count: Option<usize>,
+    #[serde(skip_serializing_if = "is_default")]
     pub oldest_epoch: Epoch,
+    #[serde(skip_serializing_if = "is_default")]
     pub pins: BTreeSet<Epoch>,
+    #[serde(skip_serializing_if = "is_default")]
     pub input_snapshot: Option<InputSnapshot>,
     /// `None` if the settings are unchanged.
+    #[serde(skip_serializing_if = "is_default")]
     pub settings: Option<Arc<ClusterSettings>>,
     pub next_node_id: u32,
     pub metadata_replicas: Vec<NodeId>,
+    #[serde(skip_serializing_if = "is_default")]
     pub removed_nodes: Vec<NodeId>,
+    #[serde(skip_serializing_if = "is_default")]
     pub nodes: Vec<(NodeId, NodeInfo)>,
+    #[serde(skip_serializing_if = "is_default")]
     pub workers: Vec<(usize, WorkerPlacement)>,
+    #[serde(skip_serializing_if = "is_default")]
     pub partitions: Vec<(usize, PartitionPlacement)>,
+    #[serde(skip_serializing_if = "is_default")]
     pub memory_shortage: Option<MemoryShortage>,
+    #[serde(skip_serializing_if = "is_default")]
     pub job_refusal_reason: Option<String>,
+    #[serde(skip_serializing_if = "is_default")]
     pub max_pending_bytes: Option<u64>,
+    #[serde(skip_serializing_if = "is_default")]
     pub host_failures: Option<HostFailures>,
+    #[serde(skip_serializing_if = "is_default")]
     pub checkpoint_epoch: Option<Epoch>,
+    #[serde(skip_serializing_if = "is_default")]
     pub replay_epoch: Option<Epoch>,
+    #[serde(skip_serializing_if = "is_default")]
     pub committed_holders: Vec<(usize, Vec<NodeId>)>,
 }
 

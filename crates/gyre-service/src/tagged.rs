@@ -1,0 +1,54 @@
+//! The tagged encoding of metadata and control messages: MessagePack with field and variant names.
+//!
+//! A stored type can gain a variant, or a field that is an `Option` or has `#[serde(default)]`, without
+//! a new format version. A renamed one needs `#[serde(alias)]`. Every stored type has
+//! `#[serde(deny_unknown_fields)]`, so that a build refuses a field that it would otherwise drop.
+//!
+//! `#[serde(with = "crate::tagged")]` embeds a tagged value in a positional message.
+
+use std::borrow::Cow;
+use std::io;
+
+use serde::de::{DeserializeOwned, Error};
+use serde::{Deserializer, Serialize, Serializer};
+
+/// Returns `header` followed by the encoding of `value`.
+pub fn encode_with_header(header: &[u8], value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(256);
+    bytes.extend_from_slice(header);
+    rmp_serde::encode::write_named(&mut bytes, value).expect("serializing to a Vec cannot fail");
+    bytes
+}
+
+/// Returns the encoding of `value`.
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    encode_with_header(&[], value)
+}
+
+/// Decodes the result of [`encode`].
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    rmp_serde::from_slice(bytes).map_err(|error| {
+        let type_name = std::any::type_name::<T>();
+        io::Error::other(format!(
+            "cannot decode {type_name}, which a later release may have written: {error}"
+        ))
+    })
+}
+
+/// Returns whether `value` can be omitted; for `#[serde(default, skip_serializing_if)]`.
+pub fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// Serializes the encoding of `value` as a byte string.
+pub fn serialize<S: Serializer>(value: &impl Serialize, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(&encode(value))
+}
+
+/// Reverses [`serialize`].
+pub fn deserialize<'de, T: DeserializeOwned, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    let bytes: Cow<[u8]> = serde_bytes::deserialize(deserializer)?;
+    decode(&bytes).map_err(D::Error::custom)
+}
