@@ -176,6 +176,13 @@ fn add_node(
             info.peer_address
         )));
     }
+    // It would count as a further zone, although its machine is probably in one of the others.
+    if info.zone.is_none() && view.nodes.values().all(|member| member.zone.is_some()) {
+        return Err(ControlError::Invalid(
+            "every member has a zone, but the joining node has none; name it with --zone"
+                .to_owned(),
+        ));
+    }
     for member in view.nodes.values_mut() {
         if member.peer_address == info.peer_address {
             member.state = NodeState::Removed;

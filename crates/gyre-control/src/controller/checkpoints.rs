@@ -136,7 +136,8 @@ fn commit_newest_checkpoint(draft: &mut Draft) {
                     && instance.first_uncompared_epoch.is_none_or(|it| it > epoch)
                     && holders.contains(node)
             })?;
-        (holders.len() >= CHECKPOINT_COPY_COUNT.min(live_count)
+        ((holders.len() >= CHECKPOINT_COPY_COUNT.min(live_count)
+            && !loses_spread(draft, view.committed_holders(worker), &holders))
             || may_commit_alone(draft, writer, worker, epoch))
         .then_some(holders)
     };
@@ -154,6 +155,18 @@ fn commit_newest_checkpoint(draft: &mut Draft) {
     if newest.is_some() {
         draft.view.committed_checkpoint = newest;
     }
+}
+
+/// Returns whether two live `former_holders` are in different zones, but no two live `holders` are.
+fn loses_spread(draft: &Draft, former_holders: &[NodeId], holders: &[NodeId]) -> bool {
+    let has_several_zones = |nodes: &[NodeId]| {
+        let live_nodes = nodes
+            .iter()
+            .copied()
+            .filter(|&node| draft.view.is_live(node));
+        draft.zones.count_zones(&Vec::from_iter(live_nodes)) > 1
+    };
+    has_several_zones(former_holders) && !has_several_zones(holders)
 }
 
 /// Returns whether the checkpoint of `worker` at `epoch` may be committed while only `writer` has it.
@@ -264,7 +277,7 @@ fn find_replay_epoch(draft: &Draft) -> Option<Epoch> {
 }
 
 /// Lists the instances' nodes and one backup or successor as holders. A former holder stays listed until they
-/// have fetched enough copies of the committed checkpoint.
+/// have fetched enough copies of the committed checkpoint, in enough zones.
 fn place_holders(draft: &mut Draft, worker: usize) {
     let placement = &draft.view.workers[worker];
     let committed_holders = draft.view.committed_holders(worker);
@@ -279,11 +292,12 @@ fn place_holders(draft: &mut Draft, worker: usize) {
         holders
             .extend(choose_backup(draft, worker).filter(|&backup| placement.copy != Some(backup)));
     }
-    let copy_count = holders
-        .iter()
-        .filter(|&&node| draft.view.is_live(node) && committed_holders.contains(&node))
-        .count();
-    if copy_count < CHECKPOINT_COPY_COUNT {
+    let has_checkpoint =
+        |&node: &NodeId| draft.view.is_live(node) && committed_holders.contains(&node);
+    let current_holders = Vec::from_iter(holders.iter().copied().filter(has_checkpoint));
+    if current_holders.len() < CHECKPOINT_COPY_COUNT
+        || loses_spread(draft, &holders, &current_holders)
+    {
         let former_holders = committed_holders
             .iter()
             .filter(|&&node| !holders.contains(&node) && !draft.is_gone(node));
@@ -310,8 +324,8 @@ fn choose_backup(draft: &Draft, worker: usize) -> Option<NodeId> {
     let replicas = draft.view.get_input_replicas(worker);
     let get_defects = |node| {
         (
+            draft.zones.has_conflict(node, Some(placement.primary)),
             draft.is_compute_only(node),
-            draft.has_zone_conflict(node, &[placement.primary]),
         )
     };
     let current_backup = (placement.checkpoint_holders.iter().copied())

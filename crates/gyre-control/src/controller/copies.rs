@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use gyre_service::{Instant, NodeId};
 
-use super::capacity::{MemoryFit, estimate_memory_fit};
+use super::capacity::{MemoryFit, can_fit_workers_of, estimate_memory_fit};
 use super::draft::Draft;
 
 /// A copy that has not caught up for this time, plus its longest restore time, is evicted even if
@@ -77,6 +77,7 @@ fn order_instances(draft: &mut Draft, worker: usize) {
         && get_fitness(copy) > get_fitness(primary)
     {
         draft.place_worker(worker, copy, Some(primary));
+        draft.move_targets.remove(&worker);
     }
 }
 
@@ -106,29 +107,45 @@ pub(super) fn choose_successor(draft: &Draft, worker: usize) -> Option<NodeId> {
     let is_separate = |node| {
         draft.view.is_up(node)
             && draft.view.can_run_workers(node)
-            && !draft.has_zone_conflict(node, &[placement.primary])
+            && !draft.zones.has_conflict(node, Some(placement.primary))
     };
     match placement.copy.filter(|&copy| draft.view.is_live(copy)) {
         None => choose_host(draft, worker),
         Some(copy) if !draft.view.is_up(copy) => {
             choose_host(draft, worker).filter(|&node| draft.view.is_up(node))
         }
-        Some(copy) if draft.has_zone_conflict(copy, &[placement.primary]) => {
+        Some(copy) if draft.zones.has_conflict(copy, Some(placement.primary)) => {
             choose_host(draft, worker).filter(|&node| {
                 let is_reserved = placement.checkpoint_holders.contains(&node);
-                let has_capacity =
-                    draft.get_load(node).checkpoint_count < draft.layout.nominal_worker_count;
+                let worker_count = count_planned_instances(draft, node) + 1;
+                let has_capacity = worker_count <= get_spread_capacity(draft)
+                    && can_fit_workers_of(draft, copy, node, worker_count);
                 is_separate(node) && (is_reserved || has_capacity)
             })
         }
-        // Rebalancing has added a holder, which stays while the move still evens out the loads.
-        Some(copy) => (placement.checkpoint_holders.iter().copied()).find(|&node| {
-            let count_instances = |node| draft.get_load(node).instance_count();
-            !placement.is_hosted_on(node)
-                && is_separate(node)
-                && count_instances(copy) >= count_instances(node) + 2
-        }),
+        Some(_) => (draft.move_targets.get(&worker).copied())
+            .filter(|&node| !placement.is_hosted_on(node) && is_separate(node)),
     }
+}
+
+/// Returns the number of instances that `node` runs, or whose checkpoints it fetches in order to.
+fn count_planned_instances(draft: &Draft, node: NodeId) -> usize {
+    let load = draft.get_load(node);
+    load.checkpoint_count.max(load.instance_count())
+}
+
+/// Returns the number of instances that a node may run so that copies are in different zones.
+///
+/// One more than an equal share suffices unless a zone has most of the hosts. Without a limit, a
+/// small zone would then get a copy of every worker.
+fn get_spread_capacity(draft: &Draft) -> usize {
+    let (view, nominal_count) = (&draft.view, draft.layout.nominal_worker_count);
+    if !draft.zones.can_survive_zone_loss() {
+        return nominal_count;
+    }
+    let hosts = (view.nodes.keys()).filter(|&&node| view.is_up(node) && view.can_run_workers(node));
+    let equal_share = (view.workers.len() * draft.layout.copy_count).div_ceil(hosts.count().max(1));
+    equal_share.max(nominal_count) + 1
 }
 
 /// Returns the best node for a new copy of `worker`. A node that has started to fetch the
@@ -146,15 +163,18 @@ fn choose_host(draft: &Draft, worker: usize) -> Option<NodeId> {
         return current_host;
     }
     let mirrors = BTreeSet::from_iter(draft.view.workers.iter().filter_map(|it| it.mirror));
+    let spread_capacity = get_spread_capacity(draft);
     draft.choose_live_host(&Vec::from_iter(placement.instances()), |node| {
-        // Each checkpoint stands for an instance that the node runs or is about to run.
-        let worker_count = draft.get_load(node).checkpoint_count;
+        let worker_count = count_planned_instances(draft, node);
         let is_full = worker_count >= draft.layout.nominal_worker_count;
+        let has_conflict = draft.zones.has_conflict(node, Some(placement.primary));
+        let can_spread = !has_conflict
+            && worker_count < spread_capacity
+            && (!is_full || get_fit(node) == MemoryFit::Likely);
         (
             get_fit(node) == MemoryFit::Impossible,
             !placement.checkpoint_holders.contains(&node),
-            is_full,
-            draft.has_zone_conflict(node, &[placement.primary]),
+            (!can_spread, is_full, has_conflict),
             is_full.then_some(worker_count),
             get_fit(node),
             draft.view.metadata_replicas.contains(&node),

@@ -1,6 +1,6 @@
 //! The next view while it is being planned, with the load of every node.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gyre_service::control::{
@@ -11,6 +11,7 @@ use gyre_service::{Epoch, NodeId, Settings};
 use super::LeaderState;
 use super::observations::Observations;
 use super::scores::compute_median;
+use super::zones::ZoneMap;
 
 /// A node that writes or copies a checkpoint at a lower rate is considered defective.
 const MIN_TRANSFER_BYTES_PER_SECOND: u64 = 5 << 20;
@@ -56,7 +57,9 @@ pub(super) struct Draft<'a> {
     loads: BTreeMap<NodeId, NodeLoad>,
     /// Whether the cluster has dedicated roles, and enough storage nodes are left to keep them.
     pub enforces_roles: bool,
-    has_several_zones: bool,
+    pub zones: ZoneMap<'a>,
+    /// The node to which rebalancing is moving the permanent copy of a worker, by worker.
+    pub move_targets: BTreeMap<usize, NodeId>,
     /// The reference time of the median worker's node, or 0 if none is known.
     median_reference_seconds: f32,
 }
@@ -71,10 +74,6 @@ impl<'a> Draft<'a> {
         let view = state.view;
         let reference_times = (view.workers.iter())
             .filter_map(|worker| observations.get_reference_time(worker.primary));
-        let up_nodes = view
-            .nodes
-            .values()
-            .filter(|info| info.state == NodeState::Up);
         let mut draft = Self {
             view: view.clone(),
             state,
@@ -86,7 +85,8 @@ impl<'a> Draft<'a> {
             is_catching_up: false,
             loads: BTreeMap::new(),
             enforces_roles: false,
-            has_several_zones: BTreeSet::from_iter(up_nodes.map(|info| &info.zone)).len() > 1,
+            zones: ZoneMap::new(view),
+            move_targets: BTreeMap::new(),
             median_reference_seconds: compute_median(
                 reference_times.map(|time| time.as_secs_f32()),
             ),
@@ -138,20 +138,6 @@ impl<'a> Draft<'a> {
     /// Returns whether every worker runs twice, and not only during a move.
     pub fn has_permanent_copies(&self) -> bool {
         self.layout.copy_count > 1
-    }
-
-    /// Returns how many of `others` are in the zone of `node`, apart from itself.
-    pub fn count_zone_peers(&self, node: NodeId, others: &[NodeId]) -> usize {
-        let get_zone = |node| &self.view.nodes[&node].zone;
-        (others.iter())
-            .filter(|&&other| other != node && get_zone(other) == get_zone(node))
-            .count()
-    }
-
-    /// Returns whether the nodes that are up are in several zones, of which `node` shares one with
-    /// any of `others`.
-    pub fn has_zone_conflict(&self, node: NodeId, others: &[NodeId]) -> bool {
-        self.has_several_zones && self.count_zone_peers(node, others) > 0
     }
 
     /// Returns whether `node` should hold nothing but its workers and their checkpoints.

@@ -35,6 +35,9 @@ const FLAP_WINDOW: Duration = Duration::from_secs(30);
 /// The most doublings of the time for which a returning node must stay healthy.
 const MAX_FLAP_COUNT: u32 = 4;
 
+/// Rebalancing gives work only to a node that has been up for this many failure timeouts.
+const MIN_UPTIME_IN_TIMEOUTS: u32 = 5;
+
 /// For this long, a link that was broken counts against both of its ends in a tie.
 const LINK_HISTORY_WINDOW: Duration = Duration::from_secs(10);
 
@@ -95,6 +98,12 @@ impl LivenessPlanner {
         self.histories
             .get(&node)
             .map_or(Duration::ZERO, |history| now - history.changed_at)
+    }
+
+    /// Returns whether `node` has been live for long enough to take work from healthy nodes.
+    pub fn is_stable(&self, draft: &Draft, node: NodeId) -> bool {
+        let min_uptime = draft.settings.failure_timeout * MIN_UPTIME_IN_TIMEOUTS;
+        draft.view.is_live(node) && self.get_stable_time(draft.state.now, node) >= min_uptime
     }
 
     /// Returns when `node` last returned from being down, if that was during this term.

@@ -127,8 +127,8 @@ fn move_worker(draft: &mut Draft, source: NodeId, usage: MemoryUsage) -> Option<
                 && usage.projected_bytes() < usage.threshold_bytes();
             // A spare is the memory for a failover, so only a pause or a smaller source may take it.
             let is_larger = usage.limit_bytes as f64 >= source_limit * MIN_SHARE_GAIN;
-            let is_preferable = (is_larger || !draft.is_spare(node))
-                && !draft.has_zone_conflict(node, twin.as_slice());
+            let is_preferable =
+                (is_larger || !draft.is_spare(node)) && !draft.zones.has_conflict(node, twin);
             let is_eligible = is_eligible && (is_exhausted || is_preferable);
             let size = node_sizes.get(&node)? + sizes.get_size(worker);
             let share = usage.limit_bytes as f64 / size;

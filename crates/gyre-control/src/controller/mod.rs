@@ -12,6 +12,7 @@
 //! | [`workers`] | failover, moves and rebalancing |
 //! | [`copies`] | which of a worker's two copies is evicted, and where it is replaced |
 //! | [`returns`] | which copies go back to a node after a short outage |
+//! | [`roles`] | which workers move, so that each zone has its storage nodes again |
 //! | [`speeds`] | which machines compute, before epoch 0 |
 //! | [`checkpoints`] | checkpoint holders, the committed checkpoint, restart from the log |
 //! | [`mirrors`] | which storage nodes follow the checkpoints of large workers |
@@ -22,6 +23,8 @@
 //! | [`memory_rebalancer`] | which workers leave a node that is short of memory |
 //! | [`rebuilds`] | which old epoch is rebuilt next, on which [`rebuild_hosts`], and which replicas stay |
 //! | [`rollouts`] | where a new deployment runs, and whether it takes over |
+//!
+//! All of them keep the rule of [`zones`].
 
 mod admin;
 mod blocked_on;
@@ -45,6 +48,7 @@ mod rebuild_hosts;
 mod rebuilds;
 mod replicas;
 mod returns;
+mod roles;
 mod rollouts;
 mod scores;
 mod settling;
@@ -57,6 +61,7 @@ mod summary_pause;
 #[cfg(test)]
 mod tests;
 mod workers;
+mod zones;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -69,6 +74,7 @@ use self::liveness::LivenessPlanner;
 use self::memory_rebalancer::MemoryRebalancer;
 use self::observations::Observations;
 use self::rebuilds::RebuildPlanner;
+use self::replicas::ReplicaPlanner;
 use self::rollouts::RolloutPlanner;
 use self::settling::SettlingTracker;
 use self::slow_disks::SlowDiskTracker;
@@ -110,6 +116,8 @@ pub(super) struct Plan {
 pub(super) struct Controller {
     /// That of the first deployment.
     layout: Arc<InitialPlacement>,
+    /// The most log replicas that `layout` gives one node. The first plan computes it.
+    nominal_replica_count: Option<usize>,
     settings: Arc<Settings>,
     observations: Observations,
     liveness: LivenessPlanner,
@@ -144,6 +152,7 @@ impl Controller {
     ) -> Self {
         Self {
             layout,
+            nominal_replica_count: None,
             observations: Observations::new(now, &settings),
             settings,
             liveness: LivenessPlanner::new(has_started, previous_leader),
@@ -215,7 +224,15 @@ impl Controller {
         }
         self.checkpoints.plan_checkpoints(&mut draft);
         self.slow_disks.update_nodes(&draft);
-        replicas::place_groups(&mut draft, &self.liveness, &self.slow_disks);
+        let count_replicas = || self.layout.count_max_replicas(state.view.partitions.len());
+        let replicas = ReplicaPlanner {
+            liveness: &self.liveness,
+            slow_disks: &self.slow_disks,
+            nominal_replica_count: *self
+                .nominal_replica_count
+                .get_or_insert_with(count_replicas),
+        };
+        replicas.place_groups(&mut draft);
         memory::plan_input_limits(&mut draft, &mut self.shared_at, &mut self.failover_reserve);
         if self.liveness.has_started() {
             self.rebuilds.plan_rebuilds(&mut draft, &self.liveness);

@@ -3,6 +3,11 @@
 //! The view names the desired members, and each group's leader reaches them by Raft membership
 //! changes. At most one member of a group is replaced per step, and only while the group has a
 //! leader, so the desired members always overlap the actual ones in a quorum.
+//!
+//! A lost replica is replaced even if its zone has no other node. Two replicas then share a zone, but
+//! the group survives the next failure of a machine. One moves back once a third zone is available.
+
+use std::cell::LazyCell;
 
 use gyre_service::NodeId;
 use gyre_service::control::{NodeState, PartitionReport, REPLICA_COUNT};
@@ -18,44 +23,308 @@ const REPLACEMENT_DELAY_IN_TIMEOUTS: u32 = 5;
 /// The same delay while the job is still working off the backlog of the failure.
 const BACKLOG_REPLACEMENT_DELAY_IN_TIMEOUTS: u32 = 15;
 
-pub(super) fn place_groups(
-    draft: &mut Draft,
-    liveness: &LivenessPlanner,
-    slow_disks: &SlowDiskTracker,
-) {
-    let reports = draft
-        .observations
-        .list_partitions(draft.state.now, &draft.view);
-    for (partition, report) in reports.iter().enumerate() {
-        if let Some(report) = report {
-            place_partition(draft, liveness, slow_disks, partition, report);
+/// What makes a node a bad host for a replica, in descending order of importance.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct PlacementDefects {
+    /// The number of other replicas in its zone.
+    zone_peer_count: usize,
+    is_compute_only: bool,
+    /// By how many log replicas it exceeds the nominal count.
+    excess_replica_count: usize,
+}
+
+/// One Raft group that has a leader.
+struct Group<'a, GetCost> {
+    replicas: &'a [NodeId],
+    report: &'a PartitionReport,
+    is_partition: bool,
+    /// The node that keeps its replica as long as it is healthy, because its worker reads the log.
+    reader_node: Option<NodeId>,
+    /// Orders the nodes with equal defects and storage costs.
+    get_cost: GetCost,
+}
+
+pub(super) struct ReplicaPlanner<'a> {
+    pub liveness: &'a LivenessPlanner,
+    pub slow_disks: &'a SlowDiskTracker,
+    /// A node with more log replicas passes them to nodes that have at least two fewer.
+    pub nominal_replica_count: usize,
+}
+
+impl ReplicaPlanner<'_> {
+    pub fn place_groups(&self, draft: &mut Draft) {
+        let reports = draft
+            .observations
+            .list_partitions(draft.state.now, &draft.view);
+        for (partition, report) in reports.iter().enumerate() {
+            if let Some(report) = report {
+                self.place_partition(draft, partition, report);
+            }
+            choose_partition_leader(draft, self.slow_disks, partition);
         }
-        choose_partition_leader(draft, slow_disks, partition);
+
+        let group = Group {
+            replicas: &draft.view.metadata_replicas,
+            report: &draft.state.metadata_health,
+            is_partition: false,
+            reader_node: None,
+            get_cost: |node| {
+                let load = draft.get_load(node);
+                (load.instance_count(), load.replica_count)
+            },
+        };
+        if let Some(replicas) = self.repair_group(draft, &group) {
+            tracing::info!(?replicas, "placing the metadata group");
+            draft.view.metadata_replicas = replicas;
+        }
+        forget_gone_nodes(draft, &reports);
     }
 
-    let health = &draft.state.metadata_health;
-    let choose_replica = |excluded: &[NodeId]| {
-        draft.choose_live_node(excluded, |node| {
+    fn place_partition(&self, draft: &mut Draft, partition: usize, report: &PartitionReport) {
+        let replicas = &draft.view.partitions[partition].replicas;
+        let reader = draft.view.get_partition_assignment().get_reader(partition);
+        let worker = &draft.view.workers[reader];
+        let neighbor_nodes = LazyCell::new(|| draft.list_neighbor_nodes(reader));
+        let replica_limit = (REPLICA_COUNT + 1) * draft.layout.nominal_worker_count;
+        let group = Group {
+            replicas,
+            report,
+            is_partition: true,
+            reader_node: (!draft.layout.has_dedicated_roles).then_some(worker.primary),
+            get_cost: |node| {
+                let replica_count = draft.get_load(node).replica_count;
+                let is_convenient = neighbor_nodes.contains(&node) && replica_count < replica_limit;
+                (
+                    !worker.is_hosted_on(node),
+                    !is_convenient,
+                    draft.is_spare(node),
+                    replica_count,
+                )
+            },
+        };
+        let next_replicas = (self.repair_group(draft, &group))
+            .or_else(|| colocate_with_worker(draft, self.slow_disks, partition, report));
+        let Some(next_replicas) = next_replicas else {
+            return;
+        };
+        tracing::info!(partition, replicas = ?next_replicas, "placing a log partition");
+        for &node in &next_replicas {
+            draft.get_load_mut(node).replica_count += 1;
+        }
+        for node in std::mem::replace(
+            &mut draft.view.partitions[partition].replicas,
+            next_replicas,
+        ) {
+            draft.get_load_mut(node).replica_count -= 1;
+        }
+    }
+
+    /// Returns the group's next members if one has to be added, replaced or dropped.
+    fn repair_group<Cost: Ord>(
+        &self,
+        draft: &Draft,
+        group: &Group<impl Fn(NodeId) -> Cost>,
+    ) -> Option<Vec<NodeId>> {
+        let Self {
+            liveness,
+            slow_disks,
+            ..
+        } = self;
+        let Group {
+            replicas, report, ..
+        } = *group;
+        let timeout_count = if draft.is_backlogged() {
+            BACKLOG_REPLACEMENT_DELAY_IN_TIMEOUTS
+        } else {
+            REPLACEMENT_DELAY_IN_TIMEOUTS
+        };
+        let replacement_delay = draft.settings.failure_timeout * timeout_count;
+        let has_failed = |node| {
+            !draft.view.is_live(node)
+                && (draft.is_gone(node)
+                    || liveness.get_stable_time(draft.state.now, node) >= replacement_delay)
+        };
+        let has_slow_disk = |node| slow_disks.is_persistently_slow(draft.state.now, node);
+        // A full or slow disk keeps its replicas for as long as they keep up.
+        let has_bad_disk = |node| {
+            let is_full_or_slow = draft.has_unusable_disk(node) || has_outlier_disk(draft, node);
+            let is_lagging = !report.healthy_voters.contains_key(&node);
+            match draft.get_state(node) {
+                NodeState::Slow if draft.get_confirmed_disk_fault(node).is_some() => true,
+                NodeState::Slow => is_lagging && (is_full_or_slow || has_slow_disk(node)),
+                // A node without a worker delays no epoch, so its slow disk does not make it a straggler.
+                NodeState::Up => is_lagging && has_slow_disk(node),
+                _ => false,
+            }
+        };
+        let are_others_healthy = |node| {
+            replicas
+                .iter()
+                .all(|other| *other == node || report.healthy_voters.contains_key(other))
+        };
+        // A repair comes before a drain, which could otherwise use up the only replacement.
+        let is_intact = replicas.iter().all(|&node| draft.view.is_live(node))
+            && report.members.len() == replicas.len();
+        let is_draining = |node| draft.get_state(node) == NodeState::Draining;
+        let may_move = is_intact && replicas.len() >= REPLICA_COUNT;
+        let leaving = (replicas.iter().copied()).find(|&node| {
+            (has_failed(node) || (may_move && (is_draining(node) || has_bad_disk(node))))
+                && are_others_healthy(node)
+        });
+        if leaving.is_none() && !is_settled(replicas, report) {
+            return cancel_replacement(draft, replicas, report)
+                .filter(|former| !former.iter().copied().any(has_slow_disk));
+        }
+        if leaving.is_none() && replicas.len() >= REPLICA_COUNT {
+            return self.replace_misplaced_replica(draft, group);
+        }
+        // A draining node takes only a replica that would otherwise be missing permanently.
+        let is_replica_lost = leaving.is_none_or(|node| draft.is_gone(node));
+        let needs_good_disk = leaving.is_some_and(has_bad_disk);
+        let has_good_disk = |node| {
+            draft.view.is_up(node) && !draft.is_short_of_disk_space(node) && !has_slow_disk(node)
+        };
+        let joining = self.choose_replica(draft, group, leaving, |node| {
+            (is_replica_lost || !is_draining(node)) && (!needs_good_disk || has_good_disk(node))
+        });
+        // A group shrinks only on an operator's word, since the member may otherwise return.
+        if joining.is_none()
+            && leaving.is_none_or(|node| draft.get_state(node) != NodeState::Removed)
+        {
+            return None;
+        }
+        Some(replace_replica(replicas, leaving, joining))
+    }
+
+    /// Returns the best node to replace `leaving` in `group`, among those that satisfy `is_eligible`.
+    ///
+    /// The zone comes before the node's state: a slow node is a usable follower, because the other two
+    /// replicas form a quorum. Only a draining node, which could not keep the replica, comes last.
+    fn choose_replica<Cost: Ord>(
+        &self,
+        draft: &Draft,
+        group: &Group<impl Fn(NodeId) -> Cost>,
+        leaving: Option<NodeId>,
+        is_eligible: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeId> {
+        let others = replace_replica(group.replicas, leaving, None);
+        let get_class = |node| {
+            let is_excluded = group.replicas.contains(&node)
+                || !draft.view.is_live(node)
+                || draft.has_unusable_disk(node)
+                || (group.is_partition && would_stop_input(draft, node, group.replicas));
+            (!is_excluded && is_eligible(node)).then(|| {
+                let is_draining = draft.get_state(node) == NodeState::Draining;
+                (is_draining, draft.zones.count_zone_peers(node, &others))
+            })
+        };
+        let nodes = draft.view.nodes.keys().copied();
+        let best_class = nodes.clone().filter_map(get_class).min()?;
+        let excluded = Vec::from_iter(nodes.filter(|&node| get_class(node) != Some(best_class)));
+        draft.choose_live_node(&excluded, |node| {
             (
-                get_placement_defects(draft, node, excluded),
+                self.get_defects(draft, group, node, &others),
                 (draft.layout.has_dedicated_roles).then(|| draft.get_storage_cost(node)),
-                draft.get_load(node).instance_count(),
-                draft.get_load(node).replica_count,
+                (group.get_cost)(node),
             )
         })
-    };
-    if let Some(replicas) = repair_group(
-        draft,
-        liveness,
-        slow_disks,
-        &draft.view.metadata_replicas,
-        health,
-        choose_replica,
-    ) {
-        tracing::info!(?replicas, "placing the metadata group");
-        draft.view.metadata_replicas = replicas;
     }
-    forget_gone_nodes(draft, &reports);
+
+    /// Returns the defects that `node` has, or would have, as a member of `group` beside `others`.
+    fn get_defects<GetCost>(
+        &self,
+        draft: &Draft,
+        group: &Group<GetCost>,
+        node: NodeId,
+        others: &[NodeId],
+    ) -> PlacementDefects {
+        let replica_count =
+            draft.get_load(node).replica_count + usize::from(!group.replicas.contains(&node));
+        PlacementDefects {
+            zone_peer_count: draft.zones.count_zone_peers(node, others),
+            is_compute_only: draft.is_compute_only(node),
+            excess_replica_count: match group.is_partition {
+                true => replica_count.saturating_sub(self.nominal_replica_count),
+                false => 0,
+            },
+        }
+    }
+
+    /// Returns the members of a healthy `group` after the worst one that can be is replaced by a node
+    /// with fewer defects. Only a move that spreads the group starts while the job is recovering.
+    fn replace_misplaced_replica<Cost: Ord>(
+        &self,
+        draft: &Draft,
+        group: &Group<impl Fn(NodeId) -> Cost>,
+    ) -> Option<Vec<NodeId>> {
+        let replicas = group.replicas;
+        if !replicas.iter().all(|&node| draft.view.is_live(node)) {
+            return None;
+        }
+        let is_spread = draft.zones.is_spread(replicas);
+        let get_defects = |node| self.get_defects(draft, group, node, replicas);
+        let mut candidates = replace_replica(replicas, group.reader_node, None);
+        candidates.retain(|&node| {
+            let defects = get_defects(node);
+            defects.is_compute_only
+                || defects.excess_replica_count > 0
+                || (defects.zone_peer_count > 0 && !is_spread)
+        });
+        candidates.sort_by_key(|&node| (get_defects(node), draft.get_storage_cost(node)));
+        candidates.into_iter().rev().find_map(|leaving| {
+            let defects = get_defects(leaving);
+            let others = replace_replica(replicas, Some(leaving), None);
+            // Until it has caught up, a new copy may still go back to its former host.
+            let mut hosted_workers = draft.view.hosted_workers(leaving);
+            let is_recovering = draft.is_catching_up
+                || hosted_workers.any(|worker| !draft.is_caught_up(leaving, worker))
+                || !draft.is_steady();
+            if is_recovering && is_spread {
+                return None;
+            }
+            let is_improvement = |node| {
+                let next_defects = self.get_defects(draft, group, node, &others);
+                match next_defects.zone_peer_count < defects.zone_peer_count {
+                    true => !self.slow_disks.is_recovering_from_persistent_slowness(node),
+                    false => {
+                        next_defects < defects
+                            && !is_recovering
+                            && draft.view.is_up(node)
+                            && self.slow_disks.get_last_slow_time(node).is_none()
+                    }
+                }
+            };
+            // Waiting for the best node keeps the first one of a returning zone from taking every replica.
+            let joining = (self.choose_replica(draft, group, Some(leaving), is_improvement))
+                .filter(|&node| self.liveness.is_stable(draft, node))?;
+            Some(replace_replica(replicas, Some(leaving), Some(joining)))
+        })
+    }
+}
+
+/// Returns `replicas` without `leaving` and with `joining`.
+fn replace_replica(
+    replicas: &[NodeId],
+    leaving: Option<NodeId>,
+    joining: Option<NodeId>,
+) -> Vec<NodeId> {
+    let others = (replicas.iter().copied()).filter(|&node| Some(node) != leaving);
+    others.chain(joining).collect()
+}
+
+/// Returns the former members if a replaced voter is healthy again while its successor, which shares
+/// a zone with another of `replicas`, is not a voter yet.
+fn cancel_replacement(
+    draft: &Draft,
+    replicas: &[NodeId],
+    report: &PartitionReport,
+) -> Option<Vec<NodeId>> {
+    let is_healthy = |node: &NodeId| report.healthy_voters.contains_key(node);
+    let successor = (replicas.iter().copied()).rfind(|node| !is_healthy(node))?;
+    (report.healthy_voters.keys().copied())
+        .filter(|node| !replicas.contains(node) && draft.view.is_up(*node))
+        .map(|voter| replace_replica(replicas, Some(successor), Some(voter)))
+        .find(|former| draft.zones.count_zones(former) > draft.zones.count_zones(replicas))
 }
 
 /// Returns a replica other than the leader that is fit to lead the metadata group.
@@ -82,186 +351,11 @@ pub(super) fn is_settled(replicas: &[NodeId], report: &PartitionReport) -> bool 
             .all(|node| report.healthy_voters.contains_key(node))
 }
 
-/// Returns the group's next members if one has to be added, replaced or dropped.
-fn repair_group(
-    draft: &Draft,
-    liveness: &LivenessPlanner,
-    slow_disks: &SlowDiskTracker,
-    replicas: &[NodeId],
-    report: &PartitionReport,
-    choose_replica: impl FnOnce(&[NodeId]) -> Option<NodeId>,
-) -> Option<Vec<NodeId>> {
-    let timeout_count = if draft.is_backlogged() {
-        BACKLOG_REPLACEMENT_DELAY_IN_TIMEOUTS
-    } else {
-        REPLACEMENT_DELAY_IN_TIMEOUTS
-    };
-    let replacement_delay = draft.settings.failure_timeout * timeout_count;
-    let has_failed = |node| {
-        !draft.view.is_live(node)
-            && (draft.is_gone(node)
-                || liveness.get_stable_time(draft.state.now, node) >= replacement_delay)
-    };
-    let has_slow_disk = |node| slow_disks.is_persistently_slow(draft.state.now, node);
-    // A full or slow disk keeps its replicas for as long as they keep up.
-    let has_bad_disk = |node| {
-        let is_full_or_slow = draft.has_unusable_disk(node) || has_outlier_disk(draft, node);
-        let is_lagging = !report.healthy_voters.contains_key(&node);
-        match draft.get_state(node) {
-            NodeState::Slow if draft.get_confirmed_disk_fault(node).is_some() => true,
-            NodeState::Slow => is_lagging && (is_full_or_slow || has_slow_disk(node)),
-            // A node without a worker delays no epoch, so its slow disk does not make it a straggler.
-            NodeState::Up => is_lagging && has_slow_disk(node),
-            _ => false,
-        }
-    };
-    let are_others_healthy = |node| {
-        replicas
-            .iter()
-            .all(|other| *other == node || report.healthy_voters.contains_key(other))
-    };
-    // A repair comes before a drain, which could otherwise use up the only replacement.
-    let is_intact = replicas.iter().all(|&node| draft.view.is_live(node))
-        && report.members.len() == replicas.len();
-    let is_draining = |node| draft.get_state(node) == NodeState::Draining;
-    let may_move = is_intact && replicas.len() >= REPLICA_COUNT;
-    let leaving = (replicas.iter().copied()).find(|&node| {
-        (has_failed(node) || (may_move && (is_draining(node) || has_bad_disk(node))))
-            && are_others_healthy(node)
-    });
-    if leaving.is_none() && !is_settled(replicas, report) {
-        return None;
-    }
-    if leaving.is_none() && replicas.len() >= REPLICA_COUNT {
-        return replace_misplaced_replica(draft, replicas, |excluded| {
-            choose_replica(excluded).filter(|&node| slow_disks.get_last_slow_time(node).is_none())
-        });
-    }
-    // A slow node is a usable follower, because the other two replicas form a quorum.
-    // A draining node takes only a replica that would otherwise be missing permanently.
-    let is_replica_lost = leaving.is_none_or(|node| draft.is_gone(node));
-    let needs_good_disk = leaving.is_some_and(has_bad_disk);
-    let joining = choose_replica(replicas)
-        .filter(|&node| is_replica_lost || !is_draining(node))
-        .filter(|&node| !draft.has_unusable_disk(node))
-        .filter(|&node| {
-            !needs_good_disk
-                || (draft.view.is_up(node)
-                    && !draft.is_short_of_disk_space(node)
-                    && !has_slow_disk(node))
-        });
-    // A group shrinks only on an operator's word, since the member may otherwise return.
-    if joining.is_none() && leaving.is_none_or(|node| draft.get_state(node) != NodeState::Removed) {
-        return None;
-    }
-    Some(
-        replicas
-            .iter()
-            .copied()
-            .filter(|&node| Some(node) != leaving)
-            .chain(joining)
-            .collect(),
-    )
-}
-
-/// Returns whether `node` should only compute, and how many live `replicas` share its zone.
-fn get_placement_defects(draft: &Draft, node: NodeId, replicas: &[NodeId]) -> (bool, usize) {
-    let is_staying = |replica| {
-        matches!(draft.get_state(replica), NodeState::Up | NodeState::Slow)
-            && !draft.is_compute_only(replica)
-    };
-    let conflicts = (replicas.iter())
-        .filter(|&&replica| draft.has_zone_conflict(node, &[replica]) && is_staying(replica));
-    (draft.is_compute_only(node), conflicts.count())
-}
-
-/// Returns the members of a healthy group with a better node in place of one that has taken workers
-/// over, or that shares a zone. The log is copied only once the workers and the job have caught up.
-fn replace_misplaced_replica(
-    draft: &Draft,
-    replicas: &[NodeId],
-    choose_replica: impl FnOnce(&[NodeId]) -> Option<NodeId>,
-) -> Option<Vec<NodeId>> {
-    let get_defects = |node| get_placement_defects(draft, node, replicas);
-    let (defects, index) = (replicas.iter().map(|&node| get_defects(node)).zip(0..))
-        .max()
-        .filter(|&(defects, _)| defects != (false, 0))?;
-    // Until it has caught up, a new copy may still go back to its former host.
-    let node = replicas[index];
-    let mut hosted_workers = draft.view.hosted_workers(node);
-    if draft.is_catching_up
-        || hosted_workers.any(|worker| !draft.is_caught_up(node, worker))
-        || !replicas.iter().all(|&node| draft.view.is_live(node))
-        || !draft.is_steady()
-    {
-        return None;
-    }
-    let mut next_replicas = replicas.to_vec();
-    next_replicas[index] = choose_replica(replicas)
-        .filter(|&node| draft.view.is_up(node) && get_defects(node) < defects)?;
-    Some(next_replicas)
-}
-
 /// Returns whether a partition with `replicas` has the disk space to accept input, but would not
 /// with a replica on `node`.
 fn would_stop_input(draft: &Draft, node: NodeId, replicas: &[NodeId]) -> bool {
     let is_short = |node| draft.view.is_live(node) && draft.is_short_of_disk_space(node);
     is_short(node) && !replicas.iter().any(|&replica| is_short(replica))
-}
-
-fn place_partition(
-    draft: &mut Draft,
-    liveness: &LivenessPlanner,
-    slow_disks: &SlowDiskTracker,
-    partition: usize,
-    report: &PartitionReport,
-) {
-    let replicas = &draft.view.partitions[partition].replicas;
-    let reader = draft.view.get_partition_assignment().get_reader(partition);
-    let worker = &draft.view.workers[reader];
-    let choose_replica = |excluded: &[NodeId]| {
-        let neighbor_nodes = draft.list_neighbor_nodes(reader);
-        let replica_limit = (REPLICA_COUNT + 1) * draft.layout.nominal_worker_count;
-        let nodes = draft.view.nodes.keys().copied();
-        let ineligible_nodes =
-            Vec::from_iter(nodes.filter(|&node| {
-                excluded.contains(&node) || would_stop_input(draft, node, replicas)
-            }));
-        draft.choose_live_node(&ineligible_nodes, |node| {
-            let replica_count = draft.get_load(node).replica_count;
-            let is_convenient = neighbor_nodes.contains(&node) && replica_count < replica_limit;
-            (
-                get_placement_defects(draft, node, excluded),
-                (draft.layout.has_dedicated_roles).then(|| draft.get_storage_cost(node)),
-                !worker.is_hosted_on(node),
-                !is_convenient,
-                draft.is_spare(node),
-                replica_count,
-            )
-        })
-    };
-    let next_replicas = repair_group(
-        draft,
-        liveness,
-        slow_disks,
-        replicas,
-        report,
-        choose_replica,
-    )
-    .or_else(|| colocate_with_worker(draft, slow_disks, partition, report));
-    let Some(next_replicas) = next_replicas else {
-        return;
-    };
-    tracing::info!(partition, replicas = ?next_replicas, "placing a log partition");
-    for &node in &next_replicas {
-        draft.get_load_mut(node).replica_count += 1;
-    }
-    for node in std::mem::replace(
-        &mut draft.view.partitions[partition].replicas,
-        next_replicas,
-    ) {
-        draft.get_load_mut(node).replica_count -= 1;
-    }
 }
 
 /// Returns members that include the node of the partition's worker, if a healthy group lacks it.
@@ -288,7 +382,8 @@ fn colocate_with_worker(
     let leaving = replicas.iter().copied().max_by_key(|&node| {
         let is_holder = worker.checkpoint_holders.contains(&node);
         (
-            draft.has_zone_conflict(node, &[worker.primary]),
+            draft.zones.count_zone_peers(node, replicas)
+                + draft.zones.count_zone_peers(node, &[worker.primary]),
             !draft.view.is_up(node),
             !is_holder,
             draft.is_spare(node),

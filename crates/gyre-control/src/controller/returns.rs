@@ -129,7 +129,7 @@ fn is_storage_node(draft: &Draft, node: NodeId) -> bool {
 fn can_host(draft: &Draft, node: NodeId, worker: usize, twin: Option<NodeId>) -> bool {
     !draft.view.workers[worker].is_hosted_on(node)
         && draft.get_load(node).instance_count() < draft.layout.nominal_worker_count
-        && !draft.has_zone_conflict(node, twin.as_slice())
+        && !draft.zones.has_conflict(node, twin)
         && find_crashed_hosts(&draft.view, worker).is_none()
         && estimate_memory_fit(draft, worker)(node) != MemoryFit::Impossible
 }

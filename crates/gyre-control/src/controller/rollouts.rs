@@ -493,6 +493,8 @@ fn place_candidate(draft: &mut Draft, start: Option<SnapshotStart>) -> Option<Aw
             (draft.get_slowdown(node) * 100.0) as u32,
         )
     });
+    let mut nodes = gyre_service::interleave_zones(nodes, |&node| draft.zones.get_zone(node));
+    nodes.sort_by_key(|&node| draft.get_load(node).instance_count());
     nodes.truncate(request.node_count.clamp(request.copy_count, instance_count));
     // The copies of a worker are half of this list apart.
     nodes.sort_by_key(|&node| (&view.nodes[&node].zone, node));

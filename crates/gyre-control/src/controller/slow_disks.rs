@@ -78,6 +78,11 @@ impl SlowDiskTracker {
         (self.first_slow_times.get(&node)).is_some_and(|&it| now - it >= PERSISTENT_SLOWNESS_TIME)
     }
 
+    /// Returns whether `node` is avoided, and its disk has been slow for long enough to lose replicas.
+    pub fn is_recovering_from_persistent_slowness(&self, node: NodeId) -> bool {
+        self.last_slow_times.contains_key(&node) && self.relapses.contains_key(&node)
+    }
+
     /// Returns when the disk of `node` was last slow, if the node is avoided.
     pub fn get_last_slow_time(&self, node: NodeId) -> Option<Instant> {
         self.last_slow_times.get(&node).copied()

@@ -57,7 +57,7 @@ fn swap_slow_nodes(draft: &mut Draft, hosts: &BTreeSet<NodeId>, candidates: &BTr
     for (slow_time, slow_node) in sort_by_speed(draft, hosts).into_iter().rev() {
         let is_better = |&(time, node): &(Duration, NodeId)| {
             slow_time > time.mul_f32(MIN_TIME_RATIO)
-                && draft.count_zone_peers(node, &[slow_node]) == 1
+                && draft.zones.get_zone(node) == draft.zones.get_zone(slow_node)
         };
         if let Some(index) = candidates.iter().position(is_better) {
             let (fast_time, fast_node) = candidates.remove(index);

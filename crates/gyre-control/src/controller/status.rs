@@ -17,6 +17,7 @@ use super::liveness::EXTENDED_TIMEOUT_FACTOR;
 use super::observations::Observations;
 use super::replicas::is_settled;
 use super::stalled_partitions::PLACEMENT_WAIT_EXPLANATION;
+use super::zones::ZoneMap;
 use super::{Controller, LeaderState};
 use crate::peer_monitor::PeerMonitor;
 
@@ -40,7 +41,8 @@ impl Controller {
         let layout = self.layout.with_deployment(view);
         let mut status = describe_nodes(now, &layout, view, complete_epoch, &self.observations);
         status.metadata_leader = Some(state.leader);
-        status.capacity_issues = self.list_capacity_issues(state, &layout.workers);
+        status.capacity_issues = Vec::from_iter(ZoneMap::new(view).describe_missing_zones());
+        (status.capacity_issues).extend(self.list_capacity_issues(state, &layout.workers));
         status.capacity_issues.truncate(MAX_LIST_LENGTH);
         status.candidate_epoch = self.find_candidate_epoch(state);
         let reported_nodes: BTreeSet<_> =
@@ -121,6 +123,7 @@ impl Controller {
     fn list_redundancy_issues(&self, state: &LeaderState<'_>) -> Vec<String> {
         let LeaderState { now, view, .. } = *state;
         let expected_count = self.layout.with_deployment(view).copy_count;
+        let zones = ZoneMap::new(view);
         let mut issues = Vec::new();
         let links = self.observations.list_broken_links(now, view);
         for (source, target) in links {
@@ -178,6 +181,11 @@ impl Controller {
             } else if !is_settled(replicas, report) {
                 issues.push(format!("{name} is changing its replicas"));
             }
+            issues.extend(zones.describe_missing_spread(
+                format_args!("replicas of {name}"),
+                replicas,
+                REPLICA_COUNT,
+            ));
         };
         check_group(
             &"the metadata group",
@@ -228,6 +236,12 @@ impl Controller {
                     "worker {worker} has {running_count} of {expected_count} running copies"
                 ));
             }
+            let hosts = Vec::from_iter(placement.instances());
+            issues.extend(zones.describe_missing_spread(
+                format_args!("copies of worker {worker}"),
+                &hosts,
+                expected_count,
+            ));
             // A copy that is catching up stores no new checkpoint.
             let is_lagging_copy = |node| {
                 let instance = self.observations.get_instance(now, view, node, worker);
@@ -241,17 +255,26 @@ impl Controller {
                     && (stored.zip(view.checkpoint_epoch()))
                         .is_some_and(|(stored, epoch)| stored.epochs.contains(&epoch))
             };
-            let copy_count = view
-                .committed_holders(worker)
-                .iter()
-                .filter(|&&node| stores_checkpoint(node) && !is_lagging_copy(node))
-                .count();
+            let mut holders = view.committed_holders(worker).to_vec();
+            holders.retain(|&node| stores_checkpoint(node) && !is_lagging_copy(node));
+            issues.extend(zones.describe_missing_spread(
+                format_args!("checkpoint copies of worker {worker}"),
+                &holders,
+                CHECKPOINT_COPY_COUNT,
+            ));
+            let copy_count = holders.len();
             if view.committed_checkpoint.is_some() && copy_count < CHECKPOINT_COPY_COUNT {
                 issues.push(format!("the checkpoint of worker {worker} has {copy_count} of {CHECKPOINT_COPY_COUNT} current copies"));
             }
         }
         let job_nodes = view.iterate_job_nodes(view.get_current_job_version());
-        let host_count = job_nodes.filter(|&node| view.is_live(node)).count();
+        let hosts = Vec::from_iter(job_nodes.filter(|&node| view.is_live(node)));
+        issues.extend(zones.describe_missing_spread(
+            "nodes with the active job's binary",
+            &hosts,
+            2,
+        ));
+        let host_count = hosts.len();
         if host_count < 2 && view.nodes.keys().any(|&it| !view.can_run_workers(it)) {
             issues.push(format!(
                 "{host_count} of at least 2 live nodes run the active job's binary"

@@ -4,7 +4,7 @@
 //! with two permanent copies moves as [`copies`](super::copies) describes.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use gyre_service::control::NodeState;
@@ -16,6 +16,7 @@ use super::crash_loops::find_crashed_hosts;
 use super::draft::Draft;
 use super::liveness::LivenessPlanner;
 use super::returns::ReturnPlanner;
+use super::roles::plan_role_moves;
 use super::slow_disks::{has_emptied_slow_disk, has_outlier_disk};
 
 /// A smaller checkpoint is fetched by the least loaded node. A larger one is restored where it
@@ -29,8 +30,23 @@ const MOVE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Each abandoned move doubles that time until one succeeds, at most this often.
 const MAX_MOVE_TIMEOUT_DOUBLINGS: u32 = 4;
 
-/// Rebalancing gives work only to a node that has been up for this many failure timeouts.
-const MIN_UPTIME_IN_TIMEOUTS: u32 = 5;
+/// The move of the instance of `worker` on `source` to `target`, both of which are healthy.
+#[derive(Clone, Copy)]
+pub(super) struct WorkerMove {
+    pub worker: usize,
+    pub source: NodeId,
+    pub target: NodeId,
+}
+
+impl WorkerMove {
+    /// Returns whether the copies stay spread, and `target` has the memory for `instance_count` instances.
+    pub fn is_possible(self, draft: &Draft, instance_count: usize) -> bool {
+        let placement = &draft.view.workers[self.worker];
+        !placement.is_hosted_on(self.target)
+            && !(draft.zones).has_conflict(self.target, placement.find_twin(self.source))
+            && can_fit_workers_of(draft, self.source, self.target, instance_count)
+    }
+}
 
 pub(super) struct WorkerPlanner {
     /// When each copy that has not caught up was first seen.
@@ -39,6 +55,8 @@ pub(super) struct WorkerPlanner {
     next_move_at: Instant,
     /// The abandoned moves of each worker since its last successful one.
     abandoned_move_counts: BTreeMap<usize, u32>,
+    /// The moves of permanent copies whose targets are fetching the checkpoint.
+    copy_moves: Vec<WorkerMove>,
     copies: CopyPlanner,
     returns: ReturnPlanner,
 }
@@ -49,6 +67,7 @@ impl WorkerPlanner {
             lagging_since: BTreeMap::new(),
             next_move_at: now,
             abandoned_move_counts: BTreeMap::new(),
+            copy_moves: Vec::new(),
             copies: CopyPlanner::default(),
             returns: ReturnPlanner::default(),
         }
@@ -58,6 +77,7 @@ impl WorkerPlanner {
         let now = draft.state.now;
         if draft.has_permanent_copies() {
             self.returns.plan_returns(draft, liveness);
+            self.continue_copy_moves(draft);
         }
         for worker in 0..draft.view.workers.len() {
             let placement = &draft.view.workers[worker];
@@ -88,8 +108,41 @@ impl WorkerPlanner {
             && draft.view.committed_checkpoint.is_some()
             && draft.view.get_other_computation().is_none()
         {
-            rebalance_workers(draft, liveness);
+            let targets = list_move_targets(draft, liveness);
+            let mut moves = plan_role_moves(draft, &targets);
+            if moves.is_empty() {
+                moves = plan_load_moves(draft, &targets);
+            }
+            for worker_move in moves {
+                self.start_move(draft, worker_move);
+            }
         }
+    }
+
+    fn start_move(&mut self, draft: &mut Draft, worker_move: WorkerMove) {
+        let WorkerMove {
+            worker,
+            source,
+            target,
+        } = worker_move;
+        let Some(twin) = draft.view.workers[worker].find_twin(source) else {
+            return draft.place_worker(worker, source, Some(target));
+        };
+        draft.place_worker(worker, twin, Some(source));
+        draft.move_targets.insert(worker, target);
+        self.copy_moves.push(worker_move);
+    }
+
+    /// Sets [`Draft::move_targets`] for the moves that have neither ended nor lost a node.
+    fn continue_copy_moves(&mut self, draft: &mut Draft) {
+        self.copy_moves.retain(|copy_move| {
+            let placement = &draft.view.workers[copy_move.worker];
+            placement.copy == Some(copy_move.source)
+                && placement.checkpoint_holders.contains(&copy_move.target)
+        });
+        let moves = self.copy_moves.iter();
+        draft.move_targets =
+            (moves.map(|copy_move| (copy_move.worker, copy_move.target))).collect();
     }
 
     /// Promotes the copy of `worker` if it is due, or drops it if it is useless.
@@ -236,20 +289,26 @@ fn start_required_copy(draft: &mut Draft, worker: usize) {
     }
 }
 
-/// Starts one move to each node that runs clearly fewer workers than another.
-fn rebalance_workers(draft: &mut Draft, liveness: &LivenessPlanner) {
+/// Returns the nodes that may take workers from healthy nodes.
+fn list_move_targets(draft: &Draft, liveness: &LivenessPlanner) -> BTreeSet<NodeId> {
+    (draft.view.nodes.keys().copied())
+        .filter(|&node| draft.view.is_up(node) && draft.view.can_run_workers(node))
+        .filter(|&node| !draft.has_unusable_disk(node) && !draft.is_short_of_disk_space(node))
+        .filter(|&node| !has_outlier_disk(draft, node) && !has_emptied_slow_disk(draft, node))
+        .filter(|&node| liveness.is_stable(draft, node))
+        .collect()
+}
+
+/// Returns one move to each of `targets` that runs clearly fewer workers than another node.
+fn plan_load_moves(draft: &Draft, targets: &BTreeSet<NodeId>) -> Vec<WorkerMove> {
     let nominal_count = draft.layout.nominal_worker_count;
-    let min_uptime = draft.settings.failure_timeout * MIN_UPTIME_IN_TIMEOUTS;
     let mut counts: BTreeMap<NodeId, usize> = (draft.view.nodes.keys())
         .filter(|&&node| draft.view.is_up(node) && draft.view.can_run_workers(node))
         .map(|&node| (node, draft.get_load(node).instance_count()))
         .collect();
     let max_count = counts.values().copied().max().unwrap_or(0);
-    let mut targets: Vec<_> = (counts.keys().copied())
+    let mut targets: Vec<_> = (targets.iter().copied())
         .filter(|node| counts[node] + 2 <= max_count)
-        .filter(|&node| !draft.has_unusable_disk(node) && !draft.is_short_of_disk_space(node))
-        .filter(|&node| !has_outlier_disk(draft, node) && !has_emptied_slow_disk(draft, node))
-        .filter(|&node| liveness.get_stable_time(draft.state.now, node) >= min_uptime)
         .filter(|&node| !draft.is_spare(node) || max_count > nominal_count)
         .collect();
     targets.sort_by_key(|&node| {
@@ -261,6 +320,7 @@ fn rebalance_workers(draft: &mut Draft, liveness: &LivenessPlanner) {
     });
 
     let mut is_moving = vec![false; draft.view.workers.len()];
+    let mut moves = Vec::new();
     for target in targets {
         let get_count = |node| counts.get(&node).copied().unwrap_or(0);
         let get_source = |worker: usize| {
@@ -275,12 +335,14 @@ fn rebalance_workers(draft: &mut Draft, liveness: &LivenessPlanner) {
                 && draft.is_spare(source)
                 && !draft.is_spare(target)
                 && draft.layout.home_node(worker) == target;
-            let twin = draft.view.workers[worker].find_twin(source);
+            let candidate = WorkerMove {
+                worker,
+                source,
+                target,
+            };
             let may_use_target = !draft.is_spare(target) || get_count(source) > nominal_count;
             (frees_spare || (may_use_target && get_count(source) >= get_count(target) + 2))
-                && !draft.view.workers[worker].is_hosted_on(target)
-                && !draft.has_zone_conflict(target, twin.as_slice())
-                && can_fit_workers_of(draft, source, target, get_count(target) + 1)
+                && candidate.is_possible(draft, get_count(target) + 1)
         };
         // Workers that have never been restored are the last to be disturbed.
         let get_priority = |worker: usize| {
@@ -301,12 +363,11 @@ fn rebalance_workers(draft: &mut Draft, liveness: &LivenessPlanner) {
         is_moving[worker] = true;
         counts.entry(source).and_modify(|count| *count -= 1);
         counts.entry(target).and_modify(|count| *count += 1);
-        match draft.view.workers[worker].find_twin(source) {
-            Some(twin) => {
-                draft.place_worker(worker, twin, Some(source));
-                draft.prefer_holder(worker, target);
-            }
-            None => draft.place_worker(worker, source, Some(target)),
-        }
+        moves.push(WorkerMove {
+            worker,
+            source,
+            target,
+        });
     }
+    moves
 }

@@ -125,6 +125,46 @@ impl InitialPlacement {
         replicas
     }
 
+    /// Returns the storage of each worker, and the replicas of the metadata group.
+    fn place_storage(&self) -> (Vec<WorkerStorage>, Vec<NodeId>) {
+        let node_ids = Vec::from_iter((0..self.zones.len() as u32).map(NodeId));
+        let (storage_nodes, compute_nodes): (Vec<_>, Vec<_>) =
+            (node_ids.iter().copied()).partition(|node| !self.home_nodes.contains(node));
+        let storage_nodes = interleave_zones(storage_nodes, |&node| self.get_zone(node));
+        let storage = if self.has_dedicated_roles {
+            place_on_storage_nodes(self, &storage_nodes, &compute_nodes)
+        } else {
+            place_on_neighbors(self, &node_ids)
+        };
+        let metadata_replicas = self.choose_replicas(&[storage_nodes, compute_nodes].concat());
+        (storage, metadata_replicas)
+    }
+
+    /// Iterates over the replicas of `partition_count` partitions, given each worker's `storage`.
+    fn iterate_replicas<'a>(
+        &self,
+        storage: &'a [WorkerStorage],
+        partition_count: usize,
+    ) -> impl Iterator<Item = &'a [NodeId]> {
+        let assignment = PartitionAssignment {
+            partition_count,
+            base_worker_count: self.workers.base_worker_count(),
+        };
+        (0..partition_count)
+            .map(move |partition| &storage[assignment.get_reader(partition)].replicas[..])
+    }
+
+    /// Returns the most replicas of `partition_count` partitions that one node has in the initial
+    /// view. `self` must describe the first deployment.
+    pub fn count_max_replicas(&self, partition_count: usize) -> usize {
+        let (storage, _) = self.place_storage();
+        let mut counts = vec![0; self.zones.len()];
+        for node in self.iterate_replicas(&storage, partition_count).flatten() {
+            counts[node.0 as usize] += 1;
+        }
+        counts.into_iter().max().unwrap_or(0)
+    }
+
     /// Returns the grid neighbors of `worker`.
     pub fn list_neighbors(&self, worker: usize) -> Vec<usize> {
         self.workers.find_group(worker).list_neighbors(worker)
@@ -143,17 +183,7 @@ pub fn spread_instances(nodes: &[NodeId], instance_count: usize) -> Vec<NodeId> 
 /// Later views are stored as differences, so this function is part of the disk format.
 pub fn build_initial_view(cluster: &ClusterConfig) -> ClusterView {
     let layout = InitialPlacement::new(cluster);
-    let node_ids: Vec<_> = cluster.initial_members.iter().map(|node| node.id).collect();
-    let (storage_nodes, compute_nodes): (Vec<_>, Vec<_>) =
-        (node_ids.iter().copied()).partition(|node| !layout.home_nodes.contains(node));
-    let storage_nodes = interleave_zones(storage_nodes, |&node| layout.get_zone(node));
-    let storage = if layout.has_dedicated_roles {
-        place_on_storage_nodes(&layout, &storage_nodes, &compute_nodes)
-    } else {
-        place_on_neighbors(&layout, &node_ids)
-    };
-    let metadata_replicas = layout.choose_replicas(&[storage_nodes, compute_nodes].concat());
-
+    let (storage, metadata_replicas) = layout.place_storage();
     let place_worker = |(worker, storage): (usize, &WorkerStorage)| {
         let (primary, copy) = (layout.home_node(worker), layout.get_copy_node(worker));
         WorkerPlacement {
@@ -166,15 +196,10 @@ pub fn build_initial_view(cluster: &ClusterConfig) -> ClusterView {
         }
     };
     let workers = storage.iter().enumerate().map(place_worker).collect();
-    let assignment = PartitionAssignment {
-        partition_count: cluster.partition_count(),
-        base_worker_count: cluster.base_worker_count(),
-    };
-    let partitions = (0..assignment.partition_count)
-        .map(|partition| storage[assignment.get_reader(partition)].replicas.clone())
+    let partitions = (layout.iterate_replicas(&storage, cluster.partition_count()))
         .map(|replicas| PartitionPlacement {
             preferred_leader: replicas[0],
-            replicas,
+            replicas: replicas.to_vec(),
         })
         .collect();
     let nodes: BTreeMap<_, _> = (cluster.initial_members.iter())
