@@ -17,7 +17,7 @@ A cursor without a fingerprint has the optional field `start_offset`.
 
 ## What remains of J7
 
-Each case has an expected-failure test in `topic_changes.rs`.
+[A later change](kafka-proofs.md) stops the bridge in both cases, and removes the second consumer.
 
 - A truncation after which retention deletes exactly the offsets before the cursor. The broker then has the same records at the same offsets as it
   could have without a truncation, so no reader of records can tell.
