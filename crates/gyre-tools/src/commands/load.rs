@@ -74,6 +74,7 @@ impl LoadArgs {
             name_prefix: (self.producer).or_else(|| is_initial.then(|| "initial".to_owned())),
             is_initial,
             shard: self.shard,
+            prints_columns: !self.json,
         };
         if self.generate.is_some() || self.file.is_some() || self.seeds.is_some() {
             let totals = match self.generate {
@@ -123,6 +124,7 @@ pub(crate) struct Loader {
     name_prefix: Option<String>,
     is_initial: bool,
     shard: Shard,
+    prints_columns: bool,
 }
 
 /// A validated input file.
@@ -142,6 +144,7 @@ impl Loader {
             name_prefix: Some("initial".to_owned()),
             is_initial: true,
             shard: Shard::WHOLE,
+            prints_columns: true,
         })
     }
 
@@ -240,6 +243,9 @@ impl Loader {
         else {
             return Ok(UploadTotals::default());
         };
+        if self.prints_columns {
+            table.print_columns();
+        }
         table.print_warnings();
         let name = format!("{kind}-{fingerprint:016x}");
         let blocks = table.read_selected_blocks(self.build_batch_filter());

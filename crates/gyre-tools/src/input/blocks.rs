@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use anyhow::{Context, Result, bail, ensure};
 use gyre_model::MAX_BATCH_BYTES;
 
-use super::fields::split_rows;
+use super::delimited::split_rows;
 use super::source::InputSource;
 
 /// Small enough that a block's events fit in one batch, even as two directions of `1 2`.

@@ -1,56 +1,77 @@
-//! Choosing the columns that hold account ids, or refusing if another reading is plausible.
+//! The rule that selects the id columns of a table in any file format.
+//!
+//! Options select them, else the format, else the header. Otherwise they are the first columns, and
+//! the table is refused if another could hold ids. Values never select a column.
 
 use std::str::FromStr;
 
-use super::fields::{Separator, parse_id, quote_excerpt};
+use gyre_model::AccountId;
 
-/// What may follow one of a column's usual headers, as in `from_user_id`.
-const HEADER_NOUNS: [&str; 5] = ["", "node", "vertex", "user", "account"];
+use super::quote_excerpt;
 
-/// Headers of a row index or a primary key. pandas leaves the header of its index empty.
-const KEY_HEADERS: &[&str] = &[
-    "",
-    "id",
-    "index",
-    "idx",
-    "unnamed0",
-    "key",
-    "pk",
-    "no",
-    "row",
-    "rowid",
-    "rownum",
-    "rownumber",
-    "edge",
-    "edgeid",
+const SOURCE_NAMES: &[&str] = &["source", "src", "from", "follower", "startid"];
+const TARGET_NAMES: &[&str] = &[
+    "target",
+    "dst",
+    "destination",
+    "to",
+    "followee",
+    "followed",
+    "following",
+    "endid",
 ];
+const SEED_NAMES: &[&str] = &["seed", "account", "user"];
+const KEY_NAMES: &[&str] = &["id", "index", "idx", "key", "pk", "row", "unnamed0"];
+/// One of each may follow a known name, as in `from_user_id`.
+const NOUN_SUFFIXES: [&str; 6] = ["", "node", "vertex", "user", "account", "person"];
+const ID_SUFFIXES: [&str; 6] = ["", "id", "uid", "nid", "idx", "index"];
 
-/// Headers, or their ends, of numbers that are not ids.
-const ATTRIBUTE_HEADERS: &[&str] = &["w", "t", "ts", "type", "sign", "label", "rank"];
-const ATTRIBUTE_SUFFIXES: &[&str] = &[
-    "weight",
-    "value",
-    "score",
-    "rating",
-    "count",
-    "amount",
-    "cost",
-    "length",
-    "distance",
-    "time",
-    "timestamp",
-    "date",
-    "year",
-    "since",
-    "edat",
-    "unixts",
-];
+/// The selected values of a row.
+#[derive(Clone, Copy)]
+pub(super) struct IdRow<const N: usize> {
+    pub ids: [AccountId; N],
+    pub is_undirected: bool,
+}
+
+/// What a file says about its columns.
+#[derive(Default)]
+pub(super) struct Schema {
+    /// The result of [`normalize_name`] for each column, or empty without a header.
+    pub names: Vec<String>,
+    /// For each column, whether it could hold ids.
+    pub could_hold_ids: Vec<bool>,
+    /// Whether the format defines the first columns as the ids.
+    pub has_declared_columns: bool,
+}
+
+impl Schema {
+    pub fn describe_column(&self, index: usize) -> String {
+        match self.names.get(index) {
+            Some(name) => format!("column {} ({})", index + 1, quote_excerpt(name.as_bytes())),
+            None => format!("column {}", index + 1),
+        }
+    }
+}
+
+/// Returns `name` without letter case, spaces and punctuation.
+pub(super) fn normalize_name(name: &[u8]) -> String {
+    let mut name = String::from_utf8_lossy(name).to_lowercase();
+    name.retain(char::is_alphanumeric);
+    name
+}
+
+fn is_name_suffix(text: &str) -> bool {
+    (NOUN_SUFFIXES.iter())
+        .filter_map(|noun| text.strip_prefix(noun))
+        .any(|suffix| ID_SUFFIXES.contains(&suffix))
+}
 
 /// A column as the user names it: by header, or by index counted from 1.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum ColumnSelector {
     /// The index, counted from 0.
     Index(usize),
+    /// The result of [`normalize_name`].
     Name(String),
 }
 
@@ -61,203 +82,212 @@ impl FromStr for ColumnSelector {
         match text.parse::<usize>() {
             Ok(0) => Err("column indexes count from 1"),
             Ok(number) => Ok(Self::Index(number - 1)),
-            Err(_) => Ok(Self::Name(text.to_owned())),
+            Err(_) => Ok(Self::Name(normalize_name(text.as_bytes()))),
         }
     }
 }
 
 /// A column that a reader needs.
-#[derive(Clone)]
 pub(super) struct Column {
-    /// Its name in messages and in the option `--NAME-column`.
-    pub name: &'static str,
-    /// Headers that identify it when there is no `selector`.
-    pub usual_headers: &'static [&'static str],
-    /// A header that identifies it only if no other column can hold the ids.
-    pub fallback_header: Option<&'static str>,
-    pub selector: Option<ColumnSelector>,
+    /// Its name in messages and in the option `--ROLE-column`.
+    pub role: &'static str,
+    known_names: &'static [&'static str],
+    selector: Option<ColumnSelector>,
 }
 
 impl Column {
-    pub fn get_selected_index(&self) -> Option<usize> {
+    fn new(
+        role: &'static str,
+        known_names: &'static [&'static str],
+        selector: Option<ColumnSelector>,
+    ) -> Self {
+        Self {
+            role,
+            known_names,
+            selector,
+        }
+    }
+
+    fn get_selected_index(&self) -> Option<usize> {
         match self.selector {
             Some(ColumnSelector::Index(index)) => Some(index),
             _ => None,
         }
     }
 
-    pub fn get_selected_name(&self) -> Option<&str> {
+    pub fn has_selector(&self) -> bool {
+        self.selector.is_some()
+    }
+
+    /// Returns whether `name` is the selected name or, without one, a known name.
+    pub fn has_name(&self, name: &str) -> bool {
         match &self.selector {
-            Some(ColumnSelector::Name(name)) => Some(name),
-            _ => None,
+            Some(ColumnSelector::Name(selected_name)) => name == selected_name,
+            _ => (self.known_names.iter())
+                .filter_map(|known_name| name.strip_prefix(known_name))
+                .any(is_name_suffix),
         }
     }
 
-    /// Returns the selected index, or else the index of each of `headers` that names this column.
-    pub fn list_candidates(&self, headers: &[String]) -> Vec<usize> {
-        let is_match = |header: &str| match self.get_selected_name() {
-            Some(name) => header == normalize_header(name.as_bytes()),
-            None => (self.usual_headers.iter())
-                .filter_map(|name| header.strip_prefix(name))
-                .any(|noun| HEADER_NOUNS.contains(&noun.strip_suffix("id").unwrap_or(noun))),
-        };
-        if let Some(index) = self.get_selected_index() {
-            return vec![index];
-        }
-        let mut indexes =
-            Vec::from_iter((0..headers.len()).filter(|&index| is_match(&headers[index])));
-        if indexes.is_empty() {
-            indexes.extend(self.find_fallback_index(headers));
-        }
-        indexes
+    fn is_mentioned_in(&self, name: &str) -> bool {
+        self.known_names.iter().any(|&known_name| match known_name {
+            // These are also parts of `actor` and `friend_id`.
+            "to" | "endid" => name.starts_with(known_name),
+            _ => name.contains(known_name),
+        })
     }
 
-    fn find_fallback_index(&self, headers: &[String]) -> Option<usize> {
-        let name = self.fallback_header.filter(|_| self.selector.is_none())?;
-        headers.iter().position(|header| header == name)
+    /// Returns the selected index, or else that of the only one of `names` that matches.
+    fn find_index(&self, names: &[String]) -> Option<usize> {
+        let mut indexes = (0..names.len()).filter(|&index| self.has_name(&names[index]));
+        (self.get_selected_index()).or(indexes.next().filter(|_| indexes.next().is_none()))
     }
-}
-
-/// Returns the fields of `row` without letter case, spaces and punctuation.
-pub(super) fn split_headers(separator: Separator, row: &[u8]) -> Vec<String> {
-    separator.split_fields(row).map(normalize_header).collect()
-}
-
-fn normalize_header(header: &[u8]) -> String {
-    let header = String::from_utf8_lossy(header);
-    header
-        .chars()
-        .filter(|character| character.is_alphanumeric())
-        .flat_map(char::to_lowercase)
-        .collect()
 }
 
 /// The columns that a reader needs, in their default order.
-#[derive(Clone)]
 pub(super) struct Columns<const N: usize>(pub [Column; N]);
 
+impl Columns<2> {
+    pub fn for_edges(source: Option<ColumnSelector>, target: Option<ColumnSelector>) -> Self {
+        Self([
+            Column::new("source", SOURCE_NAMES, source),
+            Column::new("target", TARGET_NAMES, target),
+        ])
+    }
+}
+
+impl Columns<1> {
+    pub fn for_seeds(seed: Option<ColumnSelector>) -> Self {
+        Self([Column::new("seed", SEED_NAMES, seed)])
+    }
+}
+
 impl<const N: usize> Columns<N> {
-    /// Returns whether options select all columns, which settles every doubt about them.
-    pub fn are_selected(&self) -> bool {
-        self.0.iter().all(|column| column.selector.is_some())
-    }
-
-    /// Returns the indexes that apply without a header.
-    pub fn get_default_indexes(&self) -> [usize; N] {
-        std::array::from_fn(|position| self.0[position].get_selected_index().unwrap_or(position))
-    }
-
-    /// Returns the first candidate of each column, if each has one.
-    pub fn find_indexes(&self, headers: &[String]) -> Option<[usize; N]> {
-        let find_index = |column: &Column| column.list_candidates(headers).first().copied();
-        Vec::from_iter(self.0.iter().filter_map(find_index))
-            .try_into()
-            .ok()
-    }
-
-    /// Appends the options that settle an ambiguity to its `cause`.
-    pub fn describe_ambiguity(&self, cause: String) -> String {
-        let options = (self.0.each_ref()).map(|column| format!("--{}-column", column.name));
-        format!("{cause}; select the ids with {}", options.join(" and "))
-    }
-
-    /// Returns the indexes of the columns in a table whose `headers` line up with its `first_row`.
-    pub fn choose_by_header(
-        &self,
-        headers: &[String],
-        first_row: &[&[u8]],
-    ) -> Result<[usize; N], String> {
-        let describe_column =
-            |index: usize| match headers.get(index).filter(|name| !name.is_empty()) {
-                Some(name) => format!("column {} ({})", index + 1, quote_excerpt(name.as_bytes())),
-                None => format!("the unnamed column {}", index + 1),
-            };
-        let refuse = |cause| Err(self.describe_ambiguity(cause));
-        let mut indexes = self.get_default_indexes();
-        let mut unnamed_columns = Vec::new();
-        for (column, index) in self.0.iter().zip(&mut indexes) {
-            match column.list_candidates(headers)[..] {
-                [] => unnamed_columns.push((column, *index)),
-                [candidate] if column.find_fallback_index(headers) == Some(candidate) => {
-                    *index = candidate;
-                    unnamed_columns.push((column, candidate));
+    /// Returns the index of each column in a table with `schema`, or the reason to refuse it.
+    pub fn select_indexes(&self, schema: &Schema) -> Result<[usize; N], String> {
+        let names = &schema.names;
+        let named_indexes = self.0.each_ref().map(|column| column.find_index(names));
+        let is_named = !schema.has_declared_columns && !named_indexes.contains(&None);
+        let mut indexes = self.get_default_indexes(names);
+        for (position, column) in self.0.iter().enumerate() {
+            match (named_indexes[position], &column.selector) {
+                (Some(index), selector) if is_named || selector.is_some() => {
+                    indexes[position] = index
                 }
-                [candidate] => *index = candidate,
-                [first, second, ..] => {
-                    let [first, second] = [first, second].map(describe_column);
-                    return refuse(format!(
-                        "both {first} and {second} may be the {}",
-                        column.name
+                (_, Some(ColumnSelector::Name(name))) => {
+                    return Err(format!(
+                        "no header with as many fields as the rows has exactly one column {name:?}"
                     ));
                 }
+                _ => {}
+            }
+            if indexes[position] >= schema.could_hold_ids.len() {
+                let number = indexes[position] + 1;
+                return Err(format!(
+                    "the row has no column {number} for {}",
+                    column.role
+                ));
             }
         }
-
-        // A column without a known name keeps its default index only if it has no rival.
-        let is_attribute = |header: &String| {
-            ATTRIBUTE_HEADERS.contains(&header.as_str())
-                || ATTRIBUTE_SUFFIXES
-                    .iter()
-                    .any(|suffix| header.ends_with(suffix))
-        };
-        let rival_index = (0..first_row.len()).find(|index| {
-            !indexes.contains(index)
-                && parse_id(first_row[*index]).is_some()
-                && !headers.get(*index).is_some_and(is_attribute)
-        });
-        for (column, index) in unnamed_columns {
-            let header = headers.get(index).map_or("", String::as_str);
-            let doubt = if KEY_HEADERS.contains(&header) && column.fallback_header != Some(header) {
-                format!(
-                    "{} may be a row index or a primary key",
-                    describe_column(index)
-                )
-            } else if indexes.iter().filter(|&&other| other == index).count() > 1 {
-                format!("{} is not in its usual position", describe_column(index))
-            } else if let Some(rival_index) = rival_index {
-                format!("{} may hold ids too", describe_column(rival_index))
-            } else {
-                continue;
-            };
-            return refuse(format!(
-                "the header does not name the {}, and {doubt}",
-                column.name
-            ));
+        if N > 1 && indexes[0] == indexes[N - 1] {
+            let column = schema.describe_column(indexes[0]);
+            return Err(format!("source and target both select {column}"));
+        }
+        if self.are_elsewhere_in(names, indexes) {
+            return Err("the header contradicts the format's order of columns".into());
+        } else if !is_named && !schema.has_declared_columns {
+            self.check_default_indexes(schema, indexes)?;
         }
         Ok(indexes)
     }
 
-    /// Refuses the `rows` of a table without a header if its ids may not be in the first columns.
-    pub fn check_values(&self, rows: &[Vec<&[u8]>]) -> Result<(), String> {
-        let get_id = |row: &[&[u8]], index| row.get(index).copied().and_then(parse_id);
-        if self.are_selected() || get_id(&rows[0], N).is_none() {
-            return Ok(());
+    /// Refuses `indexes`, which nothing has selected, if the table has a second reading.
+    fn check_default_indexes(&self, schema: &Schema, indexes: [usize; N]) -> Result<(), String> {
+        let is_other_candidate =
+            |index: &usize| schema.could_hold_ids[*index] && !indexes.contains(index);
+        if let Some(index) = (0..schema.could_hold_ids.len()).find(is_other_candidate) {
+            return Err(format!(
+                "no header identifies the ids, and {} could hold ids too, as after a row index or a \
+                 primary key, or in an adjacency list",
+                schema.describe_column(index)
+            ));
         }
-        let counts_rows_from = |start: u64| {
-            (start..)
-                .zip(rows)
-                .all(|(number, row)| get_id(row, 0) == Some(number))
+        // `followed_by` reverses the direction, `follower_count` is no id, and a row index has no name.
+        let is_misleading = |column: &Column, name: &str| {
+            let other_column = self.0.iter().find(|other| other.role != column.role);
+            name.is_empty()
+                || other_column.is_some_and(|other| {
+                    KEY_NAMES.contains(&name)
+                        || name.contains("follow")
+                        || other.is_mentioned_in(name)
+                })
         };
-        // The sources of a path or a ring count the rows too.
-        let path_edge_count = (rows.windows(2))
-            .filter(|pair| get_id(&pair[0], 1) == get_id(&pair[1], 0))
-            .count();
-        let cause = if N == 1 {
-            "the row has several integers and no header, but each seed needs its own row"
-        } else if (counts_rows_from(0) || counts_rows_from(1))
-            && 2 * path_edge_count < rows.len() - 1
-        {
-            "column 1 counts the rows, so it may be a row index or a primary key"
-        } else if rows.len() > 2
-            && rows
-                .iter()
-                .flatten()
-                .all(|field| matches!(parse_id(field), Some(0 | 1)))
-        {
-            "all values are 0 or 1, as in an adjacency matrix, which must be converted to one edge per row"
-        } else {
-            return Ok(());
+        for (column, index) in self.0.iter().zip(indexes) {
+            if let (None, Some(name)) = (&column.selector, schema.names.get(index))
+                && !column.has_name(name)
+                && is_misleading(column, name)
+            {
+                let description = schema.describe_column(index);
+                return Err(format!(
+                    "by its name, {description} may not be the {}",
+                    column.role
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the indexes that apply unless `names` identify all columns.
+    pub fn get_default_indexes(&self, names: &[String]) -> [usize; N] {
+        std::array::from_fn(|position| {
+            let index = self.0[position].get_selected_index();
+            index.or(Self::find_id_name(names)).unwrap_or(position)
+        })
+    }
+
+    /// `id` is only the default for a seed, because it may be a primary key.
+    fn find_id_name(names: &[String]) -> Option<usize> {
+        names.iter().position(|name| N == 1 && name == "id")
+    }
+
+    /// Returns whether `names` include one for some column, and for each without a selected index.
+    pub fn are_named_in(&self, names: &[String]) -> bool {
+        let is_named = |column: &Column| names.iter().any(|name| column.has_name(name));
+        let is_found = |column: &Column| match column.get_selected_index() {
+            Some(index) => index < names.len(),
+            None => is_named(column),
         };
-        Err(self.describe_ambiguity(cause.to_owned()))
+        self.0.iter().any(is_named) && self.0.iter().all(is_found)
+            || Self::find_id_name(names).is_some()
+    }
+
+    /// Returns whether `names` identify all columns, but not at `indexes`.
+    pub fn are_elsewhere_in(&self, names: &[String], indexes: [usize; N]) -> bool {
+        let named_indexes = self.0.each_ref().map(|column| column.find_index(names));
+        !named_indexes.contains(&None) && named_indexes != indexes.map(Some)
+    }
+
+    /// Returns whether `text` has the names of both columns side by side, in the reverse order of `indexes`.
+    pub fn are_reversed_in(&self, text: &[u8], indexes: [usize; N]) -> bool {
+        let (first, second) = match &self.0[..] {
+            [source, target] if indexes.is_sorted() => (source, target),
+            [source, target] => (target, source),
+            _ => return false,
+        };
+        let text = String::from_utf8_lossy(text).to_lowercase();
+        let words = (text.split(|character: char| !character.is_alphanumeric()))
+            .filter(|word| !is_name_suffix(word));
+        (first.get_selected_index().and(second.get_selected_index())).is_none()
+            && (words.clone().zip(words.skip(1)))
+                .any(|(left, right)| second.has_name(left) && first.has_name(right))
+    }
+
+    /// Appends the options that select the columns to the `cause` of a refusal.
+    pub fn suggest_options(&self, cause: &str) -> String {
+        let options = (self.0.each_ref()).map(|column| format!("--{}-column", column.role));
+        format!(
+            "{cause}; select the ids with {}, by name or by index from 1",
+            options.join(" and ")
+        )
     }
 }

@@ -3,13 +3,10 @@
 mod blocks;
 mod columns;
 mod configuration;
-mod declaration;
-mod detection;
-mod edge_type;
+mod delimited;
 mod events;
-mod fields;
-mod layout;
 mod position;
+mod rounding;
 mod source;
 mod table;
 #[cfg(test)]
@@ -21,3 +18,9 @@ pub(crate) use position::TextPosition;
 pub(crate) use source::{InputSource, can_read_twice, is_standard_input};
 pub use table::EdgeListArgs;
 pub(crate) use table::Table;
+
+/// Returns the start of untrusted `text` in quotes, with control characters escaped.
+fn quote_excerpt(text: &[u8]) -> String {
+    let excerpt: String = String::from_utf8_lossy(text).chars().take(60).collect();
+    format!("{excerpt:?}")
+}

@@ -294,3 +294,29 @@ fn initial_loads_with_an_equal_start_are_separate_and_each_resumes() {
         "{output}"
     );
 }
+
+#[test]
+fn truncated_edge_list_saves_nothing_and_leaves_epoch_0_open() {
+    let cluster = Cluster::start_awaiting_load(MANUAL_SEAL_JOB);
+    let write_edges = |declared_count: usize, rows: &str| {
+        let text = format!("# Undirected graph\n# Nodes: 2 Edges: {declared_count}\n{rows}");
+        fs::write(cluster.path().join("edges"), text).unwrap();
+    };
+    write_edges(300_001, &"1 2\n".repeat(300_000));
+    fs::write(cluster.path().join("seeds"), "1\n").unwrap();
+    let url = cluster.ports.get_address(0);
+    for options in ["--finish", "--initial --shard 0/2", "--initial --shard 1/2"] {
+        let arguments = format!("load edges --seeds seeds {options} --url {url}");
+        let error = run_gyre(cluster.path(), &arguments).unwrap_err();
+        assert!(error.contains("declares 300001 entries"), "{error}");
+    }
+
+    write_edges(1, "3 4\n");
+    let output = cluster.run_client(0, "load edges --finish");
+    for expected_text in [
+        "edges: source is column 1, target is column 2, each row adds both directions",
+        "epoch 0 is complete: 2 events, 2 edges",
+    ] {
+        assert!(output.contains(expected_text), "{output}");
+    }
+}

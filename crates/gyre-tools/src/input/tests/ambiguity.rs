@@ -7,7 +7,10 @@ use super::{EdgeListArgs, read_bytes, read_edges, read_seeds, select_columns};
 const EDGES: [(u64, u64); 2] = [(70, 80), (90, 60)];
 
 #[track_caller]
-fn assert_refused<T: std::fmt::Debug>(result: Result<T, String>, expected_parts: &[&str]) {
+pub(super) fn assert_refused<T: std::fmt::Debug>(
+    result: Result<T, String>,
+    expected_parts: &[&str],
+) {
     let is_expected = |error: &String| expected_parts.iter().all(|part| error.contains(part));
     assert!(
         result.as_ref().is_err_and(is_expected),
@@ -21,15 +24,18 @@ fn certain_columns_are_read_without_options() {
         "id,to_account_id,from_account_id\n1,80,70\n2,60,90\n",
         ":START_ID,age:int,:END_ID\n70,3,80\n90,4,60\n",
         "n source target\n1 70 80\n2 90 60\n",
-        "node1,node2,weight,created_at\n70,80,1,17\n90,60,2,18\n",
+        "node1,node2,weight,created_at\n70,80,1,2019-01-05\n90,60,2.5,2019-01-06",
+        "# FromNodeId\tToNodeId\tSign\n70\t80\t1\n90\t60\t-1\n",
+        "user_id,friend_id\n70,80\n90,60\n",
+        "user_from,user_to\n70,80\n90,60\n",
+        "actor,movie\n70,80\n90,60\n",
         "user_id,following_id\n70,80\n90,60\n",
         "Source Id Target Id\n70 80\n90 60\n",
         "source,target\n70,80,0.5\n90,60,1\n",
-        "source,target,weight\n70,80\n90,60,1\n",
         "source,target\n70 80\n90 60\n",
-        "Follows,,\n70,80,5\n90,60,6\n",
+        "Followers,,\n70,80,a\n90,60,b\n",
         "70 80 1\n90 60 0.5 # checked\n",
-        "70 80 {}\n90 60 {'weight': 3}\n",
+        "70 80 {'weight': 2}\n90 60 {'weight': 3}\n",
     ] {
         assert_eq!(
             read_edges(text, &EdgeListArgs::default()),
@@ -37,8 +43,6 @@ fn certain_columns_are_read_without_options() {
             "{text:?}"
         );
     }
-    let ring = read_edges("1 2 7\n2 3 7\n3 1 7\n", &EdgeListArgs::default());
-    assert_eq!(ring, Ok(vec![(1, 2), (2, 3), (3, 1)]));
 }
 
 #[test]
@@ -47,21 +51,50 @@ fn uncertain_columns_are_refused_until_options_select_them() {
         (",fan,idol\n0,70,80\n1,90,60\n", "row index", "fan", "idol"),
         ("pk;fan;idol\n8;70;80\n3;90;60\n", "primary key", "2", "3"),
         ("link,fan,idol\n8,70,80\n3,90,60\n", "ids too", "2", "3"),
-        ("user,follower\n80,70\n60,90\n", "position", "2", "1"),
-        ("source,from,to\n1,70,80\n1,90,60\n", "both", "from", "to"),
-        (" src dst\n0 70 80\n1 90 60\n", "has 2 fields", "2", "3"),
-        ("a,b\n\"5\",70,80\n\"9\",90,60\n", "has 2 fields", "2", "3"),
-        ("to id from id\n80 70\n60 90\n", "has 4 fields", "2", "1"),
-        ("0,70,80\n1,90,60\n", "counts the rows", "2", "3"),
+        ("user,follower\n80,70\n60,90\n", "by its name", "2", "1"),
+        (
+            "source,from,to\n1,70,80\n1,90,60\n",
+            "ids too",
+            "from",
+            "to",
+        ),
+        (" src dst\n0 70 80\n1 90 60\n", "row index", "2", "3"),
+        ("a,b\n\"5\",70,80\n\"9\",90,60\n", "row index", "2", "3"),
+        ("to id from id\n80 70\n60 90\n", "another order", "2", "1"),
+        ("0,70,80\n1,90,60\n", "row index", "2", "3"),
         (
             "# time src dst\n9 70 80\n5 90 60\n",
-            "comment",
+            "ids too",
             "src",
             "dst",
         ),
-        ("70 80 90\n90 60\n", "adjacency list", "1", "2"),
-        ("70 80\n90 60 70\n", "adjacency list", "1", "2"),
-        ("x,src,dst\na,70,80\nb,90,60,5\n", "other columns", "2", "3"),
+        ("70 80 90\n90 60 70\n", "adjacency list", "1", "2"),
+        ("101,70,80\n105,90,60\n", "primary key", "2", "3"),
+        ("1700000000 70 80\n1700000005 90 60\n", "ids too", "2", "3"),
+        ("70,80,NULL\n90,60,5\n", "ids too", "1", "2"),
+        ("a,b,weight\n70,80,1\n90,60,2\n", "ids too", "a", "b"),
+        (
+            "# id,fan,idol\n1,70,80\n5,90,60\n",
+            "ids too",
+            "fan",
+            "idol",
+        ),
+        (
+            "id,a,b\nexported today\n1,70,80\n5,90,60\n",
+            "ids too",
+            "a",
+            "b",
+        ),
+        ("user,followed_by\n80,70\n60,90\n", "by its name", "2", "1"),
+        (
+            "user,follower_count\n70,80\n90,60\n",
+            "by its name",
+            "1",
+            "2",
+        ),
+        ("user_to,user_from\n80,70\n60,90\n", "by its name", "2", "1"),
+        ("id,user_id\n70,80\n90,60\n", "by its name", "1", "2"),
+        ("Ada,70,80\nBo,90,60\n", "column 3", "2", "3"),
     ] {
         let expected_parts = [expected_cause, "--source-column and --target-column"];
         assert_refused(read_edges(text, &EdgeListArgs::default()), &expected_parts);
@@ -74,8 +107,65 @@ fn uncertain_columns_are_refused_until_options_select_them() {
     // Names cannot select columns under a header that is too short.
     assert_refused(
         read_edges("a b\n1 70 80\n", &select_columns("a", "b")),
-        &["by index"],
+        &["as many fields"],
     );
+}
+
+#[test]
+fn every_row_has_the_separator_and_field_count_of_the_first() {
+    for text in [
+        "70 80 90\n90 60\n",
+        "70 80\n90 60 70\n",
+        "70,80\n90 60\n",
+        "70 80 {}\n90 60 {'weight': 3}\n",
+        "70\t80\n90 60\n",
+        "70,80,a\n90,60,b,5\n",
+        "70 80 2019\n90  2020\n",
+    ] {
+        assert_refused(read_edges(text, &EdgeListArgs::default()), &[]);
+        assert_refused(
+            read_edges(text, &select_columns("1", "2")),
+            &[":2:", "fields instead of"],
+        );
+    }
+}
+
+#[test]
+fn refusal_shows_the_first_rows_without_control_characters() {
+    let error = read_edges("# a\n1,2,3,\x1b\n4,5,6,b\n", &EdgeListArgs::default()).unwrap_err();
+    assert!(
+        error.ends_with(r#"rows are ["1,2,3,\u{1b}", "4,5,6,b"]"#),
+        "{error}"
+    );
+}
+
+#[test]
+fn published_data_sets_load() {
+    let count_edges = |name, args: &EdgeListArgs| {
+        let content = std::fs::read(find_test_data(name)?).unwrap();
+        Some(read_bytes(&content, args).unwrap().len())
+    };
+    for (name, args, expected_count) in [
+        (
+            "graphalytics/example/example-directed.e",
+            EdgeListArgs::default(),
+            17,
+        ),
+        (
+            "graphalytics/example/example-undirected.e",
+            EdgeListArgs::default(),
+            12,
+        ),
+        (
+            "college-msg/CollegeMsg.txt",
+            select_columns("1", "2"),
+            59_835,
+        ),
+    ] {
+        if let Some(edge_count) = count_edges(name, &args) {
+            assert_eq!(edge_count, expected_count, "{name}");
+        }
+    }
 }
 
 #[test]
@@ -100,7 +190,7 @@ fn index_or_key_is_never_read_as_the_seed() {
         assert_refused(read_seeds(text, None), &["--seed-column"]);
         assert_eq!(read_seeds(text, Some("2")), Ok(vec![70, 90]), "{text:?}");
     }
-    assert_refused(read_seeds("60\n70,90\n", None), &[":2:", "several seeds"]);
+    assert_refused(read_seeds("60\n70,90\n", None), &[":2:", "got \"70,90\""]);
 }
 
 #[test]
@@ -110,7 +200,7 @@ fn lines_between_quotes_are_neither_dropped_nor_read_without_the_option() {
             text,
             &EdgeListArgs {
                 quoted_newlines,
-                ..EdgeListArgs::default()
+                ..select_columns("1", "2")
             },
         )
     };
@@ -119,7 +209,12 @@ fn lines_between_quotes_are_neither_dropped_nor_read_without_the_option() {
         ("70,80,\"7\\\"\"\n90,60,\", b\"\n", &EDGES[..1]),
         ("src,dst,\"size\n70,80,7\"\n90,60,8\n", &EDGES[1..]),
     ] {
-        assert_refused(read_with(text, None), &[":1:", "--quoted-newlines"]);
+        for result in [
+            read_with(text, None),
+            read_edges(text, &EdgeListArgs::default()),
+        ] {
+            assert_refused(result, &[":1:", "--quoted-newlines"]);
+        }
         assert_eq!(read_with(text, Some(false)), Ok(EDGES.into()));
         assert_eq!(read_with(text, Some(true)), Ok(joined_edges.into()));
     }
@@ -129,7 +224,9 @@ fn lines_between_quotes_are_neither_dropped_nor_read_without_the_option() {
 fn type_column_gives_the_direction_of_each_row() {
     let text = "Source;Target;Type\n1;2;Directed\n3;4;Undirected\n";
     for args in [EdgeListArgs::default(), select_columns("1", "2")] {
-        assert_eq!(read_edges(text, &args), Ok(vec![(1, 2), (3, 4), (4, 3)]));
+        for text in [text, &text.to_uppercase()] {
+            assert_eq!(read_edges(text, &args), Ok(vec![(1, 2), (3, 4), (4, 3)]));
+        }
     }
 }
 
@@ -165,8 +262,8 @@ fn other_formats_are_refused_by_name() {
         (b"\x28\xB5\x2F\xFD\x00\x01", "zst"),
         (b"PK\x03\x04\x00\x00", "zip"),
         (b"<graphml></graphml>", "got \"<graphml>"),
-        (b"alice,bob\n", "got \"alice\""),
-        (b"0 1 1\n1 0 0\n0 1 0\n", "adjacency matrix"),
+        (b"alice,bob\n", "got \"alice"),
+        (b"0 1 1\n1 0 0\n0 1 0\n", "adjacency"),
         (
             b"tag,src,dst\nnews,1,2\n#rust,3,4\n",
             ":3: the line may be a comment",

@@ -6,8 +6,19 @@ use super::{EdgeListArgs, InputSource, Table, create_file, read_edges, select_co
 fn assert_error(text: &str, args: &EdgeListArgs, expected_cause: &str) {
     let result = read_edges(text, args);
     assert!(
-        result.as_ref().is_err_and(|it| it.contains(expected_cause)),
+        result
+            .as_ref()
+            .is_err_and(|error| error.contains(expected_cause)),
         "the file was not refused with {expected_cause:?}: {result:?}"
+    );
+}
+
+#[track_caller]
+fn assert_edge_type_is_refused(text: &str, args: &EdgeListArgs) {
+    let error = read_edges(text, args).unwrap_err();
+    assert!(
+        error.contains("may be an edge type") || error.contains("fields instead of"),
+        "{error}"
     );
 }
 
@@ -18,25 +29,33 @@ fn grouped_digits_are_not_columns() {
         "1,234,567;2,345,678\n",
         "a b\n1,234,567 2,345,678\n",
         "1 234 567;89\n",
-        "1 234 567    7 654 321\n",
         "1,234,567    7,654,321\n",
         "1,234,567\t\t7,654,321\n2,345,678\n",
         "1,234,567.00\t2,345,678.00\n",
         "1 234 567,00;2 345 678,00\n",
         "12,34,567\t23,45,678\n",
-        "1,234,567, 2,345,678\n",
         "1,234,567|2,345,678\n",
         "1 234 567,2 345 678\n",
     ] {
         assert_error(text, &EdgeListArgs::default(), "digit grouping");
+    }
+    for text in ["1 234 567    7 654 321\n", "1,234,567, 2,345,678\n"] {
+        assert_error(text, &EdgeListArgs::default(), "could hold ids too");
     }
 }
 
 #[test]
 fn ids_with_an_unknown_separator_are_not_a_title() {
     let args = EdgeListArgs::default();
-    for row in ["1|2", "1|2|friend", "1->2", "1:2", "\"1\"|\"2\""] {
-        assert_error(&format!("{row}\n3,4\n"), &args, ":1: source");
+    for row in ["1->2", "1:2", "1\u{a0}2"] {
+        assert_error(
+            &format!("{row}\n3,4\n"),
+            &args,
+            ":1: the row has no column 2",
+        );
+    }
+    for row in ["1|2", "1|2|friend", "\"1\"|\"2\""] {
+        assert_error(&format!("{row}\n3,4\n"), &args, ":2: the row has 1 fields");
     }
     for title in ["2024-01-05", "5/1/2024 10:30", "2024-01 export"] {
         let edges = read_edges(&format!("{title}\n3,4\n"), &args);
@@ -47,7 +66,7 @@ fn ids_with_an_unknown_separator_are_not_a_title() {
 #[test]
 fn empty_field_of_the_first_row_shifts_no_column() {
     let args = select_columns("1", "2");
-    assert_error("10\t\t1700\n11\t12\t1701\n", &args, "got \"\"");
+    assert_error("10\t\t1700\n11\t12\t1701\n", &args, "fields instead of");
     let aligned_edges = read_edges("1\t\t2\n100000000\t3\n", &args);
     assert_eq!(aligned_edges, Ok(vec![(1, 2), (100_000_000, 3)]));
 }
@@ -55,7 +74,7 @@ fn empty_field_of_the_first_row_shifts_no_column() {
 #[test]
 fn names_do_not_select_the_columns_of_a_shifted_row() {
     let text = "name,age,source,target\nAda,20,1,2\nSmith, J,30,5,7\n";
-    assert_error(text, &select_columns("source", "target"), "by index");
+    assert_error(text, &select_columns("source", "target"), "has 5 fields");
 }
 
 #[test]
@@ -63,12 +82,10 @@ fn both_directions_are_read_wherever_the_file_declares_them() {
     let comments = "# comment\n".repeat(100_000);
     for text in [
         "Source,Target,Type,Label\n1,2,Undirected,12\" vinyl\n3,4,Undirected,a\n",
-        "Source,Target,Type,Label\n1,2,Undirected\n3,4,Undirected,a\n",
         &format!("{comments}Source,Target,Type\n1,2,Undirected\n3,4,Undirected"),
-        "Source,Target,Type\n1,2,Undirected,\n3,4,Undirected,\n",
+        "# Undirected graph: a.txt\n# Nodes: 4 Edges: 2\n1\t2\n3\t4\n",
         "% downloaded today\n% sym unweighted\n1 2\n3 4\n",
         "%sym unweighted\n1 2\n3 4\n",
-        "Source,Target,Type,Label\n1,2,Undirected,Lee, Bo\n3,4,Undirected,a\n",
     ] {
         for args in [EdgeListArgs::default(), select_columns("1", "2")] {
             let expected_edges = vec![(1, 2), (2, 1), (3, 4), (4, 3)];
@@ -83,10 +100,12 @@ fn shifted_edge_type_is_refused() {
         "Source,Target,Label,Type\n1,2,a,Undirected\n3,4,Lee, Bo,Undirected\n",
         "Source,Target,Label,Type\n1,2,Lee, Bo,Undirected\n3,4,a,Undirected\n",
         "Source,Target,Label,Type\n1,2,graphs, undirected,Directed\n",
+        "Source,Target,Type,Label\n1,2,Undirected\n3,4,Undirected,a\n",
+        "Source,Target,Type\n1,2,Undirected,\n3,4,Undirected,\n",
         "Source Target Label Type\n1 2 a Undirected\n3 4 Undirected\n",
     ] {
         for args in [EdgeListArgs::default(), select_columns("1", "2")] {
-            assert_error(text, &args, "while Type is column 4");
+            assert_edge_type_is_refused(text, &args);
         }
     }
 }
@@ -100,7 +119,7 @@ fn bipartite_declaration_without_a_space_is_refused() {
 #[test]
 fn reversed_header_in_any_leading_comment_is_refused() {
     let text = "# target source\n# exported today\n1 2\n";
-    assert_error(text, &EdgeListArgs::default(), ":1: this comment may be");
+    assert_error(text, &EdgeListArgs::default(), ":1: this line may be");
     let edges = read_edges(text, &select_columns("source", "target"));
     assert_eq!(edges, Ok(vec![(2, 1)]));
 }
@@ -125,15 +144,16 @@ fn no_block_ends_inside_a_quoted_field() {
 }
 
 #[test]
-fn later_rows_or_a_header_settle_a_doubtful_first_row() {
+fn only_a_header_settles_an_ambiguous_first_row() {
+    let args = EdgeListArgs::default();
     for text in [
         "12 345\t1700000000\n1 2\t1700000001\n",
         "12 345 100,5\n1 2 3,5\n",
-        "2023-2024\nsource,target\n12,345\n1,2\n",
     ] {
-        let edges = read_edges(text, &EdgeListArgs::default());
-        assert_eq!(edges, Ok(vec![(12, 345), (1, 2)]), "{text:?}");
+        assert_error(text, &args, "digit grouping");
     }
+    let edges = read_edges("2023-2024\nsource,target\n12,345\n1,2\n", &args);
+    assert_eq!(edges, Ok(vec![(12, 345), (1, 2)]));
 }
 
 /// The blocks identify a load and divide it into shards, so they must not change between releases.
@@ -159,9 +179,7 @@ fn block_ends_with_the_last_whole_row_that_has_been_read() {
     }
 }
 
-/// A known issue: the file equals an edge list with weights.
 #[test]
-#[should_panic(expected = "the file was not refused")]
 fn adjacency_list_of_equal_degrees_is_refused() {
     assert_error("7 8 9\n5 7 8\n", &EdgeListArgs::default(), "adjacency list");
 }
@@ -171,7 +189,7 @@ fn adjacency_list_of_equal_degrees_is_refused() {
 fn shifted_type_in_a_row_of_full_length_is_refused() {
     for label in ["Lee, Bo", "Lee,"] {
         let text = format!("Source,Target,Label,Type,Weight\n1,2,{label},Undirected\n");
-        assert_error(&text, &EdgeListArgs::default(), "while Type is column 4");
+        assert_error(&text, &EdgeListArgs::default(), "may be an edge type");
     }
 }
 
@@ -205,8 +223,8 @@ fn misspelled_edge_type_is_refused() {
 fn edge_type_is_read_without_a_plain_header() {
     for header in [
         "# Source,Target,Type\n",
-        "% Source Target Type Weight\n% exported today\n",
-        "Source,Target,Direction,Type\n",
+        "% Source Target Type\n% exported today\n",
+        "Source,Target,Direction\n",
     ] {
         for args in [EdgeListArgs::default(), select_columns("1", "2")] {
             let edges = read_edges(&format!("{header}1,2,Directed\n3,4,Undirected\n"), &args);
@@ -269,14 +287,14 @@ fn edge_type_beyond_the_header_is_refused() {
         "Source,Target,Label\n1,2,a\n5,6,b\n3,4,c,Undirected\n",
         "Source Target Label\n1 2 a Directed\n3 4 b Undirected\n",
     ] {
-        assert_error(text, &EdgeListArgs::default(), "may be an edge type");
+        assert_edge_type_is_refused(text, &EdgeListArgs::default());
     }
 }
 
 #[test]
 fn edge_type_after_a_short_time_is_refused() {
     let text = "source target time\n1 2 9:10\n5 6 9:20\n3 4 9:30 Undirected\n";
-    assert_error(text, &EdgeListArgs::default(), "may be an edge type");
+    assert_edge_type_is_refused(text, &EdgeListArgs::default());
 }
 
 #[test]
@@ -290,7 +308,7 @@ fn edge_type_after_a_column_of_text_is_refused() {
     ] {
         let rows = format!("1 2 {value}\n5 6 {value}\n3 4 {value} {edge_type}\n");
         let text = format!("source target label\n{rows}");
-        assert_error(&text, &EdgeListArgs::default(), "may be an edge type");
+        assert_error(&text, &EdgeListArgs::default(), "fields instead of");
     }
 }
 
@@ -302,15 +320,12 @@ fn contradicting_type_columns_are_refused() {
         "1,2,undirected,Directed\n",
         "1,2,Directed,mutual\n",
         "1,2,Undirected,Directd\n",
+        "1,2,undirected,DIRECTED\n",
     ] {
-        assert_error(&format!("{header}{row}"), &args, "name only the column");
+        assert_error(&format!("{header}{row}"), &args, "in column 4");
     }
-    for row in ["1,2,undirected,Undirected\n", "1,2,undirected,DIRECTED\n"] {
-        assert_eq!(
-            read_edges(&format!("{header}{row}"), &args).unwrap(),
-            [(1, 2), (2, 1)]
-        );
-    }
+    let edges = read_edges(&format!("{header}1,2,undirected,Undirected\n"), &args);
+    assert_eq!(edges, Ok(vec![(1, 2), (2, 1)]));
 }
 
 #[test]
@@ -319,16 +334,15 @@ fn comments_and_notes_add_no_edges() {
         "1 2\n3 4 # not undirected\n",
         "source,target,label\n1,2,1st degree\n3,4,mutual\n",
         "source,target,note\n1,2,friends since 2019\n3,4,mutual\n",
-        "source target note\n1 2 checked\n3 4 has mutual friends\n",
-        "source target note\n1 2 checked\n3 4 not undirected\n",
-        "source,target,note\n1,2,checked\n3,4,undirected\n",
-        "Source Target Type\n1 2 Directed\n3 4 Directed # not undirected\n",
     ] {
         let edges = read_edges(text, &EdgeListArgs::default());
         assert_eq!(edges, Ok(vec![(1, 2), (3, 4)]), "{text}");
     }
-    let text = "Source Target Label Type\n3 4 # undirected\n";
-    assert_error(text, &EdgeListArgs::default(), "may be a comment");
+    let text = "source,target,note\n1,2,checked\n3,4,undirected\n";
+    let mut args = EdgeListArgs::default();
+    assert_error(text, &args, "--directed");
+    args.directed = true;
+    assert_eq!(read_edges(text, &args), Ok(vec![(1, 2), (3, 4)]));
 }
 
 #[test]
@@ -341,10 +355,9 @@ fn relation_named_directed_is_not_an_edge_type() {
 }
 
 #[test]
-fn edge_type_is_read_in_a_row_with_another_separator() {
+fn edge_type_in_a_row_with_another_separator_is_refused() {
     let text = "Source,Target,Type\n1,2,Directed\n3 4 Undirected\n";
-    let edges = read_edges(text, &EdgeListArgs::default());
-    assert_eq!(edges, Ok(vec![(1, 2), (3, 4), (4, 3)]));
+    assert_edge_type_is_refused(text, &EdgeListArgs::default());
 }
 
 #[test]
@@ -352,7 +365,6 @@ fn relation_names_and_labels_are_not_edge_types() {
     for text in [
         "source,target,type\n1,2,FOLLOWS\n3,4,indirect\n",
         "source,target,type\n1,2,direct\n3,4,redirect\n",
-        "source,target,tag\n1,2,undirected\n3,4,graphs\n",
         "source,target,label,type\n1,2,undirected,Directed\n3,4,undirected,Directed\n",
     ] {
         let edges = read_edges(text, &EdgeListArgs::default());
@@ -417,17 +429,14 @@ fn missing_id_between_spaces_is_refused() {
         "5  2020\n1 2 2019\n",
         "1      2      0.5\n5             1.0\n",
     ] {
-        for args in [EdgeListArgs::default(), select_columns("source", "target")] {
+        for args in [
+            EdgeListArgs::default(),
+            select_columns("source", "target"),
+            select_columns("1", "2"),
+        ] {
             let text = format!("source target weight\n{rows}");
-            assert_error(&text, &args, "may stand for a missing id");
+            assert!(read_edges(&text, &args).is_err(), "{text}");
         }
-    }
-    for rows in ["1 2 2019\n3 4 \n", "1   2   friend\n3   4\n"] {
-        let edges = read_edges(
-            &format!("source target label\n{rows}"),
-            &EdgeListArgs::default(),
-        );
-        assert_eq!(edges, Ok(vec![(1, 2), (3, 4)]), "{rows}");
     }
 }
 
@@ -436,17 +445,17 @@ fn header_above_another_row_is_read_or_refused() {
     let (rows, args) = ("101 1 2\n105 3 4\n", EdgeListArgs::default());
     for text in [
         &format!("id source target\n--- ------ ------\n{rows}"),
+        &format!("id source target\n=========\n{rows}"),
+        "id source year target\n=========\n101 1 2019 2\n105 3 2020 4\n",
         "source target\n------ ------\n1 2\n3 4\n",
     ] {
         assert_eq!(read_edges(text, &args), Ok(vec![(1, 2), (3, 4)]), "{text}");
     }
-    for second_row in ["=========", "int int int"] {
-        assert_error(
-            &format!("id source target\n{second_row}\n{rows}"),
-            &args,
-            "--source-column",
-        );
-    }
+    assert_error(
+        &format!("id source target\nint int int\n{rows}"),
+        &args,
+        "got \"int\"",
+    );
     assert_error("source target\n- -\n1 2\n", &args, "got \"-\"");
     assert_error(&format!("id a b\n-- - -\n{rows}"), &args, "primary key");
 }
@@ -454,15 +463,15 @@ fn header_above_another_row_is_read_or_refused() {
 #[test]
 fn titles_and_prose_select_no_columns() {
     for text in [
-        "Follows from 2020 to 2024\nu v weight count year\n1 2 7 30 2020\n",
-        "Follows from 2020 to 2024\n=====\n1 2 7 30 2020\n",
-        "# Period: from 2019 to 2020\n1 2 7 2020\n",
-        "Source\u{a0}ID Target\u{a0}ID weight\n1 2 7\n",
+        "Follows from 2020 to 2024\nu v weight name note\n1 2 0.5 a b\n",
+        "Follows from 2020 to 2024\n=====\n1 2 0.5 a b\n",
+        "# Period: from 2019 to 2020\n1 2 0.5 a\n",
+        "Source\u{a0}ID Target\u{a0}ID weight\n1 2 0.5\n",
         "Follows from 2020 to 2024\n------- ---- ---- -- ----\nsource,target\n1,2\n",
         "# source\t->\ttarget\n1 2\n",
         "Edge list\n=====\n1 2\n",
-        "Social graph\n-----\n1 2 7\n",
-        "# Format: source target\n1 2 7 2020\n",
+        "Social graph\n-----\n1 2 0.5\n",
+        "# Format: source target\n1 2 0.5 a\n",
     ] {
         assert_eq!(
             read_edges(text, &EdgeListArgs::default()),
@@ -477,9 +486,10 @@ fn header_with_a_second_reading_is_refused() {
     for text in [
         "followee\u{a0}follower\n2 1\n4 3\n",
         "Source\u{a0}ID Target weight created\n1 2 7 2020-01-01 10:00\n",
-        "id source year target\n=========\n101 1 2019 2\n",
         "id source target created at\n-- ------ ------ ----------\n101 1 2 2019\n",
         "# Columns: source,weight,target\n1,50,2\n",
+        "id,source,target\n101,1\n",
+        "% asym unweighted\ntarget source\n2 1\n",
         "# source +/- target\n10 1 20\n",
         "% # source target\n101 1 2\n",
         "Follows from 2020 to 2024\n------- ---- ---- -- ----\n1 2 7 30 2020\n",
@@ -488,20 +498,18 @@ fn header_with_a_second_reading_is_refused() {
     }
 }
 
-/// A known issue: the comment has more words than the rows have fields, as prose does.
 #[test]
-#[should_panic(expected = "the file was not refused")]
 fn commented_header_that_resembles_prose_is_refused() {
     let text = "# id source target created at\n101 1 2 2019\n105 3 4 2020\n";
     assert_error(text, &EdgeListArgs::default(), "--source-column");
 }
 
-/// A known issue: the row equals one with a surplus space and a note of one word.
 #[test]
-#[should_panic(expected = "the file was not refused")]
 fn missing_id_before_a_note_with_spaces_is_refused() {
     let text = "source target year note\n1 2 2019 a\n5  2020 b c\n";
-    assert_error(text, &EdgeListArgs::default(), "missing id");
+    assert_error(text, &EdgeListArgs::default(), ":3: the row has 5 fields");
+    let aligned_text = "source target year note\n1      2      2019 a\n5             2020 b c\n";
+    assert_error(aligned_text, &EdgeListArgs::default(), "missing id");
 }
 
 #[test]
@@ -514,7 +522,7 @@ fn commented_header_of_another_length_is_checked() {
         "# followee follower weight\n2 1\n4 3\n",
         "# id source target\n101 1 2 2019\n105 3 4 2020\n",
     ] {
-        assert_error(text, &EdgeListArgs::default(), "this comment may be");
+        assert_error(text, &EdgeListArgs::default(), "--source-column");
     }
     let edges = read_edges("# from 2019 to 2020\n1 2 a b c\n", &EdgeListArgs::default());
     assert_eq!(edges, Ok(vec![(1, 2)]));

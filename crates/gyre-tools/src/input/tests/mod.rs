@@ -1,4 +1,5 @@
 mod ambiguity;
+mod declarations;
 mod misreadings;
 
 use std::io::Write;
@@ -48,7 +49,10 @@ fn common_formats_give_the_same_edges() {
         "1 2\nMAX 30\n",
         "  1   2 \r\n\r\nMAX\t30",
         "1,2\rMAX,30\r",
-        "1\t2\nMAX 30\n\x1a",
+        "1\t2\nMAX\t30\n\x1a",
+        "1 2 # first\nMAX 30\n",
+        "Person.id|Person.id|creationDate\n1|2|2020-01-02T03:04:05.678+0000\n||\nMAX|30|2020-02-03\n",
+        "Export 2024\n\nSOURCE,TARGET\n1,2\nMAX,30\n",
         "1, 2, 0.5\nMAX , 30, 0.5\n",
         "1 2 0,5\nMAX 30 1,5\n",
         "1.0,2.0\nMAX,30.0\n",
@@ -114,6 +118,10 @@ fn columns_are_selected_by_name_or_index() {
         read_edges("# b a\n2 1\n30 MAX\n", &select_columns("a", "b")),
         Ok(EDGES.into())
     );
+    assert_eq!(
+        read_edges("a,b\n", &select_columns("1", "2")),
+        Ok(Vec::new())
+    );
     assert!(
         read_edges(text, &select_columns("nobody", "2"))
             .unwrap_err()
@@ -160,12 +168,13 @@ fn errors_name_the_line_and_the_cause() {
         ("1.000;2.000\n", ":1: source", "got \"1.000\""),
         ("\"1,000\",\"2,000\"\n", ":1: source", "got \"1,000\""),
         ("1 2\r18446744073709551616 2\r", ":2: source", "64-bit"),
-        ("1\t2\n\t3\t4\n", ":2: source", "got \"\""),
-        ("1 2\n3\n", ":2: the row", "no column 2"),
+        ("1\t2\n\t3\t4\n", ":2: the row", "3 fields"),
+        ("1\t2\n\t3\n", ":2: source", "got \"\""),
+        ("1 2\n3\n", ":2: the row", "1 fields instead"),
         ("1,2\n#REF!,3\n", ":2: source", "got \"#REF!\""),
         ("source,target\nn/a,n/a\n1,2\n", ":2: source", "got \"n/a\""),
         ("x,2\n3,4\n", ":1: source", "got \"x\""),
-        ("a,b\nalice,bob\n", ":2: source", "got \"alice\""),
+        ("a,b\nalice,bob\n", ":2: no row of ids", "got \"alice"),
         ("% bip unweighted\n1 1\n", ":1:", "bipartite"),
         (
             "%%MatrixMarket matrix array real general\n2 2\n",
@@ -199,7 +208,7 @@ fn rows_and_line_numbers_survive_block_boundaries() {
             read_edges(&text, &EdgeListArgs::default()).unwrap() == expected_edges,
             "{suffix:?}"
         );
-        let error = read_edges(&(text + "1,x"), &EdgeListArgs::default()).unwrap_err();
+        let error = read_edges(&(text + "1,x" + suffix), &EdgeListArgs::default()).unwrap_err();
         assert!(
             error.starts_with(&format!(":{}: target", 100_000 * lines_per_row + 1)),
             "{error}"
@@ -249,6 +258,7 @@ fn unrecognized_rows_and_empty_files_cause_warnings() {
                 &EdgeListArgs::default()
             )
             .unwrap()
+            .file
             .list_warnings(),
             expected_warnings
         );
@@ -300,6 +310,7 @@ fn formatted_seed_is_never_cut_into_a_smaller_id() {
         ("seed\n1,23E+18\n", "has rounded this id"),
         ("5\n1.23E+18\n", "has rounded this id"),
         ("1,234,567\n", "digit grouping"),
+        ("who,weight\n5,100\n", "--seed-column"),
         ("people\n1 234\n", "digit grouping"),
     ] {
         let error = read_seeds(text, None).unwrap_err();
@@ -307,7 +318,7 @@ fn formatted_seed_is_never_cut_into_a_smaller_id() {
     }
     for (text, column) in [
         ("seed,weight\n5,100\n", None),
-        ("who,weight\n5,100\n", None),
+        ("who,weight\n5,0.5\n", None),
         ("5,100\n", Some("1")),
         ("id;Trusted Account\n1;5\n", Some("trusted account")),
     ] {

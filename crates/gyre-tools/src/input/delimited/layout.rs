@@ -1,0 +1,311 @@
+//! The layout that the start of a file fixes, and the check of every line against it.
+
+use super::declaration::{Declarations, Format};
+use super::edge_type::TypeColumns;
+use super::fields::{
+    Row, RowError, Separator, describe_invalid_id, is_number, parse_id, parse_number, split_rows,
+};
+use super::preamble::{Preamble, split_names};
+use crate::input::columns::{Columns, IdRow, Schema};
+use crate::input::{EdgeListArgs, quote_excerpt};
+
+/// The number of rows that show whether a column could hold ids.
+const SAMPLE_ROW_COUNT: usize = 1000;
+
+/// Where the `N` ids of each row are.
+pub(super) struct Layout<const N: usize> {
+    columns: Columns<N>,
+    args: EdgeListArgs,
+    pub declarations: Declarations,
+    /// The position of the first data row in the first block.
+    pub data_offset: usize,
+    /// The positions of the rows that were taken for titles or for a header with unknown names.
+    pub skipped_offsets: Vec<usize>,
+    separator: Separator,
+    schema: Schema,
+    indexes: [usize; N],
+    type_columns: TypeColumns,
+    /// The columns that must hold numbers, because text with spaces could make up for a missing id.
+    number_indexes: Vec<usize>,
+}
+
+impl<const N: usize> Layout<N> {
+    /// Finds `columns` in the file that starts with the blocks `text` and `next_text`.
+    pub fn new(
+        [text, next_text]: [&[u8]; 2],
+        columns: Columns<N>,
+        args: &EdgeListArgs,
+    ) -> Result<Self, RowError> {
+        let has_quoted_newlines = args.quoted_newlines != Some(false);
+        let preamble = Preamble::parse(text, &columns, has_quoted_newlines)?;
+        let mut layout = Self {
+            indexes: columns.get_default_indexes(&[]),
+            columns,
+            args: args.clone(),
+            declarations: preamble.declarations,
+            data_offset: text.len(),
+            skipped_offsets: Vec::new(),
+            separator: Separator::Whitespace,
+            schema: Schema::default(),
+            type_columns: TypeColumns::default(),
+            number_indexes: Vec::new(),
+        };
+        let Some((first_row, separator)) = preamble.first_row else {
+            return preamble.check_empty_table(&layout.columns).map(|()| layout);
+        };
+        layout.data_offset = first_row.offset;
+        let field_count = layout.fix_separator(first_row, separator);
+        layout.check_quoted_lines(first_row, 1)?;
+        let list_rows = |text| split_rows(text, has_quoted_newlines);
+        let list_leading_rows = || list_rows(text).take_while(|row| row.offset < first_row.offset);
+
+        // The header is the last title with the rows' field count, preferably one with known names.
+        let header = (preamble.titles.iter())
+            .map(|row| (split_names(separator, row.text), row.offset))
+            .filter(|(names, _)| names.len() == field_count && !is_padded_title(names))
+            .max_by_key(|(names, _)| layout.columns.are_named_in(names));
+        let (mut names, header_offset) = header.unwrap_or((Vec::new(), first_row.offset));
+        let is_known_header = layout.columns.are_named_in(&names);
+        let offsets = preamble.titles.iter().map(|row| row.offset);
+        layout.skipped_offsets =
+            Vec::from_iter(offsets.filter(|&offset| !is_known_header || offset > header_offset));
+        if names.is_empty() {
+            let parse_comment = |row| layout.parse_commented_header(row, field_count);
+            names = (list_leading_rows().filter_map(parse_comment).last()).unwrap_or_default();
+        }
+
+        let data_rows = list_rows(&text[first_row.offset..]).chain(list_rows(next_text));
+        let sample = Vec::from_iter(
+            (data_rows
+                .filter(|row| row.has_content())
+                .take(SAMPLE_ROW_COUNT))
+            .map(|row| Vec::from_iter(layout.separator.split_fields(row.text)))
+            .filter(|fields| fields.len() == field_count),
+        );
+        layout.type_columns = TypeColumns::new(&names, &sample);
+        layout.schema = Schema {
+            names,
+            could_hold_ids: Vec::from_iter(
+                (0..field_count).map(|index| could_hold_ids(&sample, index)),
+            ),
+            has_declared_columns: N > 1 && layout.declarations.defines_columns(),
+        };
+        let refuse = |offset, cause: String| RowError {
+            offset,
+            reason: layout.columns.suggest_options(&cause),
+        };
+        layout.indexes = (layout.columns.select_indexes(&layout.schema))
+            .map_err(|cause| refuse(header_offset, cause))?;
+        (layout.parse_ids(&sample[0])).map_err(|cause| refuse(first_row.offset, cause))?;
+        for row in list_leading_rows() {
+            layout.check_skipped_row(row)?;
+            if !is_known_header {
+                layout.check_column_order(row)?;
+            }
+        }
+        Ok(layout)
+    }
+
+    /// Fixes the file's separator, given that of `first_row`, and returns the field count.
+    ///
+    /// One space can delimit an empty field, and a run of spaces cannot. So runs are accepted
+    /// only where a missing id would show otherwise.
+    fn fix_separator(&mut self, first_row: Row, separator: Separator) -> usize {
+        let split = |separator: Separator| Vec::from_iter(separator.split_fields(first_row.text));
+        let fields = split(separator);
+        let is_declared = self.declarations.defines_columns();
+        self.separator = match separator {
+            Separator::Byte(b'\t') if is_declared => Separator::Whitespace,
+            Separator::Byte(_) => separator,
+            _ if is_declared || fields.iter().all(|field| is_number(field)) => separator,
+            _ if fields == split(Separator::Byte(b' ')) => Separator::Byte(b' '),
+            _ => {
+                (self.number_indexes)
+                    .extend((0..fields.len()).filter(|&index| is_number(fields[index])));
+                separator
+            }
+        };
+        split(self.separator).len()
+    }
+
+    /// Returns the names in the comment `row` if they confirm the default order or include the
+    /// selected ones. A comment selects nothing by itself, because it may be prose.
+    fn parse_commented_header(&self, row: Row, field_count: usize) -> Option<Vec<String>> {
+        let comment = row.get_comment()?;
+        let is_header = |names: &Vec<String>| {
+            names.len() == field_count
+                && self.columns.are_named_in(names)
+                && (self.columns.0.iter().zip(self.indexes)).all(|(column, index)| {
+                    column.has_selector()
+                        || names.get(index).is_some_and(|name| column.has_name(name))
+                })
+        };
+        (Separator::ALL.into_iter())
+            .map(|separator| split_names(separator, comment))
+            .find(is_header)
+    }
+
+    pub fn describe_columns(&self) -> String {
+        let mut parts = Vec::from_iter((self.columns.0.iter().zip(self.indexes)).map(
+            |(column, index)| format!("{} is {}", column.role, self.schema.describe_column(index)),
+        ));
+        if N > 1 && !self.args.directed {
+            if self.args.undirected || self.declarations.is_undirected {
+                parts.push("each row adds both directions".to_owned());
+            } else if let Some(&index) = self.type_columns.indexes.first() {
+                parts.push(format!(
+                    "edge type is {}",
+                    self.schema.describe_column(index)
+                ));
+            }
+        }
+        parts.join(", ")
+    }
+
+    /// Returns the rows of the block `text`.
+    pub fn parse_block(
+        &self,
+        text: &[u8],
+        is_first_block: bool,
+    ) -> Result<Vec<IdRow<N>>, RowError> {
+        let data_offset = if is_first_block { self.data_offset } else { 0 };
+        let (mut id_rows, mut fields) = (Vec::new(), Vec::new());
+        for row in split_rows(text, self.args.quoted_newlines != Some(false)) {
+            if row.offset < data_offset || row.is_blank() {
+                continue;
+            } else if row.get_comment().is_some() {
+                self.declarations.check_later_comment(row)?;
+                self.check_skipped_row(row)?;
+                self.check_column_order(row)?;
+                continue;
+            }
+            self.check_quoted_lines(row, 1)?;
+            fields.clear();
+            fields.extend(self.separator.split_fields(row.text));
+            id_rows.push(self.parse_row(&fields).map_err(|cause| row.reject(cause))?);
+        }
+        Ok(id_rows)
+    }
+
+    fn parse_row(&self, fields: &[&[u8]]) -> Result<IdRow<N>, String> {
+        let ids = self.parse_ids(fields)?;
+        if let Some(dimensions) = self.declarations.dimensions
+            && (ids.iter().zip(self.indexes))
+                .any(|(id, index)| dimensions.get(index).is_some_and(|max_id| id > max_id))
+        {
+            return Err(format!(
+                "entry {ids:?} lies outside the dimensions {dimensions:?}; correct the size line"
+            ));
+        }
+        let mut is_undirected = self.args.undirected;
+        if N > 1 && !self.args.undirected && !self.args.directed {
+            let direction = self.type_columns.read_direction(fields)?;
+            is_undirected = direction.unwrap_or(self.declarations.is_undirected);
+            if self.declarations.format.is_some()
+                && is_undirected != self.declarations.is_undirected
+            {
+                return Err(
+                    "the edge type contradicts the file's declaration; delete one of them".into(),
+                );
+            }
+        }
+        Ok(IdRow { ids, is_undirected })
+    }
+
+    fn parse_ids(&self, fields: &[&[u8]]) -> Result<[u64; N], String> {
+        let (field_count, expected_count) = (fields.len(), self.schema.could_hold_ids.len());
+        // KONECT defines the weight and the time as optional in each row.
+        if field_count != expected_count
+            && !(self.declarations.format == Some(Format::Konect) && field_count <= 4)
+        {
+            return Err(format!(
+                "the row has {field_count} fields instead of the first row's {expected_count}; use one \
+                 separator, quote text that contains it, fill in missing fields, or convert an adjacency list"
+            ));
+        }
+        let mut ids = [0; N];
+        for (position, id) in ids.iter_mut().enumerate() {
+            let field = fields
+                .get(self.indexes[position])
+                .copied()
+                .unwrap_or_default();
+            *id = parse_id(field)
+                .ok_or_else(|| describe_invalid_id(self.columns.0[position].role, field))?;
+        }
+        let is_shifted =
+            |index: &&usize| !self.indexes.contains(index) && !is_number(fields[**index]);
+        match self.number_indexes.iter().find(is_shifted) {
+            Some(&index) => Err(format!(
+                "{} has {} instead of a number, so the spaces may hide a missing id; use commas or tabs",
+                self.schema.describe_column(index),
+                quote_excerpt(fields[index])
+            )),
+            None => Ok(ids),
+        }
+    }
+
+    /// Refuses a comment or a title that also reads as data, as `#rust,3,4` can.
+    fn check_skipped_row(&self, row: Row) -> Result<(), RowError> {
+        let fields = Vec::from_iter(self.separator.split_fields(row.text));
+        if row.get_comment().is_some() && self.parse_ids(&fields).is_ok() {
+            return Err(row.reject(
+                "the line may be a comment or a row; delete it, or the # or % at its start",
+            ));
+        }
+        self.check_quoted_lines(row, 0)
+    }
+
+    fn check_column_order(&self, row: Row) -> Result<(), RowError> {
+        let may_be_prose = self.separator.matches(b' ');
+        let names = split_names(
+            self.separator,
+            row.get_comment().map_or(row.text, <[u8]>::trim_ascii),
+        );
+        if self.columns.are_reversed_in(row.text, self.indexes)
+            || !may_be_prose && self.columns.are_elsewhere_in(&names, self.indexes)
+        {
+            let cause = "this line may be a header with another order of columns";
+            return Err(row.reject(self.columns.suggest_options(cause)));
+        }
+        Ok(())
+    }
+
+    /// Refuses a `row` of which more than `max_row_count` lines have ids by themselves. Two stray
+    /// quotes in an unused column join all lines between them.
+    fn check_quoted_lines(&self, row: Row, max_row_count: usize) -> Result<(), RowError> {
+        if !row.has_line_break || self.args.quoted_newlines.is_some() {
+            return Ok(());
+        }
+        let has_ids = |line: &Row| {
+            let find_id = |&index| {
+                self.separator
+                    .split_fields(line.text)
+                    .nth(index)
+                    .and_then(parse_id)
+            };
+            self.indexes.iter().all(|index| find_id(index).is_some())
+        };
+        match split_rows(row.text, false).filter(has_ids).count() {
+            row_count if row_count > max_row_count => Err(row.reject(format!(
+                "quotes join several lines here, of which {row_count} are valid rows by themselves; \
+                 pass --quoted-newlines false if each line is a row, or true if they are one field"
+            ))),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// A spreadsheet pads a title with empty fields.
+fn is_padded_title(names: &[String]) -> bool {
+    names.len() > 1 && names[1..].iter().all(String::is_empty)
+}
+
+/// Returns whether the column at `index` has an integer and no fraction. Text and empty fields do not
+/// count against it, because they may stand for missing ids.
+fn could_hold_ids(sample: &[Vec<&[u8]>], index: usize) -> bool {
+    let mut numbers = (sample
+        .iter()
+        .filter_map(|fields| parse_number(fields[index])))
+    .peekable();
+    numbers.peek().is_some() && numbers.all(|number| number.fract() == 0.0)
+}
