@@ -65,6 +65,7 @@ impl TrackedInstance {
             iteration: computation.and_then(|it| it.iteration),
             operator: computation.and_then(|it| it.operator.clone()),
             explanation: explanation.or_else(|| Some(LONG_STEP_EXPLANATION.to_owned())),
+            has_unsaved_checkpoints: computation.is_some_and(|wait| wait.has_unsaved_checkpoints),
             cause: WaitCause::Computation,
             duration: sample_interval * self.silent_sample_count,
         });

@@ -278,6 +278,7 @@ impl FailureState {
             iteration: None,
             operator: failure.operator.clone(),
             explanation: Some(failure.message.clone()),
+            has_unsaved_checkpoints: false,
             cause: WaitCause::Failure {
                 reason: failure.reason,
                 channel: failure.channel,

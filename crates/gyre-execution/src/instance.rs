@@ -6,7 +6,7 @@ use bytes::Bytes;
 use gyre_checkpoint::StoreClient;
 use gyre_dataflow::prefetch::prefetch;
 use gyre_dataflow::{Batch, Epoch, QueryClass, Worker, WorkerError, WorkerEvent, WorkerStatistics};
-use gyre_service::control::{ClusterView, WorkerReport, WorkerWait};
+use gyre_service::control::{ClusterView, WorkerReport};
 use gyre_service::execution::{ExchangeMessage, RoundPosition, WorkerReply};
 use gyre_service::input::{InputDelivery, LogError};
 use gyre_service::memory::MemoryLimit;
@@ -559,7 +559,8 @@ impl Instance {
             .set(self.publisher.retention_mut().log.count_spilled_bytes());
         let mut wait = self.progress.describe_wait(&self.worker, self.index, now);
         if self.unsaved_checkpoint_count >= MAX_UNSAVED_CHECKPOINTS {
-            let explanation = WorkerWait::UNSAVED_CHECKPOINTS_EXPLANATION;
+            wait.has_unsaved_checkpoints = true;
+            let explanation = "its checkpoints are not saved yet; the node's disk is full or slow";
             wait.explanation.get_or_insert(explanation.into());
         }
         if let Some(error) = self.feed.as_ref().and_then(|feed| feed.error.as_ref()) {

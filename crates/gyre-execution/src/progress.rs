@@ -136,6 +136,7 @@ impl ProgressMonitor {
                 iteration: Some(element.iteration.counter()),
                 operator: Some(element.operator.clone()),
                 explanation: Some(explanation),
+                has_unsaved_checkpoints: false,
                 cause: WaitCause::Loop,
                 duration: loop_time,
             };
@@ -148,6 +149,7 @@ impl ProgressMonitor {
                 .and_then(|e| e.iteration.counters().last().copied()),
             operator: element.map(|element| element.operator),
             explanation,
+            has_unsaved_checkpoints: false,
             cause,
             duration: now - self.position_reached_at,
         }

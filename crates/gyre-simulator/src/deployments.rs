@@ -6,7 +6,7 @@ use gyre_dataflow::Job;
 use gyre_dataflow::testing::draw_layout;
 use gyre_model::JobSettings;
 use gyre_service::control::{
-    AdminCommand, ClusterView, DeploymentRequest, NewJob, RequiredHistory, RolloutPhase,
+    AbortCause, AdminCommand, ClusterView, DeploymentRequest, NewJob, RequiredHistory, RolloutPhase,
 };
 use gyre_social::SocialJob;
 
@@ -60,7 +60,7 @@ pub async fn finish_deployments(handle: &WorldHandle) -> Result<(), Violation> {
 /// Returns the request of the latest deployment, if it was aborted as too slow.
 fn find_slow_request(view: &ClusterView) -> Option<DeploymentRequest> {
     let rollout = view.deployments.rollout.as_ref()?;
-    matches!(&rollout.phase, RolloutPhase::Aborted(it) if it.starts_with("it cannot keep up"))
+    matches!(&rollout.phase, RolloutPhase::Aborted(reason) if reason.cause == AbortCause::TooSlow)
         .then(|| rollout.request.clone())
 }
 
@@ -109,7 +109,7 @@ fn check_deployment(handle: &WorldHandle) -> Result<bool, Violation> {
     let view = get_view(handle);
     if let Some(RolloutPhase::Aborted(reason)) =
         view.deployments.rollout.as_ref().map(|it| &it.phase)
-        && reason.starts_with("its worker")
+        && reason.cause == AbortCause::JobFailed
     {
         let message = format!("deployment {}: {reason}", count_deployments(&view));
         return Err(Violation::WrongResult(message));

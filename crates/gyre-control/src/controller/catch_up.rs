@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gyre_service::control::{AbortCause, AbortReason};
 use gyre_service::{Epoch, Instant};
 
 /// The longest epoch during a deployment, in epoch intervals.
@@ -67,7 +68,11 @@ impl ProgressMonitor {
 
     /// Fails if two successive periods of at least half of `timeout` have not reduced the lag enough,
     /// or if the other periods only undo the increases.
-    pub fn check_progress(&mut self, progress: Progress, timeout: Duration) -> Result<(), String> {
+    pub fn check_progress(
+        &mut self,
+        progress: Progress,
+        timeout: Duration,
+    ) -> Result<(), AbortReason> {
         let previous_epoch = std::mem::replace(&mut self.retired_epoch, progress.retired_epoch);
         if progress.retired_epoch < previous_epoch {
             *self = Self::new(progress);
@@ -94,7 +99,7 @@ impl ProgressMonitor {
         starts.extend(has_failed.then_some(start));
         if (has_failed && had_failed) || starts.len() > MAX_FAILED_PERIODS {
             let start = starts[0];
-            return Err(format!(
+            return Err(AbortCause::TooSlow.with_message(format!(
                 "it cannot keep up with the input: it computed {} epochs in {:.1} s while {} were \
                  completed, and is {} behind; choose another layout, give it nodes of its own, or \
                  raise the catch_up_timeout of {timeout:?}",
@@ -102,7 +107,7 @@ impl ProgressMonitor {
                 (progress.time - start.time).as_secs_f64(),
                 progress.complete_epoch - start.complete_epoch,
                 progress.get_lag()
-            ));
+            )));
         }
         Ok(())
     }
@@ -139,7 +144,7 @@ impl StallMonitor {
         now: Instant,
         step: Option<AwaitedStep>,
         timeout: Duration,
-    ) -> Result<(), String> {
+    ) -> Result<(), AbortReason> {
         // A pause of this node may have paused the candidate too, so a long gap counts only in part.
         let gap = now - self.last_check_time.replace(now).unwrap_or(now);
         let previous = (self.awaited_since.filter(|it| Some(it.0) == step))
@@ -151,32 +156,33 @@ impl StallMonitor {
             }
             _ => timeout,
         };
-        match self.awaited_since.filter(|it| now - it.1 >= max_duration) {
-            None => Ok(()),
-            Some((AwaitedStep::RebuildWorkAfter(_), _)) => Err(format!(
+        let message = match self.awaited_since.filter(|it| now - it.1 >= max_duration) {
+            None => return Ok(()),
+            Some((AwaitedStep::RebuildWorkAfter(_), _)) => format!(
                 "its snapshot has made no progress within the catch_up_timeout of {timeout:?}"
-            )),
-            Some((AwaitedStep::Placement, _)) => Err(format!(
+            ),
+            Some((AwaitedStep::Placement, _)) => format!(
                 "fewer nodes than its copy_count could run it within the catch_up_timeout of \
                  {timeout:?}; add nodes with its binary, and deploy again"
-            )),
-            Some((AwaitedStep::Start { .. }, _)) => Err(format!(
+            ),
+            Some((AwaitedStep::Start { .. }, _)) => format!(
                 "it has not started or restored all workers within the catch_up_timeout of \
                  {timeout:?}; fix the job, check the disks of its nodes, or raise that setting"
-            )),
-            Some((AwaitedStep::WorkAfter(_), _)) => Err(format!(
+            ),
+            Some((AwaitedStep::WorkAfter(_), _)) => format!(
                 "it has made no progress within the catch_up_timeout of {timeout:?}; check the \
                  job's operators for an infinite loop or a deadlock, or raise that setting"
-            )),
-            Some((AwaitedStep::Epoch(epoch), _)) => Err(format!(
+            ),
+            Some((AwaitedStep::Epoch(epoch), _)) => format!(
                 "it has not finished epoch {epoch} within the catch_up_timeout of {timeout:?}; fix \
                  the job, choose another layout, or raise that setting"
-            )),
-            Some((AwaitedStep::CheckpointAfter(_), _)) => Err(format!(
+            ),
+            Some((AwaitedStep::CheckpointAfter(_), _)) => format!(
                 "it has committed no checkpoint within the catch_up_timeout of {timeout:?}; check \
                  the disks of its nodes, or raise that setting"
-            )),
-        }
+            ),
+        };
+        Err(AbortCause::Stalled.with_message(message))
     }
 }
 

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BinaryHeap};
 
 use gyre_service::NodeId;
-use gyre_service::control::{MemoryUsage, NodeState, REPLICA_COUNT, WaitCause};
+use gyre_service::control::{MemoryUsage, NodeState, REPLICA_COUNT, RefusalReason, WaitCause};
 
 use super::LeaderState;
 use super::capacity::WorkerSizes;
@@ -16,9 +16,6 @@ use super::memory::RESUME_PERCENT;
 
 /// The memory of a node without workers. It does not move in a failover.
 const FIXED_NODE_BYTES: u64 = 50_000_000;
-
-/// The start of the view's reason for a refusal, by which a new leader recognizes it.
-const REFUSAL_PREFIX: &str = "the cluster is near its memory limit for a failover";
 
 #[derive(Default)]
 pub(super) struct FailoverReserve {
@@ -40,8 +37,8 @@ impl FailoverReserve {
     /// Refuses input that would use up the reserve. While `is_shared`, the usage includes a second
     /// deployment, so a refusal or an issue can only end. Each worker will grow by `pending_bytes`.
     pub fn plan_refusal(&mut self, draft: &mut Draft, is_shared: bool, pending_bytes: u64) {
-        let mut reason = (draft.state.view.job_refusal_reason.clone())
-            .filter(|reason| reason.starts_with(REFUSAL_PREFIX));
+        let mut reason = (draft.state.view.refusal_reason.clone())
+            .filter(|reason| matches!(reason, RefusalReason::FailoverReserve(_)));
         // A worker that restores or moves does not have its final size or node.
         if let Some(usages) = list_usages(draft).filter(|_| draft.is_steady()) {
             let may_refuse = self.update_room(draft, &usages, is_shared, reason.is_some());
@@ -54,11 +51,12 @@ impl FailoverReserve {
                 )
             };
             let node = may_refuse.then(|| find_unprotected_node(draft, &usages, get_bytes));
-            // The text stays as first recorded, so that a refusal costs one view.
-            reason = (node.flatten()).map(|node| reason.unwrap_or_else(|| describe_refusal(node)));
+            // The node stays as first recorded, so that a refusal costs one view.
+            reason =
+                (node.flatten()).map(|node| reason.unwrap_or(RefusalReason::FailoverReserve(node)));
         }
-        if draft.settings.reserve_failover_memory && draft.view.job_refusal_reason.is_none() {
-            draft.view.job_refusal_reason = reason;
+        if draft.settings.reserve_failover_memory && draft.view.refusal_reason.is_none() {
+            draft.view.refusal_reason = reason;
         }
     }
 
@@ -153,13 +151,6 @@ fn find_refusal_cause(draft: &Draft, usages: &[(NodeId, MemoryUsage)]) -> Option
 /// With two copies, a failover starts no instance.
 fn needs_reserve(draft: &Draft, host_count: usize) -> bool {
     !draft.has_permanent_copies() && host_count >= REPLICA_COUNT
-}
-
-fn describe_refusal(node: NodeId) -> String {
-    format!(
-        "{REFUSAL_PREFIX}: with more data, the workers of node {node} would not fit on the other \
-         nodes; add a node or memory, or set reserve_failover_memory=false"
-    )
 }
 
 /// Returns the usage of every node that could take a worker, unless one has not reported it.

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::control::{InstanceReport, MemoryShortage};
+use gyre_service::control::{InstanceReport, MemoryShortage, RefusalReason};
 use gyre_service::{Instant, NodeId};
 
 use super::draft::Draft;
@@ -29,9 +29,6 @@ const GATHERING_SHARE_COUNT: u64 = 5;
 /// the limit.
 const MIN_GATHERED_BYTES: u64 = 128 << 20;
 const GATHERED_DIVISOR: u64 = 5;
-
-/// Identifies the refusal of [`update_disk_refusal`] in a view.
-const DISK_REFUSAL_PREFIX: &str = "the batches that a recovery needs would not fit";
 
 /// `shared_at` holds when each node last ran two deployments. The inactive one leaves before the
 /// node's memory is short, so its usage must not stop the input.
@@ -58,8 +55,8 @@ pub(super) fn plan_input_limits(
     {
         tracing::warn!("refusing input: {shortage}");
     }
-    if let Some(reason) = &draft.view.job_refusal_reason
-        && draft.state.view.job_refusal_reason.is_none()
+    if let Some(reason) = &draft.view.refusal_reason
+        && draft.state.view.refusal_reason.is_none()
     {
         tracing::warn!("refusing input: {reason}");
     }
@@ -90,8 +87,8 @@ fn keep_stricter_limits(draft: &mut Draft) {
     view.memory_shortage = previous.memory_shortage.or(view.memory_shortage);
     let limits = [previous.max_pending_bytes, view.max_pending_bytes];
     view.max_pending_bytes = limits.into_iter().flatten().min();
-    if view.job_refusal_reason.is_none() {
-        (view.job_refusal_reason).clone_from(&previous.job_refusal_reason);
+    if view.refusal_reason.is_none() {
+        (view.refusal_reason).clone_from(&previous.refusal_reason);
     }
 }
 
@@ -104,7 +101,7 @@ fn list_instance_reports<'a>(draft: &'a Draft) -> impl Iterator<Item = &'a Insta
 
 fn update_job_refusal(draft: &mut Draft) {
     let reason = list_instance_reports(draft).find_map(|instance| instance.refusal_reason.clone());
-    draft.view.job_refusal_reason = reason;
+    draft.view.refusal_reason = reason.map(RefusalReason::JobLimit);
 }
 
 /// Refuses input whose retained batches would fit neither on some node's disk nor in its memory.
@@ -115,8 +112,8 @@ fn update_disk_refusal(
     shared_at: &BTreeMap<NodeId, Instant>,
     pending_bytes_per_worker: u64,
 ) {
-    let previous_reason = (draft.state.view.job_refusal_reason.clone())
-        .filter(|reason| reason.starts_with(DISK_REFUSAL_PREFIX));
+    let previous_reason = (draft.state.view.refusal_reason.clone())
+        .filter(|reason| matches!(reason, RefusalReason::RetainedBatches(_)));
     let percent = previous_reason.as_ref().map_or(100, |_| RESUME_PERCENT);
     let is_short = |node| {
         let report = draft.observations.get_report(draft.state.now, node)?;
@@ -135,14 +132,9 @@ fn update_disk_refusal(
     let node = (draft.view.nodes.keys().copied())
         .find(|&node| !shared_at.contains_key(&node) && is_short(node) == Some(true));
     if let Some(node) = node {
-        // The text stays as first recorded, so that a refusal costs one view.
-        let reason = previous_reason.unwrap_or_else(|| {
-            format!(
-                "{DISK_REFUSAL_PREFIX} on the disk of node {node} or in its memory limit; free \
-                 space on that disk, add memory, or seal smaller epochs"
-            )
-        });
-        draft.view.job_refusal_reason.get_or_insert(reason);
+        // The node stays as first recorded, so that a refusal costs one view.
+        let reason = previous_reason.unwrap_or(RefusalReason::RetainedBatches(node));
+        draft.view.refusal_reason.get_or_insert(reason);
     }
 }
 

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_service::control::{
-    CHECKPOINT_COPY_COUNT, ClusterView, Computation, Deployment, DeploymentRole, InstanceReport,
-    MemoryUsage, NodeState, RebuildReport, RebuildStage, RolloutPhase, SnapshotStart, WaitCause,
-    WorkerPlacement, WorkerWait, count_epochs,
+    AbortCause, AbortReason, CHECKPOINT_COPY_COUNT, ClusterView, Computation, Deployment,
+    DeploymentRole, InstanceReport, MemoryUsage, NodeState, RebuildReport, RebuildStage,
+    RolloutPhase, SnapshotStart, WaitCause, WorkerPlacement, count_epochs,
 };
 use gyre_service::{Epoch, Instant, NodeId};
 
@@ -142,7 +142,7 @@ impl RolloutPlanner {
         &mut self,
         active: &mut Draft,
         liveness: &LivenessPlanner,
-    ) -> Result<bool, String> {
+    ) -> Result<bool, AbortReason> {
         let view = ClusterView {
             host_failures: None,
             ..active.view.project_other().expect("a candidate runs")
@@ -159,7 +159,8 @@ impl RolloutPlanner {
         self.workers.plan_placements(&mut draft, liveness);
         self.checkpoints.plan_checkpoints(&mut draft);
         if draft.view.generation != view.generation {
-            return Err("one of its checkpoints is lost on all holders; deploy again".to_owned());
+            return Err(AbortCause::CheckpointLost
+                .with_message("one of its checkpoints is lost on all holders; deploy again"));
         }
         let is_caught_up = !is_coalescing(&draft.view)
             && self.is_caught_up(&draft, active.view.checkpoint_epoch());
@@ -218,7 +219,7 @@ impl RolloutPlanner {
 
     /// Adapts the epoch rate to the candidate, and fails if that has run for `timeout` without
     /// reducing its lag enough.
-    fn check_progress(&mut self, draft: &Draft, timeout: Duration) -> Result<(), String> {
+    fn check_progress(&mut self, draft: &Draft, timeout: Duration) -> Result<(), AbortReason> {
         let (progress, target_time) = (measure_progress(draft), draft.settings.catch_up_timeout);
         let is_behind = self.list_current_instances(draft).is_none();
         let interval = get_epoch_interval(&draft.view);
@@ -244,10 +245,8 @@ impl RolloutPlanner {
         };
         let retired_epoch = instances.iter().map(|it| it.retired_epoch).min()?;
         let lagging_instances = instances.iter().filter(|it| it.lag > 0);
-        let has_unsaved_checkpoints =
-            (lagging_instances.filter_map(|it| it.wait.as_ref())).any(|it| {
-                it.explanation.as_deref() == Some(WorkerWait::UNSAVED_CHECKPOINTS_EXPLANATION)
-            });
+        let has_unsaved_checkpoints = (lagging_instances.filter_map(|it| it.wait.as_ref()))
+            .any(|wait| wait.has_unsaved_checkpoints);
         let required_epoch = (view.get_stop_epoch().or(view.get_resume_epoch()))
             .or(self.target_epochs.map(|(_, epoch)| epoch.unwrap_or(0)));
         let checkpoint_epoch = view.checkpoint_epoch();
@@ -274,7 +273,7 @@ impl RolloutPlanner {
 
     /// Returns whether the candidate would leave the memory for a failover, and fails if waiting has
     /// not helped.
-    fn check_failover_reserve(&mut self, draft: &Draft) -> Result<bool, String> {
+    fn check_failover_reserve(&mut self, draft: &Draft) -> Result<bool, AbortReason> {
         let (now, observations) = (draft.state.now, draft.observations);
         let Some(node) = predict_refusal(draft) else {
             self.short_of_reserve_since = None;
@@ -286,15 +285,15 @@ impl RolloutPlanner {
         if now - *self.short_of_reserve_since.get_or_insert(now) < MEMORY_TIMEOUT {
             return Ok(false);
         }
-        Err(format!(
+        Err(AbortCause::FailoverReserve.with_message(format!(
             "input would be refused after its takeover, because the workers of node {node} would not \
              fit on the other nodes in a failover; add a node or memory, or set \
              reserve_failover_memory=false"
-        ))
+        )))
     }
 
     /// Returns whether the candidate's nodes have enough memory, and fails if waiting cannot help.
-    fn check_memory(&mut self, draft: &Draft, is_caught_up: bool) -> Result<bool, String> {
+    fn check_memory(&mut self, draft: &Draft, is_caught_up: bool) -> Result<bool, AbortReason> {
         let (now, previous_times) = (
             draft.state.now,
             std::mem::take(&mut self.short_of_memory_since),
@@ -310,12 +309,12 @@ impl RolloutPlanner {
             if is_overcommitted(&draft.view, node, usage)
                 || since.is_some_and(|&it| now - it >= MEMORY_TIMEOUT)
             {
-                return Err(format!(
+                return Err(AbortCause::InsufficientMemory.with_message(format!(
                     "node {node} lacks the memory for it: it needs {} MiB of {} MiB; add nodes, so that \
                      the new workers need not share one with the old, or choose larger groups",
                     usage.projected_bytes() >> 20,
                     usage.limit_bytes >> 20
-                ));
+                )));
             }
         }
         Ok(self.short_of_memory_since.is_empty())
@@ -606,16 +605,16 @@ fn is_overcommitted(view: &ClusterView, node: NodeId, usage: MemoryUsage) -> boo
 }
 
 /// Records the failed primaries, and fails if a worker seems to crash its nodes.
-fn check_hosts(draft: &mut Draft) -> Result<(), String> {
+fn check_hosts(draft: &mut Draft) -> Result<(), AbortReason> {
     for worker in 0..draft.view.workers.len() {
         let primary = draft.view.workers[worker].primary;
         if !draft.view.is_live(primary) {
             let hosts = &mut draft.view.get_rollout_mut().failed_hosts;
             hosts.insert((worker, primary));
             if hosts.iter().filter(|it| it.0 == worker).count() >= MAX_FAILED_HOST_COUNT {
-                return Err(format!(
+                return Err(AbortCause::CrashLoop.with_message(format!(
                     "{MAX_FAILED_HOST_COUNT} nodes have failed under its worker {worker}; check their logs"
-                ));
+                )));
             }
         }
     }
@@ -623,14 +622,15 @@ fn check_hosts(draft: &mut Draft) -> Result<(), String> {
 }
 
 /// Fails if the job has failed on an instance, or would refuse input that is accepted now.
-fn check_job(draft: &Draft) -> Result<(), String> {
+fn check_job(draft: &Draft) -> Result<(), AbortReason> {
     let find_reason = |instance: &InstanceReport| {
         let failure =
             (instance.wait.as_ref()).filter(|it| matches!(it.cause, WaitCause::Failure { .. }));
         let refusal =
-            (instance.refusal_reason.clone()).filter(|_| draft.view.job_refusal_reason.is_none());
+            (instance.refusal_reason.clone()).filter(|_| draft.view.refusal_reason.is_none());
         let reason = failure.and_then(|it| it.explanation.clone()).or(refusal)?;
-        Some(format!("its worker {} failed: {reason}", instance.worker))
+        let message = format!("its worker {} failed: {reason}", instance.worker);
+        Some(AbortCause::JobFailed.with_message(message))
     };
     (iterate_instances(draft).find_map(|(_, instance)| find_reason(instance?))).map_or(Ok(()), Err)
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use gyre_service::control::{
     BlockReason, BlockedOn, CHECKPOINT_COPY_COUNT, ClusterStatus, ClusterView, InitialPlacement,
     NodeReport, NodeRole, NodeState, NodeStatus, PartitionReport, REPLICA_COUNT, Redundancy,
-    WorkerStatus, WorkerWait, count_epochs,
+    WorkerStatus, count_epochs,
 };
 use gyre_service::{Epoch, Instant, NodeId, Settings};
 
@@ -218,11 +218,7 @@ impl Controller {
             for (node, instance) in instances {
                 running_count +=
                     usize::from(instance.is_caught_up && get_incarnation(node).is_some());
-                let explanation = instance
-                    .wait
-                    .as_ref()
-                    .and_then(|it| it.explanation.as_deref());
-                if explanation == Some(WorkerWait::UNSAVED_CHECKPOINTS_EXPLANATION) {
+                if (instance.wait.as_ref()).is_some_and(|wait| wait.has_unsaved_checkpoints) {
                     issues.push(format!(
                         "worker {worker} cannot save its checkpoints on node {node}"
                     ));

@@ -159,7 +159,8 @@ impl LogService {
         environment.is_completion_known = true;
         environment.first_log_epoch = view.get_first_log_epoch();
         let memory_reason = view.memory_shortage.map(|shortage| shortage.to_string());
-        environment.refusal_reason = memory_reason.or_else(|| view.job_refusal_reason.clone());
+        environment.refusal_reason =
+            memory_reason.or_else(|| view.refusal_reason.as_ref().map(ToString::to_string));
         environment.memory_budget = view.max_pending_bytes.map(|partition_bytes| MemoryBudget {
             partition_bytes,
             total_bytes: partition_bytes * view.partitions.len() as u64,

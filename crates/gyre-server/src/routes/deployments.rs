@@ -91,7 +91,7 @@ pub(super) fn describe_progress(
             (DeploymentPhase::CatchingUp, None, None)
         }
         RolloutPhase::Active { first_epoch } => (DeploymentPhase::Active, Some(*first_epoch), None),
-        RolloutPhase::Aborted(reason) => (DeploymentPhase::Aborted, None, Some(reason.clone())),
+        RolloutPhase::Aborted(reason) => (DeploymentPhase::Aborted, None, Some(reason.to_string())),
     };
     let get_start = |view: &ClusterView| view.deployments.current.as_ref()?.start;
     let start = match phase {

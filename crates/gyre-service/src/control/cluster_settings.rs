@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::pending_options::{is_overridden, parse_record_key};
 use super::{BuildDeclaration, ClusterView, ControlError};
 use crate::Settings;
 
 /// Values by key, as canonical text. An empty value means that the key is unset.
 pub type SettingValues = BTreeMap<String, String>;
+
+/// Command-line options, each as the key and the value that it sets.
+pub type OptionSet = BTreeSet<(String, String)>;
 
 /// The settings that every node of a cluster applies, whatever its own files say.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,8 +28,12 @@ pub struct ClusterSettings {
     pub is_final: bool,
     /// The value on which the nodes' files or options last agreed, for each key that is decided.
     /// Options count only if they differ from it, so an unchanged command line reverts nothing.
-    /// Further keys record the [options without effect](Self::iterate_recorded_options).
     pub agreed_values: SettingValues,
+    /// The options that take effect once enough members have them, those of down nodes included.
+    pub pending_options: OptionSet,
+    /// The options that were pending when a command set their key. The command is newer, so they have
+    /// no effect for as long as any member keeps them.
+    pub overridden_options: OptionSet,
 }
 
 /// The settings that one node's files and command line ask for.
@@ -37,6 +43,8 @@ pub struct SettingsProposal {
     pub stored_values: SettingValues,
     /// The values on the node's command line.
     pub option_values: SettingValues,
+    /// The [overridden options](ClusterSettings::overridden_options) with which the cluster should start.
+    pub overridden_options: OptionSet,
     /// The hash of the executable, if it contains a user's job.
     pub job_build: Option<String>,
     /// Set if the user has declared `job_build` equivalent to the active binary.
@@ -166,7 +174,9 @@ impl ClusterSettings {
                 key == Self::ALLOWED_ORIGINS && agreed_value == proposal.get_value(key);
             agreed_value != value
                 && !is_first_value
-                && !is_overridden(&self.agreed_values, key, value)
+                && !self
+                    .overridden_options
+                    .contains(&(key.clone(), value.clone()))
         };
         proposal.option_values.iter().filter(is_changed).collect()
     }
@@ -196,7 +206,9 @@ impl ClusterView {
         };
         let mut next_settings = settings.clone();
         next_settings.set_value(key, value);
-        next_settings.override_options(key);
+        let options =
+            (next_settings.pending_options).extract_if(.., |(option_key, _)| option_key == key);
+        next_settings.overridden_options.extend(options);
         if !settings.is_final {
             (next_settings.agreed_values.entry(key.into())).or_insert_with(|| value.into());
         }
@@ -222,7 +234,11 @@ impl SettingsProposal {
             // Without `--allow-origin` the option is empty, which must not hide a backup's origins.
             ClusterSettings::ALLOWED_ORIGINS => self.stored_values.get(key),
             _ => (self.option_values.get(key))
-                .filter(|value| !is_overridden(&self.stored_values, key, value))
+                .filter(|&value| {
+                    !self
+                        .overridden_options
+                        .contains(&(key.into(), value.clone()))
+                })
                 .or(self.stored_values.get(key)),
         };
         value.map_or("", String::as_str)
@@ -236,6 +252,17 @@ impl ClusterSettings {
         proposals: &[&'a SettingsProposal],
         majority_count: usize,
     ) -> BTreeSet<&'a str> {
+        let options = || {
+            proposals
+                .iter()
+                .flat_map(|proposal| &proposal.overridden_options)
+        };
+        for option in BTreeSet::from_iter(options()) {
+            if options().filter(|&other| other == option).count() >= majority_count {
+                self.pending_options.remove(option);
+                self.overridden_options.insert(option.clone());
+            }
+        }
         let maps = (proposals.iter())
             .flat_map(|proposal| [&proposal.stored_values, &proposal.option_values]);
         let mut keys = BTreeSet::from_iter(maps.flatten().map(|(key, _)| key.as_str()));
@@ -266,10 +293,27 @@ impl ClusterSettings {
 
     /// Sets `key` to the `value` on which the nodes agree.
     pub fn adopt_agreed_value(&mut self, key: &str, value: &str) {
-        if parse_record_key(key).is_none() {
-            self.set_value(key, value);
-            self.retain_recorded_options(|it_key, it_value| (it_key, it_value) != (key, value));
-        }
+        self.set_value(key, value);
+        self.retain_recorded_options(|other_key, other_value| {
+            (other_key, other_value) != (key, value)
+        });
         self.agreed_values.insert(key.into(), value.into());
+    }
+
+    /// Records that a member has the option that sets `key` to `value`, without enough others.
+    pub fn record_pending_option(&mut self, key: &str, value: &str) {
+        self.pending_options.insert((key.into(), value.into()));
+    }
+
+    /// Iterates over the pending and the overridden options.
+    pub fn iterate_recorded_options(&self) -> impl Iterator<Item = &(String, String)> {
+        self.pending_options.iter().chain(&self.overridden_options)
+    }
+
+    /// Keeps the pending and the overridden options for whose key and value `predicate` holds.
+    pub fn retain_recorded_options(&mut self, predicate: impl Fn(&str, &str) -> bool) {
+        for options in [&mut self.pending_options, &mut self.overridden_options] {
+            options.retain(|(key, value)| predicate(key, value));
+        }
     }
 }

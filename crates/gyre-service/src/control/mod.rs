@@ -6,10 +6,10 @@ mod job_builds;
 mod layout;
 mod memory_usage;
 mod message;
-mod pending_options;
 #[allow(missing_docs, reason = "the other fields are described by their names")]
 mod protocol;
 mod query_routes;
+mod reasons;
 mod rebuild;
 mod report;
 mod required_history;
@@ -21,7 +21,7 @@ mod view;
 mod view_delta;
 
 pub use cluster_settings::{
-    ClusterSettings, FirstJob, SettingValues, SettingsProposal, SettingsSource,
+    ClusterSettings, FirstJob, OptionSet, SettingValues, SettingsProposal, SettingsSource,
 };
 pub use deployment::{Computation, Deployment, DeploymentRole, Deployments, JobVersion};
 pub use job_builds::{BuildDeclaration, find_binary};
@@ -38,6 +38,7 @@ pub use protocol::{
     ClockRequest, ControlPeerMessage, FeedPosition, LeaderPath, Update, send_to_peer,
 };
 pub use query_routes::{QueryRoute, QueryRoutes};
+pub use reasons::{AbortCause, AbortReason, RefusalReason};
 pub use rebuild::{
     AdvanceRequest, MAX_PENDING_REBUILDS, MemoryRemedy, REBUILD_GENERATION_FLAG,
     RECENT_EPOCH_COUNT, Rebuild, RebuildAttempt, RebuildError, RebuildGoal, RebuildReport,

@@ -77,16 +77,12 @@ pub struct WorkerWait {
     pub operator: Option<String>,
     /// The job's own account of why the epoch takes long, if it gave one.
     pub explanation: Option<String>,
+    /// Whether the worker takes no input until its checkpoints are saved.
+    pub has_unsaved_checkpoints: bool,
     /// What has to happen next.
     pub cause: WaitCause,
     /// Time since the epoch last advanced on this worker.
     pub duration: Duration,
-}
-
-impl WorkerWait {
-    /// The `explanation` of a worker that takes no input until its checkpoints are saved.
-    pub const UNSAVED_CHECKPOINTS_EXPLANATION: &str =
-        "its checkpoints are not saved yet; the node's disk is full or slow";
 }
 
 /// What a worker is waiting for.

@@ -18,8 +18,8 @@ use gyre_dataflow::{HISTORY_EPOCHS, WorkerLayout};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ClusterView, Computation, ControlError, DeploymentRole, InputSnapshot, JobVersion, RebuildGoal,
-    RequiredHistory, SnapshotStart,
+    AbortCause, AbortReason, ClusterView, Computation, ControlError, DeploymentRole, InputSnapshot,
+    JobVersion, RebuildGoal, RequiredHistory, SnapshotStart,
 };
 use crate::{Epoch, NodeId};
 
@@ -109,7 +109,7 @@ pub enum RolloutPhase {
         first_epoch: Epoch,
     },
     /// Nothing was replaced, for this reason.
-    Aborted(String),
+    Aborted(AbortReason),
 }
 
 impl DeploymentRequest {
@@ -350,13 +350,13 @@ impl ClusterView {
                 return Err(ControlError::Invalid(message));
             }
             Some(RolloutPhase::Aborted(_)) => {}
-            Some(_) => self.abort_rollout("it was canceled".to_owned()),
+            Some(_) => self.abort_rollout(AbortCause::Canceled.with_message("it was canceled")),
         }
         Ok(())
     }
 
     /// Ends the pending rollout, and leaves the active deployment as it is.
-    pub fn abort_rollout(&mut self, reason: String) {
+    pub fn abort_rollout(&mut self, reason: AbortReason) {
         tracing::warn!("aborting the deployment: {reason}");
         let version = self.get_current_job_version();
         let deployments = Arc::make_mut(&mut self.deployments);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterSettings, Deployments, InputSnapshot, Rebuild};
+use super::{ClusterSettings, Deployments, InputSnapshot, Rebuild, RefusalReason};
 use crate::input::PartitionAssignment;
 use crate::{Epoch, NodeId, Zone};
 
@@ -55,8 +55,8 @@ pub struct ClusterView {
     pub host_failures: Option<HostFailures>,
     /// While this is set, every partition refuses new input.
     pub memory_shortage: Option<MemoryShortage>,
-    /// The same, for a limit of the job's own.
-    pub job_refusal_reason: Option<String>,
+    /// While this is set, every partition refuses new input too.
+    pub refusal_reason: Option<RefusalReason>,
     /// The payload bytes of incomplete epochs per partition that the workers' free memory can take,
     /// if that is less than the setting of this name.
     pub max_pending_bytes: Option<u64>,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ClusterSettings, ClusterView, CommittedCheckpoint, Deployments, HostFailures, InputSnapshot,
-    MemoryShortage, NodeInfo, PartitionPlacement, Rebuild, WorkerPlacement,
+    MemoryShortage, NodeInfo, PartitionPlacement, Rebuild, RefusalReason, WorkerPlacement,
 };
 use crate::tagged::is_default;
 use crate::{Epoch, NodeId};
@@ -53,7 +53,7 @@ pub struct ViewDelta {
     #[serde(skip_serializing_if = "is_default")]
     pub memory_shortage: Option<MemoryShortage>,
     #[serde(skip_serializing_if = "is_default")]
-    pub job_refusal_reason: Option<String>,
+    pub refusal_reason: Option<RefusalReason>,
     #[serde(skip_serializing_if = "is_default")]
     pub max_pending_bytes: Option<u64>,
     #[serde(skip_serializing_if = "is_default")]
@@ -105,7 +105,7 @@ impl ViewDelta {
             workers: list_changed_elements(&base.workers, &next.workers),
             partitions: list_changed_elements(&base.partitions, &next.partitions),
             memory_shortage: next.memory_shortage,
-            job_refusal_reason: next.job_refusal_reason.clone(),
+            refusal_reason: next.refusal_reason.clone(),
             max_pending_bytes: next.max_pending_bytes,
             host_failures: next.host_failures.clone(),
             checkpoint_epoch: next.checkpoint_epoch(),
@@ -155,7 +155,7 @@ impl ViewDelta {
         replace_elements(&mut view.workers, &self.workers);
         replace_elements(&mut view.partitions, &self.partitions);
         view.memory_shortage = self.memory_shortage;
-        view.job_refusal_reason = self.job_refusal_reason.clone();
+        view.refusal_reason = self.refusal_reason.clone();
         view.max_pending_bytes = self.max_pending_bytes;
         view.host_failures.clone_from(&self.host_failures);
         view.replay_epoch = self.replay_epoch;

@@ -149,6 +149,7 @@ pub fn build_proposal(
     }
 
     let mut proposal = SettingsProposal {
+        overridden_options: Default::default(),
         stored_values,
         option_values,
         build_declaration: node_job.build_declaration(options)?,
@@ -180,7 +181,7 @@ fn keep_restored_settings(proposal: &mut SettingsProposal) {
             && value != restored.get_value(key)
             && !restored.is_retention_extended(key, &value)
         {
-            proposal.override_option(key, &value);
+            proposal.overridden_options.insert((key.into(), value));
         }
     }
 }

@@ -125,6 +125,7 @@ fn build_failure_report(
             iteration: None,
             operator: None,
             explanation: Some(message),
+            has_unsaved_checkpoints: false,
             cause: WaitCause::Failure {
                 reason: BlockReason::OperatorFailed,
                 channel: None,

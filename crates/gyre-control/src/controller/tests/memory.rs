@@ -1,5 +1,6 @@
 use std::sync::Arc;
 
+use gyre_service::control::RefusalReason;
 use gyre_service::control::{AdminCommand, Deployment, Redundancy};
 use gyre_service::testing::build_cluster;
 use gyre_service::{NodeId, Settings};
@@ -22,10 +23,13 @@ fn input_stops_while_the_job_refuses_it_on_any_worker() {
     let mut model = Model::start(4, 0, 4);
     model.refusal_reasons.insert(2, "full".to_owned());
     model.run_for_seconds(1);
-    assert_eq!(model.view.job_refusal_reason.as_deref(), Some("full"));
+    assert_eq!(
+        model.view.refusal_reason,
+        Some(RefusalReason::JobLimit("full".to_owned()))
+    );
     model.refusal_reasons.clear();
     model.run_for_seconds(1);
-    assert_eq!(model.view.job_refusal_reason, None);
+    assert_eq!(model.view.refusal_reason, None);
 }
 
 #[test]
@@ -72,7 +76,7 @@ fn input_limits_stay_until_a_restored_worker_has_caught_up() {
     model.run_for_seconds(1);
     let get_limits = |model: &Model| {
         let view = &model.view;
-        let has_refusal = view.job_refusal_reason.is_some();
+        let has_refusal = view.refusal_reason.is_some();
         (view.memory_shortage, view.max_pending_bytes, has_refusal)
     };
     let limits = get_limits(&model);
@@ -275,8 +279,10 @@ fn grow_workers(model: &mut Model, mebibytes: u64) -> (Redundancy, bool) {
     let hosts = model.view.workers.iter().map(|it| it.primary);
     model.resident_bytes = hosts.map(|node| (node, mebibytes << 20)).collect();
     model.run_for_seconds(2);
-    let reason = model.view.job_refusal_reason.as_deref();
-    let is_refused = reason.is_some_and(|it| it.contains("reserve_failover_memory"));
+    let is_refused = matches!(
+        model.view.refusal_reason,
+        Some(RefusalReason::FailoverReserve(_))
+    );
     (model.get_status().redundancy, is_refused)
 }
 
@@ -375,7 +381,7 @@ fn larger_nodes_end_a_refusal_without_a_pause_of_any_worker() {
         }
         run_for_seconds(&mut model, 120);
         assert_eq!(model.view.memory_shortage, None, "copy_count {copy_count}");
-        assert_eq!(model.view.job_refusal_reason, None);
+        assert_eq!(model.view.refusal_reason, None);
         // Rebalancing does not fill the small nodes again.
         model.started_instances.clear();
         run_for_seconds(&mut model, 120);
@@ -421,7 +427,7 @@ fn input_is_refused_if_its_batches_fit_neither_on_disk_nor_in_memory() {
         model.pending_event_count = event_count;
         model.run_for_seconds(1);
         assert_eq!(model.view.memory_shortage, None);
-        (model.view.job_refusal_reason.as_ref()).is_some_and(|it| it.contains("disk of node 2"))
+        model.view.refusal_reason == Some(RefusalReason::RetainedBatches(NodeId(2)))
     };
     // The state and the batches take 95 MiB each on a node of 1 GiB, and then 477 MiB each.
     assert!(!is_refused(&mut model, 1_000_000));

@@ -685,8 +685,8 @@ impl Model {
                     .collect(),
             },
             wait: (is_running && (is_disk_full || !missing.is_empty())).then(|| WorkerWait {
-                explanation: is_disk_full
-                    .then(|| WorkerWait::UNSAVED_CHECKPOINTS_EXPLANATION.into()),
+                explanation: is_disk_full.then(|| "its checkpoints are not saved yet".into()),
+                has_unsaved_checkpoints: is_disk_full,
                 epoch: 0,
                 iteration: Some(7),
                 operator: Some("rank".to_owned()),

@@ -106,6 +106,7 @@ fn start_stalled_candidate(cause: WaitCause) -> Model {
         iteration: None,
         operator: None,
         explanation: None,
+        has_unsaved_checkpoints: false,
         cause,
         duration: Duration::from_secs(1),
     });
@@ -116,7 +117,7 @@ fn start_stalled_candidate(cause: WaitCause) -> Model {
 fn assert_aborted(model: &Model, expected_text: &str) {
     let phase = get_phase(model);
     assert!(
-        matches!(&phase, RolloutPhase::Aborted(reason) if reason.contains(expected_text)),
+        matches!(&phase, RolloutPhase::Aborted(reason) if reason.to_string().contains(expected_text)),
         "expected an abort, got {phase:?}"
     );
 }
@@ -151,8 +152,12 @@ fn candidate_that_gets_no_checkpoint_is_aborted_after_the_timeout() {
 fn candidate_that_cannot_save_its_checkpoints_is_aborted() {
     let mut model = start_stalled_candidate(WaitCause::Input);
     model.candidate_checkpoint_epochs.clear();
-    model.candidate_report.wait.as_mut().unwrap().explanation =
-        Some(WorkerWait::UNSAVED_CHECKPOINTS_EXPLANATION.into());
+    model
+        .candidate_report
+        .wait
+        .as_mut()
+        .unwrap()
+        .has_unsaved_checkpoints = true;
     model.run_for_seconds(610);
     assert_aborted(&model, "has committed no checkpoint");
 }

@@ -4,6 +4,7 @@
 //! and written with the names of the first [tagged] format. The live types then read it like any other
 //! tagged value, so a new field or variant changes nothing here.
 
+mod conversions;
 mod release_0_1;
 mod release_0_3;
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::conversions::RefusalReason;
 use super::release_0_3::{
     CommittedCheckpoint, Epoch, HostFailures, InputSnapshot, MemoryShortage, NodeId, NodeState,
     PartitionPlacement, StoredPayload,
@@ -43,7 +44,7 @@ pub struct ClusterView {
     replay_epoch: Option<Epoch>,
     host_failures: Option<HostFailures>,
     memory_shortage: Option<MemoryShortage>,
-    job_refusal_reason: Option<String>,
+    refusal_reason: Option<RefusalReason>,
     max_pending_bytes: Option<u64>,
 }
 
@@ -61,7 +62,7 @@ pub struct ViewDelta {
     workers: Vec<(usize, WorkerPlacement)>,
     partitions: Vec<(usize, PartitionPlacement)>,
     memory_shortage: Option<MemoryShortage>,
-    job_refusal_reason: Option<String>,
+    refusal_reason: Option<RefusalReason>,
     max_pending_bytes: Option<u64>,
     host_failures: Option<HostFailures>,
     checkpoint_epoch: Option<Epoch>,

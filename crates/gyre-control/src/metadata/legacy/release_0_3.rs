@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::conversions::{AbortReason, ClusterSettings, Deployments, RefusalReason};
+
 pub type Epoch = u64;
 pub type NodeId = u32;
 
@@ -92,7 +94,7 @@ pub struct ClusterView {
     replay_epoch: Option<Epoch>,
     host_failures: Option<HostFailures>,
     memory_shortage: Option<MemoryShortage>,
-    job_refusal_reason: Option<String>,
+    refusal_reason: Option<RefusalReason>,
     max_pending_bytes: Option<u64>,
 }
 
@@ -169,7 +171,7 @@ pub struct ViewDelta {
     workers: Vec<(usize, WorkerPlacement)>,
     partitions: Vec<(usize, PartitionPlacement)>,
     memory_shortage: Option<MemoryShortage>,
-    job_refusal_reason: Option<String>,
+    refusal_reason: Option<RefusalReason>,
     max_pending_bytes: Option<u64>,
     host_failures: Option<HostFailures>,
     checkpoint_epoch: Option<Epoch>,
@@ -222,7 +224,7 @@ pub enum RolloutPhase {
     Placing(Option<SnapshotStart>),
     CatchingUp,
     Active { first_epoch: Epoch },
-    Aborted(String),
+    Aborted(AbortReason),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -314,14 +316,6 @@ pub struct SnapshotStart {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct ClusterSettings {
-    version: u64,
-    values: BTreeMap<String, String>,
-    is_final: bool,
-    agreed_values: BTreeMap<String, String>,
-}
-
-#[derive(Serialize, Deserialize)]
 pub struct EncodedSummary {
     epoch: Epoch,
     sealed_at: u64,
@@ -343,56 +337,4 @@ struct RegionLayout {
 #[derive(Serialize, Deserialize)]
 struct Grid {
     dimensions: Vec<usize>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(from = "StoredDeployments")]
-struct Deployments {
-    current: Option<Deployment>,
-    former_generations: BTreeSet<u64>,
-    job_versions: Vec<JobVersion>,
-    binaries: Vec<BTreeSet<String>>,
-    rollout: Option<Rollout>,
-    first_summary_epoch: Option<Epoch>,
-    memory_baseline: Option<BTreeMap<NodeId, u64>>,
-}
-
-#[derive(Deserialize)]
-struct StoredDeployments {
-    current: Option<Deployment>,
-    former_generations: BTreeSet<u64>,
-    job_versions: Vec<JobVersion>,
-    binaries: Vec<BTreeSet<String>>,
-    optional_fields: OptionalFields,
-}
-
-/// The first two variants equal the `Option<Rollout>` of release 0.2.0.
-#[derive(Deserialize)]
-enum OptionalFields {
-    None,
-    Rollout(Rollout),
-    RolloutAndSummaryEpoch(Option<Rollout>, Epoch),
-    WithMemoryBaseline(Option<Rollout>, Option<Epoch>, BTreeMap<NodeId, u64>),
-}
-
-impl From<StoredDeployments> for Deployments {
-    fn from(stored: StoredDeployments) -> Self {
-        let (rollout, first_summary_epoch, memory_baseline) = match stored.optional_fields {
-            OptionalFields::None => (None, None, None),
-            OptionalFields::Rollout(rollout) => (Some(rollout), None, None),
-            OptionalFields::RolloutAndSummaryEpoch(rollout, epoch) => (rollout, Some(epoch), None),
-            OptionalFields::WithMemoryBaseline(rollout, epoch, baseline) => {
-                (rollout, epoch, Some(baseline))
-            }
-        };
-        Self {
-            current: stored.current,
-            former_generations: stored.former_generations,
-            job_versions: stored.job_versions,
-            binaries: stored.binaries,
-            rollout,
-            first_summary_epoch,
-            memory_baseline,
-        }
-    }
 }
