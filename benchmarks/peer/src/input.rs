@@ -29,13 +29,10 @@ pub struct Input {
     pub topic_hashes: Vec<u64>,
 }
 
-fn select_units_per_seed(previous: u64, edge_count: u64, seed_count: u64) -> u64 {
-    let least_total = 4 * edge_count.max(1 << 20);
-    if (least_total..4 * least_total).contains(&(previous * seed_count)) {
-        previous
-    } else {
-        least_total.div_ceil(seed_count).next_power_of_two()
-    }
+/// The seeds never change, so their scale is that of epoch 0.
+fn compute_units_per_seed(edge_count: u64, seed_count: u64) -> u64 {
+    let seed_scale = (1_u64 << 22).div_ceil(seed_count).next_power_of_two();
+    (seed_scale * edge_count.max(1 << 20)) >> 20
 }
 
 /// Generates epochs 0 to `epoch_count` of a `workload` whose seeds do not change.
@@ -95,7 +92,7 @@ pub fn generate_input(workload: &Workload, epoch_count: u64) -> Input {
                 _ => panic!("the workload must not change its seeds, got {event:?}"),
             }
         }
-        let units = select_units_per_seed(units_per_seed, edge_count as u64, seeds.len() as u64);
+        let units = compute_units_per_seed(edge_count as u64, seeds.len() as u64);
         if units != units_per_seed {
             changes.seeds = seeds
                 .iter()

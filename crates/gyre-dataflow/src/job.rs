@@ -50,6 +50,7 @@ pub trait Job: Send + Sync + 'static {
     /// output was `stored_output`, precedes the window of `first_exact_epoch`, or else is the first
     /// whose output is stored. From `first_exact_epoch` on, the variant's outputs and checkpoints
     /// must be valid for this job. An operator panics if that would need an earlier output.
+    /// `stored_identity` belongs to the version of the job that computed `stored_output`.
     ///
     /// With [`SnapshotRule::filters`], `epoch` is the first exact epoch. Lasting events may arrive in
     /// any epoch up to it, and the variant may also start from an earlier checkpoint of this job. With
@@ -63,9 +64,10 @@ pub trait Job: Send + Sync + 'static {
         &self,
         epoch: Epoch,
         stored_output: &[u8],
+        stored_identity: &[(String, String)],
         first_exact_epoch: Epoch,
     ) -> Result<Arc<dyn Job>, DecodeError> {
-        _ = (epoch, stored_output, first_exact_epoch);
+        _ = (epoch, stored_output, stored_identity, first_exact_epoch);
         Err(DecodeError::new("this job needs its input from epoch 0"))
     }
 

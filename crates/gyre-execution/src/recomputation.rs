@@ -14,12 +14,14 @@ use gyre_service::control::{
     ClusterView, ControlMessage, ControlResult, DeploymentRole, RolloutPhase, SummaryOffer,
 };
 use gyre_service::input::InputDelivery;
-use gyre_service::{Address, NodeId, Outbox, RequestId, WorkerId};
+use gyre_service::{Address, ClusterConfig, NodeId, Outbox, RequestId, WorkerId};
 
 use super::coalescer::Coalescer;
 use super::failure::JobFailure;
 use super::resume_point::ResumePoint;
-use super::summaries::{SUMMARIES_PER_REQUEST, StoredSummaries, find_resumed_epoch};
+use super::summaries::{
+    SUMMARIES_PER_REQUEST, StoredSummaries, find_resumed_epoch, find_stored_identity,
+};
 
 /// The stored summaries that one instance has fetched, and the input that waits for them.
 pub struct Recomputation {
@@ -129,12 +131,18 @@ impl Recomputation {
     pub fn resume_job(
         &mut self,
         point: &ResumePoint,
+        cluster: &ClusterConfig,
+        view: &ClusterView,
     ) -> Result<(Arc<dyn Job>, Option<Coalescer>), JobFailure> {
         let epoch = point.first_exact_epoch;
         self.first_exact_epoch = Some(epoch);
-        let job = (self
-            .job
-            .resume_from_snapshot(point.resumed_epoch, &point.stored_output, epoch))
+        let identity = find_stored_identity(cluster, view, point.resumed_epoch);
+        let job = (self.job.resume_from_snapshot(
+            point.resumed_epoch,
+            &point.stored_output,
+            identity,
+            epoch,
+        ))
         .map_err(|error| {
             JobFailure::from_divergence(
                 epoch,

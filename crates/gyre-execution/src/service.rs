@@ -394,13 +394,18 @@ impl WorkerService {
         };
         let (job, coalescer) = match &resume_point {
             None if resume_epoch.is_some() => return Ok(None),
-            Some(point) => match self.recomputation.resume_job(point) {
-                Ok(resumed) => resumed,
-                Err(failure) => {
-                    self.record_failure(start_time, failure, outbox)?;
-                    return Ok(None);
+            Some(point) => {
+                match self
+                    .recomputation
+                    .resume_job(point, &self.context.cluster, &self.view)
+                {
+                    Ok(resumed) => resumed,
+                    Err(failure) => {
+                        self.record_failure(start_time, failure, outbox)?;
+                        return Ok(None);
+                    }
                 }
-            },
+            }
             None => (Arc::clone(&self.job), None),
         };
         let worker = match self.view.get_snapshot_start() {

@@ -7,7 +7,7 @@ use gyre_dataflow::{Epoch, Job};
 use gyre_service::control::{
     ClusterView, ControlError, ControlMessage, ControlReply, ControlRequest, ControlResult,
 };
-use gyre_service::{Address, NodeId, Outbox, RequestId};
+use gyre_service::{Address, ClusterConfig, NodeId, Outbox, RequestId};
 
 /// The number of summaries in one request of a worker that compares every epoch.
 pub const SUMMARIES_PER_REQUEST: Epoch = 32;
@@ -19,6 +19,15 @@ pub fn find_resumed_epoch(job: &dyn Job, view: &ClusterView, first_exact_epoch: 
         Some(rule) => view.find_epoch_before_window(first_exact_epoch, rule.window_epochs),
         None => first_exact_epoch,
     }
+}
+
+/// Returns the identity of the job version that computed the summary of the complete `epoch`.
+pub fn find_stored_identity<'a>(
+    cluster: &'a ClusterConfig,
+    view: &'a ClusterView,
+    epoch: Epoch,
+) -> &'a [(String, String)] {
+    (view.find_job(epoch)).map_or(&cluster.job_identity, |version| &version.identity)
 }
 
 /// Keeps at most one request outstanding.

@@ -22,6 +22,7 @@ pub trait BaseJob: Send + Sync {
         &self,
         epoch: Epoch,
         stored_output: &[u8],
+        stored_identity: &[(String, String)],
         first_exact_epoch: Epoch,
     ) -> Result<Arc<dyn BaseJob>, DecodeError>;
 }

@@ -247,7 +247,8 @@ impl ConfiguredJob {
         is_built_in: bool,
         job_file: &str,
     ) -> Result<Arc<Self>, String> {
-        let settings = JobSettings::from_toml(job_file).map_err(|error| error.to_string())?;
+        let settings =
+            JobSettings::from_stored_toml(job_file).map_err(|error| error.to_string())?;
         let application = self.application.select_extent(is_built_in);
         catch_panic(|| application.configure(settings))
             .map_err(|message| format!("the job panicked while it built its graph: {message}"))?
@@ -335,6 +336,7 @@ impl Job for ConfiguredJob {
         &self,
         epoch: Epoch,
         stored_output: &[u8],
+        stored_identity: &[(String, String)],
         first_exact_epoch: Epoch,
     ) -> Result<Arc<dyn Job>, DecodeError> {
         if self.snapshot_rule.is_none() {
@@ -349,7 +351,7 @@ impl Job for ConfiguredJob {
             let window_epochs = self.declared_window_epochs.unwrap_or(0);
             let first_base_epoch = first_exact_epoch.saturating_sub(window_epochs);
             Arc::get_mut(&mut job).expect("job is new").base =
-                Some(base.resume(epoch, stored_output, first_base_epoch)?);
+                Some(base.resume(epoch, stored_output, stored_identity, first_base_epoch)?);
         }
         Ok(job)
     }

@@ -36,7 +36,8 @@ pub use json_lines::{
     parse_typed_lines, split_typed_lines,
 };
 pub use settings::{
-    EpochSettings, JobSettings, RankSettings, RetentionSettings, SettingsError, TrendingSettings,
+    EpochSettings, JobSettings, RankScale, RankSettings, RetentionSettings, SettingsError,
+    TrendingSettings,
 };
 pub use summary::{
     CommunityRow, Digests, RankRow, Summary, SummaryContent, SummaryDecodeError, TopicCount,

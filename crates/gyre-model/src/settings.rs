@@ -55,6 +55,49 @@ pub struct RankSettings {
     pub damping_percent: u32,
     /// The initial mass of each seed. If absent, it follows the size of the graph.
     pub units_per_seed: Option<u64>,
+    /// How an absent `units_per_seed` follows the graph. If absent, an existing cluster keeps its value.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub scale: Option<RankScale>,
+    /// Each epoch up to this one chooses its seed scale as epoch 0 does. A deployment sets it if it
+    /// switches `scale`, and otherwise keeps it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub scale_epoch: Option<u64>,
+}
+
+/// The rule that selects `units_per_seed`, unless it is pinned.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RankScale {
+    /// It is proportional to the edge count, so only a change of the seeds causes a rescale.
+    #[default]
+    Proportional,
+    /// It is a power of two, so each doubling of the graph causes a rescale.
+    Stepwise,
+}
+
+impl RankScale {
+    /// Its key in a job's identity. Only [`Self::Proportional`] is listed, so that the identities
+    /// that releases up to 0.3.0 have stored stay valid.
+    pub const IDENTITY_KEY: &str = "rank.scale";
+
+    /// Returns the rule of the job with `identity`, unless it has no rank or pins `units_per_seed`.
+    pub fn from_identity(identity: &[(String, String)]) -> Option<Self> {
+        let get_value = |key| Some(identity.iter().find(|pair| pair.0 == key)?.1.as_str());
+        let scale = get_value(Self::IDENTITY_KEY).map_or(Self::Stepwise, |_| Self::Proportional);
+        (get_value("rank.units_per_seed")? == "automatic").then_some(scale)
+    }
+
+    /// Returns the seed scale of an epoch with `units_per_seed` and `edge_count`. It changes exactly
+    /// in the epochs that rescale.
+    pub fn compute_seed_scale(self, units_per_seed: u64, edge_count: u64) -> u64 {
+        let min_edge_count = RankSettings::MIN_SCALED_EDGE_COUNT;
+        match self {
+            Self::Proportional => (u128::from(units_per_seed) * u128::from(min_edge_count))
+                .div_ceil(edge_count.max(min_edge_count).into())
+                as u64,
+            Self::Stepwise => units_per_seed,
+        }
+    }
 }
 
 impl Default for RankSettings {
@@ -63,11 +106,26 @@ impl Default for RankSettings {
             iterations: 30,
             damping_percent: 85,
             units_per_seed: None,
+            scale: None,
+            scale_epoch: None,
         }
     }
 }
 
 impl RankSettings {
+    /// Graphs with fewer edges get the precision of this many.
+    pub const MIN_SCALED_EDGE_COUNT: u64 = 1 << 20;
+
+    /// Returns `scale`, or else its default.
+    pub fn get_scale(&self) -> RankScale {
+        self.scale.unwrap_or_default()
+    }
+
+    /// Returns whether `units_per_seed` is proportional to the edge count.
+    pub fn has_proportional_units(&self) -> bool {
+        self.units_per_seed.is_none() && self.get_scale() == RankScale::Proportional
+    }
+
     /// Returns the pinned `units_per_seed`, halved until its product with `seed_count` and
     /// `iterations + 1` is below 2^63.
     ///
@@ -174,7 +232,29 @@ impl JobSettings {
         Ok(settings)
     }
 
-    /// Returns the text of a job file with these settings.
+    /// Like [`Self::from_toml`], for a job file that a cluster has stored.
+    ///
+    /// # Errors
+    ///
+    /// Returns a [`SettingsError`] that names the offending key.
+    pub fn from_stored_toml(text: &str) -> Result<Self, SettingsError> {
+        Self::from_toml(text).map(Self::migrate_stored)
+    }
+
+    /// Completes stored settings. Releases up to 0.3.0 wrote no `rank.scale`, and were stepwise.
+    #[must_use]
+    pub fn migrate_stored(self) -> Self {
+        self.with_default_scale(RankScale::Stepwise)
+    }
+
+    /// Sets `rank.scale` to `scale` if it is absent.
+    #[must_use]
+    pub fn with_default_scale(mut self, scale: RankScale) -> Self {
+        self.rank.scale.get_or_insert(scale);
+        self
+    }
+
+    /// Returns the text in which a cluster stores these settings. It always has `rank.scale`.
     ///
     /// # Panics
     ///
@@ -190,7 +270,7 @@ impl JobSettings {
     ///
     /// Fails if a parameter has a value that TOML lacks, such as null.
     pub fn try_to_toml(&self) -> Result<String, toml::ser::Error> {
-        toml::to_string(self)
+        toml::to_string(&self.clone().with_default_scale(RankScale::default()))
     }
 
     /// Checks the range of every value.
@@ -250,7 +330,12 @@ impl JobSettings {
 
     /// Returns whether a setting that only the social job reads differs from its default.
     pub fn has_social_settings(&self) -> bool {
-        (self.rank, self.trending) != Default::default()
+        // Every stored job file has a scale.
+        let rank = RankSettings {
+            scale: None,
+            ..self.rank
+        };
+        (rank, self.trending) != Default::default()
     }
 
     /// Returns the dotted key and the value of each setting that determines results.
@@ -261,6 +346,8 @@ impl JobSettings {
         let units_per_seed = rank
             .units_per_seed
             .map_or("automatic".to_owned(), |units| units.to_string());
+        let scale = (rank.get_scale() == RankScale::Proportional)
+            .then(|| (RankScale::IDENTITY_KEY, "proportional".to_owned()));
         [
             ("rank.iterations", rank.iterations.to_string()),
             ("rank.damping_percent", rank.damping_percent.to_string()),
@@ -268,7 +355,9 @@ impl JobSettings {
             ("trending.window_epochs", trending.window_epochs.to_string()),
             ("trending.top_k", trending.top_k.to_string()),
         ]
+        .into_iter()
+        .chain(scale)
         .map(|(key, value)| (key.to_owned(), value))
-        .into()
+        .collect()
     }
 }

@@ -54,8 +54,8 @@ impl Results {
                 });
             }
         }
-        let units_per_seed = self.summary().content.units_per_seed;
-        if units_per_seed != previous.summary().content.units_per_seed {
+        if self.seed_scale != previous.seed_scale {
+            let units_per_seed = self.summary().content.units_per_seed;
             rows.push(Change::Rescale { units_per_seed });
         }
         let (old_lists, new_lists) = (previous.trending(), self.trending());

@@ -1,27 +1,41 @@
 //! Personalized PageRank in integer arithmetic.
 
-use gyre_model::{AccountId, RankSettings, dither};
+use gyre_model::{AccountId, RankScale, RankSettings, dither};
 use rayon::prelude::*;
 
 use crate::follower_sums::FollowerSums;
 use crate::graph::Graph;
 
-/// Returns `units_per_seed` for an epoch, given its value in the previous epoch (0 for epoch 0).
-pub(crate) fn choose_units_per_seed(
+/// Returns the seed scale and `units_per_seed` of an epoch, given the seed scale of the previous epoch
+/// (0 for epoch 0).
+pub(crate) fn choose_scale_and_units(
     settings: &RankSettings,
-    previous_units: u64,
+    previous_scale: u64,
     edge_count: u64,
     seed_count: u64,
-) -> u64 {
+) -> (u64, u64) {
     if seed_count == 0 {
-        return 0;
+        return (0, 0);
     }
-    let scale = u128::from(edge_count.max(1 << 20));
-    let previous_total = u128::from(previous_units) * u128::from(seed_count);
-    match settings.limit_pinned_units(seed_count) {
-        Some(pinned_units) => pinned_units,
-        None if (4 * scale..16 * scale).contains(&previous_total) => previous_units,
-        None => (4 * scale).div_ceil(seed_count.into()).next_power_of_two() as u64,
+    if let Some(pinned_units) = settings.limit_pinned_units(seed_count) {
+        return (pinned_units, pinned_units);
+    }
+    let previous_total = u128::from(previous_scale) * u128::from(seed_count);
+    let choose_scale = |min_total: u128| match (min_total..4 * min_total).contains(&previous_total)
+    {
+        true => previous_scale,
+        false => min_total.div_ceil(seed_count.into()).next_power_of_two() as u64,
+    };
+    let edge_count = u128::from(edge_count.max(1 << 20));
+    match settings.get_scale() {
+        RankScale::Proportional => {
+            let scale = choose_scale(1 << 22);
+            (scale, ((u128::from(scale) * edge_count) >> 20) as u64)
+        }
+        RankScale::Stepwise => {
+            let units = choose_scale(4 * edge_count);
+            (units, units)
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use gyre_model::{AccountId, Epoch, Event, JobSettings, Summary, SummaryContent};
 use crate::chunk::EventChunk;
 use crate::communities::Communities;
 use crate::graph::GraphBuilder;
-use crate::rank::{choose_units_per_seed, compute_rank_units};
+use crate::rank::{choose_scale_and_units, compute_rank_units};
 use crate::results::{Results, count_in_degrees};
 use crate::trending::{Mentions, Trending};
 
@@ -28,6 +28,8 @@ pub struct Reference {
     open_event_count: u64,
     /// The `event_count`, `edge_count` and `units_per_seed` of the last finished epoch.
     finished_counts: SummaryContent,
+    /// The value that the open epoch keeps if it is inside the band.
+    seed_scale: u64,
 }
 
 impl Reference {
@@ -43,6 +45,7 @@ impl Reference {
             open_chunk: EventChunk::default(),
             open_event_count: 0,
             finished_counts: SummaryContent::default(),
+            seed_scale: 0,
         }
     }
 
@@ -90,9 +93,15 @@ impl Reference {
         let counts = &mut self.finished_counts;
         counts.event_count = std::mem::take(&mut self.open_event_count);
         counts.edge_count = self.graph.count_edges();
-        counts.units_per_seed = choose_units_per_seed(
+        let has_previous_scale = self.open_epoch > self.settings.rank.scale_epoch.unwrap_or(0);
+        let previous_scale = if has_previous_scale {
+            self.seed_scale
+        } else {
+            0
+        };
+        (self.seed_scale, counts.units_per_seed) = choose_scale_and_units(
             &self.settings.rank,
-            counts.units_per_seed,
+            previous_scale,
             counts.edge_count,
             self.seeds.len() as u64,
         );
@@ -139,6 +148,7 @@ impl Reference {
         let summary = Summary::new(self.open_epoch - 1, self.finished_counts.clone());
         let mut results = Results {
             summary,
+            seed_scale: self.seed_scale,
             graph,
             in_degrees,
             seeds,

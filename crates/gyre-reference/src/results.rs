@@ -14,6 +14,7 @@ use crate::trending::Trending;
 /// Communities, rank and trending at the end of one epoch.
 pub struct Results {
     pub(crate) summary: Summary,
+    pub(crate) seed_scale: u64,
     pub(crate) graph: Graph,
     pub(crate) in_degrees: Vec<u32>,
     pub(crate) seeds: Vec<AccountId>,

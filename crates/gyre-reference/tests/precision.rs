@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use gyre_model::{Event, JobSettings, mix, normalize_rank};
+use gyre_model::{Event, JobSettings, RankScale, mix, normalize_rank};
 use gyre_reference::{Reference, Results};
 use gyre_testing::compute_float_ranks;
 use gyre_workload::{Workload, WorkloadConfig};
@@ -41,6 +41,21 @@ fn error_is_below_one_and_a_half_percent_on_the_standard_graph() {
 }
 
 #[test]
+fn error_is_below_one_and_a_half_percent_with_the_fewest_proportional_units() {
+    let workload = Workload::new(WorkloadConfig::standard(3_000_000)).unwrap();
+    let mut reference = Reference::new(&JobSettings::default());
+    // 128 seeds get 4 units per edge, which is the lower end of the band.
+    let seeds = Vec::from_iter(workload.seeds().chain(1..=28));
+    let seed_events = seeds.iter().map(|&source| Event::AddSeed { source });
+    reference.apply_epoch(workload.initial_events().chain(seed_events));
+    let results = reference.compute_results();
+    let content = &results.summary().content;
+    assert_eq!(content.units_per_seed, 4 * content.edge_count / 128);
+    let error = compute_l1_error(&results, seeds);
+    assert!(error < 0.015, "L1 error is {error}");
+}
+
+#[test]
 fn error_is_large_behind_a_large_fan_out_unless_more_units_are_pinned() {
     for (units_per_seed, expected_error) in [(None, "8.5%"), (Some(1 << 27), "0.0%")] {
         let mut settings = JobSettings::default();
@@ -58,7 +73,8 @@ fn error_is_large_behind_a_large_fan_out_unless_more_units_are_pinned() {
 /// Adds one edge to `graph`, which must double `units_per_seed`. Returns the fraction of accounts
 /// whose rank moves by over 10%, and the largest relative change among the top ranks.
 fn measure_rescale(graph: impl Iterator<Item = Event>) -> [String; 2] {
-    let mut reference = Reference::new(&JobSettings::default());
+    let mut reference =
+        Reference::new(&JobSettings::default().with_default_scale(RankScale::Stepwise));
     reference.apply_epoch(graph);
     let before = reference.compute_results();
     // No seed reaches this edge.

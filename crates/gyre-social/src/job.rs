@@ -7,7 +7,7 @@ use gyre_dataflow::{
     Dataflow, DecodeError, Epoch, Job, LayoutRequest, Partitioner, QueryClass, QueryError,
     QueryHandler, QueryTransport, SnapshotRule, Stream, WorkerLayout,
 };
-use gyre_model::{JobSettings, SummaryContent};
+use gyre_model::{JobSettings, RankScale, SummaryContent};
 
 use crate::accounts::AccountHandler;
 use crate::changes::ChangeHandler;
@@ -16,7 +16,7 @@ use crate::{ResultStreams, communities, graph, rank, summary, trending};
 
 /// The version of the operators' checkpoint tables and exchanged records, and of the thresholds
 /// that determine them. A cluster that stored another version recomputes its state.
-const STATE_FORMAT_VERSION: u32 = 10;
+const STATE_FORMAT_VERSION: u32 = 11;
 
 /// The job that keeps communities, rank and trending topics exact for every epoch.
 ///
@@ -25,7 +25,7 @@ const STATE_FORMAT_VERSION: u32 = 10;
 #[derive(Clone, Debug)]
 pub struct SocialJob {
     settings: JobSettings,
-    resumed_units: Option<rank::ResumedUnits>,
+    resumed_scale: Option<rank::ResumedScale>,
     part_bytes: Option<NonZero<usize>>,
 }
 
@@ -44,7 +44,7 @@ impl SocialJob {
     pub fn new(settings: JobSettings) -> Self {
         Self {
             settings,
-            resumed_units: None,
+            resumed_scale: None,
             part_bytes: None,
         }
     }
@@ -58,17 +58,22 @@ impl SocialJob {
         &self,
         epoch: Epoch,
         stored_output: &[u8],
+        stored_identity: &[(String, String)],
         first_exact_epoch: Epoch,
     ) -> Result<Self, DecodeError> {
         let summary = SummaryContent::decode(stored_output).map_err(DecodeError::new)?;
-        let resumed_units = Some(rank::ResumedUnits {
+        let rule = self.settings.rank.get_scale();
+        let has_same_rule =
+            RankScale::from_identity(stored_identity).is_none_or(|stored| stored == rule);
+        let seed_scale = rule.compute_seed_scale(summary.units_per_seed, summary.edge_count);
+        let resumed_scale = Some(rank::ResumedScale {
             first_exact_epoch,
             last_epoch: epoch,
-            // It is 0 only without seeds, and then a pinned value has no effect.
-            units_per_seed: summary.units_per_seed.max(1),
+            // It is 0 only without seeds, and then the value has no effect.
+            seed_scale: has_same_rule.then_some(seed_scale.max(1)),
         });
         Ok(Self {
-            resumed_units,
+            resumed_scale,
             ..self.clone()
         })
     }
@@ -93,7 +98,7 @@ impl SocialJob {
             dataflow,
             &graph,
             self.settings.rank,
-            self.resumed_units,
+            self.resumed_scale,
             top_k,
         );
         let summaries = summary::build(
@@ -178,11 +183,13 @@ impl Job for SocialJob {
         &self,
         epoch: Epoch,
         stored_output: &[u8],
+        stored_identity: &[(String, String)],
         first_exact_epoch: Epoch,
     ) -> Result<Arc<dyn Job>, DecodeError> {
         Ok(Arc::new(self.resume(
             epoch,
             stored_output,
+            stored_identity,
             first_exact_epoch,
         )?))
     }
@@ -193,7 +200,8 @@ impl Job for SocialJob {
     }
 
     fn reconfigure(&self, _: &[(String, String)], job_file: &str) -> Result<Arc<dyn Job>, String> {
-        let settings = JobSettings::from_toml(job_file).map_err(|error| error.to_string())?;
+        let settings =
+            JobSettings::from_stored_toml(job_file).map_err(|error| error.to_string())?;
         Ok(Arc::new(Self {
             settings,
             ..self.clone()
@@ -201,8 +209,10 @@ impl Job for SocialJob {
     }
 
     fn is_from_same_input(&self, stored_output: &[u8], output: &[u8]) -> bool {
-        let has_adopted_units =
-            self.resumed_units.is_some() && self.settings.rank.units_per_seed.is_none();
+        let has_adopted_units = self
+            .resumed_scale
+            .is_some_and(|resumed| resumed.seed_scale.is_some())
+            && self.settings.rank.units_per_seed.is_none();
         let facts = [stored_output, output].map(|payload| {
             SummaryContent::decode(payload).map(|it| {
                 let units = has_adopted_units.then_some(it.units_per_seed);

@@ -13,7 +13,8 @@ pub(crate) async fn fetch_job_versions(client: &Client) -> Result<JobVersions> {
     let mut versions = Vec::new();
     for epoch in deployments.job_epochs {
         let path = format!("/v1/job?epoch={epoch}");
-        versions.push((epoch, client.request(Method::GET, &path).await?));
+        let settings: JobSettings = client.request(Method::GET, &path).await?;
+        versions.push((epoch, settings.migrate_stored()));
     }
     Ok(versions)
 }

@@ -137,13 +137,20 @@ impl Receipts {
 
     pub fn read(path: &Path) -> Result<Self> {
         let read = || {
-            let receipts: Self =
+            let mut receipts: Self =
                 serde_json::from_reader(BufReader::new(GzDecoder::new(File::open(path)?)))?;
             let version = receipts.format_version;
             ensure!(
                 version == FORMAT_VERSION,
                 "format_version is {version}, expected {FORMAT_VERSION}"
             );
+            let versions = receipts
+                .job_versions
+                .iter_mut()
+                .map(|(_, settings)| settings);
+            for settings in versions.chain([&mut receipts.settings]) {
+                *settings = std::mem::take(settings).migrate_stored();
+            }
             Ok(receipts)
         };
         read().with_context(|| format!("cannot read the receipts file {}", path.display()))

@@ -97,7 +97,7 @@ pub fn configure_node_job(
         return Ok((job, FirstJob::BuiltIn));
     }
     let mut settings =
-        JobSettings::from_toml(job_file).context("the stored job file is invalid")?;
+        JobSettings::from_stored_toml(job_file).context("the stored job file is invalid")?;
     settings.parameters.clear();
     Ok((application.configure(settings)?, FirstJob::Missing))
 }

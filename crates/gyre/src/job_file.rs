@@ -37,7 +37,8 @@ pub fn configure_stored_job(
             application.name()
         );
     }
-    let settings = JobSettings::from_toml(job_file).context("the stored job file is invalid")?;
+    let settings =
+        JobSettings::from_stored_toml(job_file).context("the stored job file is invalid")?;
     let job = application.configure(settings)?;
     cluster.check_job_identity(&job.identity())?;
     Ok(job)

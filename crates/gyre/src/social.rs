@@ -35,11 +35,13 @@ impl BaseJob for SocialBase {
         &self,
         epoch: Epoch,
         stored_output: &[u8],
+        stored_identity: &[(String, String)],
         first_exact_epoch: Epoch,
     ) -> Result<Arc<dyn BaseJob>, DecodeError> {
         Ok(Arc::new(Self(self.0.resume(
             epoch,
             stored_output,
+            stored_identity,
             first_exact_epoch,
         )?)))
     }

@@ -27,7 +27,9 @@ use super::part_writer::PartWriter;
 use crate::failure::JobFailure;
 use crate::instance::Instance;
 use crate::queries::{Query, QueryTarget};
-use crate::summaries::{SUMMARIES_PER_REQUEST, StoredSummaries, find_resumed_epoch};
+use crate::summaries::{
+    SUMMARIES_PER_REQUEST, StoredSummaries, find_resumed_epoch, find_stored_identity,
+};
 
 /// How far a replay runs beyond the last requested epoch.
 const LOOKAHEAD_EPOCHS: Epoch = 48;
@@ -314,8 +316,10 @@ impl RebuildWorker {
         if let Some((compacted_epoch, rule)) = schedule.compacted_epoch.zip(job.get_snapshot_rule())
         {
             let epoch = self.resumed_epoch;
-            let resumed_job = (self.summaries.outputs.get(&epoch))
-                .map(|output| job.resume_from_snapshot(epoch, output, self.attempt.first_epoch));
+            let identity = find_stored_identity(&context.cluster, view, epoch);
+            let resumed_job = (self.summaries.outputs.get(&epoch)).map(|output| {
+                job.resume_from_snapshot(epoch, output, identity, self.attempt.first_epoch)
+            });
             job = Arc::new(CompactedJob {
                 job: resumed_job.transpose().map_err(Failure::permanent)?,
                 rule,

@@ -27,6 +27,9 @@ pub struct Status {
     /// The worker groups that will soon need more memory.
     #[serde(default)]
     pub capacity_issues: Vec<String>,
+    /// Changes that the operator should make, although nothing has failed.
+    #[serde(default)]
+    pub recommendations: Vec<String>,
     /// The number of workers in all groups, without their copies.
     pub worker_count: u32,
     /// The groups, in the order of their workers' indexes.

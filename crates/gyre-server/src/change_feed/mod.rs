@@ -11,7 +11,7 @@ use gyre_cluster::Workers;
 use gyre_dataflow::QueryError;
 use gyre_job::{ResultReader, list_result_names};
 use gyre_model::api::{Change, ChangeSelection};
-use gyre_model::{Epoch, EventFormat};
+use gyre_model::{Epoch, EventFormat, RankScale};
 use gyre_service::control::EncodedSummary;
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -144,7 +144,7 @@ impl ChangeFeed {
         let is_initial = previous_summary.is_none();
         let reset = (is_initial && epoch > 0).then_some(Change::Reset);
         let rescale = match is_social && selection.includes("rank") {
-            true => find_rescale(previous_summary.as_ref(), summary)?,
+            true => find_rescale(&self.context, previous_summary.as_ref(), summary)?,
             false => None,
         };
         let lines = async_stream::try_stream! {
@@ -213,12 +213,26 @@ fn stream_result<'a>(
     rows.map_ok(format_json_lines).boxed()
 }
 
+/// Returns a row if the seed scale of `summary` differs from that of `previous`, which has the same job version.
 fn find_rescale(
+    context: &JobContext,
     previous: Option<&EncodedSummary>,
     summary: &EncodedSummary,
 ) -> Result<Option<Change>, ApiError> {
-    let get_units = |summary| decode_summary(summary).map(|it| it.content.units_per_seed);
-    let (previous_units, units_per_seed) =
-        (previous.map_or(Ok(0), get_units)?, get_units(summary)?);
-    Ok((units_per_seed != previous_units).then_some(Change::Rescale { units_per_seed }))
+    let view = context.jobs.get_view();
+    let identity = context
+        .jobs
+        .get_identity(&view, view.find_job_version(summary.epoch));
+    let rule = RankScale::from_identity(identity);
+    let get_scale_and_units = |summary| {
+        let content = decode_summary(summary)?.content;
+        let units = content.units_per_seed;
+        let scale = rule.map_or(units, |rule| {
+            rule.compute_seed_scale(units, content.edge_count)
+        });
+        Ok::<_, ApiError>((scale, units))
+    };
+    let (previous_scale, _) = previous.map_or(Ok((0, 0)), get_scale_and_units)?;
+    let (scale, units_per_seed) = get_scale_and_units(summary)?;
+    Ok((scale != previous_scale).then_some(Change::Rescale { units_per_seed }))
 }

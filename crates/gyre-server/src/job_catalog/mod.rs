@@ -110,7 +110,7 @@ impl JobCatalog {
         view: &ClusterView,
         version: usize,
     ) -> Result<JobSettings, ApiError> {
-        JobSettings::from_toml(self.get_job_file(view, version))
+        JobSettings::from_stored_toml(self.get_job_file(view, version))
             .map_err(|error| ApiError::new(ErrorCode::Internal, error))
     }
 

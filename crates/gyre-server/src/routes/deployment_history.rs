@@ -22,18 +22,18 @@ pub(super) fn check_automatic_units(
         false => view.find_epoch_before_window(complete_epoch, job.window_epochs),
     };
     let current_version = view.get_current_job_version();
+    let current_scale = jobs.get_settings(view, current_version)?.rank.scale;
     for version in (view.find_job_version(resumed_epoch)..=current_version).rev() {
-        if jobs
-            .get_settings(view, version)?
-            .rank
-            .units_per_seed
-            .is_none()
-        {
+        let settings = jobs.get_settings(view, version)?.rank;
+        let mut message = if settings.units_per_seed.is_some() {
+            "rank.units_per_seed must stay pinned, because its automatic value depends on every \
+             earlier epoch; give it a value"
+        } else if settings.scale != current_scale {
+            "rank.scale has changed within the job's window; pin rank.units_per_seed"
+        } else {
             continue;
         }
-        let mut message = "rank.units_per_seed must stay pinned, because its automatic value \
-                           depends on every earlier epoch; give it a value"
-            .to_owned();
+        .to_owned();
         if version < current_version {
             let first_epoch = view.deployments.job_versions[version].first_epoch;
             let epoch = first_epoch.saturating_add(if job.can_coalesce {

@@ -173,8 +173,16 @@ pub(super) async fn start_deployment(
     let status = server.node.get_status().await?;
     let view = wait_for_view(&server.node, status.view_version).await?;
     let complete_epoch = status.complete_epoch.unwrap_or(0);
-    let (request, required_history) =
-        build_request(&server, &view, complete_epoch, number, deployment).await?;
+    let open_epoch = status.open_epoch.unwrap_or(0).max(complete_epoch + 1);
+    let (request, required_history) = build_request(
+        &server,
+        &view,
+        complete_epoch,
+        open_epoch,
+        number,
+        deployment,
+    )
+    .await?;
     let view = server
         .node
         .administer_if(
@@ -209,6 +217,7 @@ async fn build_request(
     server: &Server,
     view: &ClusterView,
     complete_epoch: Epoch,
+    open_epoch: Epoch,
     number: u64,
     deployment: NewDeployment,
 ) -> Result<(DeploymentRequest, RequiredHistory), ApiError> {
@@ -229,7 +238,7 @@ async fn build_request(
     }
     let (jobs, version) = (&server.jobs, view.get_current_job_version());
     let current_settings = jobs.get_settings(view, version)?;
-    let settings = deployment.job.unwrap_or_else(|| current_settings.clone());
+    let settings = complete_settings(deployment.job, &current_settings, Some(open_epoch));
     settings.validate().map_err(ApiError::invalid_request)?;
     let current_builds = list_build_names(view, version);
     let build = (deployment.job_build).unwrap_or_else(|| current_builds[0].clone());
@@ -304,6 +313,22 @@ async fn build_request(
     Ok((request, required_history))
 }
 
+/// Returns the settings that a request with the `given` ones deploys in place of `current`.
+/// `switch_epoch` becomes their `rank.scale_epoch` if they switch `rank.scale`.
+fn complete_settings(
+    given: Option<JobSettings>,
+    current: &JobSettings,
+    switch_epoch: Option<Epoch>,
+) -> JobSettings {
+    let mut settings =
+        (given.unwrap_or_else(|| current.clone())).with_default_scale(current.rank.get_scale());
+    settings.rank.scale_epoch = match settings.rank.scale == current.rank.scale {
+        true => current.rank.scale_epoch,
+        false => switch_epoch,
+    };
+    settings
+}
+
 /// Returns the accepted request that `deployment` repeats. A retry is not validated again, because
 /// the active job, the nodes and the retained history may have changed since.
 fn find_retried_request<'a>(
@@ -328,12 +353,16 @@ fn find_retried_request<'a>(
     let is_upgrade = |build: &&str| !former_builds.iter().any(|it| it == build);
     let (settings, build) = match &request.job {
         Some(job) => (
-            &JobSettings::from_toml(&job.job_file).ok()?,
+            &JobSettings::from_stored_toml(&job.job_file).ok()?,
             Some(job.build.as_deref().unwrap_or(BUILT_IN_BUILD)),
         ),
         None => (&former_settings, None),
     };
-    (deployment.job.as_ref().unwrap_or(&former_settings) == settings
+    (complete_settings(
+        deployment.job.clone(),
+        &former_settings,
+        settings.rank.scale_epoch,
+    ) == *settings
         && deployment.job_build.as_deref().filter(is_upgrade) == build.filter(is_upgrade))
     .then_some(request)
 }

@@ -7,6 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use gyre_model::RankScale;
 use gyre_model::api::{BlockedOn, ErrorCode, ErrorReply, NodeStatus, Redundancy, Status};
 use gyre_service::control;
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,7 @@ use super::Server;
 use super::deployments::describe_progress;
 use crate::ApiError;
 use crate::extract::Query;
+use crate::job_catalog::JobCatalog;
 use crate::metrics::Exposition;
 
 /// How long a scrape waits for each value that needs a request to another service.
@@ -107,6 +109,7 @@ pub(super) async fn get_status(
         },
         redundancy_issues: status.redundancy_issues,
         capacity_issues: status.capacity_issues,
+        recommendations: list_recommendations(&server.jobs),
         worker_count: layout.worker_count() as u32,
         worker_groups: describe_worker_groups(&layout, view.get_copy_count(cluster)),
         deployment,
@@ -117,6 +120,17 @@ pub(super) async fn get_status(
             .into_iter()
             .map(convert_blocked_on)
             .collect(),
+    }))
+}
+
+fn list_recommendations(jobs: &JobCatalog) -> Vec<String> {
+    let view = jobs.get_view();
+    let identity = jobs.get_identity(&view, view.get_current_job_version());
+    let is_stepwise = RankScale::from_identity(identity) == Some(RankScale::Stepwise);
+    Vec::from_iter(is_stepwise.then(|| {
+        "rank.scale is \"stepwise\", so each doubling of the graph delays completion; set it to \
+         \"proportional\" in the job file, and run `gyre deploy --job FILE`"
+            .to_owned()
     }))
 }
 

@@ -47,7 +47,7 @@ impl SocialApi {
     fn get_top_k(&self) -> usize {
         let view = self.context.node.get_view();
         let settings =
-            view.and_then(|it| JobSettings::from_toml(&it.get_current_job()?.job_file).ok());
+            view.and_then(|it| JobSettings::from_stored_toml(&it.get_current_job()?.job_file).ok());
         settings.map_or(self.first_top_k, |it| it.trending.top_k)
     }
 

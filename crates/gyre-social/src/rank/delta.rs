@@ -76,8 +76,12 @@ pub(super) fn build(
         };
         let mut delta = GraphDelta::default();
         for plan in plans.take(context) {
-            let Units { previous, current } = plan.live.units;
-            if previous != current {
+            let Units {
+                previous,
+                current,
+                is_rescale,
+            } = plan.units;
+            if is_rescale {
                 context.explain_delay(format!(
                     "recomputing all ranks: units_per_seed changes from {previous} to {current}"
                 ));
@@ -115,10 +119,10 @@ impl Encoder<'_> {
         self.placement.locate_vertex(self.graph.vertex(index)).1
     }
 
-    /// Returns the masses of the seeds that changed, or of all seeds if the units of the set did.
+    /// Returns the masses of the seeds that changed, or of all seeds if the units did.
     /// Those of the ramp of `plan` follow, and take precedence.
     fn list_seed_masses(&self, set: &MassSet, plan: &RankPlan) -> Vec<SeedMass> {
-        let MassSet { slot, units, .. } = *set;
+        let (slot, units) = (set.slot, plan.units);
         let mut masses = Vec::new();
         if let Some(changes) = self.graph.changes(self.epoch) {
             masses.extend(changes.removed_seeds.iter().map(|&index| (index, 0)));
@@ -137,7 +141,7 @@ impl Encoder<'_> {
                     .map(|&index| (index, units.current)),
             );
         }
-        if let Some(ramp) = plan.seed_ramp.as_ref().filter(|_| set.cursor.is_some()) {
+        if let Some(ramp) = plan.seed_ramp.as_ref().filter(|_| set.is_shadow) {
             masses.extend(self.list_ramp_masses(ramp, units.current));
         }
         (masses.into_iter())

@@ -193,28 +193,6 @@ impl MassColumn {
         }
     }
 
-    /// Adds `messages` to masses that have no share. They are not logged, so the next checkpoint
-    /// writes the whole column.
-    #[inline(never)]
-    pub fn accumulate_messages(&mut self, messages: &[SmallChange]) {
-        let Some(max_index) = messages.iter().map(|it| it.index).max() else {
-            return;
-        };
-        self.grow_to(max_index as usize + 1);
-        self.count_changes(self.index_count());
-        let mut lookahead = Lookahead::with_distance(messages, 4 * PREFETCH_DISTANCE);
-        for &SmallChange { index, difference } in messages {
-            lookahead.advance(|later| self.prefetch(later.index));
-            let cell = &mut self.cells.cells[index as usize];
-            let sum = i64::from(cell.mass) + i64::from(difference);
-            if cell.mass != LARGE && (0..LARGE.into()).contains(&sum) {
-                (cell.mass, cell.slack) = (sum as u16, 0);
-            } else {
-                self.add_beyond_slack(index, difference.into());
-            }
-        }
-    }
-
     /// Adds and logs `changes`.
     pub fn add_changes(&mut self, changes: &[Change]) {
         let (mut list, mut lookahead) = (

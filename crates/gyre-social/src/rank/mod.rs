@@ -38,7 +38,6 @@ mod step;
 mod sum;
 mod toggle_buckets;
 mod top;
-mod trend;
 mod units;
 mod unlimited_units;
 
@@ -52,7 +51,7 @@ pub use provisional::{Estimate, Estimates};
 pub use results::{RankResults, RankSummary};
 pub use seed_hint::SeedHint;
 pub use top::RankedAccount;
-pub use units::ResumedUnits;
+pub use units::ResumedScale;
 
 use self::placement::Placement;
 use self::seed_activity::SeedActivity;
@@ -78,13 +77,13 @@ pub fn build(
     dataflow: &Dataflow,
     graph: &GraphOutput,
     settings: RankSettings,
-    resumed_units: Option<ResumedUnits>,
+    resumed_scale: Option<ResumedScale>,
     top_k: usize,
 ) -> RankOutput {
-    let resumed_epoch = resumed_units.map(|it| it.last_epoch);
+    let resumed_epoch = resumed_scale.map(|resumed| resumed.last_epoch);
     let local_activity = seed_activity::build(dataflow, graph, settings, resumed_epoch);
     let activity = local_activity.all_reduce(SeedActivity::merge);
-    let plans = units::build(&graph.totals, &activity, settings, resumed_units);
+    let plans = units::build(&graph.totals, &activity, settings, resumed_scale);
     let trigger = graph.changes.map(drop).concat(&local_activity.map(drop));
     let region = dataflow.new_region(REGION_NAME);
     let placement = Placement::new(dataflow, &region);
@@ -112,7 +111,7 @@ pub fn build(
     );
     RankOutput {
         results,
-        units_per_seed: plans.map(|plan| plan.live.units.current),
+        units_per_seed: plans.map(|plan| plan.units.current),
         summary: summaries.gather(RankSummary::merge),
         local_summary: summaries,
     }

@@ -16,7 +16,7 @@ use super::masses::MassColumns;
 use super::message_sums::MessageSums;
 use super::messages::{MassReport, ReportedChanges, ShareBatch};
 use super::placement::Placement;
-use super::plan::{MassSet, RankPlan, SLICE_COUNT, Slot};
+use super::plan::{MassSet, RankPlan, Slot};
 use super::report_writer::ReportWriter;
 use super::share_writer::ShareWriter;
 use super::sources::EpochEdits;
@@ -189,10 +189,7 @@ impl Propagate {
     fn get_part_bytes(&self, plan: &RankPlan, iteration: u32) -> Option<usize> {
         let (stage, min_bytes) = (&self.stages[&iteration], self.min_split_share_bytes?);
         let is_split = stage.dense.is_some()
-            || count_share_bytes(&stage.shares) >= min_bytes
-                && plan.shadows.is_empty()
-                && plan.copy_slot.is_none()
-                && plan.live.get_admitted_slices(iteration).is_none();
+            || count_share_bytes(&stage.shares) >= min_bytes && plan.shadow.is_none();
         is_split.then(|| min_bytes.div_ceil(2))
     }
 
@@ -207,12 +204,10 @@ impl Propagate {
         shares: &[ShareBatch],
     ) {
         let (epoch, iteration) = (context.epoch(), context.iteration().counter());
-        let (shadow_slot, slices) = (set.get_shadow_slot(), set.get_admitted_slices(iteration));
-        let admitted_slice_count = slices.as_ref().map_or(SLICE_COUNT, |slices| slices.start);
+        let shadow_slot = set.get_shadow_slot();
         let is_last_iteration = iteration == self.settings.iterations;
         let no_edits = EpochEdits::default();
-        let edits = (graph.sources.get_edits(epoch))
-            .filter(|_| !is_last_iteration && admitted_slice_count > 0);
+        let edits = (graph.sources.get_edits(epoch)).filter(|_| !is_last_iteration);
         let stage = (self.stages.get_mut(&iteration)).expect("the group runs this iteration");
         let mut step = Step {
             graph,
@@ -227,7 +222,6 @@ impl Propagate {
                 self.settings.damping_percent
             },
             shadow_slot,
-            admitted_slice_count,
             masses: stage.masses.get_or_create(set.slot),
             buffers: &mut self.buffers,
             share_writer: &mut self.share_writer,
@@ -251,11 +245,7 @@ impl Propagate {
             send_report(std::mem::take(&mut lists));
         }
         let index_count = graph.sources.index_count();
-        if let Some(slices) = slices {
-            let is_admitted = slices.end > 0;
-            let changes = step.run_admission(seed_masses, shares, slices);
-            lists.extend(is_admitted.then_some(changes));
-        } else if part_bytes.is_some()
+        if part_bytes.is_some()
             || is_large && share_byte_count >= index_count / MAX_DENSE_ACCOUNTS_PER_BYTE
         {
             // Only iteration 0 has seed masses, and it has no shares.

@@ -70,7 +70,7 @@ struct FindActivity {
     graph_changes: Input<Rc<GraphChanges>>,
     output: Output<SeedActivity>,
     graph: Rc<RefCell<Graph>>,
-    /// The epoch whose stored `units_per_seed` the job adopts.
+    /// The epoch whose stored seed scale the job adopts.
     resumed_epoch: Option<Epoch>,
     detector: Option<UnlimitedUnitsDetector>,
 }

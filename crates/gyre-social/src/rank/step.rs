@@ -2,7 +2,6 @@
 //!
 //! The work is split into passes over short lists, so that each pass can prefetch what the next reads.
 
-mod admission;
 mod dense;
 #[cfg(test)]
 mod tests;
@@ -19,7 +18,7 @@ use super::edit::RankGraph;
 use super::masses::{MAX_CHUNK_LENGTH, MassColumn};
 use super::messages::ShareBatch;
 use super::placement::Placement;
-use super::plan::{Slot, get_slice};
+use super::plan::Slot;
 use super::share::{ShareFunction, Slack};
 use super::share_writer::ShareWriter;
 use super::sources::EpochEdits;
@@ -76,8 +75,6 @@ pub(super) struct Step<'a> {
     /// 0 at the last iteration, which passes nothing on.
     pub damping_percent: u32,
     pub shadow_slot: Option<Slot>,
-    /// The accounts of later slices pass nothing on.
-    pub admitted_slice_count: u32,
     pub masses: &'a mut MassColumn,
     pub buffers: &'a mut StepBuffers,
     pub share_writer: &'a mut ShareWriter,
@@ -207,10 +204,6 @@ impl<'a> Step<'a> {
             mass_changes,
             ..
         } = self.buffers;
-        if self.admitted_slice_count == 0 {
-            self.masses.accumulate_messages(messages);
-            return messages.clear();
-        }
         self.masses
             .add_messages(messages, mass_changes, |index, previous_mass| {
                 if touched_indexes.insert(index) {
@@ -253,7 +246,7 @@ impl<'a> Step<'a> {
                 self.masses.prefetch(later.index);
             });
             let (id, fan_out) = self.graph.sources.get(account.index, self.epoch);
-            let function = self.create_share_function(account.index, id, fan_out);
+            let function = self.create_share_function(id, fan_out);
             let (previous_share, _) = function.evaluate(account.previous_mass);
             self.finish_account(account, previous_share, function, fan_out);
         }
@@ -268,9 +261,8 @@ impl<'a> Step<'a> {
         let mut lookahead = Lookahead::new(&self.edits.sources);
         for (edit, previous_mass) in self.edits.sources.iter().zip(previous_masses.drain(..)) {
             lookahead.advance(|later| self.masses.prefetch(later.index));
-            let previous_function =
-                self.create_share_function(edit.index, edit.id, edit.previous_fan_out);
-            let function = self.create_share_function(edit.index, edit.id, edit.fan_out);
+            let previous_function = self.create_share_function(edit.id, edit.previous_fan_out);
+            let function = self.create_share_function(edit.id, edit.fan_out);
             let (previous_share, _) = previous_function.evaluate(previous_mass);
             if previous_share != 0 {
                 let [start, removed_start, end] = edit.target_offsets;
@@ -292,15 +284,9 @@ impl<'a> Step<'a> {
     }
 
     #[inline]
-    fn create_share_function(
-        &self,
-        index: u32,
-        account: AccountId,
-        fan_out: FanOut,
-    ) -> ShareFunction {
-        let is_admitted = get_slice(index) < self.admitted_slice_count;
+    fn create_share_function(&self, account: AccountId, fan_out: FanOut) -> ShareFunction {
         ShareFunction::new(
-            self.damping_percent * u32::from(is_admitted),
+            self.damping_percent,
             account,
             self.iteration,
             fan_out.degree,

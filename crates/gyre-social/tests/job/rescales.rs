@@ -1,13 +1,11 @@
-//! Rescales that a shadow has prepared fully, partly or not at all.
+//! Changes of `units_per_seed`, with and without a rescale.
 
 use std::collections::BTreeSet;
 use std::num::NonZero;
 use std::ops::Range;
 
-use futures::executor::block_on;
 use gyre_dataflow::{CheckpointReader, Grid, WorkerLayout};
-use gyre_model::api::ProvisionalAccountValue;
-use gyre_model::{Event, JobSettings, mix};
+use gyre_model::{Event, JobSettings, RankScale, mix};
 use gyre_social::rank;
 use proptest::prelude::{ProptestConfig, prop_assert_eq, proptest};
 use rand::prelude::*;
@@ -65,8 +63,7 @@ pub fn count_stored_sets(
 }
 
 /// Returns epochs whose seed counts wander around the thresholds of a small graph: 127 seeds double the
-/// units of 128, and 512 seeds divide them by four. The edge count mostly moves
-/// in the direction of the nearer threshold, which starts the shadows and drives their admission.
+/// units of 128, and 512 seeds divide them by four.
 pub fn generate_epochs(random: &mut StdRng) -> Vec<Vec<Event>> {
     let account_count = *[300, 4_000, 20_000].choose(random).unwrap();
     let (mut edges, mut seed_count) = (0..0, 0);
@@ -103,13 +100,12 @@ proptest! {
     #![proptest_config(ProptestConfig { max_shrink_iters: 0, ..ProptestConfig::with_cases(24) })]
 
     #[test]
-    fn shadows_give_exact_results_and_the_same_batches_after_restores(seed: u64) {
+    fn rescales_give_exact_results_and_the_same_batches_after_restores(seed: u64) {
         let random = &mut StdRng::seed_from_u64(seed);
         let mut settings = JobSettings::default();
         settings.rank.iterations = *[1, 4, 9].choose(random).unwrap();
         settings.rank.damping_percent = *[50, 85, 100].choose(random).unwrap();
         let (epochs, layout) = (generate_epochs(random), generate_layout(random));
-        // A graph is prepared if it has more edges than half of `part_bytes`.
         let part_bytes = NonZero::new(epochs[0].len() / *[1, 8].choose(random).unwrap());
         let checkpoint_interval = random.random_range(1..5);
         let [undisturbed, mut fixture] = [0.0, 0.5].map(|failure_probability| {
@@ -140,14 +136,17 @@ proptest! {
     }
 }
 
+/// Grows a graph across a threshold of the stepwise rule, with restores, and returns the
+/// `units_per_seed` of the epochs around it.
+///
 /// Its lists of shares and of mass changes have many chunks, and `part_bytes` has its default.
-#[test]
-fn growth_across_a_threshold_promotes_a_shadow_and_restores_repeat_every_batch() {
+fn grow_across_threshold(scale: RankScale) -> [u64; 2] {
     const ACCOUNT_COUNT: u64 = 300_000;
     // With 77 seeds, the units double at 1,261,568 edges.
     const THRESHOLD: u64 = 77 << 14;
     let mut settings = JobSettings::default();
     settings.rank.iterations = 8;
+    settings.rank.scale = Some(scale);
     let layout = WorkerLayout::from(Grid::new(&[2])).with_region(rank::REGION_NAME, 2, 1);
     let mut fixture = Fixture::with_layout(&settings, layout, 1);
     fixture.cluster.set_checkpoint_interval(2);
@@ -156,7 +155,6 @@ fn growth_across_a_threshold_promotes_a_shadow_and_restores_repeat_every_batch()
     events.extend(replace_seeds(0, 77));
     fixture.push_epoch(&events);
 
-    let mut set_counts = Vec::new();
     for epoch in 1..=12 {
         let next_edges = edges.start + 1_000..edges.end + 1_000 + THRESHOLD * 5 / 1000;
         let events = replace_edges(&edges, &next_edges, ACCOUNT_COUNT);
@@ -169,17 +167,33 @@ fn growth_across_a_threshold_promotes_a_shadow_and_restores_repeat_every_batch()
         if epoch % 2 == 1 {
             // Each worker repeats the epoch without any slack, and the cluster compares its batches.
             (0..fixture.worker_count).for_each(|worker| fixture.cluster.fail_worker(worker));
-        } else {
-            set_counts.push([
-                count_stored_sets(&fixture, 2, "rank.propagate", 0),
-                count_stored_sets(&fixture, 0, "rank.sum", 2),
-            ]);
         }
     }
     fixture.complete_and_assert_summaries();
-    let units = [8, 9].map(|epoch| fixture.get_summary(epoch).units_per_seed);
-    assert_eq!(units, [1 << 16, 1 << 17]);
-    assert_eq!(set_counts, [[1, 0], [2, 1], [2, 1], [2, 1], [1, 0], [1, 0]]);
+    fixture.assert_changes(9, 1);
+    [8, 9].map(|epoch| fixture.get_summary(epoch).units_per_seed)
+}
+
+#[test]
+fn stepwise_units_double_at_a_threshold_and_restores_repeat_every_batch() {
+    assert_eq!(
+        grow_across_threshold(RankScale::Stepwise),
+        [1 << 16, 1 << 17]
+    );
+}
+
+#[test]
+fn proportional_units_follow_each_epoch_and_restores_repeat_every_batch() {
+    let [previous, current] = grow_across_threshold(RankScale::Proportional);
+    // The seed scale is 2^16, so the threshold has 77 * 2^10 units.
+    assert!(
+        (76 << 10..=77 << 10).contains(&previous),
+        "previous {previous}"
+    );
+    assert!(
+        (previous + 1..78 << 10).contains(&current),
+        "current {current}"
+    );
 }
 
 /// Later epochs add accounts while the earlier ones still run, and one of them is not split.
@@ -221,44 +235,4 @@ fn split_iterations_of_overlapping_epochs_are_exact_and_independent_of_the_sched
             assert_eq!(run_epochs(group_count, schedule_seed).0, expected_hash);
         }
     }
-}
-
-#[test]
-fn estimates_never_mix_the_ranks_before_and_after_a_promotion() {
-    let (seed_count, account) = (128, 1_000);
-    let follow_account = |seeds: Range<u64>| seeds.map(move |seed| follow(seed, account));
-    let mut max_estimate = 0;
-    for schedule_seed in 0..16 {
-        // With a group for each iteration, the first ones report an epoch before its predecessor ends.
-        let layout = WorkerLayout::from(Grid::new(&[2])).with_region(rank::REGION_NAME, 31, 1);
-        let (settings, part_bytes) = (JobSettings::default(), NonZero::new(64));
-        let mut fixture = Fixture::with_part_bytes(&settings, layout, schedule_seed, part_bytes);
-        let events = replace_seeds(0, seed_count).chain(follow_account(0..seed_count));
-        fixture.push_epoch(&Vec::from_iter(events));
-        // The first added edge starts the shadow, and the second completes it.
-        fixture.cluster.set_checkpoint_interval(2);
-        for source in [2_000, 2_001] {
-            fixture.push_epoch(&[follow(source, 3_000)]);
-        }
-        fixture.cluster.run_until_complete();
-        assert_eq!(count_stored_sets(&fixture, 0, "rank.sum", 2), 1);
-        // The rank doubles, and then falls by more than its value before the rescale.
-        fixture.push_epoch(&Vec::from_iter(replace_seeds(seed_count, seed_count - 1)));
-        fixture.push_epoch(&Vec::from_iter(
-            (0..100).map(|seed| unfollow(seed, account)),
-        ));
-        while fixture.cluster.run_single_step() {
-            let estimates = block_on(fixture.reader().get_provisional_account(account)).unwrap();
-            for result in estimates.results {
-                if let ProvisionalAccountValue::Rank { rank_units } = result.value {
-                    max_estimate = max_estimate.max(rank_units);
-                }
-            }
-        }
-        fixture.complete_and_assert_summaries();
-    }
-    assert!(
-        (1..seed_count << 16).contains(&max_estimate),
-        "max_estimate {max_estimate}"
-    );
 }

@@ -23,7 +23,7 @@ fn create_hint(events: &[Event], step_count: u32) -> Option<SeedHint> {
     SeedHint::new(&EventBatch::new(&writer.finish()).unwrap(), step_count)
 }
 
-/// Returns the events and the hints of epochs that also prepare rescales. A hint may lack its event,
+/// Returns the events and the hints of epochs that also rescale. A hint may lack its event,
 /// compete with another, or name accounts that gain or lose their out-edges meanwhile.
 fn generate_hinted_epochs(random: &mut StdRng) -> Vec<(Vec<Event>, Vec<SeedHint>)> {
     let mut epochs = Vec::new();
@@ -163,6 +163,77 @@ fn hint_without_an_effect_starts_no_shadow_and_one_without_its_event_expires() {
     assert_eq!(complete_epoch(&mut fixture, &[follow(500, 2)], None), 1);
     assert_eq!(count_stored_sets(&fixture, 0, "rank.sum", 2), 0);
     assert_eq!(complete_epoch(&mut fixture, &[add_seed(500)], None), 1);
+}
+
+#[test]
+fn preparation_continues_while_growth_changes_the_units() {
+    const ACCOUNT_COUNT: u64 = 100_000;
+    let mut settings = JobSettings::default();
+    settings.rank.iterations = 4;
+    let layout = WorkerLayout::from(Grid::new(&[2])).with_region(rank::REGION_NAME, 2, 1);
+    let mut fixture = Fixture::with_layout(&settings, layout, 1);
+    fixture.cluster.set_checkpoint_interval(1);
+    let mut follows =
+        (0..).map(|number| follow(number % ACCOUNT_COUNT, mix(number) % ACCOUNT_COUNT));
+    let mut take_follows = |count| Vec::from_iter(follows.by_ref().take(count));
+    let seeds = Vec::from_iter((0..100).map(add_seed));
+    complete_epoch(
+        &mut fixture,
+        &[take_follows(1_100_000), seeds].concat(),
+        None,
+    );
+    let changes = vec![add_seed(500), Event::RemoveSeed { source: 5 }];
+    let set_counts = [5, 4, 3, 2].map(|step_count| {
+        complete_epoch(
+            &mut fixture,
+            &take_follows(1_000),
+            create_hint(&changes, step_count),
+        )
+    });
+    assert_eq!(set_counts, [1, 2, 2, 2]);
+    assert!(fixture.get_summary(3).units_per_seed < fixture.get_summary(4).units_per_seed);
+    let events = [take_follows(1_000), changes].concat();
+    assert_eq!(complete_epoch(&mut fixture, &events, None), 1);
+    fixture.assert_changes(5, 1);
+}
+
+#[test]
+fn estimates_never_mix_the_ranks_before_and_after_a_promotion() {
+    let account = 1_000;
+    let mut max_estimate = 0;
+    for schedule_seed in 0..16 {
+        // With a group for each iteration, the first ones report an epoch before its predecessor ends.
+        let layout = WorkerLayout::from(Grid::new(&[2])).with_region(rank::REGION_NAME, 31, 1);
+        let mut fixture = Fixture::with_layout(&JobSettings::default(), layout, schedule_seed);
+        let follows = (0..128).map(|seed| follow(seed, account));
+        fixture.push_epoch(&Vec::from_iter(follows.chain((0..64).map(add_seed))));
+        fixture.cluster.set_checkpoint_interval(2);
+        let changes = Vec::from_iter((64..128).map(add_seed));
+        for step_count in [3, 2] {
+            fixture.seed_hints.extend(create_hint(&changes, step_count));
+            fixture.push_epoch(&[]);
+        }
+        fixture.cluster.run_until_complete();
+        assert_eq!(count_stored_sets(&fixture, 0, "rank.sum", 2), 1);
+        // The rank doubles, and then falls by more than its value before the promotion.
+        fixture.push_epoch(&changes);
+        fixture.push_epoch(&Vec::from_iter(
+            (0..100).map(|seed| unfollow(seed, account)),
+        ));
+        while fixture.cluster.run_single_step() {
+            let estimates = block_on(fixture.reader().get_provisional_account(account)).unwrap();
+            for result in estimates.results {
+                if let ProvisionalAccountValue::Rank { rank_units } = result.value {
+                    max_estimate = max_estimate.max(rank_units);
+                }
+            }
+        }
+        fixture.complete_and_assert_summaries();
+    }
+    assert!(
+        (1..128 << 16).contains(&max_estimate),
+        "max_estimate {max_estimate}"
+    );
 }
 
 #[test]

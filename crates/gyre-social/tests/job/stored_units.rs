@@ -2,7 +2,7 @@
 
 use gyre_dataflow::testing::MemoryCheckpoint;
 use gyre_dataflow::{EpochInput, Grid, InputBatch, Job, Worker, WorkerConfig, WorkerEvent};
-use gyre_model::{BatchWriter, Event, JobSettings, SummaryContent};
+use gyre_model::{BatchWriter, Event, JobSettings, RankScale, SummaryContent};
 use gyre_social::SocialJob;
 
 use crate::fixture::{add_seed, follow};
@@ -76,13 +76,47 @@ fn resumed_job_adopts_the_stored_units_although_its_graph_has_no_net_change() {
 
     let mut candidate = SingleWorker::new(&job);
     candidate.run_epoch(&first_events);
-    candidate.restore_checkpoint(&job.resume(3, &stored_summary.encode(), 3).unwrap());
+    candidate.restore_checkpoint(
+        &job.resume(3, &stored_summary.encode(), &job.identity(), 3)
+            .unwrap(),
+    );
     candidate.run_epoch(&[]);
     candidate.run_epoch(&[]);
     assert_eq!(candidate.run_epoch(&[]), stored_summary);
     candidate.restore_checkpoint(&job);
     let events = [follow(2, 3)];
     assert_eq!(candidate.run_epoch(&events), original.run_epoch(&events));
+}
+
+#[test]
+fn resumed_job_adopts_the_seed_scale_of_its_own_rule_only() {
+    const EDGE_COUNT: u64 = 5 << 18;
+    let [proportional, stepwise] = [RankScale::Proportional, RankScale::Stepwise].map(|scale| {
+        let mut settings = JobSettings::default();
+        (settings.rank.scale, settings.rank.iterations) = (Some(scale), 1);
+        SocialJob::new(settings)
+    });
+    let follows = (0..EDGE_COUNT).map(|number| follow(number % 1024, 1024 + number / 1024));
+    let events = Vec::from_iter(follows.chain([1, 2].map(add_seed)));
+    // Epoch 0 selects a seed scale of 2^21 for two seeds, and a later epoch may have kept 2^22.
+    for (stored_job, stored_units, expected_units) in [
+        (&proportional, 5 << 20, 5 << 20),
+        (&stepwise, 1 << 23, 5 << 19),
+    ] {
+        let mut stored_summary = SummaryContent {
+            units_per_seed: stored_units,
+            edge_count: EDGE_COUNT,
+            ..SummaryContent::default()
+        };
+        let job = proportional
+            .resume(0, &stored_summary.encode(), &stored_job.identity(), 0)
+            .unwrap();
+        let summary = SingleWorker::new(&job).run_epoch(&events);
+        assert_eq!(summary.units_per_seed, expected_units);
+        (stored_summary.event_count, stored_summary.digests) =
+            (summary.event_count, summary.digests);
+        assert!(job.is_from_same_input(&stored_summary.encode(), &summary.encode()));
+    }
 }
 
 #[test]
@@ -97,9 +131,8 @@ fn changed_job_compares_the_units_that_it_has_adopted() {
     for pinned_units in [None, Some(1 << 22)] {
         let mut settings = JobSettings::default();
         settings.rank.units_per_seed = pinned_units;
-        let job = SocialJob::new(settings)
-            .resume(0, &stored_output, 0)
-            .unwrap();
+        let job = SocialJob::new(settings);
+        let job = job.resume(0, &stored_output, &job.identity(), 0).unwrap();
         assert_eq!(
             job.is_from_same_input(&stored_output, &output),
             pinned_units.is_some()

@@ -84,7 +84,10 @@ fn format_status(status: &Status) -> String {
     )];
     sections.extend(status.deployment.iter().map(ToString::to_string));
     sections[0].extend(format_disk_forecast(status));
-    sections.extend(status.capacity_issues.iter().map(|it| escape_text(it)));
+    sections.extend(
+        (status.capacity_issues.iter().chain(&status.recommendations))
+            .map(|text| escape_text(text)),
+    );
     if !status.has_quorum {
         sections.push(format!(
             "Node {} cannot reach a quorum; this status may be stale.",

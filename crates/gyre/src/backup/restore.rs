@@ -58,7 +58,7 @@ impl Backup {
         if self.manifest.cluster.requires_file_owners {
             return None;
         }
-        let settings = JobSettings::from_toml(job_file).ok()?;
+        let settings = JobSettings::from_stored_toml(job_file).ok()?;
         let updated = catch_panic(|| application.configure(settings))
             .ok()?
             .ok()?
@@ -70,7 +70,10 @@ impl Backup {
     }
 
     fn update_job_file(&self, job_file: &str) -> Result<String> {
-        let (mut job_settings, settings) = (JobSettings::from_toml(job_file)?, self.get_settings());
+        let (mut job_settings, settings) = (
+            JobSettings::from_stored_toml(job_file)?,
+            self.get_settings(),
+        );
         job_settings.epochs.interval_ms = settings.get_epoch_interval().as_millis() as u64;
         job_settings.retention.max_age = settings.get_max_age();
         Ok(job_settings.to_toml())

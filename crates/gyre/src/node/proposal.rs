@@ -7,6 +7,7 @@ use anyhow::{Result, anyhow, ensure};
 use gyre_cluster::DataDirectory;
 use gyre_dataflow::Job;
 use gyre_job::ConfiguredJob;
+use gyre_model::RankScale;
 use gyre_server::{
     AccessConfig, TokenScope, format_token_key, hash_token, list_job_values, parse_setting,
 };
@@ -76,11 +77,22 @@ fn check_given_job(
     node_job: &NodeJob,
     given_job: &ConfiguredJob,
 ) -> Result<()> {
-    let identity = given_job.identity();
-    let versions = (node_job.stored_view.deployments.job_versions.iter())
-        .filter(|it| check_same_job(&it.identity, &identity).is_ok());
+    // A job file without `rank.scale` has that of whichever version it is compared with.
+    let complete_identity = |stored: &[(String, String)]| {
+        let mut identity = given_job.identity();
+        if given_job.settings().rank.scale.is_none() {
+            let is_scale = |pair: &(String, String)| pair.0 == RankScale::IDENTITY_KEY;
+            identity.retain(|pair| !is_scale(pair));
+            identity.extend(stored.iter().filter(|pair| is_scale(pair)).cloned());
+        }
+        identity
+    };
+    let versions = (node_job.stored_view.deployments.job_versions.iter()).filter(|version| {
+        check_same_job(&version.identity, &complete_identity(&version.identity)).is_ok()
+    });
     let mut job_files = Vec::from_iter(versions.map(|it| it.job_file.as_str()));
-    match directory.config().cluster.check_job_identity(&identity) {
+    let cluster = &directory.config().cluster;
+    match cluster.check_job_identity(&complete_identity(&cluster.job_identity)) {
         Ok(()) => job_files.push(directory.job_file()),
         Err(mismatch) if job_files.is_empty() => return Err(mismatch.into()),
         Err(_) => {}

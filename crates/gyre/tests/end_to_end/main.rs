@@ -31,6 +31,7 @@ mod monitoring;
 mod oversized_input;
 mod producers;
 mod queries;
+mod rank_scale;
 mod recovery;
 mod restored_readers;
 mod resumed_sends;

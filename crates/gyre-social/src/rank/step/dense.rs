@@ -234,7 +234,7 @@ impl Step<'_> {
     #[inline(always)]
     fn apply_sum(&mut self, Change { index, difference }: Change) {
         let (id, fan_out) = self.graph.sources.get(index, self.epoch);
-        let function = self.create_share_function(index, id, fan_out);
+        let function = self.create_share_function(id, fan_out);
         let previous_mass = self.masses.add_beyond_slack(index, difference);
         let previous_share = match previous_mass {
             0 => 0,

@@ -8,7 +8,6 @@ use crate::rank::edges::EdgeIndex;
 use crate::rank::masses::tests::restore_column;
 use crate::rank::message_sums::MessageSums;
 use crate::rank::placement::WorkerSet;
-use crate::rank::plan::SLICE_COUNT;
 use crate::rank::propagate::split_report;
 use crate::rank::sources::Sources;
 use crate::state::{write_list, write_varint};
@@ -116,7 +115,6 @@ fn dense_and_sparse_iterations_write_the_same_bytes_with_overlap_and_restores() 
                     iteration: 3,
                     damping_percent: 85,
                     shadow_slot: None,
-                    admitted_slice_count: SLICE_COUNT,
                     masses: &mut masses,
                     buffers: &mut buffers,
                     share_writer: &mut share_writer,
