@@ -26,7 +26,6 @@ mod history_pin;
 mod http;
 mod liveness;
 mod producer;
-mod producer_deletion;
 mod queries;
 mod results;
 mod saved_batches;

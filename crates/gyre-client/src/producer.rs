@@ -5,7 +5,8 @@ use std::num::NonZeroU32;
 
 use bytes::Bytes;
 use gyre_model::api::{
-    ErrorCode, InvalidLine, NamedProducer, ProducerList, ProducerReply, Receipt, ValidationReply,
+    ErrorCode, FenceReply, InvalidLine, NamedProducer, ProducerList, ProducerReply, Receipt,
+    ValidationReply,
 };
 use gyre_model::{
     BATCH_CONTENT_TYPE, BatchWriter, Epoch, Event, JSON_LINES_CONTENT_TYPE, TopicError,
@@ -17,7 +18,7 @@ use crate::client::OverloadPolicy;
 use crate::http::{encode_path, read_json};
 use crate::{Client, ClientError};
 
-pub(crate) const PRODUCERS_PATH: &str = "/v1/producers";
+const PRODUCERS_PATH: &str = "/v1/producers";
 
 /// Events that are saved atomically, in one epoch.
 #[derive(Clone, Debug)]
@@ -75,7 +76,8 @@ impl From<BatchWriter> for EventBatch {
 /// the same batch again, or open the producer again and continue from its cursor.
 ///
 /// If another `Producer` of this name has taken a batch's sequence, the code is `sequence_conflict`,
-/// even if its events are equal. Open the producer again then.
+/// even if its events are equal. If the producer has been deleted, it is `producer_expired`. Open the
+/// producer again in both cases.
 pub struct Producer {
     client: Client,
     name: String,
@@ -88,13 +90,19 @@ fn draw_writer_id() -> NonZeroU32 {
 }
 
 impl Client {
-    /// Opens the producer `name` at the position that the cluster has saved for it.
+    /// Opens the producer `name` at the position that the cluster has saved for it. A deleted one is
+    /// created again.
     ///
     /// # Errors
     ///
     /// Returns [`ClientError`] if the name is invalid or no node answers.
     pub async fn open_producer(&self, name: &str) -> Result<Producer, ClientError> {
-        self.request_producer(Method::GET, name).await
+        let producer = self.request_producer(Method::GET, name).await?;
+        // Until a deleted name is created again, each deletion in its partition changes its generation.
+        if producer.position.generation > 0 && producer.next_sequence() == 0 {
+            return self.register_producer(name).await;
+        }
+        Ok(producer)
     }
 
     /// Opens the producer `name`, and creates it now instead of with its first batch.
@@ -154,6 +162,37 @@ impl Client {
         Ok(producers)
     }
 
+    /// Deletes the sequence, cursor and receipts of the producer `name`. Its events stay saved.
+    ///
+    /// # Errors
+    ///
+    /// As for [`Self::request`].
+    pub async fn delete_producer(&self, name: &str) -> Result<(), ClientError> {
+        let fence = self.get_producer_fence(Some(name)).await?;
+        let path = encode_path(PRODUCERS_PATH, &[name], [("fence", fence)]);
+        self.request(Method::DELETE, &path).await
+    }
+
+    /// Deletes every producer whose name starts with `prefix`, which must not be empty.
+    ///
+    /// # Errors
+    ///
+    /// As for [`Self::request`].
+    pub async fn delete_producers(&self, prefix: &str) -> Result<(), ClientError> {
+        let fence = self.get_producer_fence(None).await?;
+        let parameters = [("prefix", prefix.to_owned()), ("fence", fence)];
+        let path = encode_path(PRODUCERS_PATH, &[], parameters);
+        self.request(Method::DELETE, &path).await
+    }
+
+    /// Returns the fence for all attempts of one deletion, which therefore takes effect once.
+    async fn get_producer_fence(&self, name: Option<&str>) -> Result<String, ClientError> {
+        let parameter = name.map(|name| ("name", name.to_owned()));
+        let path = encode_path("/v1/producer-fence", &[], parameter);
+        let FenceReply { fence } = self.request(Method::GET, &path).await?;
+        Ok(fence)
+    }
+
     /// Returns the first 10,000 lines of `batch`, which must hold JSON Lines, that prevent saving it.
     ///
     /// # Errors
@@ -178,8 +217,8 @@ impl Producer {
         &self.client
     }
 
-    /// Accepts the receipt of another writer's batch with the same sequence and events. This suits
-    /// writers that cut the same input into the same batches, such as two runs over one file.
+    /// Accepts the receipt of another writer's batch with the same sequence, events and cursor. This
+    /// suits writers that cut the same input into the same batches, such as two runs over one file.
     pub fn accept_equal_batches(&mut self) {
         self.writer_id = None;
     }
@@ -212,7 +251,7 @@ impl Producer {
     ///
     /// # Errors
     ///
-    /// As for [`Self::send`]. The code is `sequence_conflict` if the saved batch has other events.
+    /// As for [`Self::send`]. The code is `sequence_conflict` if the events or the cursor differ.
     ///
     /// # Panics
     ///
@@ -290,12 +329,14 @@ impl Producer {
         policy: OverloadPolicy,
     ) -> impl Future<Output = Result<Receipt, ClientError>> + Send + use<> {
         let (client, name, batch) = (self.client.clone(), self.name.clone(), batch.clone());
+        let generation = self.position.generation;
         let complete_request = move |request: RequestBuilder| {
             request
                 .query(&[("producer", Some(&name)), ("cursor", batch.cursor.as_ref())])
                 .query(&[("sequence", Some(sequence)), ("seal_epoch", seal_epoch)])
                 .query(&[("initial", batch.is_initial.then_some(true))])
                 .query(&[("writer_id", writer_id)])
+                .query(&[("generation", generation)])
                 .header(CONTENT_TYPE, batch.content_type)
                 .body(batch.body.clone())
         };

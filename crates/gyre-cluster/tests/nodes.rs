@@ -218,7 +218,7 @@ impl Cluster {
         self.expected_sum += payload.iter().copied().map(u64::from).sum::<u64>();
         let request = AppendRequest {
             writer_id: None,
-            fence: None,
+            generation: None,
             is_removal: false,
             producer: Some(ProducerSequence {
                 name: "test".to_owned(),

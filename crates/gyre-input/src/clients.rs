@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_log::partition::{
-    PRODUCER_PAGE_LENGTH, PartitionRequest, PartitionResponse, RecordRange, SavedRecord,
-    validate_producer_name,
+    PRODUCER_PAGE_LENGTH, PartitionRequest, PartitionResponse, ProducerSelection, RecordRange,
+    SavedRecord, validate_producer_name,
 };
 use gyre_service::control::ClusterView;
 use gyre_service::input::{
@@ -103,10 +103,11 @@ impl Clients {
             LogRequest::CountSealedEpochs => Some(LogResponse::SealedEpochCount(Epoch::MAX)),
             LogRequest::GetOpenEpoch => Some(LogResponse::OpenEpoch(0)),
             LogRequest::ListProducers(_) => Some(LogResponse::Producers(BTreeMap::new())),
-            LogRequest::GetDeletionFences { .. } => {
-                Some(LogResponse::DeletionFences(BTreeMap::new()))
-            }
-            LogRequest::DeleteProducers { .. } => Some(LogResponse::Deleted),
+            LogRequest::GetGeneration { .. } => Some(LogResponse::Generation(0)),
+            LogRequest::DeleteProducers {
+                selection: ProducerSelection::Prefix(_),
+                ..
+            } => Some(LogResponse::Deleted),
             _ => None,
         };
         let max_submitted_count = match request {
@@ -166,25 +167,25 @@ impl Clients {
                     PartitionRequest::RegisterProducer(name),
                 )
             }
-            LogRequest::GetDeletionFences { name: Some(name) } => {
-                (find_partition(&name), PartitionRequest::GetDeletionFence)
+            LogRequest::GetGeneration { name: Some(name) } => {
+                (find_partition(&name), PartitionRequest::GetGeneration)
             }
-            LogRequest::GetDeletionFences { name: None } => {
-                let request = PartitionRequest::GetDeletionFence;
+            LogRequest::GetGeneration { name: None } => {
+                let request = PartitionRequest::GetGeneration;
                 return Ok(repeat_request(partition_count, &request));
             }
-            LogRequest::DeleteProducer { name, fence } => {
-                validate_producer_name(&name)?;
-                (
-                    find_partition(&name),
-                    PartitionRequest::DeleteProducer(name, fence),
-                )
-            }
-            LogRequest::DeleteProducers { prefix, fences } => {
-                validate_producer_name(&prefix)?;
-                let create_request =
-                    |fence| PartitionRequest::DeleteProducers(prefix.clone(), fence);
-                return Ok(fences.into_iter().map(create_request).enumerate().collect());
+            LogRequest::DeleteProducers { selection, fence } => {
+                validate_producer_name(selection.as_str())?;
+                let request = PartitionRequest::DeleteProducers {
+                    selection: selection.clone(),
+                    fence,
+                };
+                match selection {
+                    ProducerSelection::Name(name) => (find_partition(&name), request),
+                    ProducerSelection::Prefix(_) => {
+                        return Ok(repeat_request(partition_count, &request));
+                    }
+                }
             }
             LogRequest::ListProducers(range) => {
                 let request = PartitionRequest::ListProducers(range);
@@ -256,7 +257,7 @@ impl Clients {
                 })))
             }
             Ok(PartitionResponse::Deleted) => Action::Reply(Ok(LogResponse::Deleted)),
-            Ok(PartitionResponse::Producers(_) | PartitionResponse::DeletionFence(..)) => {
+            Ok(PartitionResponse::Producers(_) | PartitionResponse::Generation(_)) => {
                 unreachable!("the request has a combined_response")
             }
             Ok(PartitionResponse::OpenEpoch(epoch)) => {
@@ -285,8 +286,9 @@ impl PendingClient {
             (Some(LogResponse::SealedEpochCount(count)), PartitionResponse::OpenEpoch(epoch)) => {
                 *count = epoch.min(*count);
             }
-            (Some(LogResponse::OpenEpoch(max_epoch)), PartitionResponse::OpenEpoch(epoch)) => {
-                *max_epoch = epoch.max(*max_epoch);
+            (Some(LogResponse::OpenEpoch(maximum)), PartitionResponse::OpenEpoch(value))
+            | (Some(LogResponse::Generation(maximum)), PartitionResponse::Generation(value)) => {
+                *maximum = value.max(*maximum);
             }
             (Some(LogResponse::Producers(page)), PartitionResponse::Producers(mut producers)) => {
                 page.append(&mut producers);
@@ -294,10 +296,6 @@ impl PendingClient {
                     page.pop_last();
                 }
             }
-            (
-                Some(LogResponse::DeletionFences(fences)),
-                PartitionResponse::DeletionFence(partition, fence),
-            ) => drop(fences.insert(partition, fence)),
             (Some(LogResponse::Deleted), PartitionResponse::Deleted) => {}
             (combined, response) => unreachable!("cannot add {response:?} to {combined:?}"),
         }
@@ -362,7 +360,9 @@ impl PendingClient {
                     "the batch is saved, but epoch {epoch} is not yet sealed on every partition: {error}"
                 ))
             }
-            _ if self.combined_response == Some(LogResponse::Deleted) => {
+            _ if self.combined_response == Some(LogResponse::Deleted)
+                && !matches!(error, LogError::FenceRequired(_)) =>
+            {
                 LogError::OutcomeUnknown(format!("{error}; some producers may have been deleted"))
             }
             _ => error,

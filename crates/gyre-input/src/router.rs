@@ -188,16 +188,16 @@ impl<Owner> PartitionRouter<Owner> {
                 if queue.requests.is_empty() {
                     self.queues.remove(&partition);
                 }
-                // An earlier attempt may itself be the deletion that made the fence stale.
+                // A deletion may have removed the evidence of an earlier attempt.
                 let result = match result {
-                    Err(LogError::StaleFence)
-                        if pending.send_count > 1
-                            && !matches!(pending.request, PartitionRequest::Append(_)) =>
-                    {
-                        Err(LogError::OutcomeUnknown(format!(
-                            "log partition {partition} did not confirm the deletion; it may have taken effect"
-                        )))
-                    }
+                    Err(
+                        error @ (LogError::FenceRequired(_)
+                        | LogError::GenerationRequired { .. }
+                        | LogError::GenerationMismatch { .. }
+                        | LogError::ProducerExpired { .. }),
+                    ) if pending.send_count > 1 => Err(LogError::OutcomeUnknown(format!(
+                        "an earlier attempt on log partition {partition} may have taken effect: {error}"
+                    ))),
                     result => result,
                 };
                 Some((pending.owner, result))

@@ -114,13 +114,17 @@ impl From<LogError> for ApiError {
             LogError::SequenceGap { .. } => ErrorCode::SequenceGap,
             LogError::SequenceReused { .. } => ErrorCode::SequenceConflict,
             LogError::SequenceExpired { .. } => ErrorCode::SequenceExpired,
-            LogError::ProducerExpired { .. } => ErrorCode::ProducerExpired,
+            LogError::ProducerExpired { .. } | LogError::GenerationMismatch { .. } => {
+                ErrorCode::ProducerExpired
+            }
+            LogError::GenerationRequired { .. } => ErrorCode::GenerationRequired,
+            LogError::FenceRequired(_) => ErrorCode::FenceRequired,
             LogError::TooManyProducers { .. } => ErrorCode::TooManyProducers,
             LogError::InitialLoadFinished
             | LogError::EpochNotOpen { .. }
             | LogError::EpochSealed { .. } => ErrorCode::Conflict,
             LogError::Pruned { .. } => ErrorCode::EpochPruned,
-            LogError::Refused(_) | LogError::StaleFence => ErrorCode::Refused,
+            LogError::Refused(_) => ErrorCode::Refused,
             LogError::OutcomeUnknown(_) => ErrorCode::OutcomeUnknown,
             LogError::Lost(_) => ErrorCode::Internal,
             LogError::Overloaded { retry_after, .. } => {

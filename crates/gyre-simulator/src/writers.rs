@@ -172,7 +172,7 @@ fn prepare_batch(
         .add_batch(batch.payload.clone(), predecessor);
     let request = AppendRequest {
         writer_id: None,
-        fence: None,
+        generation: None,
         producer,
         is_initial: false,
         is_removal: false,

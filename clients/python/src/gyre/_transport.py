@@ -206,14 +206,16 @@ class Transport:
         reply_type: type[T],
         parameters: Parameters | None = None,
         *,
+        method: str | None = None,
         body: bytes | None = None,
         content_type: str = "application/json",
     ) -> T:
-        """Returns the JSON reply. A `body` makes it a POST, which must be safe to repeat."""
+        """Returns the JSON reply to a request that is safe to repeat. A `body` implies POST."""
         return self.download(
             path,
             lambda response: decode_json(response.read(), reply_type),
             parameters,
+            method=method,
             body=body,
             content_type=content_type,
         )
@@ -268,6 +270,7 @@ class Attempts:
         path: str,
         parameters: Parameters | None = None,
         *,
+        method: str | None = None,
         body: bytes | None = None,
         content_type: str = "application/json",
         timeout: float | None = None,
@@ -278,7 +281,7 @@ class Attempts:
             with (
                 monitor.watch_request(self),
                 self._transport.get_connections().http.stream(
-                    "GET" if body is None else "POST",
+                    method or ("GET" if body is None else "POST"),
                     f"{self._transport.urls[self._node_index]}/v1/{path}",
                     params={
                         key: value for key, value in (parameters or {}).items() if value is not None

@@ -18,9 +18,10 @@ MAX_NAME_BYTES = 256
 _encoder = msgspec.json.Encoder()
 
 
-class _Position(msgspec.Struct):
+class _Position(msgspec.Struct, kw_only=True):
     next_sequence: int
     cursor: str | None
+    generation: int = 0
 
 
 class _NamedPosition(_Position):
@@ -50,13 +51,18 @@ class Producer:
             position = transport.request("producers", _NamedPosition, body=b"")
             name = position.name
         else:
-            position = transport.request(f"producers/{encode_path_segment(name)}", _Position)
+            path = f"producers/{encode_path_segment(name)}"
+            position = transport.request(path, _Position)
+            # Until a deleted name is created again, other deletions change its generation.
+            if position.generation > 0 and position.next_sequence == 0:
+                position = transport.request(path, _Position, method="PUT")
         self.name = name
         self.cursor = position.cursor
         # An interrupt in another thread can leave a lock of a shared connection pool held.
         self._transport = transport.create_copy()
         self._batch_bytes = batch_bytes
         self._next_sequence = position.next_sequence
+        self._generation = position.generation
         # Unlike `random`, this differs between processes that have set the same seed.
         self._writer_id = 1 + secrets.randbelow(2**32 - 1)
         self._receipt: Receipt | None = None
@@ -121,6 +127,7 @@ class Producer:
             Receipt,
             {
                 "producer": self.name,
+                "generation": self._generation,
                 "sequence": self._next_sequence,
                 "cursor": cursor,
                 "writer_id": self._writer_id,

@@ -12,8 +12,8 @@ use gyre_service::control::{
     RebuildReport,
 };
 use gyre_service::input::{
-    AppendRequest, DeletionFence, LogError, LogMessage, LogReply, LogRequest, LogResponse,
-    ProducerRange, ProducerStatus, ReadPage, ReadRequest, Receipt,
+    AppendRequest, LogError, LogMessage, LogReply, LogRequest, LogResponse, ProducerRange,
+    ProducerSelection, ProducerStatus, ReadPage, ReadRequest, Receipt,
 };
 use gyre_service::memory::MemoryLimit;
 use gyre_service::metrics::Registry;
@@ -146,35 +146,21 @@ impl NodeHandle {
         }
     }
 
-    /// Returns the fence of the partition of the producer `name`, or else of each partition.
-    pub async fn get_deletion_fences(
-        &self,
-        name: Option<String>,
-    ) -> Result<Vec<DeletionFence>, LogError> {
-        let request = LogRequest::GetDeletionFences { name };
-        match self.request_log(request).await? {
-            LogResponse::DeletionFences(fences) => Ok(fences.into_values().collect()),
-            response => unreachable!("a fence lookup was answered with {response:?}"),
+    /// Returns the current generation of the partition of the producer `name`, or else the highest.
+    pub async fn get_producer_generation(&self, name: Option<String>) -> Result<u64, LogError> {
+        match self.request_log(LogRequest::GetGeneration { name }).await? {
+            LogResponse::Generation(generation) => Ok(generation),
+            response => unreachable!("a generation lookup was answered with {response:?}"),
         }
     }
 
-    /// Deletes the producer `name`, if it exists and `fence` is not stale.
-    pub async fn delete_producer(
-        &self,
-        name: String,
-        fence: DeletionFence,
-    ) -> Result<(), LogError> {
-        let request = LogRequest::DeleteProducer { name, fence };
-        self.request_log(request).await.map(drop)
-    }
-
-    /// Deletes the producers whose names start with `prefix`. Each partition has one of `fences`.
+    /// Deletes the producers of `selection` whose generation is at most `fence`.
     pub async fn delete_producers(
         &self,
-        prefix: String,
-        fences: Vec<DeletionFence>,
+        selection: ProducerSelection,
+        fence: Option<u64>,
     ) -> Result<(), LogError> {
-        let request = LogRequest::DeleteProducers { prefix, fences };
+        let request = LogRequest::DeleteProducers { selection, fence };
         self.request_log(request).await.map(drop)
     }
 

@@ -147,6 +147,7 @@ fn cursor_is_saved_with_its_batch() {
         .append(1, create_batch(Some(("p", 1)), "second"))
         .unwrap();
     let expected_status = ProducerStatus {
+        generation: 0,
         next_sequence: 2,
         cursor: Some("offset=7".into()),
     };

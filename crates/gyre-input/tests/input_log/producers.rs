@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use gyre_service::input::{
-    LogError, LogRequest, LogResponse, ProducerRange, Receipt, TEMPORARY_PRODUCER_PREFIX,
+    LogError, LogRequest, LogResponse, ProducerRange, ProducerSelection, Receipt,
+    TEMPORARY_PRODUCER_PREFIX,
 };
 
 use crate::cluster::Cluster;
@@ -109,7 +110,7 @@ fn listing_and_deletion_by_prefix_cover_all_partitions() {
     let mut expected_names = Vec::from_iter((0..4000).map(|index| format!("b{index}")));
     expected_names.sort();
     assert!(list_names(&mut cluster, "b") == expected_names);
-    let (prefix, fences) = ("b".to_owned(), cluster.read_fences(2));
-    (cluster.call(2, LogRequest::DeleteProducers { prefix, fences })).unwrap();
+    let deletion = cluster.prepare_selected_deletion(2, ProducerSelection::Prefix("b".into()));
+    cluster.call(2, deletion).unwrap();
     assert_eq!(list_names(&mut cluster, ""), ["a0", "c0"]);
 }

@@ -14,7 +14,7 @@ pub fn create_batch(producer: Option<(&str, u64)>, payload: impl Into<Bytes>) ->
     AppendRequest {
         is_removal: false,
         writer_id: None,
-        fence: None,
+        generation: None,
         producer: producer.map(|(name, sequence)| ProducerSequence {
             name: name.to_owned(),
             sequence,

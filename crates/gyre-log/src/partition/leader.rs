@@ -1,6 +1,5 @@
 //! The decisions and the pending requests of a partition's leader.
 
-mod deletions;
 mod early_batches;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -8,16 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-pub use self::deletions::DeletionFence;
-use self::deletions::{Deletions, Selection};
 use self::early_batches::EarlyBatches;
 pub use self::early_batches::SealClaim;
 use super::admission::{Load, PartitionEnvironment, PartitionsConfig, admit_batch};
 use super::reader::read_page;
-use super::record::{BatchHeader, BatchIdentity, Header};
+use super::record::{BatchHeader, Header};
 use super::{
     AppendRequest, CapturedState, LogError, ObjectId, Outcome, PartitionRequest, PartitionResponse,
-    PartitionState, ProducerRange, Receipt, RecordRange, RequestOrigin, Seal,
+    PartitionState, ProducerRange, ProducerSelection, Receipt, RecordRange, RequestOrigin, Seal,
 };
 use crate::{Epoch, Groups, ReadError, StateMachine};
 
@@ -88,7 +85,6 @@ pub(super) struct Leader<Ticket> {
     /// Each with its deadline.
     blocked_reads: Vec<(Ticket, RecordRange, Duration)>,
     early_batches: EarlyBatches<Ticket>,
-    deletions: Deletions,
 }
 
 impl<Ticket> Leader<Ticket> {
@@ -105,7 +101,6 @@ impl<Ticket> Leader<Ticket> {
             queries: BTreeMap::new(),
             blocked_reads: Vec::new(),
             early_batches: EarlyBatches::default(),
-            deletions: Deletions::new(term),
         }
     }
 
@@ -204,16 +199,13 @@ impl<Ticket> Leader<Ticket> {
             PartitionRequest::RegisterProducer(name) => {
                 self.register_producer(ticket, name, context);
             }
-            PartitionRequest::GetDeletionFence => {
-                let fence =
-                    PartitionResponse::DeletionFence(self.partition, self.deletions.fence());
-                self.answer_after_confirmation(ticket, Ok(fence), context);
+            PartitionRequest::GetGeneration => {
+                let generation = self.projected_state.producers().current_generation();
+                let response = PartitionResponse::Generation(generation);
+                self.answer_after_confirmation(ticket, Ok(response), context);
             }
-            PartitionRequest::DeleteProducer(name, fence) => {
-                self.commit_deletion(ticket, Selection::Name(name), fence, context);
-            }
-            PartitionRequest::DeleteProducers(prefix, fence) => {
-                self.commit_deletion(ticket, Selection::Prefix(prefix), fence, context);
+            PartitionRequest::DeleteProducers { selection, fence } => {
+                self.commit_deletion(ticket, selection, fence, context);
             }
             // A deposed leader would end the read before the epochs that its successor has sealed.
             PartitionRequest::Read(range)
@@ -240,7 +232,7 @@ impl<Ticket> Leader<Ticket> {
             return self.answer_after_confirmation(ticket, Err(error), context);
         }
         // For an existing producer, the commit proves that this leader knows the current status.
-        let status = producers.get_status(&name).unwrap_or_default();
+        let status = producers.get_status(&name);
         let epoch = self.open_epoch();
         let header = Header::ProducerRegistered { epoch, name };
         self.propose(header, &Bytes::new(), context);
@@ -250,25 +242,20 @@ impl<Ticket> Leader<Ticket> {
     fn commit_deletion(
         &mut self,
         ticket: Ticket,
-        selection: Selection,
-        fence: DeletionFence,
+        selection: ProducerSelection,
+        fence: Option<u64>,
         context: &mut LeaderContext<Ticket>,
     ) {
-        if let Err(error) = self.deletions.check_fence(fence, &selection) {
-            let producers = self.projected_state.producers();
-            let answer = match &selection {
-                Selection::Name(name) if producers.get_status(name).is_none() => {
-                    Ok(PartitionResponse::Deleted)
-                }
-                _ => Err(error),
-            };
-            return self.answer_after_confirmation(ticket, answer, context);
+        let producers = self.projected_state.producers();
+        if fence.is_none()
+            && let Err(error) = producers.check_unfenced_deletion(&selection)
+        {
+            return self.answer_after_confirmation(ticket, Err(error), context);
         }
-        self.deletions.record_deletion(selection.clone());
-        let epoch = self.open_epoch();
-        let header = match selection {
-            Selection::Name(name) => Header::ProducerDeleted { epoch, name },
-            Selection::Prefix(prefix) => Header::ProducersDeleted { epoch, prefix },
+        let header = Header::GenerationsDeleted {
+            epoch: self.open_epoch(),
+            selection,
+            last_generation: fence.unwrap_or(producers.current_generation()),
         };
         self.propose(header, &Bytes::new(), context);
         self.answer_after_commit(ticket, Ok(PartitionResponse::Deleted), context);
@@ -311,16 +298,10 @@ impl<Ticket> Leader<Ticket> {
         request: AppendRequest,
         context: &mut LeaderContext<Ticket>,
     ) -> Result<Receipt, LogError> {
-        let source = identify_batch(origin, &request);
         let state = &self.projected_state;
-        if let Some(position) = (state.find_batch(&source, request.writer_id.is_some())?)
-            .or(state.saved_parts.find_part(&request)?)
-        {
+        let (source, position) = state.find_batch(origin, &request)?;
+        if let Some(position) = position.or(state.saved_parts.find_part(&request)?) {
             return Ok(position.into_receipt(self.partition));
-        }
-        if let (Some(producer), Some(fence)) = (&request.producer, request.fence) {
-            let selection = Selection::Name(producer.name.clone());
-            self.deletions.check_fence(fence, &selection)?;
         }
         let open_epoch = state.open_epoch();
         if let Some(epoch) = request.seal_epoch.filter(|&epoch| epoch < open_epoch) {
@@ -486,7 +467,7 @@ impl<Ticket> Leader<Ticket> {
                 state: state.encode_state().into(),
             }),
             LeaderQuery::Producer(name) => {
-                PartitionResponse::Producer(state.producers().get_status(&name).unwrap_or_default())
+                PartitionResponse::Producer(state.producers().get_status(&name))
             }
             LeaderQuery::Producers(range) => {
                 PartitionResponse::Producers(state.producers().list_page(&range))
@@ -532,17 +513,5 @@ impl<Ticket> Leader<Ticket> {
             };
             context.outcomes.push((ticket, outcome));
         }
-    }
-}
-
-fn identify_batch(origin: RequestOrigin, request: &AppendRequest) -> BatchIdentity {
-    match &request.producer {
-        Some(producer) => BatchIdentity::Producer {
-            producer: producer.clone(),
-            payload_hash: xxhash_rust::xxh3::xxh3_64(&request.payload)
-                ^ request.writer_id.map_or(0, |id| u64::from(id.get())),
-            reserved: 0,
-        },
-        None => BatchIdentity::Anonymous(origin),
     }
 }

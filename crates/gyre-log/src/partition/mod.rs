@@ -24,10 +24,12 @@ pub use admission::{
     DiskShortage, MemoryBudget, PartitionEnvironment, PartitionsConfig, validate_producer_name,
 };
 pub use copy::{CapturedState, PartitionCopy};
-pub use leader::{DeletionFence, SealClaim};
+pub use leader::SealClaim;
 pub use offload::{ArchivePage, LogPosition, ObjectBuilder, ObjectId};
 pub use partitions::Partitions;
-pub use producers::{PRODUCER_PAGE_LENGTH, ProducerRange, TEMPORARY_PRODUCER_PREFIX};
+pub use producers::{
+    PRODUCER_PAGE_LENGTH, ProducerRange, ProducerSelection, TEMPORARY_PRODUCER_PREFIX,
+};
 pub use protocol::{
     ArchivedRange, Outcome, PartitionRequest, PartitionResponse, RecordPage, RecordRange,
     RequestOrigin, SavedRecord, Seal,

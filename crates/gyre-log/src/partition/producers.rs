@@ -5,13 +5,19 @@
 //! only by registration, under a name that is never reused, so evicting it is safe: all its later
 //! batches are rejected.
 
+mod deletions;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::deletions::ProducerSelection;
+use self::deletions::{Deletions, Generation};
 use super::state::{BatchPosition, push_bounded};
-use super::{LogError, ProducerSequence, ProducerStatus};
+use super::{AppendRequest, LogError, ProducerSequence, ProducerStatus};
+use crate::codec::encode;
 
 /// The start of the name of every temporary producer.
 pub const TEMPORARY_PRODUCER_PREFIX: &str = "gyre-temporary-";
@@ -31,13 +37,61 @@ pub struct ProducerRange {
     pub after: String,
 }
 
+/// What distinguishes a batch from the others with its producer and sequence.
+pub(super) struct BatchFingerprint {
+    /// The hash of the payload and the cursor. A `writer_id` is XORed into its lower half.
+    pub hash: u64,
+    /// The hash without the cursor, which releases up to 0.3.0 stored.
+    legacy_hash: u64,
+    has_writer_id: bool,
+}
+
+impl BatchFingerprint {
+    pub fn new(request: &AppendRequest, cursor: Option<&str>) -> Self {
+        let payload_hash = xxh3_64(&request.payload);
+        let writer_id = request.writer_id.map_or(0, |id| u64::from(id.get()));
+        Self {
+            hash: xxh3_64(&encode(&(payload_hash, cursor))) ^ writer_id,
+            legacy_hash: payload_hash ^ writer_id,
+            has_writer_id: request.writer_id.is_some(),
+        }
+    }
+
+    /// A batch without a `writer_id` matches the `saved_hash` of any writer.
+    fn matches_hash(&self, saved_hash: u64) -> bool {
+        let ignored_bit_count = if self.has_writer_id { 0 } else { u32::BITS };
+        ([self.hash, self.legacy_hash].iter())
+            .any(|hash| (hash ^ saved_hash) >> ignored_bit_count == 0)
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Producer {
-    status: ProducerStatus,
+    next_sequence: u64,
+    cursor: Option<String>,
     /// Orders temporary producers by their last use. It has no meaning for permanent ones.
     use_number: u64,
-    /// The position and payload hash of the latest batches, oldest first.
+    /// The position and [`BatchFingerprint::hash`] of the latest batches, oldest first.
     batches: VecDeque<(BatchPosition, u64)>,
+    #[serde(skip)]
+    generation: Generation,
+}
+
+impl Producer {
+    fn new(generation: Generation) -> Self {
+        Self {
+            generation,
+            ..Self::default()
+        }
+    }
+
+    fn get_status(&self) -> ProducerStatus {
+        ProducerStatus {
+            next_sequence: self.next_sequence,
+            cursor: self.cursor.clone(),
+            generation: self.generation.get_batch_generation(),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -47,6 +101,8 @@ pub(super) struct ProducerTable {
     /// The `use_number` and name of each temporary producer.
     #[serde(skip)]
     eviction_order: BTreeSet<(u64, String)>,
+    #[serde(skip)]
+    deletions: Deletions,
 }
 
 impl From<BTreeMap<String, Producer>> for ProducerTable {
@@ -58,13 +114,18 @@ impl From<BTreeMap<String, Producer>> for ProducerTable {
         Self {
             producers,
             eviction_order,
+            deletions: Deletions::default(),
         }
     }
 }
 
 impl ProducerTable {
-    pub fn get_status(&self, name: &str) -> Option<ProducerStatus> {
-        Some(self.producers.get(name)?.status.clone())
+    /// Returns the status of the producer `name`, or else the one that it would be created with.
+    pub fn get_status(&self, name: &str) -> ProducerStatus {
+        match self.producers.get(name) {
+            Some(producer) => producer.get_status(),
+            None => Producer::new(self.get_generation(name)).get_status(),
+        }
     }
 
     pub fn list_page(&self, range: &ProducerRange) -> BTreeMap<String, ProducerStatus> {
@@ -75,7 +136,7 @@ impl ProducerTable {
         (self.producers.range::<str, _>((start, Bound::Unbounded)))
             .take_while(|(name, _)| name.starts_with(&range.prefix))
             .take(PRODUCER_PAGE_LENGTH)
-            .map(|(name, producer)| (name.clone(), producer.status.clone()))
+            .map(|(name, producer)| (name.clone(), producer.get_status()))
             .collect()
     }
 
@@ -93,21 +154,17 @@ impl ProducerTable {
     }
 
     /// Returns the position of `batch` if it is saved, and `None` if it is the next one.
-    ///
-    /// A batch without a `writer_id` matches that of any writer, which changes only the lower half
-    /// of `payload_hash`.
     pub fn find_batch(
         &self,
         batch: &ProducerSequence,
-        payload_hash: u64,
-        has_writer_id: bool,
+        fingerprint: &BatchFingerprint,
     ) -> Result<Option<BatchPosition>, LogError> {
         let (producer, sequence) = (self.producers.get(&batch.name), batch.sequence);
         if producer.is_none() && is_temporary(&batch.name) {
             let name = batch.name.clone();
             return Err(LogError::ProducerExpired { name });
         }
-        let next_sequence = producer.map_or(0, |producer| producer.status.next_sequence);
+        let next_sequence = producer.map_or(0, |producer| producer.next_sequence);
         if sequence == next_sequence {
             return Ok(None);
         }
@@ -118,11 +175,8 @@ impl ProducerTable {
             });
         };
         let age = (next_sequence - 1 - sequence) as usize;
-        let ignored_bit_count = if has_writer_id { 0 } else { u32::BITS };
         match producer.batches.iter().nth_back(age) {
-            Some(&(position, hash)) if (hash ^ payload_hash) >> ignored_bit_count == 0 => {
-                Ok(Some(position))
-            }
+            Some(&(position, hash)) if fingerprint.matches_hash(hash) => Ok(Some(position)),
             Some(_) => Err(LogError::SequenceReused {
                 sequence,
                 next_sequence,
@@ -144,37 +198,30 @@ impl ProducerTable {
         }
     }
 
-    pub fn record_batch(
-        &mut self,
-        batch: ProducerSequence,
-        position: BatchPosition,
-        payload_hash: u64,
-    ) {
-        let Producer {
-            status, batches, ..
-        } = self.use_producer(batch.name);
-        status.next_sequence = batch.sequence + 1;
-        status.cursor = batch.cursor.or(status.cursor.take());
-        push_bounded(batches, (position, payload_hash), RETAINED_RECEIPT_COUNT);
-    }
-
-    pub fn delete_by_name(&mut self, name: String) {
-        if let Some(producer) = self.producers.remove(&name) {
-            self.eviction_order.remove(&(producer.use_number, name));
-        }
-    }
-
-    pub fn delete_by_prefix(&mut self, prefix: &str) {
-        self.producers.retain(|name, _| !name.starts_with(prefix));
-        (self.eviction_order).retain(|(_, name)| !name.starts_with(prefix));
+    pub fn record_batch(&mut self, batch: ProducerSequence, position: BatchPosition, hash: u64) {
+        let producer = self.use_producer(batch.name);
+        producer.next_sequence = batch.sequence + 1;
+        producer.cursor = batch.cursor.or(producer.cursor.take());
+        push_bounded(
+            &mut producer.batches,
+            (position, hash),
+            RETAINED_RECEIPT_COUNT,
+        );
     }
 
     fn use_producer(&mut self, name: String) -> &mut Producer {
+        let create_producer = |name: &String| Producer::new(self.deletions.assign_generation(name));
         if !is_temporary(&name) {
-            return self.producers.entry(name).or_default();
+            return self
+                .producers
+                .entry(name)
+                .or_insert_with_key(create_producer);
         }
         let use_number = (self.eviction_order.last()).map_or(0, |(number, _)| number + 1);
-        let producer = self.producers.entry(name.clone()).or_default();
+        let producer = self
+            .producers
+            .entry(name.clone())
+            .or_insert_with_key(create_producer);
         let previous_key = (producer.use_number, name);
         self.eviction_order.remove(&previous_key);
         self.eviction_order.insert((use_number, previous_key.1));
@@ -190,7 +237,7 @@ fn is_temporary(name: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::codec::{decode, encode};
+    use crate::codec::decode;
     use crate::partition::{MAX_CURSOR_LENGTH, MAX_PRODUCER_NAME_LENGTH, MAX_PRODUCER_TABLE_BYTES};
 
     #[test]
@@ -206,7 +253,9 @@ mod tests {
             table.record_batch(batch, position, u64::MAX);
         }
         (table.producers.values_mut()).for_each(|producer| producer.use_number = u64::MAX);
-        let byte_count = encode(&table).len() * 2 * MAX_PRODUCER_COUNT;
+        let (generation_bytes, filter_bytes) = (encode(&(u64::MAX, true)).len(), 2 << 20);
+        let byte_count =
+            (encode(&table).len() + generation_bytes) * 2 * MAX_PRODUCER_COUNT + filter_bytes;
         assert!(byte_count <= MAX_PRODUCER_TABLE_BYTES, "{byte_count}");
     }
 }

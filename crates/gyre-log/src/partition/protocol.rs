@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AppendRequest, CapturedState, DeletionFence, LogError, ObjectId, ProducerRange, ProducerStatus,
-    Receipt, SavedBatch,
+    AppendRequest, CapturedState, LogError, ObjectId, ProducerRange, ProducerSelection,
+    ProducerStatus, Receipt, SavedBatch,
 };
 use crate::{Epoch, NodeId};
 
@@ -34,12 +34,15 @@ pub enum PartitionRequest {
     RegisterProducer(String),
     /// Returns [`PartitionResponse::Producers`].
     ListProducers(ProducerRange),
-    /// Returns [`PartitionResponse::DeletionFence`].
-    GetDeletionFence,
-    /// Deletes the named producer, and returns [`PartitionResponse::Deleted`].
-    DeleteProducer(String, DeletionFence),
-    /// Deletes the producers whose names have this prefix, and returns [`PartitionResponse::Deleted`].
-    DeleteProducers(String, DeletionFence),
+    /// Returns [`PartitionResponse::Generation`].
+    GetGeneration,
+    /// Returns [`PartitionResponse::Deleted`].
+    DeleteProducers {
+        /// The producers.
+        selection: ProducerSelection,
+        /// The last generation to delete. Without it, `selection` can be deleted only once.
+        fence: Option<u64>,
+    },
     /// Returns [`PartitionResponse::Records`] or [`PartitionResponse::Archived`].
     Read(RecordRange),
     /// Returns [`PartitionResponse::State`].
@@ -53,13 +56,12 @@ impl PartitionRequest {
             Self::Append(_)
             | Self::SealThrough(_)
             | Self::RegisterProducer(_)
-            | Self::DeleteProducer(..)
-            | Self::DeleteProducers(..) => true,
+            | Self::DeleteProducers { .. } => true,
             Self::ClaimSeal { .. }
             | Self::GetOpenEpoch
             | Self::GetProducer(_)
             | Self::ListProducers(_)
-            | Self::GetDeletionFence
+            | Self::GetGeneration
             | Self::Read(_)
             | Self::CaptureState => false,
         }
@@ -157,8 +159,8 @@ pub enum PartitionResponse {
     Producer(ProducerStatus),
     /// One page of producers, by name.
     Producers(BTreeMap<String, ProducerStatus>),
-    /// The partition and its current fence.
-    DeletionFence(usize, DeletionFence),
+    /// The partition's current generation. No producer has a later one.
+    Generation(u64),
     /// The deletion is committed.
     Deleted,
     /// Saved records.

@@ -5,7 +5,9 @@ use std::io;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{ObjectId, ProducerSequence, RequestOrigin, SavedBatch, SavedRecord, Seal};
+use super::{
+    ObjectId, ProducerSelection, ProducerSequence, RequestOrigin, SavedBatch, SavedRecord, Seal,
+};
 use crate::Epoch;
 use crate::codec::{decode_prefix, encode_into};
 
@@ -19,12 +21,12 @@ pub(super) enum Header {
         epoch: Epoch,
         object: ObjectId,
     },
-    /// Deletes the producer `name`.
+    /// Deletes the producer `name`. Only releases up to 0.3.0 wrote it.
     ProducerDeleted {
         epoch: Epoch,
         name: String,
     },
-    /// Deletes the producers whose names start with `prefix`.
+    /// Deletes the producers whose names start with `prefix`. Only releases up to 0.3.0 wrote it.
     ProducersDeleted {
         epoch: Epoch,
         prefix: String,
@@ -36,6 +38,12 @@ pub(super) enum Header {
     },
     /// A batch with a `seal_epoch`. Whichever leader finds it without its seal appends that next.
     FinalBatch(BatchHeader),
+    /// Deletes the producers of `selection` that were created in `last_generation` or before.
+    GenerationsDeleted {
+        epoch: Epoch,
+        selection: ProducerSelection,
+        last_generation: u64,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -51,8 +59,8 @@ pub(super) struct BatchHeader {
 pub(super) enum BatchIdentity {
     Producer {
         producer: ProducerSequence,
-        /// The hash of the payload, XOR the `writer_id` if the batch has one.
-        payload_hash: u64,
+        /// See [`super::producers::BatchFingerprint`].
+        hash: u64,
         /// Release 0.1.0 stored a time here. It is written as 0.
         reserved: u32,
     },
@@ -82,6 +90,7 @@ impl Header {
             | Self::Archived { epoch, .. }
             | Self::ProducerDeleted { epoch, .. }
             | Self::ProducersDeleted { epoch, .. }
+            | Self::GenerationsDeleted { epoch, .. }
             | Self::ProducerRegistered { epoch, .. } => *epoch,
         }
     }
@@ -98,6 +107,7 @@ impl Header {
             Self::Archived { .. }
             | Self::ProducerDeleted { .. }
             | Self::ProducersDeleted { .. }
+            | Self::GenerationsDeleted { .. }
             | Self::ProducerRegistered { .. } => None,
         }
     }

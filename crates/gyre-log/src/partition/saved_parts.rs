@@ -52,10 +52,6 @@ type PartTable = BTreeMap<(u32, u32), (u64, BatchPosition)>;
 pub(super) struct SavedParts(VecDeque<(u64, PartTable)>);
 
 impl SavedParts {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     /// Records the batch with `event_count` and `payload`, if it is a part.
     pub fn record_batch(&mut self, event_count: u32, payload: &[u8], position: BatchPosition) {
         let Some(id) = PartId::parse_batch(event_count, payload) else {

@@ -4,15 +4,16 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::admission::count_charged_bytes;
 use super::epoch_sizes::push_epoch_size;
-use super::producers::ProducerTable;
+use super::producers::{BatchFingerprint, ProducerTable};
 use super::record::{BatchHeader, BatchIdentity, Header};
 use super::saved_parts::SavedParts;
-use super::{LogError, ObjectId, Receipt, RequestOrigin};
-use crate::codec::{decode, decode_prefix, encode, encode_into};
+use super::{AppendRequest, LogError, ObjectId, ProducerSelection, Receipt, RequestOrigin};
+use crate::codec::{decode_prefix, encode, encode_into};
 use crate::{Epoch, NodeId, StateMachine};
 
 /// The process runs per node whose anonymous batches are recognized.
@@ -20,7 +21,8 @@ const RETAINED_SESSION_COUNT: usize = 4;
 
 /// The open epoch, the next offset and the deduplication tables of a partition.
 ///
-/// The skipped fields are an optional suffix of the encoding, which releases up to 0.2.0 never wrote.
+/// The skipped fields, and then the producers' generations, are suffixes of the encoding. Releases up
+/// to 0.2.0 wrote neither, and 0.3.0 at most the first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PartitionState {
     open_epoch: Epoch,
@@ -106,22 +108,27 @@ impl PartitionState {
         sizes.map(|(_, byte_count)| byte_count).sum()
     }
 
-    /// Returns the position of the batch from `source` if it is saved, and `None` if it is new.
+    /// Returns the identity of the batch of `request`, and its position if it is saved.
     pub(super) fn find_batch(
         &self,
-        source: &BatchIdentity,
-        has_writer_id: bool,
-    ) -> Result<Option<BatchPosition>, LogError> {
-        match source {
-            BatchIdentity::Producer {
-                producer,
-                payload_hash,
-                ..
-            } => self
-                .producers
-                .find_batch(producer, *payload_hash, has_writer_id),
-            BatchIdentity::Anonymous(origin) => self.find_anonymous_batch(origin),
-        }
+        origin: RequestOrigin,
+        request: &AppendRequest,
+    ) -> Result<(BatchIdentity, Option<BatchPosition>), LogError> {
+        let Some(producer) = &request.producer else {
+            return Ok((
+                BatchIdentity::Anonymous(origin),
+                self.find_anonymous_batch(&origin)?,
+            ));
+        };
+        self.producers
+            .check_generation(&producer.name, request.generation)?;
+        let fingerprint = BatchFingerprint::new(request, producer.cursor.as_deref());
+        let identity = BatchIdentity::Producer {
+            producer: producer.clone(),
+            hash: fingerprint.hash,
+            reserved: 0,
+        };
+        Ok((identity, self.producers.find_batch(producer, &fingerprint)?))
     }
 
     fn find_anonymous_batch(
@@ -153,8 +160,23 @@ impl PartitionState {
                 self.last_sealed_at = seal.sealed_at;
             }
             Header::Archived { object, .. } => self.archive_head = Some(object),
-            Header::ProducerDeleted { name, .. } => self.producers.delete_by_name(name),
-            Header::ProducersDeleted { prefix, .. } => self.producers.delete_by_prefix(&prefix),
+            // These two must leave no trace, because another replica may have applied them before
+            // its upgrade.
+            Header::ProducerDeleted { name, .. } => {
+                self.producers
+                    .remove_producers(&ProducerSelection::Name(name), 0);
+            }
+            Header::ProducersDeleted { prefix, .. } => {
+                self.producers
+                    .remove_producers(&ProducerSelection::Prefix(prefix), 0);
+            }
+            Header::GenerationsDeleted {
+                selection,
+                last_generation,
+                ..
+            } => self
+                .producers
+                .delete_generations(&selection, last_generation),
             Header::ProducerRegistered { name, .. } => self.producers.register(name),
             Header::Batch(batch) | Header::FinalBatch(batch) => {
                 let BatchHeader {
@@ -191,11 +213,9 @@ impl PartitionState {
 
     fn record_source(&mut self, source: BatchIdentity, position: BatchPosition) {
         match source {
-            BatchIdentity::Producer {
-                producer,
-                payload_hash,
-                ..
-            } => (self.producers).record_batch(producer, position, payload_hash),
+            BatchIdentity::Producer { producer, hash, .. } => {
+                (self.producers).record_batch(producer, position, hash)
+            }
             BatchIdentity::Anonymous(origin) => {
                 let sessions = self.sessions.entry(origin.node).or_default();
                 let index = sessions
@@ -234,24 +254,29 @@ impl StateMachine for PartitionState {
 
     fn encode_state(&self) -> Vec<u8> {
         let mut bytes = encode(self);
-        if self.is_seal_due || !self.saved_parts.is_empty() {
-            encode_into(&mut bytes, &(self.is_seal_due, &self.saved_parts));
-        }
+        encode_into(&mut bytes, &(self.is_seal_due, &self.saved_parts));
+        encode_into(&mut bytes, &self.producers.export_generations());
         bytes
     }
 
     fn decode_state(bytes: &[u8]) -> io::Result<Self> {
-        let (state, suffix) = decode_prefix(bytes)?;
-        let (is_seal_due, saved_parts) = match suffix {
-            [] | [_] => (suffix == [1], SavedParts::default()),
-            _ => decode(suffix)?,
-        };
-        Ok(Self {
-            is_seal_due,
-            saved_parts,
-            ..state
-        })
+        let (mut state, mut suffix): (Self, _) = decode_prefix(bytes)?;
+        state.is_seal_due = decode_optional_field(&mut suffix)?;
+        state.saved_parts = decode_optional_field(&mut suffix)?;
+        state
+            .producers
+            .import_generations(decode_optional_field(&mut suffix)?);
+        Ok(state)
     }
+}
+
+/// Consumes a value from the start of `suffix`, or returns the default if `suffix` is empty.
+fn decode_optional_field<T: Default + DeserializeOwned>(suffix: &mut &[u8]) -> io::Result<T> {
+    let mut value = T::default();
+    if !suffix.is_empty() {
+        (value, *suffix) = decode_prefix(suffix)?;
+    }
+    Ok(value)
 }
 
 #[cfg(test)]

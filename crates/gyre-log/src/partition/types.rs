@@ -6,7 +6,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::DeletionFence;
 use crate::Epoch;
 
 /// The longest producer name, in bytes.
@@ -29,8 +28,8 @@ pub struct AppendRequest {
     /// Distinguishes the writers of one producer. If present, only a batch that was saved with the
     /// same value counts as an earlier attempt.
     pub writer_id: Option<NonZeroU32>,
-    /// Rejects the batch if its producer may have been deleted since this fence was read.
-    pub fence: Option<DeletionFence>,
+    /// The [`ProducerStatus::generation`] that the batch belongs to. It may be omitted if that is 0.
+    pub generation: Option<u64>,
     /// Whether the batch belongs to epoch 0.
     pub is_initial: bool,
     /// The epoch that the batch ends. The batch waits until that epoch is open in its partition,
@@ -68,13 +67,15 @@ pub struct Receipt {
     pub event_count: u32,
 }
 
-/// How far a producer has got. An unknown producer has the default value.
+/// How far a producer has got. An unknown producer has `next_sequence` 0.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProducerStatus {
     /// The sequence that the producer's next batch must have.
     pub next_sequence: u64,
     /// The last cursor that was saved with a batch.
     pub cursor: Option<String>,
+    /// The generation that the producer's batches must carry. It is 0 until the name is deleted.
+    pub generation: u64,
 }
 
 /// A batch as it is read back from the log.
@@ -129,9 +130,9 @@ pub enum LogError {
         /// The sequence that the log expects.
         next_sequence: u64,
     },
-    /// The sequence was saved with different events, or by another writer.
+    /// The sequence was saved with different events or another cursor, or by another writer.
     #[error(
-        "sequence {sequence} was already saved with a different body or writer_id; the producer's next_sequence is {next_sequence}"
+        "sequence {sequence} was already saved with a different body, cursor or writer_id; the producer's next_sequence is {next_sequence}"
     )]
     SequenceReused {
         /// The batch's sequence.
@@ -167,11 +168,29 @@ pub enum LogError {
         /// The partition's permanent producers.
         producer_count: usize,
     },
-    /// The producer may have been deleted since the request's fence was read.
+    /// A batch without a generation named a producer that has been deleted before.
     #[error(
-        "the producer was deleted or its partition changed its leader during the request; retry"
+        "producer {name:?} has been deleted before, so this batch could be a late copy; to use the name again, pass the generation that PUT /v1/producers/{{name}} returns"
     )]
-    StaleFence,
+    GenerationRequired {
+        /// The producer's name.
+        name: String,
+    },
+    /// A batch has another generation than its producer.
+    #[error(
+        "generation {generation} of producer {name:?} has been deleted, together with its receipts, or was never created; open the producer again"
+    )]
+    GenerationMismatch {
+        /// The producer's name.
+        name: String,
+        /// The batch's generation.
+        generation: u64,
+    },
+    /// A deletion without a fence repeats an earlier one of this name or prefix.
+    #[error(
+        "{0:?} has been deleted before, so this request could be a late copy; pass the fence that GET /v1/producer-fence returns, or use `gyre producers delete`"
+    )]
+    FenceRequired(String),
     /// An initial batch arrived after epoch 0 was sealed.
     #[error("epoch 0 is already sealed; send the batch as stream input instead")]
     InitialLoadFinished,

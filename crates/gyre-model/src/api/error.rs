@@ -41,11 +41,11 @@ pub enum ErrorCode {
     RequestTimeout,
     /// 409: the sequence is beyond the producer's next one. Nothing was saved.
     SequenceGap,
-    /// 409: the sequence was used with a different body or `writer_id`. Nothing was saved.
+    /// 409: the sequence was used with a different body, cursor or `writer_id`. Nothing was saved.
     SequenceConflict,
     /// 409: the receipt of this sequence is no longer stored. Nothing was saved.
     SequenceExpired,
-    /// 409: the temporary producer has been evicted or deleted. Nothing was saved.
+    /// 409: the producer or the batch's `generation` has been evicted or deleted. Nothing was saved.
     ProducerExpired,
     /// 409: the partition has the maximum number of permanent producers. Nothing was saved.
     TooManyProducers,
@@ -61,6 +61,10 @@ pub enum ErrorCode {
     EpochPruned,
     /// 413: the body exceeds its limit. Nothing was saved.
     PayloadTooLarge,
+    /// 428: the producer has been deleted before, so a batch needs its `generation`. Nothing was saved.
+    GenerationRequired,
+    /// 428: a late copy of this request could delete data, so it needs a `fence`.
+    FenceRequired,
     /// 429: the node is overloaded. Nothing was saved; retry after `Retry-After`.
     Overloaded,
     /// 500: the node violated one of its own invariants.
@@ -71,6 +75,10 @@ pub enum ErrorCode {
     OutcomeUnknown,
     /// 503: the node cannot answer the query now.
     Unavailable,
+    /// 503: the token is revoked, but some members have not confirmed that. Repeat the request.
+    RevocationIncomplete,
+    /// 505: the download's format has no end marker, so it needs HTTP/1.1.
+    HttpVersionNotSupported,
     /// 507: the epoch does not fit in the memory that the cluster has for rebuilds.
     InsufficientMemory,
     /// A code that a newer server sent and this build does not know.
@@ -99,9 +107,14 @@ impl ErrorCode {
             | Self::Conflict => 409,
             Self::EpochPruned => 410,
             Self::PayloadTooLarge => 413,
+            Self::GenerationRequired | Self::FenceRequired => 428,
             Self::Overloaded => 429,
             Self::Internal | Self::Unknown => 500,
-            Self::Refused | Self::OutcomeUnknown | Self::Unavailable => 503,
+            Self::Refused
+            | Self::OutcomeUnknown
+            | Self::Unavailable
+            | Self::RevocationIncomplete => 503,
+            Self::HttpVersionNotSupported => 505,
             Self::InsufficientMemory => 507,
         }
     }

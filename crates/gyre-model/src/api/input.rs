@@ -41,6 +41,14 @@ pub struct ProducerReply {
     pub next_sequence: u64,
     /// The most recently saved cursor.
     pub cursor: Option<String>,
+    /// The `generation` parameter of the producer's batches. It is absent, which means 0, until the
+    /// name is deleted.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub generation: u64,
+}
+
+fn is_zero(value: &u64) -> bool {
+    *value == 0
 }
 
 /// The reply to `POST /v1/producers`, and an entry of a [`ProducerList`].
@@ -65,7 +73,7 @@ pub struct ProducerList {
 /// The reply to `GET /v1/producer-fence` and `GET /v1/command-fence`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct FenceReply {
-    /// The opaque `fence` parameter of a deletion. Every deletion changes it.
+    /// The opaque `fence` parameter of a deletion or a command.
     pub fence: String,
 }
 

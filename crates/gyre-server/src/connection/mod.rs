@@ -1,6 +1,5 @@
 //! Accepting connections, with TLS and with limits on their number, memory and idle time.
 
-mod client_socket;
 mod download_memory;
 mod read_limit;
 mod reply_budget;
@@ -34,7 +33,6 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-pub(crate) use self::client_socket::ClientSocket;
 pub(crate) use self::download_memory::{DownloadMemory, HeldBytes};
 pub(crate) use self::read_limit::{ReadLimit, limit_reads};
 pub(crate) use self::reply_budget::BYTES_PER_ROW;
@@ -179,16 +177,14 @@ impl HttpServer {
             socket.set_tcp_user_timeout(Some(WRITE_TIMEOUT))?;
             socket.set_tcp_notsent_lowat(MAX_KERNEL_UNSENT_BYTES)?;
         }
-        let client_socket = ClientSocket::new(stream);
         let (reader, writer) = stream.split();
         let socket = tokio::io::join(reader, MonitoredWriter::new(writer, connection));
         let result = match &self.tls {
             Some(tls) => {
                 let session = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
-                self.serve_requests(session, client_socket, connection)
-                    .await
+                self.serve_requests(session, connection).await
             }
-            None => self.serve_requests(socket, client_socket, connection).await,
+            None => self.serve_requests(socket, connection).await,
         };
         // A shutdown would make the part that was sent pass for the whole reply.
         if connection.has_unfinished_unframed_reply() {
@@ -208,7 +204,6 @@ impl HttpServer {
     async fn serve_requests(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
-        client_socket: ClientSocket,
         connection: &Arc<Connection>,
     ) -> hyper::Result<()> {
         let service = service_fn(|mut request: hyper::Request<Incoming>| {
@@ -216,7 +211,6 @@ impl HttpServer {
             request
                 .extensions_mut()
                 .insert(budget.bind_connection(&connection));
-            request.extensions_mut().insert(client_socket);
             let active_request = connection.begin_request();
             let request = request.map(|body| MonitoredBody::new(body, Arc::clone(&connection)));
             let is_chunking_supported = request.version() >= Version::HTTP_11;

@@ -17,9 +17,7 @@ use utoipa::IntoParams;
 use gyre_model::BATCH_CONTENT_TYPE;
 
 use super::Server;
-use super::producer_fences::append_batch;
 use crate::access::AccessGrant;
-use crate::connection::ClientSocket;
 use crate::extract::Query;
 use crate::job_catalog::JobRequest;
 use crate::{ApiError, EncodedBatch, TokenScope};
@@ -34,6 +32,8 @@ pub(super) struct AppendParameters {
     producer: Option<String>,
     /// The number of batches that the producer has saved before this one.
     sequence: Option<u64>,
+    /// The `generation` in the reply of `PUT /v1/producers/{name}`. A name that has been deleted needs it.
+    generation: Option<u64>,
     /// Opaque text that is saved atomically with the batch. It requires `producer`.
     cursor: Option<String>,
     /// A random number from 1 to 2^32 - 1 that a writer keeps for all its attempts. Another writer's
@@ -51,6 +51,7 @@ impl AppendParameters {
     fn into_producer(self) -> Result<Option<ProducerSequence>, ApiError> {
         let message = match (self.producer, self.sequence, self.cursor) {
             (None, ..) if self.writer_id.is_some() => "writer_id requires producer and sequence",
+            (None, ..) if self.generation.is_some() => "generation requires producer and sequence",
             (None, None, None) => return Ok(None),
             (Some(name), ..) if name.is_empty() => "producer must not be empty",
             (Some(name), Some(sequence), cursor) => {
@@ -70,8 +71,8 @@ impl AppendParameters {
 
 /// Save a batch of events.
 ///
-/// The batch is atomic and lies in one epoch. A retry with the same `producer`, `sequence` and body
-/// returns the original receipt.
+/// The batch is atomic and lies in one epoch. A retry with the same `producer`, `sequence`, `cursor`
+/// and body returns the original receipt.
 #[utoipa::path(
     post, path = "/v1/events", tag = "input", params(AppendParameters),
     request_body(
@@ -81,8 +82,9 @@ impl AppendParameters {
     responses(
         (status = 200, description = "The batch is saved.", body = Receipt),
         (status = 400, description = "A line or parameter is invalid. Nothing was saved.", body = ErrorReply),
-        (status = 409, description = "The sequence is skipped, expired or reused, or `seal_epoch` is sealed. Nothing was saved.", body = ErrorReply),
+        (status = 409, description = "The sequence is skipped, expired or reused, the `generation` is deleted, or `seal_epoch` is sealed. Nothing was saved.", body = ErrorReply),
         (status = 413, description = "The body is too long. Nothing was saved.", body = ErrorReply),
+        (status = 428, description = "The producer has been deleted before, and `generation` is missing. Nothing was saved.", body = ErrorReply),
         (status = 429, description = "The cluster is overloaded. Nothing was saved.", body = ErrorReply),
         (status = 503, description = "The code is `refused` or `outcome_unknown`.", body = ErrorReply),
     ),
@@ -91,7 +93,6 @@ pub(super) async fn append_events(
     State(server): State<Arc<Server>>,
     Extension(scope): Extension<TokenScope>,
     Extension(grant): Extension<AccessGrant>,
-    Extension(socket): Extension<ClientSocket>,
     Query(parameters): Query<AppendParameters>,
     headers: HeaderMap,
     body: Body,
@@ -107,7 +108,7 @@ pub(super) async fn append_events(
         let message = "seal_epoch must be at least 1, and excludes initial; POST /v1/epochs/seal?epoch=0 ends the initial load";
         return Err(ApiError::invalid_request(message));
     }
-    let writer_id = parameters.writer_id;
+    let (writer_id, generation) = (parameters.writer_id, parameters.generation);
     let producer = parameters.into_producer()?;
     let media_type = get_media_type(&headers)?;
 
@@ -130,7 +131,7 @@ pub(super) async fn append_events(
     let request = AppendRequest {
         producer,
         writer_id,
-        fence: None,
+        generation,
         is_initial,
         is_removal,
         seal_epoch,
@@ -138,7 +139,7 @@ pub(super) async fn append_events(
         payload,
     };
     let confirmation = async { (grant.confirm_validity().await).map_err(ApiError::into_refusal) };
-    let submission = append_batch(&server, socket, request);
+    let submission = async { Ok(server.node.append(request).await?) };
     let receipt = (server.submission_order)
         .submit_after(confirmation, submission)
         .await?;

@@ -9,8 +9,6 @@ mod history_fence;
 mod input;
 mod membership;
 mod monitoring;
-mod pending_batches;
-mod producer_fences;
 mod producers;
 pub(crate) mod reply_headers;
 mod retention;
@@ -77,8 +75,6 @@ struct Server {
     history: Arc<HistoryAccess>,
     change_feed: Arc<ChangeFeed>,
     body_budget: BodyBudget,
-    fences: producer_fences::FenceCache,
-    pending_batches: pending_batches::PendingBatches,
     submission_order: submission_order::SubmissionOrder,
     metrics: Arc<ServerMetrics>,
     config: ServerConfig,
@@ -130,8 +126,6 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
         jobs,
         epochs,
         body_budget,
-        fences: Default::default(),
-        pending_batches: Default::default(),
         submission_order: Default::default(),
         metrics: Arc::clone(&metrics),
         config,
@@ -163,7 +157,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
                 producers::create_temporary_producer,
                 producers::delete_producers
             ))
-            .routes(routes!(producer_fences::get_producer_fence))
+            .routes(routes!(producers::get_producer_fence))
             .routes(routes!(input::get_log_epochs))
             .routes(routes!(input::seal_epoch))
             .routes(routes!(command_fences::get_command_fence))

@@ -2,19 +2,19 @@
 
 use std::sync::Arc;
 
+use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::{Extension, Json};
-use gyre_model::api::{ErrorReply, NamedProducer, ProducerList, ProducerReply};
+use gyre_model::api::{ErrorReply, FenceReply, NamedProducer, ProducerList, ProducerReply};
 use gyre_service::input::{
-    PRODUCER_PAGE_LENGTH, ProducerRange, ProducerStatus, TEMPORARY_PRODUCER_PREFIX,
+    PRODUCER_PAGE_LENGTH, ProducerRange, ProducerSelection, ProducerStatus,
+    TEMPORARY_PRODUCER_PREFIX,
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::Server;
-use super::producer_fences::read_fences;
-use crate::connection::{ClientSocket, Reservation};
+use crate::connection::Reservation;
 use crate::extract::{Path, Query};
 use crate::limited_work::run_within_limit;
 use crate::{ApiError, ReplyBudget};
@@ -23,6 +23,7 @@ fn convert_status(status: ProducerStatus) -> ProducerReply {
     ProducerReply {
         next_sequence: status.next_sequence,
         cursor: status.cursor,
+        generation: status.generation,
     }
 }
 
@@ -44,7 +45,8 @@ pub(super) async fn get_producer(
 
 /// Create a permanent producer, unless it exists.
 ///
-/// Its first batch would create it too. This request finds a full partition before anything is sent.
+/// Its first batch would create it too. This request finds a full partition before anything is sent,
+/// and fixes the `generation` of a name that has been deleted.
 #[utoipa::path(
     put, path = "/v1/producers/{name}", tag = "input",
     params(("name" = String, Path, description = "The producer's name, percent-encoded.")),
@@ -140,28 +142,72 @@ pub(super) async fn list_producers(
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+pub(super) struct FenceParameters {
+    /// The producer to delete. Without it, the fence is for a deletion by prefix.
+    name: Option<String>,
+}
+
+/// Get a fence, with which a deletion of producers takes effect at most once.
+///
+/// It is the current generation. The deletion spares the producers of later ones, and starts the next.
+#[utoipa::path(
+    get, path = "/v1/producer-fence", tag = "input", params(FenceParameters),
+    responses((status = 200, description = "The current fence.", body = FenceReply)),
+)]
+pub(super) async fn get_producer_fence(
+    State(server): State<Arc<Server>>,
+    Query(FenceParameters { name }): Query<FenceParameters>,
+) -> Result<Json<FenceReply>, ApiError> {
+    let result = server.node.get_producer_generation(name).await;
+    let fence = result.map_err(ApiError::from_log_read)?.to_string();
+    Ok(Json(FenceReply { fence }))
+}
+
+async fn delete_selection(
+    server: &Server,
+    selection: ProducerSelection,
+    fence: Option<u64>,
+) -> Result<StatusCode, ApiError> {
+    let name =
+        matches!(selection, ProducerSelection::Name(_)).then(|| selection.as_str().to_owned());
+    // The deletion advances the generation beyond its fence, so an invented one could overflow it.
+    if let Some(fence) = fence
+        && fence > server.node.get_producer_generation(name).await?
+    {
+        return Err(ApiError::invalid_request(format!(
+            "fence {fence} is not from /v1/producer-fence for these producers"
+        )));
+    }
+    server.node.delete_producers(selection, fence).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 pub(super) struct DeleteByNameParameters {
     /// The reply of `GET /v1/producer-fence?name=`, which makes a retry safe.
-    fence: Option<String>,
+    #[param(value_type = Option<String>)]
+    fence: Option<u64>,
 }
 
 /// Delete a producer's sequence, cursor and receipts.
 ///
-/// Its events stay saved, and its name starts again at sequence 0. It needs the admin token.
+/// Its events stay saved, and its name starts again at sequence 0, in a new generation. It needs
+/// the admin token.
 #[utoipa::path(
     delete, path = "/v1/producers/{name}", tag = "input",
     params(("name" = String, Path, description = "The producer's name, percent-encoded."), DeleteByNameParameters),
-    responses((status = 204, description = "The producer does not exist.")),
+    responses(
+        (status = 204, description = "The producer does not exist, or is newer than `fence`."),
+        (status = 428, description = "The name has been deleted before, and `fence` is missing.", body = ErrorReply),
+    ),
 )]
 pub(super) async fn delete_producer(
     State(server): State<Arc<Server>>,
-    Extension(socket): Extension<ClientSocket>,
     Path(name): Path<String>,
     Query(DeleteByNameParameters { fence }): Query<DeleteByNameParameters>,
 ) -> Result<StatusCode, ApiError> {
-    let fences = read_fences(&server, socket, Some(name.clone()), fence.as_deref()).await?;
-    server.node.delete_producer(name, fences[0]).await?;
-    Ok(StatusCode::NO_CONTENT)
+    delete_selection(&server, ProducerSelection::Name(name), fence).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -170,7 +216,8 @@ pub(super) struct DeleteParameters {
     /// The start of the names to delete. It must not be empty.
     prefix: String,
     /// The reply of `GET /v1/producer-fence`, which makes a retry safe.
-    fence: Option<String>,
+    #[param(value_type = Option<String>)]
+    fence: Option<u64>,
 }
 
 /// Delete every producer whose name starts with a prefix.
@@ -178,17 +225,17 @@ pub(super) struct DeleteParameters {
 /// It needs the admin token.
 #[utoipa::path(
     delete, path = "/v1/producers", tag = "input", params(DeleteParameters),
-    responses((status = 204, description = "No such producer exists.")),
+    responses(
+        (status = 204, description = "No such producer exists, except those newer than `fence`."),
+        (status = 428, description = "The prefix has been deleted before, and `fence` is missing.", body = ErrorReply),
+    ),
 )]
 pub(super) async fn delete_producers(
     State(server): State<Arc<Server>>,
-    Extension(socket): Extension<ClientSocket>,
     Query(DeleteParameters { prefix, fence }): Query<DeleteParameters>,
 ) -> Result<StatusCode, ApiError> {
     if prefix.is_empty() {
         return Err(ApiError::invalid_request("prefix must not be empty"));
     }
-    let fences = read_fences(&server, socket, None, fence.as_deref()).await?;
-    server.node.delete_producers(prefix, fences).await?;
-    Ok(StatusCode::NO_CONTENT)
+    delete_selection(&server, ProducerSelection::Prefix(prefix), fence).await
 }

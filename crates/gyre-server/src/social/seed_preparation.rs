@@ -51,7 +51,7 @@ impl SocialApi {
             }
             let request = AppendRequest {
                 writer_id: None,
-                fence: None,
+                generation: None,
                 producer: None,
                 is_initial: false,
                 is_removal: false,

@@ -8,8 +8,8 @@ use gyre_log::partition::{CapturedState, RecordPage};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AppendRequest, DeletionFence, LogError, LogPeerMessage, ProducerRange, ProducerStatus, Receipt,
-    SavedBatch,
+    AppendRequest, LogError, LogPeerMessage, ProducerRange, ProducerSelection, ProducerStatus,
+    Receipt, SavedBatch,
 };
 use crate::control::InputSnapshot;
 use crate::{Epoch, RequestId};
@@ -98,24 +98,17 @@ pub enum LogRequest {
     },
     /// Returns [`LogResponse::Producers`].
     ListProducers(ProducerRange),
-    /// Returns [`LogResponse::DeletionFences`].
-    GetDeletionFences {
+    /// Returns [`LogResponse::Generation`].
+    GetGeneration {
         /// Selects the partition of this producer. `None` selects all.
         name: Option<String>,
     },
     /// Returns [`LogResponse::Deleted`].
-    DeleteProducer {
-        /// The producer's name.
-        name: String,
-        /// The fence of its partition.
-        fence: DeletionFence,
-    },
-    /// Deletes producers in every partition. Returns [`LogResponse::Deleted`].
     DeleteProducers {
-        /// The start of their names.
-        prefix: String,
-        /// The fence of each partition.
-        fences: Vec<DeletionFence>,
+        /// The producers.
+        selection: ProducerSelection,
+        /// The last generation to delete. Without it, `selection` can be deleted only once.
+        fence: Option<u64>,
     },
     /// Returns [`LogResponse::OpenEpoch`].
     GetOpenEpoch,
@@ -168,9 +161,9 @@ pub enum LogResponse {
     Producer(ProducerStatus),
     /// One page of the producers of all partitions, by name.
     Producers(BTreeMap<String, ProducerStatus>),
-    /// The current fences, by partition.
-    DeletionFences(BTreeMap<usize, DeletionFence>),
-    /// The producers do not exist.
+    /// The highest current generation of the selected partitions. No producer has a later one.
+    Generation(u64),
+    /// The deletion is committed.
     Deleted,
     /// The highest open epoch. No acknowledged batch has a later one.
     OpenEpoch(Epoch),

@@ -9,8 +9,8 @@ mod snapshot_part;
 
 pub use assignment::PartitionAssignment;
 pub use gyre_log::partition::{
-    AppendRequest, DeletionFence, LogError, MAX_CURSOR_LENGTH, MAX_PAYLOAD_LENGTH,
-    MAX_PRODUCER_NAME_LENGTH, MAX_PRODUCER_TABLE_BYTES, PRODUCER_PAGE_LENGTH, ProducerRange,
+    AppendRequest, LogError, MAX_CURSOR_LENGTH, MAX_PAYLOAD_LENGTH, MAX_PRODUCER_NAME_LENGTH,
+    MAX_PRODUCER_TABLE_BYTES, PRODUCER_PAGE_LENGTH, ProducerRange, ProducerSelection,
     ProducerSequence, ProducerStatus, Receipt, SNAPSHOT_PART_PREFIX, SavedBatch,
     TEMPORARY_PRODUCER_PREFIX,
 };

@@ -13,7 +13,7 @@ use crate::output::{escape_text, format_optional, format_table, print_report};
   gyre producers delete import-7
   gyre producers delete --prefix import-")]
 pub enum ProducersCommand {
-    /// Show each producer's next sequence and cursor
+    /// Show each producer's generation, next sequence and cursor
     List {
         /// Show only the names that start with this text
         #[arg(long, value_name = "TEXT")]
@@ -47,7 +47,7 @@ impl ProducersCommand {
             } => {
                 let prefix = prefix.unwrap_or_default();
                 let producers = connection.connect()?.list_producers(&prefix).await?;
-                let header = ["NAME", "NEXT SEQUENCE", "CURSOR"];
+                let header = ["NAME", "GENERATION", "NEXT SEQUENCE", "CURSOR"];
                 let table = format_table(header, producers.iter().map(format_row));
                 print_report(json, &producers, table)?;
             }
@@ -67,9 +67,10 @@ impl ProducersCommand {
     }
 }
 
-fn format_row(NamedProducer { name, position }: &NamedProducer) -> [String; 3] {
+fn format_row(NamedProducer { name, position }: &NamedProducer) -> [String; 4] {
     [
         escape_text(name),
+        position.generation.to_string(),
         position.next_sequence.to_string(),
         format_optional(position.cursor.as_ref()),
     ]

@@ -69,78 +69,116 @@ fn get_next_sequence(api: &Api) -> Value {
     api.get_with_retries("/v1/producers/source").expect_json()["next_sequence"].take()
 }
 
+/// Registers the producer `name`, which has been deleted, and saves its batch 0.
+fn recreate_producer(api: &Api, name: &str) {
+    let reply = api.send_with_retries(Method::PUT, &format!("/v1/producers/{name}"));
+    let generation = &reply.expect_json()["generation"];
+    let path = format!("/v1/events?producer={name}&sequence=0&generation={generation}");
+    api.send_with_retries(Method::POST, &path).expect_json();
+}
+
 #[test]
 fn late_copy_of_a_deletion_spares_the_recreated_producer() {
     let cluster = Cluster::start(MANUAL_SEAL_JOB);
     let api = cluster.get_api(1);
-    for (query, path) in [("?name=source", "/source?"), ("", "?prefix=s&")] {
+    for (query, path, arguments) in [
+        ("?name=source", "/source?", "source"),
+        ("", "?prefix=s&", "--prefix s"),
+    ] {
         let reply = api.get(&format!("/v1/producer-fence{query}")).expect_json();
-        let fence = reply["fence"].as_str().unwrap();
-        let request_line = format!("DELETE /v1/producers{path}fence={fence}");
-        let late_copy = start_delayed_request(&cluster, &request_line);
-        cluster.run_client(1, "producers delete source");
-        api.post(FIRST_BATCH_PATH, "").expect_json();
-        let reply = finish_delayed_request(late_copy);
-        assert!(reply.starts_with("HTTP/1.1 409"), "{reply}");
-        assert_eq!(get_next_sequence(&api), 1);
+        let parameter = format!("fence={}", reply["fence"].as_str().unwrap());
+        let late_copies = [(parameter.as_str(), 204), ("", 428)].map(|(parameter, status)| {
+            let request_line = format!("DELETE /v1/producers{path}{parameter}");
+            (start_delayed_request(&cluster, &request_line), status)
+        });
+        cluster.run_client(1, &format!("producers delete {arguments}"));
+        recreate_producer(&api, "source");
+        for (late_copy, status) in late_copies {
+            let reply = finish_delayed_request(late_copy);
+            assert!(reply.starts_with(&format!("HTTP/1.1 {status}")), "{reply}");
+            assert_eq!(get_next_sequence(&api), 1);
+        }
+        api.send_with_retries(
+            Method::DELETE,
+            &format!("/v1/producers{path}fence={}", u64::MAX),
+        )
+        .expect_error(400, "invalid_request");
     }
 }
 
 #[test]
-fn abandoned_first_batch_creates_no_producer() {
-    let cluster = Cluster::start(MANUAL_SEAL_JOB);
-    let pid = cluster.get_pid(0);
-    cluster.get_api(0).wait_until_healthy(3);
-    pause_process(pid);
-    let mut stream = TcpStream::connect(cluster.ports.get_address(0)).unwrap();
-    let header = "Host: localhost\r\nContent-Length: 1";
-    write!(
-        stream,
-        "POST {FIRST_BATCH_PATH} HTTP/1.1\r\n{header}\r\n\r\n\n"
-    )
-    .unwrap();
-    drop(stream);
-    send_signal(pid, libc::SIGCONT);
-    let api = cluster.get_api(0);
-    api.wait_until_healthy(3);
-    api.complete_epoch();
-    assert_eq!(get_next_sequence(&api), 0);
-}
-
-#[test]
-fn abandoned_later_batch_does_not_enter_the_recreated_producer() {
+fn abandoned_batches_do_not_enter_a_deleted_or_recreated_producer() {
     let cluster = Cluster::start(MANUAL_SEAL_JOB);
     let (api, pid) = (cluster.get_api(1), cluster.get_pid(0));
-    let format_path = |index, sequence| format!("/v1/events?producer=p{index}&sequence={sequence}");
     cluster.get_api(0).wait_until_healthy(3);
     pause_process(pid);
     for index in 0..30 {
-        let request_line = format!("POST {}", format_path(index, 1));
-        let mut stream = start_delayed_request(&cluster, &request_line);
-        stream.write_all(b"\n").unwrap();
-        drop(stream);
-        api.send_with_retries(Method::POST, &format_path(index, 0))
-            .expect_json();
+        for (name, sequence) in [(format!("deleted-{index}"), 0), (format!("p{index}"), 1)] {
+            let path = format!("/v1/events?producer={name}&sequence=");
+            let mut stream = start_delayed_request(&cluster, &format!("POST {path}{sequence}"));
+            stream.write_all(b"\n").unwrap();
+            drop(stream);
+            api.send_with_retries(Method::POST, &format!("{path}0"))
+                .expect_json();
+            let reply = api.send_with_retries(Method::DELETE, &format!("/v1/producers/{name}"));
+            assert_eq!(reply.status, 204);
+        }
+        recreate_producer(&api, &format!("p{index}"));
     }
     send_signal(pid, libc::SIGCONT);
     cluster.get_api(0).wait_until_healthy(3);
     cluster.get_api(0).complete_epoch();
     let list = api.get_with_retries("/v1/producers").expect_json();
     let producers = list["producers"].as_array().unwrap().iter();
-    assert_eq!(producers.filter(|it| it["next_sequence"] == 1).count(), 30);
+    let next_sequences = Vec::from_iter(producers.map(|producer| &producer["next_sequence"]));
+    assert_eq!(next_sequences, [1; 30]);
 }
 
-/// A known issue: while its connection is open, the late copy equals the first batch of a new sender.
 #[test]
-#[should_panic(expected = "the late copy was saved")]
 fn late_copy_of_a_first_batch_is_not_saved_after_the_deletion() {
     let cluster = Cluster::start(MANUAL_SEAL_JOB);
     let api = cluster.get_api(1);
     let late_copy = start_delayed_request(&cluster, &format!("POST {FIRST_BATCH_PATH}"));
     api.post(FIRST_BATCH_PATH, "").expect_json();
     cluster.run_client(1, "producers delete source");
-    finish_delayed_request(late_copy);
+    let reply = finish_delayed_request(late_copy);
     assert_eq!(get_next_sequence(&api), 0, "the late copy was saved");
+    assert!(reply.starts_with("HTTP/1.1 428"), "{reply}");
+}
+
+#[test]
+fn client_of_a_deleted_producer_fails_and_a_new_one_starts_again() {
+    let cluster = Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], "--job job.toml");
+    let client = Client::new(ClientConfig::new([cluster.ports.get_address(0)])).unwrap();
+    let batch = EventBatch::from_json_lines(r#"{"type":"follow","source":1,"target":2}"#);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        for expected_offset in 0..3 {
+            let mut producer = client.open_producer("a@0").await.unwrap();
+            client.delete_producer("unrelated@0").await.unwrap();
+            assert_eq!(producer.send(&batch).await.unwrap().offset, expected_offset);
+            client.delete_producer("a@0").await.unwrap();
+            let error = producer.repeat_last_batch(&batch).await.unwrap_err();
+            assert_eq!(error.code(), Some(ErrorCode::ProducerExpired), "{error}");
+        }
+    });
+}
+
+#[test]
+fn second_writer_with_another_cursor_gets_a_conflict() {
+    let cluster = Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], "--job job.toml");
+    let api = cluster.get_api(0);
+    let cursors = ["", "&cursor=", "&cursor=file-1", "&cursor=file-2"];
+    for (index, saved_cursor) in cursors.into_iter().enumerate() {
+        let post_batch = |cursor| {
+            let path = format!("/v1/events?producer={index}&sequence=0{cursor}");
+            api.send_with_retries(Method::POST, &path)
+        };
+        let receipt = post_batch(saved_cursor).expect_json();
+        for cursor in cursors.into_iter().filter(|&cursor| cursor != saved_cursor) {
+            post_batch(cursor).expect_error(409, "sequence_conflict");
+        }
+        assert_eq!(post_batch(saved_cursor).expect_json(), receipt);
+    }
 }
 
 #[test]

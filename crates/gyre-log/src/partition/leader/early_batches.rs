@@ -12,7 +12,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::{Leader, LeaderContext, identify_batch};
+use super::{Leader, LeaderContext};
 use crate::Epoch;
 use crate::partition::{AppendRequest, LogError, PartitionResponse, RequestOrigin};
 
@@ -69,11 +69,7 @@ impl<Ticket> Leader<Ticket> {
         context: &mut LeaderContext<Ticket>,
     ) {
         // The retry of a saved batch must never expire as refused.
-        let source = identify_batch(origin, &request);
-        if let Ok(Some(_)) = self
-            .projected_state
-            .find_batch(&source, request.writer_id.is_some())
-        {
+        if let Ok((_, Some(_))) = self.projected_state.find_batch(origin, &request) {
             return self.handle_append(ticket, origin, request, context);
         }
         let batch = EarlyBatch {
