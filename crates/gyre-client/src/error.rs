@@ -64,6 +64,11 @@ impl ClientError {
     /// Returns whether the same request may succeed later or on another node.
     pub fn is_transient(&self) -> bool {
         match self {
+            // The node has already waited for the other members.
+            Self::Api {
+                code: ErrorCode::RevocationIncomplete,
+                ..
+            } => false,
             // The next attempt has another fence.
             Self::Api { status, code, .. } => {
                 matches!(status, 408 | 429 | 502..=504) || *code == ErrorCode::StaleFence

@@ -3,6 +3,7 @@
 mod grant;
 mod local_token;
 mod policy;
+mod revocation;
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use tower_http::cors::{AllowHeaders, AllowMethods, AllowOrigin, CorsLayer};
 pub(crate) use self::grant::{AccessGrant, enforce_revocations};
 use self::local_token::is_unregistered_local_token;
 use self::policy::{get_required_scope, get_required_source};
+pub(crate) use self::revocation::{confirm_revocation, serve_settings_checks};
 use crate::routes::reply_headers::{HISTORY_ID, TIME_MS};
 use crate::{AccessConfig, ApiError, TokenScope, format_token_key, hash_token};
 

@@ -24,6 +24,7 @@ pub(crate) enum Endpoint {
     ExportLeases,
     Job,
     Changes,
+    Settings,
 }
 
 /// A request to another node. Its reply is the encoding of a `Result` with an [`ApiError`].

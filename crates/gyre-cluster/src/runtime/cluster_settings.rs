@@ -39,6 +39,12 @@ impl NodeHandle {
         })
     }
 
+    /// Reads the view with which the node would restart. It blocks.
+    pub fn load_stored_view(&self) -> std::io::Result<Option<ClusterView>> {
+        let context = &self.supervisor.context;
+        gyre_control::load_view(&*context.file_system, context.cluster.cluster_id)
+    }
+
     /// Watches the result of [`Self::get_view`].
     pub fn watch_view(&self) -> watch::Receiver<Option<Arc<ClusterView>>> {
         self.supervisor.view.subscribe()

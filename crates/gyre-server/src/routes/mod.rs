@@ -101,6 +101,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
     let epochs = EpochTracker::start(node.clone(), Arc::clone(&metrics));
     let body_budget = BodyBudget::default();
     let calls = CallRouter::start(node.clone());
+    access::serve_settings_checks(node.clone(), &calls);
     let (job_file, stored_view) = (config.job_file.clone(), Arc::clone(&config.stored_view));
     let jobs = JobCatalog::start(node.clone(), job, job_file, stored_view, &calls);
     let context = JobContext {

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::{Extension, Json};
-use gyre_model::api::{ErrorCode, SettingList, TokenDescription, TokenList};
+use gyre_model::api::{ErrorCode, ErrorReply, SettingList, TokenDescription, TokenList};
 use gyre_service::control::{AdminCommand, ClusterSettings, CommandFence};
 use serde::Deserialize;
 
 use super::Server;
 use super::command_fences::FenceQuery;
-use crate::access::AccessGrant;
+use crate::access::{AccessGrant, confirm_revocation};
 use crate::extract::{Path, Query};
 use crate::settings::{CHANGEABLE_KEYS, check_key, parse_setting};
 use crate::tokens::{TOKEN_ID_LENGTH, format_token_key, list_token_hashes};
@@ -153,10 +153,16 @@ pub(super) async fn add_token(
 }
 
 /// Make all nodes reject a token, and end its subscriptions, downloads and waiting queries.
+///
+/// The reachable nodes do so at once. The request succeeds only once every member does.
 #[utoipa::path(
     delete, path = "/v1/tokens/{id}", tag = "operations",
     params(("id" = String, Path, description = "The token's id, as in the list of tokens."), FenceQuery),
-    responses((status = 200, description = "The tokens after the change.", body = TokenList)),
+    responses(
+        (status = 200, description = "No member accepts the token. The body has the other tokens.", body = TokenList),
+        (status = 404, description = "No member accepts a token with this id, and none was revoked recently.", body = ErrorReply),
+        (status = 503, description = "With `revocation_incomplete`, the message names the members that may still accept it.", body = ErrorReply),
+    ),
 )]
 pub(super) async fn revoke_token(
     State(server): State<Arc<Server>>,
@@ -177,9 +183,15 @@ pub(super) async fn revoke_token(
         }
         Ok((format_token_key(hash), String::new()))
     };
-    Ok(describe_tokens(
-        &*commit_change(&server, &grant, fence, change).await?,
-    ))
+    let (settings, result) = match commit_change(&server, &grant, fence, change).await {
+        // An earlier attempt may have revoked it without reaching every member.
+        Err(error) if error.code() == ErrorCode::NotFound => {
+            (server.node.read_cluster_settings().await?, Err(error))
+        }
+        result => (result?, Ok(())),
+    };
+    confirm_revocation(&server.node, &id, settings.version).await?;
+    result.map(|()| describe_tokens(&settings))
 }
 
 /// Commits the key and value that `plan_change` derives from the current settings, unless those

@@ -8,8 +8,8 @@ use reqwest::Method;
 
 use super::{FOLLOW, spawn_deployment};
 use crate::support::{
-    Api, Deployment, MANUAL_SEAL_JOB, Reply, open_connection, pause_process, read_status,
-    send_signal, wait_until,
+    Api, Deployment, MANUAL_SEAL_JOB, Reply, open_connection, pause_process, read_status, run_gyre,
+    send_signal, wait_for, wait_until,
 };
 
 /// The time that a node gets to admit requests. A slower node refuses them just as well.
@@ -36,11 +36,24 @@ fn start_nodes() -> (Deployment, [Api; 3]) {
     (deployment, apis)
 }
 
-fn revoke_token(api: &Api) {
+fn format_revocation_path() -> String {
     let id = &gyre_server::hash_token(REVOKED_TOKEN)[..gyre_server::TOKEN_ID_LENGTH];
-    let reply = api.send_with_retries(Method::DELETE, &format!("/v1/tokens/{id}"));
+    format!("/v1/tokens/{id}")
+}
+
+fn revoke_token(api: &Api) {
+    let reply = api.send_with_retries(Method::DELETE, &format_revocation_path());
     // A retry finds the token gone.
     assert!(matches!(reply.status, 200 | 404), "{reply:?}");
+}
+
+fn revoke_token_without_node_0(api: &Api) {
+    wait_for("a revocation that only node 0 lacks", || {
+        let reply = Reply::receive(api.create_request(Method::DELETE, &format_revocation_path()));
+        assert_eq!(reply.status, 503, "{reply:?}");
+        reply.text.contains("nodes [0]").then_some(reply)
+    })
+    .expect_error(503, "revocation_incomplete");
 }
 
 /// Sends node 0 the header of `request`, a method and a path, with [`REVOKED_TOKEN`].
@@ -72,7 +85,7 @@ fn node_that_missed_a_revocation_refuses_the_token() {
     let list_nodes = || apis[1].get_with_retries("/v1/status").expect_json()["nodes"].take();
     pause_process(pids[0]);
     wait_until("node 0 to be down", || list_nodes()[0]["state"] == "down");
-    revoke_token(&apis[1]);
+    revoke_token_without_node_0(&apis[1]);
 
     pids[1..].iter().copied().for_each(pause_process);
     let mut batch = start_batch(&deployment);
@@ -189,19 +202,28 @@ fn node_without_a_metadata_quorum_refuses_writes_and_answers_stale_reads() {
     api.get("/metrics").expect_text();
 }
 
-/// A known issue: the status needs no quorum, so the node checks only its own list of tokens.
+/// The status needs no quorum, so the node checks only its own list of tokens.
 #[test]
-#[should_panic(expected = "the revoked token has read the status")]
 fn isolated_node_refuses_its_status_to_a_revoked_token() {
     let (mut deployment, apis) = start_nodes();
-    let revoked_api = apis[0].with_token(REVOKED_TOKEN);
-    revoked_api.get_with_retries("/v1/tokens").expect_json();
+    let revoked_apis = apis.each_ref().map(|api| api.with_token(REVOKED_TOKEN));
+    revoked_apis[0].get_with_retries("/v1/tokens").expect_json();
     // A paused node could receive the revocation from its socket buffers.
     deployment.kill_node(0);
+    revoke_token_without_node_0(&apis[1]);
+    for api in &revoked_apis[1..] {
+        api.get("/v1/status").expect_error(401, "unauthorized");
+    }
+    let (url, token) = (&apis[1].url, deployment.read_token("admin"));
+    let command = format!("token revoke {REVOKED_TOKEN} GYRE_URL={url} GYRE_TOKEN={token}");
+    let error = run_gyre(&deployment.get_path(""), &command).unwrap_err();
+    assert!(error.contains("nodes [0] have not confirmed"), "{error}");
+
+    deployment.start_node(0);
     revoke_token(&apis[1]);
-    (1..3).for_each(|index| deployment.kill_node(index));
+    (0..3).for_each(|index| deployment.kill_node(index));
     deployment.start_node(0);
     apis[0].get_with_retries("/v1/status").expect_json();
-    let reply = revoked_api.get("/v1/status");
+    let reply = revoked_apis[0].get("/v1/status");
     assert_ne!(reply.status, 200, "the revoked token has read the status");
 }
