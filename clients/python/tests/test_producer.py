@@ -2,6 +2,7 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
+import httpx
 import pytest
 from support import FaultProxy
 
@@ -53,6 +54,24 @@ def test_new_producer_resumes_from_cursor(client: gyre.Client, name: str) -> Non
     with client.create_producer(name) as producer:
         assert producer.cursor == "line 2"
     assert seal_events(client) == [Follow(1, 2), Follow(2, 3)]
+
+
+def test_deleted_producer_fails_and_a_new_one_starts_again(
+    client: gyre.Client, urls: list[str]
+) -> None:
+    def delete_producer(name: str) -> None:
+        httpx.delete(f"{urls[0]}/v1/producers/{name}", trust_env=False).raise_for_status()
+
+    deleted_producer = client.create_producer("deleted@0")
+    deleted_producer.flush()
+    delete_producer("deleted@0")
+    with client.create_producer("deleted@0") as producer:
+        delete_producer("unrelated@0")
+        producer.send(Follow(1, 2))
+    deleted_producer.send(Follow(3, 4))
+    with pytest.raises(gyre.ApiError, match="producer_expired"):
+        deleted_producer.flush()
+    assert seal_events(client) == [Follow(1, 2)]
 
 
 def test_exit_without_close_saves_queued_events(client: gyre.Client, urls: list[str]) -> None:

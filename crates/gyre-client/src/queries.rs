@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::AsyncBufRead;
 use tokio_util::io::StreamReader;
 
-use self::download::ExportEnd;
+use self::download::check_export_end;
 use crate::client::OverloadPolicy;
 use crate::http::read_json;
 use crate::{Client, ClientError};
@@ -224,7 +224,7 @@ impl Client {
         format: ExportFormat,
     ) -> Result<impl AsyncBufRead + Send + Unpin + use<>, ClientError> {
         let query = if format == ExportFormat::Edges {
-            "?format=edges"
+            "?format=edges&end_line=true"
         } else {
             ""
         };
@@ -240,20 +240,7 @@ impl Client {
             }
             result => result,
         }?;
-        let end = match format {
-            ExportFormat::Results => ExportEnd::EndLine,
-            ExportFormat::Edges => {
-                let epoch: Epoch = (response.headers().get("gyre-epoch"))
-                    .and_then(|value| value.to_str().ok()?.parse().ok())
-                    .ok_or_else(|| {
-                        ClientError::InvalidReply(
-                            "the export lacks the header Gyre-Epoch".to_owned(),
-                        )
-                    })?;
-                ExportEnd::LineCount(self.get_summary(epoch.into()).await?.content.edge_count)
-            }
-        };
         let chunks = self.stream_body(response, EXPORT_PROBE_DELAY);
-        Ok(StreamReader::new(end.verify_chunks(chunks)))
+        Ok(StreamReader::new(check_export_end(chunks, format)))
     }
 }

@@ -353,19 +353,10 @@ async fn read_export(
         };
         let send_export = move || async move {
             let chunks = stream::iter([text]).chain(stream::once(wait_if_hung()).map(|()| ""));
-            (
-                [("gyre-epoch", "7")],
-                Body::from_stream(chunks.map(io::Result::Ok)),
-            )
+            Body::from_stream(chunks.map(io::Result::Ok))
         };
-        let mut summary = Summary::new(7, Default::default());
-        summary.content.edge_count = 2;
         let router = Router::new()
             .route("/healthz", get(wait_if_hung))
-            .route(
-                "/v1/epochs/7",
-                get(serde_json::to_string(&summary).unwrap()),
-            )
             .route("/v1/epochs/7/export", get(send_export));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         urls.push(listener.local_addr().unwrap().to_string());
@@ -381,11 +372,16 @@ async fn read_export(
 
 #[tokio::test]
 async fn truncated_export_fails_even_if_its_body_ends_regularly() {
-    for (format, text) in [
-        (ExportFormat::Edges, "1 2\n3 45\n"),
-        (ExportFormat::Results, "{}\n{\"end\":true}\n"),
+    let results = "{}\n{\"end\":true}\n";
+    for (format, text, expected_text) in [
+        (ExportFormat::Edges, "1 2\n3 45\n# end\n", "1 2\n3 45\n"),
+        (ExportFormat::Edges, "# end\n", ""),
+        (ExportFormat::Results, results, results),
     ] {
-        assert_eq!(read_export(format, text, false).await.unwrap(), text);
+        assert_eq!(
+            read_export(format, text, false).await.unwrap(),
+            expected_text
+        );
         for length in 0..text.len() {
             let error = read_export(format, &text[..length], false)
                 .await

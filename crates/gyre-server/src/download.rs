@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::http::header;
+use axum::http::{Version, header};
 use axum::response::{IntoResponse, Response};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
@@ -108,6 +108,18 @@ pub(crate) async fn stream_chunks(
 
 /// Without this header, nginx holds a streaming reply back until it fills a buffer.
 pub(crate) const UNBUFFERED_HEADER: (&str, &str) = ("x-accel-buffering", "no");
+
+/// Fails if a reader with HTTP `version` could not tell a truncated download from a whole one.
+pub(crate) fn check_framing(version: Version, has_end_marker: bool) -> Result<(), ApiError> {
+    if has_end_marker || version >= Version::HTTP_11 {
+        return Ok(());
+    }
+    let message = format!(
+        "{version:?} cannot show that this download is truncated; use HTTP/1.1 (in nginx, \
+         `proxy_http_version 1.1`), or pass end_line=true and check the last line"
+    );
+    Err(ApiError::new(ErrorCode::HttpVersionNotSupported, message))
+}
 
 /// Appends the line `{"end":true}` to `chunks` if `has_end_line`.
 pub(crate) fn append_end_line(chunks: Chunks, has_end_line: bool) -> Chunks {

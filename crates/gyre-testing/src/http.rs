@@ -86,7 +86,7 @@ impl Reply {
 pub struct ServerEvent {
     /// The event type.
     pub name: String,
-    /// The `id` field.
+    /// The epoch in the `id` field.
     pub id: Option<u64>,
     /// The parsed `data` field.
     pub data: Value,
@@ -300,7 +300,9 @@ impl Api {
                 );
                 match lines.next()?.split_once(": ") {
                     Some(("event", name)) => event.name = name.to_owned(),
-                    Some(("id", id)) => event.id = Some(id.parse().unwrap()),
+                    Some(("id", id)) => {
+                        event.id = id.split('@').next().map(|epoch| epoch.parse().unwrap())
+                    }
                     Some(("data", data)) => event.data = serde_json::from_str(data).unwrap(),
                     None if !event.name.is_empty() => return Some(event),
                     _ => {}

@@ -59,10 +59,10 @@ def read_trending(response: httpx.Response) -> pd.DataFrame:
     return frame.sort_values("community", kind="stable", ignore_index=True)
 
 
-def read_edges(response: httpx.Response, edge_count: int) -> pd.DataFrame:
+def read_edges(response: httpx.Response) -> pd.DataFrame:
     values = array("Q")
     for line in iter_lines(response):
+        if line == b"# end":
+            return _create_frame(values, ["source", "target"])
         values.extend(map(int, line.split()))
-    if len(values) != 2 * edge_count:
-        raise TransientError(f"the export has {len(values) // 2} of {edge_count} edges")
-    return _create_frame(values, ["source", "target"])
+    raise TransientError("the export lacks its last line")

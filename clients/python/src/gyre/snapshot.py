@@ -98,9 +98,7 @@ class Snapshot:
         from gyre._export import read_edges
 
         return self._transport.download(
-            f"{self._path}/export",
-            lambda response: read_edges(response, self.summary.edge_count),
-            {"format": "edges"},
+            f"{self._path}/export", read_edges, {"format": "edges", "end_line": "true"}
         )
 
     def _get_account_path(self, account: int) -> str:

@@ -6,15 +6,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use gyre_model::api::EDGE_LIST_END_LINE;
 use reqwest::Response;
 use tokio::time::timeout;
 
-use crate::Client;
+use crate::{Client, ExportFormat};
 
 /// The silence after which a download fails, even if its node answers probes.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
-const END_LINE: &[u8] = b"{\"end\":true}\n";
+const JSON_END_LINE: &[u8] = b"{\"end\":true}\n";
 
 pub(crate) type Chunks = BoxStream<'static, io::Result<Bytes>>;
 
@@ -39,32 +40,30 @@ impl Client {
     }
 }
 
-/// What shows that an export is whole. A proxy can end a truncated body regularly.
-#[derive(Clone, Copy)]
-pub(crate) enum ExportEnd {
-    EndLine,
-    LineCount(u64),
-}
-
-impl ExportEnd {
-    /// Passes `chunks` on, and fails after the last unless they have this end.
-    pub fn verify_chunks(self, chunks: Chunks) -> Chunks {
-        let read_chunk = move |(mut chunks, mut line_count, mut tail): (Chunks, u64, Vec<u8>)| async move {
-            if let Some(chunk) = chunks.try_next().await? {
-                line_count += chunk.iter().filter(|&&byte| byte == b'\n').count() as u64;
-                tail.extend_from_slice(&chunk[chunk.len().saturating_sub(END_LINE.len())..]);
-                tail.drain(..tail.len().saturating_sub(END_LINE.len()));
-                return Ok(Some((chunk, (chunks, line_count, tail))));
-            }
-            let message = match self {
-                Self::EndLine if tail != END_LINE => "its last line is missing".to_owned(),
-                Self::LineCount(expected_count) if line_count != expected_count => {
-                    format!("expected {expected_count} lines, got {line_count}")
-                }
-                _ => return Ok(None),
+/// Passes `chunks` on, and fails after the last unless they have the end line of `format`, because a
+/// proxy can end a truncated body regularly. The end line of an edge list is removed.
+pub(crate) fn check_export_end(chunks: Chunks, format: ExportFormat) -> Chunks {
+    let end_line = match format {
+        ExportFormat::Results => JSON_END_LINE,
+        ExportFormat::Edges => EDGE_LIST_END_LINE,
+    };
+    let read_chunk = move |(mut chunks, mut tail): (Chunks, Vec<u8>)| async move {
+        let Some(mut chunk) = chunks.try_next().await? else {
+            let error = io::Error::new(io::ErrorKind::UnexpectedEof, "its last line is missing");
+            return if tail == end_line {
+                Ok(None)
+            } else {
+                Err(error)
             };
-            Err(io::Error::new(io::ErrorKind::UnexpectedEof, message))
         };
-        stream::try_unfold((chunks, 0, Vec::new()), read_chunk).boxed()
-    }
+        tail.extend_from_slice(&chunk[chunk.len().saturating_sub(end_line.len())..]);
+        tail.drain(..tail.len().saturating_sub(end_line.len()));
+        if format == ExportFormat::Edges
+            && let Some(index) = tail.iter().position(|&byte| byte == end_line[0])
+        {
+            chunk.truncate(chunk.len().saturating_sub(tail.len() - index));
+        }
+        Ok(Some((chunk, (chunks, tail))))
+    };
+    stream::try_unfold((chunks, Vec::new()), read_chunk).boxed()
 }

@@ -4,6 +4,7 @@ use std::io::Write;
 use std::sync::Arc;
 
 use axum::extract::State;
+use axum::http::Version;
 use axum::response::Response;
 use futures::StreamExt;
 use gyre_model::{Epoch, JSON_LINES_CONTENT_TYPE, split_typed_lines};
@@ -11,7 +12,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::JobApi;
-use crate::download::{append_end_line, reserve_download, stream_chunks};
+use crate::download::{append_end_line, check_framing, reserve_download, stream_chunks};
 use crate::extract::Query;
 use crate::log_scan::{LogScan, resolve_epochs};
 use crate::{ApiError, ReplyBudget};
@@ -39,13 +40,15 @@ pub(super) struct EpochRange {
     responses((
         status = 200, description = "Lines with `epoch`, `partition`, `offset` and the `event` as it was sent.",
         content((Object = "application/x-ndjson")),
-    )),
+    ), (status = 505, description = "The request has HTTP/1.0, and the reply would have no end marker.")),
 )]
 pub(super) async fn read_events(
     State(results): State<Arc<JobApi>>,
     Query(range): Query<EpochRange>,
+    version: Version,
     budget: ReplyBudget,
 ) -> Result<Response, ApiError> {
+    check_framing(version, range.end_line)?;
     let node = &results.context.node;
     let epochs = resolve_epochs(
         &results.context,

@@ -14,7 +14,7 @@ use axum::response::sse::{Event, Sse};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use gyre_model::Epoch;
-use gyre_model::api::ChangeSelection;
+use gyre_model::api::{ChangeSelection, ErrorCode, ErrorReply};
 use gyre_service::control::EncodedSummary;
 use serde::Deserialize;
 use utoipa::openapi::RefOr;
@@ -24,6 +24,7 @@ use utoipa_axum::router::UtoipaMethodRouter;
 use utoipa_axum::routes;
 
 use super::Server;
+use super::history_fence::wait_for_history_id;
 use crate::change_feed::{ChangeFeed, SelectionParameters};
 use crate::connection::{BYTES_PER_ROW, catch_handler_panic};
 use crate::extract::Query;
@@ -74,12 +75,16 @@ pub(super) fn create_route(job: &JobApi) -> UtoipaMethodRouter<Arc<Server>> {
 
 /// Subscribe to epochs.
 ///
-/// Sends a `complete` event for every epoch in order, with the epoch as its id. An `error` event
-/// ends the stream. The job may define further parameters that add rows to each event.
+/// Sends a `complete` event for every epoch in order, with the epoch as its id, or `EPOCH@HISTORY` in a
+/// restored cluster. An `error` event ends the stream. The job may
+/// define further parameters that add rows to each event.
 #[utoipa::path(
     get, path = "/v1/subscribe", tag = "results",
-    params(SubscribeParameters, SelectionParameters, ("Last-Event-ID" = Option<u64>, Header, description = "Resume after this epoch.")),
-    responses((status = 200, description = "Server-sent events.", content_type = "text/event-stream", body = String)),
+    params(SubscribeParameters, SelectionParameters, ("Last-Event-ID" = Option<String>, Header, description = "Resume after the event with this id.")),
+    responses(
+        (status = 200, description = "Server-sent events.", content_type = "text/event-stream", body = String),
+        (status = 409, description = "`Last-Event-ID` is from another history.", body = ErrorReply),
+    ),
 )]
 async fn subscribe(
     State(server): State<Arc<Server>>,
@@ -96,7 +101,13 @@ async fn subscribe(
             "results and min_rank_change need changes=true",
         ));
     }
-    let next_epoch = match get_resumed_epoch(&headers)?.or(parameters.from_epoch) {
+    // This also ensures that the reply's headers identify the history of the events.
+    let history_id = wait_for_history_id(&server.node).await?;
+    let id_suffix = match server.node.cluster().restored_partition_count {
+        Some(_) => format!("@{history_id}"),
+        None => String::new(),
+    };
+    let next_epoch = match get_resumed_epoch(&headers, &id_suffix)?.or(parameters.from_epoch) {
         Some(epoch) => epoch,
         None => server
             .node
@@ -104,10 +115,6 @@ async fn subscribe(
             .await?
             .map_or(0, |summary| summary.epoch),
     };
-    if server.node.get_history_id().is_none() {
-        // The headers must identify the history of the events, which the first view determines.
-        server.node.get_workers().await?;
-    }
     server.epochs.check_retained(next_epoch)?;
     let subscriber = Subscriber {
         epochs: server.epochs.clone(),
@@ -123,6 +130,7 @@ async fn subscribe(
         budget,
         read_ahead_count: 0,
         next_epoch,
+        id_suffix,
         pending_summaries: Default::default(),
     };
     let events = stream::unfold(Some(subscriber), |subscriber| async {
@@ -137,20 +145,27 @@ async fn subscribe(
     Ok(([("x-accel-buffering", "no")], Sse::new(events)))
 }
 
-fn get_resumed_epoch(headers: &HeaderMap) -> Result<Option<Epoch>, ApiError> {
+fn get_resumed_epoch(headers: &HeaderMap, id_suffix: &str) -> Result<Option<Epoch>, ApiError> {
     let Some(value) = headers
         .get("last-event-id")
         .filter(|value| !value.is_empty())
     else {
         return Ok(None);
     };
-    let last_epoch = value
-        .to_str()
-        .ok()
-        .and_then(|text| text.parse::<Epoch>().ok());
-    let last_epoch = last_epoch.ok_or_else(|| {
-        ApiError::invalid_request(format!("Last-Event-ID must be an epoch, got {value:?}"))
+    let id = value.to_str().unwrap_or_default();
+    let (epoch, suffix) = id.split_at(id.find('@').unwrap_or(id.len()));
+    let last_epoch: Epoch = epoch.parse().map_err(|_| {
+        ApiError::invalid_request(format!(
+            "Last-Event-ID must be EPOCH or EPOCH@HISTORY, got {value:?}"
+        ))
     })?;
+    if suffix != id_suffix {
+        let message = format!(
+            "the cluster was restored or replaced: its event ids have the form EPOCH{id_suffix}, but \
+             Last-Event-ID is {value:?}; discard the earlier results, and subscribe with from_epoch"
+        );
+        return Err(ApiError::new(ErrorCode::Conflict, message));
+    }
     Ok(Some(last_epoch.saturating_add(1)))
 }
 
@@ -182,6 +197,8 @@ struct Subscriber {
     changes: Option<(Arc<ChangeFeed>, ChangeSelection)>,
     provisional_events: BoxStream<'static, (Epoch, String)>,
     next_epoch: Epoch,
+    /// Follows the epoch in an event's id.
+    id_suffix: String,
     budget: ReplyBudget,
     /// The memory that the rows of the next event are expected to take.
     row_bytes: usize,
@@ -248,7 +265,7 @@ impl Subscriber {
         self.next_epoch += 1;
         Ok(Event::default()
             .event("complete")
-            .id(epoch.to_string())
+            .id(format!("{epoch}{}", self.id_suffix))
             .data(data))
     }
 }

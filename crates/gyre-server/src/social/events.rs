@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::extract::State;
+use axum::http::Version;
 use axum::response::Response;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -14,7 +15,9 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::account_events::AccountSearch;
 use super::{SocialApi, decode_batch};
-use crate::download::{append_end_line, format_json_lines, reserve_download, stream_chunks};
+use crate::download::{
+    append_end_line, check_framing, format_json_lines, reserve_download, stream_chunks,
+};
 use crate::extract::Query;
 use crate::log_scan::{LogScan, PageSource, resolve_epochs};
 use crate::{ApiError, ReplyBudget};
@@ -58,11 +61,12 @@ pub(super) struct EventParameters {
     responses((
         status = 200, description = "Events in the order (epoch, partition, offset).",
         content((SavedEvent = "application/x-ndjson"), ("application/vnd.gyre.batch")),
-    )),
+    ), (status = 505, description = "The request has HTTP/1.0, and the reply would have no end marker.")),
 )]
 pub(super) async fn read_events(
     State(social): State<Arc<SocialApi>>,
     Query(parameters): Query<EventParameters>,
+    version: Version,
     budget: ReplyBudget,
 ) -> Result<Response, ApiError> {
     let EventParameters {
@@ -78,6 +82,7 @@ pub(super) async fn read_events(
             "account cannot be combined with format=batches",
         ));
     }
+    check_framing(version, end_line || matches!(format, EventFormat::Batches))?;
     let node = &social.context.node;
     let epochs = resolve_epochs(&social.context, from_epoch, to_epoch, allow_stale).await?;
     let partition_count = node.cluster().partition_count();

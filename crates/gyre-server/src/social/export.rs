@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
+use axum::http::Version;
 use axum::response::{IntoResponse, Redirect, Response};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use gyre_dataflow::QueryTransport;
-use gyre_model::api::ExportLine;
+use gyre_model::api::{EDGE_LIST_END_LINE, ExportLine};
 use gyre_model::{AccountId, Epoch, JSON_LINES_CONTENT_TYPE};
 use gyre_social::{CopyContent, Reader};
 use serde::Deserialize;
@@ -17,7 +18,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::export_copies::start_copy;
 use super::export_leases::ExportLease;
 use super::{SocialApi, decode_summary};
-use crate::download::{format_json_lines, reserve_download, stream_chunks};
+use crate::download::{check_framing, format_json_lines, reserve_download, stream_chunks};
 use crate::epoch_request::{EpochPath, WaitParameters};
 use crate::extract::{Path, Query};
 use crate::{ApiError, CompleteEpoch, ReplyBudget};
@@ -59,6 +60,9 @@ pub(super) struct ExportParameters {
     #[serde(default)]
     #[param(inline)]
     format: ExportFormat,
+    /// End `edges` with the line `# end`. `results` always ends with `{"end":true}`.
+    #[serde(default)]
+    end_line: bool,
 }
 
 /// Export all results or all edges of an epoch.
@@ -68,15 +72,21 @@ pub(super) struct ExportParameters {
         status = 200, description = "Lines in any order.",
         headers(("Gyre-Epoch" = u64, description = "The exported epoch.")),
         content((ExportLine = "application/x-ndjson"), (String = "text/plain")),
-    ), (status = 307, description = "The export needs a rebuild, and must name its epoch by number.")),
+    ), (status = 307, description = "The export needs a rebuild, and must name its epoch by number."),
+    (status = 505, description = "The request has HTTP/1.0, and the reply would have no end marker.")),
 )]
 pub(super) async fn export_epoch(
     State(social): State<Arc<SocialApi>>,
     Path(path): Path<EpochPath>,
     Query(parameters): Query<ExportParameters>,
     CompleteEpoch(summary): CompleteEpoch,
+    version: Version,
     budget: ReplyBudget,
 ) -> Result<Response, ApiError> {
+    check_framing(
+        version,
+        parameters.end_line || matches!(parameters.format, ExportFormat::Results),
+    )?;
     let content = decode_summary(&summary)?.content;
     let (nanoseconds, copy_content, query, content_type) = match parameters.format {
         ExportFormat::Results => (
@@ -88,7 +98,10 @@ pub(super) async fn export_epoch(
         ExportFormat::Edges => (
             content.edge_count * NANOSECONDS_PER_EDGE,
             CopyContent::Edges,
-            "?format=edges",
+            match parameters.end_line {
+                true => "?format=edges&end_line=true",
+                false => "?format=edges",
+            },
             "text/plain; charset=utf-8",
         ),
     };
@@ -118,7 +131,7 @@ pub(super) async fn export_epoch(
         Some(time) if needs_copy => {
             let (copy, guard) =
                 start_copy(context, source, epoch, copy_content, (duration, time)).await?;
-            let chunks = format_export(copy, epoch, parameters.format);
+            let chunks = format_export(copy, epoch, &parameters);
             stream_chunks(content_type, chunks, (permit, guard), budget).await?
         }
         time => {
@@ -126,7 +139,7 @@ pub(super) async fn export_epoch(
                 Some(time) => Some(ExportLease::acquire(&context.node, duration, time).await?),
                 None => None,
             };
-            let chunks = format_export(source, epoch, parameters.format);
+            let chunks = format_export(source, epoch, &parameters);
             stream_chunks(content_type, chunks, (permit, lease), budget).await?
         }
     };
@@ -136,15 +149,19 @@ pub(super) async fn export_epoch(
 fn format_export(
     transport: impl QueryTransport + Clone + Send + Sync + 'static,
     epoch: Epoch,
-    format: ExportFormat,
+    parameters: &ExportParameters,
 ) -> BoxStream<'static, Result<Vec<u8>, ApiError>> {
     let reader = Reader::new(transport);
-    match format {
+    match parameters.format {
         ExportFormat::Results => {
             let end = stream::iter([Ok(vec![ExportLine::End { end: true }])]);
             let lines = reader.export_results(epoch).chain(end);
             lines.map_ok(format_json_lines).err_into().boxed()
         }
-        ExportFormat::Edges => (reader.export_edges(epoch).map_ok(format_edges).err_into()).boxed(),
+        ExportFormat::Edges => {
+            let end = stream::iter(parameters.end_line.then(|| Ok(EDGE_LIST_END_LINE.to_vec())));
+            let lines = reader.export_edges(epoch).map_ok(format_edges);
+            lines.chain(end).err_into().boxed()
+        }
     }
 }

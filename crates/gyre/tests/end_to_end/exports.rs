@@ -153,6 +153,39 @@ fn rebuild_that_waits_for_its_rate_limit_is_exact() {
 }
 
 #[test]
+fn download_over_http_1_0_needs_an_end_marker() {
+    let cluster = Cluster::start_worked_example();
+    cluster
+        .get_api(0)
+        .get_with_retries("/v1/epochs/0/export")
+        .expect_text();
+    for (path, expected_status, expected_end) in [
+        ("epochs/0/export?format=edges", 505, "}}"),
+        ("events", 505, "}}"),
+        ("events?account=1", 505, "}}"),
+        (
+            "epochs/0/export?format=edges&end_line=true",
+            200,
+            "\n# end\n",
+        ),
+        ("epochs/0/export", 200, "{\"end\":true}\n"),
+        ("events?end_line=true", 200, "{\"end\":true}\n"),
+        ("events?format=batches", 200, &"\0".repeat(24)),
+    ] {
+        let request = format!("GET /v1/{path} HTTP/1.0\r\n\r\n");
+        let mut reply = Vec::new();
+        let mut stream = open_connection(&cluster.ports.get_address(0), request.as_bytes());
+        std::io::copy(&mut stream, &mut reply).unwrap();
+        let reply = String::from_utf8_lossy(&reply);
+        assert!(
+            reply.starts_with(&format!("HTTP/1.0 {expected_status}")),
+            "{path}: {reply}"
+        );
+        assert!(reply.ends_with(expected_end), "{path}: {reply}");
+    }
+}
+
+#[test]
 fn export_writes_the_target_of_a_symbolic_link() {
     let cluster = Cluster::start_worked_example();
     let directory = cluster.path().join("exports");

@@ -34,38 +34,6 @@ fn late_copy_of_a_command_does_not_undo_a_later_command() {
     assert_eq!(count_pins(), 1, "the late copy has removed the pin");
 }
 
-/// An event's id is only its epoch, so `Last-Event-ID` does not identify the history.
-#[test]
-#[should_panic(expected = "the subscription has resumed in another history")]
-fn plain_http_subscription_does_not_resume_across_a_restore() {
-    let mut cluster = start_single_node();
-    let api = cluster.get_api(0);
-    cluster.run_client(0, "backup copy");
-    let epoch = api.send_epoch([json!({"type": "follow", "source": 1, "target": 2})]);
-    let event = api
-        .subscribe(&format!("from_epoch={epoch}"), None)
-        .next()
-        .unwrap();
-    assert_eq!(event.data["edge_count"], 1);
-
-    cluster.stop();
-    std::fs::remove_dir_all(cluster.path().join("data")).unwrap();
-    cluster.up_arguments = (cluster.up_arguments).replace("--job job.toml", "--restore copy");
-    cluster.restart();
-    api.wait_until_ready();
-    api.complete_epochs(epoch + 1);
-    assert_eq!(api.wait_for_summary(epoch)["edge_count"], 0);
-    let status = wait_for("a reply other than 503", || {
-        let request = api.create_request(Method::GET, "/v1/subscribe");
-        let response = request.header("Last-Event-ID", event.id.unwrap()).send();
-        Some(response.unwrap().status()).filter(|&status| status != 503)
-    });
-    assert_ne!(
-        status, 200,
-        "the subscription has resumed in another history"
-    );
-}
-
 /// Admission charges an initial load per event, but a graph without a dense part needs 20 times more.
 #[test]
 #[should_panic(expected = "the accepted load waits for memory")]

@@ -1,8 +1,11 @@
 //! Clients that reach a restored cluster at the address of the original one.
 
-use gyre_client::{Client, ClientConfig, ClientError, EventBatch, SubscriptionOptions};
+use std::io::{BufRead, BufReader};
 
-use crate::support::{Cluster, MANUAL_SEAL_JOB};
+use gyre_client::{Client, ClientConfig, ClientError, EventBatch, SubscriptionOptions};
+use reqwest::Method;
+
+use crate::support::{Api, Cluster, MANUAL_SEAL_JOB, wait_for};
 
 #[test]
 fn subscription_and_page_cursor_fail_after_a_restore_but_not_after_a_restart() {
@@ -72,4 +75,50 @@ fn restored_cluster_does_not_save_a_batch_of_a_pinned_client() {
     let mut producer = open_producer();
     assert_eq!(producer.next_sequence(), 0, "the stale batch was saved");
     runtime.block_on(producer.send(&batch)).unwrap();
+}
+
+/// Returns the id of the event after `last_event_id`, or the status of the refusal.
+fn resume_subscription(api: &Api, last_event_id: &str) -> Result<String, u16> {
+    let response = wait_for("a reply other than 503", || {
+        let request = api.create_request(Method::GET, "/v1/subscribe");
+        let response = request.header("Last-Event-ID", last_event_id).send();
+        Some(response.unwrap()).filter(|response| response.status() != 503)
+    });
+    if response.status() != 200 {
+        return Err(response.status().as_u16());
+    }
+    let mut lines = BufReader::new(response).lines().map(Result::unwrap);
+    Ok(lines
+        .find_map(|line| Some(line.strip_prefix("id: ")?.to_owned()))
+        .unwrap())
+}
+
+#[test]
+fn plain_http_subscription_does_not_resume_across_a_restore() {
+    let mut cluster =
+        Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], "--job job.toml");
+    let api = cluster.get_api(0);
+    cluster.run_client(0, "backup copy");
+    cluster.up_arguments = (cluster.up_arguments).replace("--job job.toml", "--restore copy");
+    api.complete_epochs(1);
+    let mut former_ids = vec![resume_subscription(&api, "0").unwrap()];
+    assert_eq!(former_ids, ["1"]);
+    for _ in 0..2 {
+        cluster.stop();
+        std::fs::remove_dir_all(cluster.path().join("data")).unwrap();
+        cluster.restart();
+        api.wait_until_ready();
+        let epoch = api.complete_epochs(2);
+        for id in &former_ids {
+            assert_eq!(resume_subscription(&api, id), Err(409), "{id}");
+        }
+        let id = resume_subscription(&api, "").unwrap();
+        let (_, history_id) = id.split_once('@').unwrap();
+        api.complete_epochs(1);
+        assert_eq!(
+            resume_subscription(&api, &id),
+            Ok(format!("{}@{history_id}", epoch + 1))
+        );
+        former_ids.push(id);
+    }
 }
