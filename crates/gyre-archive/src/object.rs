@@ -16,7 +16,7 @@ use crate::ArchiveError;
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYRE_OBJ",
-    version: 4,
+    version: 5,
 };
 
 /// The largest target length of an object. It bounds the number of pages.

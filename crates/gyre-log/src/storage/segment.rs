@@ -17,7 +17,7 @@ use crate::codec::{decode, encode, encode_into};
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYRE_SEG",
-    version: 3,
+    version: 4,
 };
 
 /// A block ends at the entry that reaches one of these limits. Smaller blocks cost more syncs;

@@ -26,7 +26,7 @@ use tokio::task::spawn_blocking;
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYRE_BAK",
-    version: 2,
+    version: 3,
 };
 const MANIFEST_PATH: &str = "manifest";
 /// A file with a random number, which reserves the location for one command.

@@ -20,7 +20,7 @@ use crate::storage::owner::WalOwner;
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYRE_WAL",
-    version: 4,
+    version: 5,
 };
 
 /// Returns the owner and the records in the first `payload` of the file at `path`.
@@ -35,7 +35,7 @@ pub(super) fn split_header<'a>(
     if let Ok(records) = unaligned_format.strip_compatible_header(2, path, payload) {
         return Ok((None, records));
     }
-    let (owner, records) = decode_prefix(FORMAT.strip_header(path, payload)?)?;
+    let (owner, records) = decode_prefix(FORMAT.strip_compatible_header(4, path, payload)?)?;
     Ok((Some(owner), records))
 }
 
