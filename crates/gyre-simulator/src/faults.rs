@@ -274,13 +274,18 @@ pub async fn set_wrong_clock(handle: &WorldHandle, machine: MachineIndex) {
 /// Stops `machines` at once, and starts them in random order.
 pub async fn restart_machines(
     handle: &WorldHandle,
-    mut machines: Vec<MachineIndex>,
+    machines: Vec<MachineIndex>,
     shutdown: Shutdown,
 ) {
     for &machine in &machines {
         mark_faulty(handle, machine);
         handle.world().stop_process(machine, shutdown);
     }
+    start_machines(handle, machines).await;
+}
+
+/// Starts those of `machines` that are stopped, in random order.
+pub async fn start_machines(handle: &WorldHandle, mut machines: Vec<MachineIndex>) {
     machines.shuffle(&mut *handle.random());
     let max_delay = choose(&mut handle.random(), &[10, 500, 2000]);
     for machine in machines {

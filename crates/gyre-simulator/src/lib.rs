@@ -35,6 +35,7 @@ mod settings;
 mod workload;
 mod world;
 mod writers;
+mod zone_faults;
 
 use std::convert::Infallible;
 use std::fmt;

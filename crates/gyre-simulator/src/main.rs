@@ -34,6 +34,9 @@ struct Arguments {
     /// Replaces the layout and the job's settings throughout each run.
     #[arg(long)]
     deploy: bool,
+    /// Puts the machines in three or more zones, and fails whole zones too.
+    #[arg(long)]
+    zones: bool,
     /// The number of seeds to run at once. By default, one per core.
     #[arg(long)]
     threads: Option<NonZero<usize>>,
@@ -68,9 +71,13 @@ fn main() -> ExitCode {
         );
     }
     let seeds = arguments.seed..arguments.seed.saturating_add(arguments.count);
+    let generate = match arguments.zones {
+        true => Scenario::generate_with_zones,
+        false => Scenario::generate,
+    };
     let scenarios = seeds.map(|seed| Scenario {
         has_deployments: arguments.deploy,
-        ..Scenario::generate(seed, arguments.profile)
+        ..generate(seed, arguments.profile)
     });
     let thread_count = arguments
         .threads

@@ -9,7 +9,7 @@ use gyre_service::control::{
 };
 use gyre_storage::SimulatedFileSystem;
 
-use crate::checker::describe_view;
+use crate::checker::{check_zone_spread, describe_view};
 use crate::handle::WorldHandle;
 use crate::world::{MachineIndex, Shutdown, describe_node};
 use crate::{Profile, Violation};
@@ -73,8 +73,7 @@ pub async fn wait_for_health(handle: &WorldHandle) -> Result<(), Violation> {
         if let Some(machine) = failed_machine {
             replace_node(handle, machine).await?;
         }
-        let status = get_status(handle).await;
-        if !status.is_some_and(|status| is_healthy(handle, &status)) {
+        if !is_healthy(handle).await? {
             healthy_since = None;
             return Ok(None);
         }
@@ -92,7 +91,7 @@ pub async fn wait_for_first_full_status(handle: &WorldHandle) -> Result<(), Viol
     wait_until(handle, "a status with full redundancy", async || {
         let deadline = handle.now() + Duration::from_secs(3);
         while handle.now() < deadline {
-            if (get_status(handle).await).is_some_and(|status| is_healthy(handle, &status)) {
+            if is_healthy(handle).await? {
                 return Ok(Some(()));
             }
             handle.sleep_millis(0..10).await;
@@ -102,33 +101,38 @@ pub async fn wait_for_first_full_status(handle: &WorldHandle) -> Result<(), Viol
     .await
 }
 
-/// Returns whether `status` lists every running process, and is as redundant as it can be.
-fn is_healthy(handle: &WorldHandle, status: &ClusterStatus) -> bool {
+/// Returns whether the status lists every running process, and is as redundant as it can be.
+async fn is_healthy(handle: &WorldHandle) -> Result<bool, Violation> {
+    let Some(status) = get_status(handle).await else {
+        return Ok(false);
+    };
     let world = handle.world();
+    check_zone_spread(&world, &status)?;
     let expected = if world.scenario.node_count < 3 {
         Redundancy::Insufficient
     } else {
         Redundancy::Full
     };
     let mut processes = world.machines.iter().flat_map(|machine| &machine.process);
-    status.redundancy == expected
+    Ok(status.redundancy == expected
         && processes.all(|process| {
             let pid = Some(process.context.process_id);
             (status.nodes.iter()).any(|node| node.pid == pid && node.state.is_live())
-        })
+        }))
 }
 
 /// Gives `machine` an empty disk, and joins it to the cluster as a new node.
 pub async fn replace_node(handle: &WorldHandle, machine: MachineIndex) -> Result<(), Violation> {
     handle.world().stop_process(machine, Shutdown::Crash);
     let is_spare = handle.draw_bool(0.3);
-    let node = describe_node(machine, handle.world().machines[machine].node_id, is_spare);
+    let former_id = handle.world().machines[machine].node_id;
+    let node = describe_node(&handle.world().scenario, machine, former_id, is_spare);
     let command = AdminCommand::Join {
         join_token: handle.draw_number(0..u64::MAX),
         peer_address: node.peer_address,
         http_address: node.http_address,
         is_spare,
-        zone: None,
+        zone: node.zone,
     };
     let (node_id, view) = wait_until(handle, "a join", async || {
         Ok(

@@ -6,7 +6,7 @@ use std::time::Duration;
 use gyre_dataflow::testing::draw_layout;
 use gyre_dataflow::{Grid, WorkerLayout};
 use gyre_model::JobSettings;
-use gyre_service::Settings;
+use gyre_service::{Settings, Zone};
 use gyre_social::SocialJob;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -41,6 +41,8 @@ pub struct Scenario {
     pub node_count: usize,
     /// The number of initial members that start without workers.
     pub spare_count: usize,
+    /// One letter for the zone of each machine, repeated as needed. It is empty without zones.
+    pub zone_pattern: &'static str,
     /// The worker groups.
     pub layout: WorkerLayout,
     /// The number of permanent instances of each worker.
@@ -70,6 +72,21 @@ pub struct Scenario {
 impl Scenario {
     /// Derives a scenario from `seed`, which also chooses the profile unless one is given.
     pub fn generate(seed: u64, profile: Option<Profile>) -> Self {
+        Self::draw_scenario(seed, profile, false)
+    }
+
+    /// Like [`Self::generate`], for a cluster in three or more zones, which fail too.
+    pub fn generate_with_zones(seed: u64, profile: Option<Profile>) -> Self {
+        Self::draw_scenario(seed, profile, true)
+    }
+
+    /// Returns the zone of the machine with index `machine`.
+    pub(crate) fn get_zone(&self, machine: usize) -> Option<Zone> {
+        let letter = self.zone_pattern.chars().cycle().nth(machine)?;
+        Some(letter.to_string().parse().expect("a letter names a zone"))
+    }
+
+    fn draw_scenario(seed: u64, profile: Option<Profile>, has_zones: bool) -> Self {
         let random = &mut SmallRng::seed_from_u64(seed);
         let is_even = seed.is_multiple_of(2);
         let profile = profile.unwrap_or(match seed % 16 {
@@ -81,6 +98,11 @@ impl Scenario {
             true => choose(random, &[12, 17, 25]),
             false => choose(random, &[1, 2, 3, 3, 3, 4, 4, 4, 5, 5, 5, 6, 7, 9]),
         };
+        let mut zone_pattern = "";
+        if has_zones {
+            node_count = choose(random, &[3, 4, 5, 6, 6, 7, 9, 9, 12]);
+            zone_pattern = choose(random, &["abc", "abc", "abc", "abcab", "abca", "abcd"]);
+        }
         let mut spare_count = usize::from(node_count > 3 && random.random_bool(0.5));
         let workers_per_node = if node_count < 5 {
             choose(random, &[1, 1, 2])
@@ -130,6 +152,7 @@ impl Scenario {
             fault_count: 4,
             node_count,
             spare_count,
+            zone_pattern,
             layout: Grid::for_worker_count((node_count - spare_count) * workers_per_node).into(),
             copy_count,
             part_bytes: None,
@@ -184,6 +207,7 @@ impl Scenario {
             fault_count: 0,
             node_count,
             spare_count: node_count - worker_count,
+            zone_pattern: "",
             layout: Grid::for_worker_count(worker_count).into(),
             copy_count: 1,
             part_bytes: None,

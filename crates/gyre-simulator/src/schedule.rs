@@ -14,6 +14,7 @@ use crate::handle::WorldHandle;
 use crate::operator::wait_for_health;
 use crate::scenario::choose;
 use crate::world::{Shutdown, World};
+use crate::zone_faults::run_zone_faults;
 use crate::{Profile, Violation};
 
 const SHUTDOWNS: [Shutdown; 3] = [
@@ -73,6 +74,9 @@ pub async fn inject_faults(handle: &WorldHandle) -> Result<(), Violation> {
         let can_damage_disk = !has_failing_disk(&handle.world());
         match scenario.profile {
             Profile::Calm => {}
+            _ if !scenario.zone_pattern.is_empty() && handle.draw_bool(0.6) => {
+                run_zone_faults(handle, can_damage_disk).await?
+            }
             Profile::Sequential
                 if scenario.node_count >= 3 && can_damage_disk && handle.draw_bool(0.1) =>
             {

@@ -3,6 +3,7 @@
 mod input;
 mod results;
 mod times;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub use self::input::{BatchId, InputHistory};
 pub use self::results::ResultHistory;
 pub use self::times::TimeHistory;
+pub use self::zones::check_zone_spread;
 use crate::{FaultRecord, Profile, Scenario, Violation};
 
 /// Identifies a sealed batch, whichever instances exchange it.

@@ -91,14 +91,19 @@ pub struct World {
     has_woken_client: bool,
 }
 
-/// Returns the addresses of `machine`, which stay the same when it is wiped.
-pub fn describe_node(machine: MachineIndex, id: NodeId, is_spare: bool) -> NodeDescriptor {
+/// Returns the addresses and the zone of `machine`, which stay the same when it is wiped.
+pub fn describe_node(
+    scenario: &Scenario,
+    machine: MachineIndex,
+    id: NodeId,
+    is_spare: bool,
+) -> NodeDescriptor {
     NodeDescriptor {
         id,
         peer_address: format!("machine-{machine}:8400"),
         http_address: format!("machine-{machine}:7400"),
         is_spare,
-        zone: None,
+        zone: scenario.get_zone(machine),
     }
 }
 
@@ -119,7 +124,9 @@ impl World {
             grid: scenario.layout.regions()[0].grid.clone(),
             job_identity: job.identity(),
             initial_members: (0..scenario.node_count)
-                .map(|index| describe_node(index, NodeId(index as u32), index >= active_count))
+                .map(|index| {
+                    describe_node(scenario, index, NodeId(index as u32), index >= active_count)
+                })
                 .collect(),
         };
         let mut world = Self {
