@@ -245,6 +245,8 @@ pub struct Label {
 #[expect(missing_docs, reason = "the fields are those of the API")]
 pub struct Status {
     pub has_quorum: bool,
+    pub open_epoch: Option<Epoch>,
+    pub complete_epoch: Option<Epoch>,
     pub redundancy: String,
     pub checkpoint_epoch: Option<Epoch>,
     #[serde(default)]
@@ -265,6 +267,20 @@ pub struct Member {
     pub pid: Option<u32>,
     pub state: String,
     pub workers: Vec<u32>,
+    pub zone: Option<String>,
+    #[serde(default)]
+    pub role: String,
+    #[serde(default)]
+    pub is_metadata_replica: bool,
+    #[serde(default)]
+    pub partitions: Vec<u32>,
+}
+
+impl Member {
+    /// Returns whether the node is live and not draining.
+    pub fn is_available(&self) -> bool {
+        matches!(self.state.as_str(), "up" | "slow")
+    }
 }
 
 /// One line of `faults.jsonl`, which the script that injects a fault writes just before it.

@@ -6,5 +6,6 @@
 pub mod check;
 pub mod cluster;
 pub mod history;
+pub mod local_run;
 pub mod record;
 pub mod saved_log;

@@ -1,20 +1,29 @@
 //! The command line of the history checker.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
 use gyre_checker::cluster::{Cluster, ConnectionArgs};
 use gyre_checker::history::History;
-use gyre_checker::{check, record, saved_log};
+use gyre_checker::{check, local_run, record, saved_log};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const DEFAULT_SAMPLE_COUNT: u64 = 5;
+
 /// Checks a cluster's promises from the outside.
 #[derive(Parser)]
 enum Command {
+    /// Starts a cluster in the new DIRECTORY, records it under load while nodes and zones fail, and
+    /// checks the record. It needs root, `ip` and `nft`.
+    Run {
+        directory: PathBuf,
+        #[command(flatten)]
+        options: local_run::RunOptions,
+    },
     /// Runs clients against all nodes and writes DIRECTORY/history.jsonl.
     Record {
         directory: PathBuf,
@@ -33,7 +42,7 @@ enum Command {
     Check {
         directory: PathBuf,
         /// The number of evenly spaced epochs whose whole results the reference computes.
-        #[arg(long, default_value_t = 5)]
+        #[arg(long, default_value_t = DEFAULT_SAMPLE_COUNT)]
         samples: u64,
         /// Skips the rules that need the log or a finished run.
         #[arg(long)]
@@ -44,6 +53,10 @@ enum Command {
 #[tokio::main]
 async fn main() -> Result<ExitCode> {
     match Command::parse() {
+        Command::Run { directory, options } => {
+            local_run::record_local_cluster(&directory, &options)?;
+            return check_directory(&directory, DEFAULT_SAMPLE_COUNT, false);
+        }
         Command::Record {
             directory,
             options,
@@ -62,18 +75,21 @@ async fn main() -> Result<ExitCode> {
             directory,
             samples,
             history_only,
-        } => {
-            let history = History::load(&directory)?;
-            let mut report = check::check_history(&history);
-            if !history_only {
-                let batches = saved_log::read_log(&directory)?;
-                check::check_against_log(&history, batches, samples, &mut report)?;
-            }
-            println!("{}\n{report}", check::Timings::measure(&history));
-            if !report.violations.is_empty() {
-                return Ok(ExitCode::FAILURE);
-            }
-        }
+        } => return check_directory(&directory, samples, history_only),
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn check_directory(directory: &Path, sample_count: u64, skips_log: bool) -> Result<ExitCode> {
+    let history = History::load(directory)?;
+    let mut report = check::check_history(&history);
+    if !skips_log {
+        let batches = saved_log::read_log(directory)?;
+        check::check_against_log(&history, batches, sample_count, &mut report)?;
+    }
+    println!("{}\n{report}", check::Timings::measure(&history));
+    Ok(match report.violations.is_empty() {
+        true => ExitCode::SUCCESS,
+        false => ExitCode::FAILURE,
+    })
 }

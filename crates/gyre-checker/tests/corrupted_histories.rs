@@ -51,10 +51,16 @@ fn build_status() -> Operation {
         pid: Some(100),
         state: "up".into(),
         workers: vec![node as u32],
+        zone: Some(node.to_string()),
+        role: "mixed".into(),
+        is_metadata_replica: true,
+        partitions: vec![0, 1],
     };
-    let nodes = (0..2).map(build_member).collect();
+    let nodes = (0..3).map(build_member).collect();
     Operation::Status(Status {
         has_quorum: true,
+        open_epoch: None,
+        complete_epoch: None,
         redundancy: "full".into(),
         checkpoint_epoch: None,
         oldest_epoch: 0,
@@ -394,6 +400,10 @@ define_test!(detects_missing_iteration, ProvisionalIsLabeled, "provisional", Ope
 define_test!(detects_late_provisional_result, ProvisionalIsLabeled, "provisional", Operation::Provisional { label, .. } => label.epoch = Some(1));
 define_test!(detects_restarted_node, HealthyNodeKeepsRunning, "status", Operation::Status(status) => status.nodes[1].pid = Some(101));
 define_test!(detects_false_suspicion, HealthyNodeKeepsRunning, "status", Operation::Status(status) => status.nodes[1].state = "down".into());
+define_test!(detects_replicas_in_one_zone, FullSurvivesZoneLoss, "status", Operation::Status(status) => {
+    let partitions = status.nodes[2].partitions.split_off(1);
+    status.nodes.push(Member { node: None, is_metadata_replica: false, partitions, ..status.nodes[0].clone() })
+});
 define_test!(detects_rollback, HealthyWorkerRestoresNothing, "counters", Operation::RestoredBytes(counters) => counters.insert(0, 1));
 
 define_test!(

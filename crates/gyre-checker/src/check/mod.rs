@@ -8,6 +8,7 @@ mod results;
 mod seals;
 mod times;
 mod timings;
+mod zones;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -76,6 +77,8 @@ pub enum Rule {
     HealthyNodeKeepsRunning,
     /// A worker that stays on a node without a fault restores nothing.
     HealthyWorkerRestoresNothing,
+    /// While `redundancy` is `full` in three or more zones, no two replicas of a group share one.
+    FullSurvivesZoneLoss,
 }
 
 /// The outcome of the checks.
@@ -129,6 +132,7 @@ pub fn check_history(history: &History) -> Report {
     reads::check_reads(history, &mut report);
     times::check_times(history, &mut report);
     confinement::check_confinement(history, &mut report);
+    zones::check_zone_spread(history, &mut report);
     report
 }
 
