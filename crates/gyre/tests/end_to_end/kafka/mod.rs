@@ -270,7 +270,9 @@ fn start_latest_on_tansu_omits_the_last_record_batch() {
     };
     let cluster = Cluster::start("");
     topic.produce_events(0, 0..5);
-    let mut bridge = spawn_bridge(&cluster, &topic.options, "--start latest");
+    // Tansu's latest offset lies inside the last record batch, whose rest it omits.
+    let options = "--start latest --assume no-compaction";
+    let mut bridge = spawn_bridge(&cluster, &topic.options, options);
     bridge.wait_for_output("lag 0 records");
     topic.produce_events(0, 5..8);
     wait_for_cursor(&cluster, 0, 8);
