@@ -27,6 +27,7 @@ use super::Server;
 use super::history_fence::wait_for_history_id;
 use crate::change_feed::{ChangeFeed, SelectionParameters};
 use crate::connection::{BYTES_PER_ROW, catch_handler_panic};
+use crate::download::UNBUFFERED_HEADER;
 use crate::extract::Query;
 use crate::job::estimate_render_bytes;
 use crate::{ApiError, EpochTracker, JobApi, ReplyBudget, SubscriptionEncoder};
@@ -141,8 +142,7 @@ async fn subscribe(
             Err(error) => (Ok(create_error_event(error)), None),
         })
     });
-    // Without this header, nginx holds the events back until they fill its buffer.
-    Ok(([("x-accel-buffering", "no")], Sse::new(events)))
+    Ok(([UNBUFFERED_HEADER], Sse::new(events)))
 }
 
 fn get_resumed_epoch(headers: &HeaderMap, id_suffix: &str) -> Result<Option<Epoch>, ApiError> {
