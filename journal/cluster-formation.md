@@ -46,6 +46,26 @@ Log partitions need no delay. They form only once the metadata group has confirm
 A wrong guess: the first rule refused every uncorroborated replica that its placement excludes. Seed 19 of the Raft schedules then
 stalled, with a sole voter that restarted while it was being moved away. Only a blank replica is refused now.
 
+## The permission became a request
+
+The guards above, and 0.3.0's `activation` file that named its own inode and birth time, all guessed from files. A block-level image keeps both values,
+and a copy from 0.2.0 has no such file. `open/01-sole-member-image` showed a cut-off node acknowledging a batch that was then lost, in both variants.
+So the option that the first table rejected for compatibility was the right one. It replaces that file, the growth records and the three-second delay.
+
+| Question | Options | Choice |
+|---|---|---|
+| Who tells the three replicas? | One node relays the request; the client sends one to each | The client. An activated process that is cut off would keep relaying to later processes of its peers, unless the relay named their incarnations too. |
+| How does the request reach the Control service? | A control message; shared state | Shared state. Control requests are forwarded to the parent, and each 503 reads the state to name its cause. |
+| May a sole member restart unattended? | Never; if it cannot have grown | A cluster of one host refuses joins, so no other node can have a newer log. `allows-joins` is a file, but it only takes a permission away, and it is synced before the first entry. |
+| And the only node of `gyre up`? | Wait for a request; look at the sibling directories | Waiting was built first. It broke `gyre node --data-dir DIR/node-0`, which the contract promises and three tests use. Now nodes join that cluster only inside `DIR`, and neither `up` nor the node proceeds while one directory is from before another's join. |
+
+Members still ping the replaced founders. That is now only how a wiped founder finds them, and it makes a late, mistaken activation harmless.
+
+Two scripts ask for what the contract refuses. `open/01` joins a cluster of one host after a plain `gyre activate`; it needs `--allow-joins`, and
+`image_from_before_a_join_acknowledges_nothing_until_it_has_rejoined` replaces it. `known/j01` runs with `GYRE_BOOTSTRAP=true` at the reinstallation too, which is a
+request to found a cluster, and only the inode rule could tell it from the first start. It needs that variable at the first start only, and
+`sole_initial_member_waits_for_the_joined_nodes_if_all_of_them_are_down` replaces it.
+
 ## Two nodes could not replace a disk
 
 Removing one of two voters needs both. Giving the empty disk its former id would cover a replaced disk but not a lost machine. Changing

@@ -93,7 +93,7 @@ def test_tls_and_tokens(tmp_path: Path) -> None:
     directory = tmp_path / "gyre-bundle/client"
     urls, token = (directory / "urls").read_text(), (directory / "write.token").read_text()
     with (
-        run_gyre(tmp_path, "node --bundle gyre-bundle --id 0 --data-dir data"),
+        run_gyre(tmp_path, "node --bootstrap --bundle gyre-bundle --id 0 --data-dir data"),
         gyre.Client(urls, token=token, ca_file=directory / "ca.pem") as client,
     ):
         client.wait_for_epoch(0)
@@ -146,7 +146,7 @@ def test_every_authority_in_ca_file_is_trusted(tmp_path: Path) -> None:
     urls, token = (directory / "urls").read_text(), (directory / "admin.token").read_text()
     for step in ("add-authority", "switch-authority", "retire-authority"):
         with (
-            run_gyre(tmp_path, "node --bundle gyre-bundle --id 0 --data-dir data"),
+            run_gyre(tmp_path, "node --bootstrap --bundle gyre-bundle --id 0 --data-dir data"),
             gyre.Client(urls, token=token, ca_file=directory / "ca.pem") as client,
         ):
             assert client.wait_for_epoch(0).summary.edge_count == 0

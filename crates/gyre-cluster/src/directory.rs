@@ -8,6 +8,7 @@
 //! | `tls/next.json` | Credentials that replace those at the next start |
 //! | `archive-marker` | Random text by which the archive recognizes copies of the directory |
 //! | `log/owner`, `metadata/owner` | The cluster and the node whose Raft logs those directories hold |
+//! | `allows-joins` | Present once a cluster that was created with one host accepts joins |
 //! | `lock` | Locked while a process uses the directory |
 //!
 //! Each service adds its own subdirectory.
@@ -39,6 +40,7 @@ const JOB_FILE: &str = "job.toml";
 const MARKER_FILE: &str = "archive-marker";
 /// Starts the [`MARKER_FILE`] of a directory that release 0.1.0 created without one.
 const UPGRADED_MARKER_PREFIX: &str = "upgraded ";
+pub(crate) const JOINS_MARKER: &str = "allows-joins";
 const OWNER_FILE: &str = "owner";
 const TLS_DIRECTORY: &str = "tls";
 const AUTHORITY_FILE: &str = "authority.pem";
@@ -230,6 +232,17 @@ impl DataDirectory {
     /// Stores the `credentials` that the node at `path`, which may be running, uses from its next start.
     pub fn stage_credentials(path: &Path, credentials: &Credentials) -> Result<(), DirectoryError> {
         write_file(path, NEXT_CREDENTIALS_FILE, &encode_json(credentials))
+    }
+
+    /// Returns whether an operator has let this node's cluster of one host accept joins.
+    pub fn allows_joins(&self) -> Result<bool, DirectoryError> {
+        let path = self.path.join(JOINS_MARKER);
+        path.try_exists().map_err(attach_path(&path))
+    }
+
+    /// Makes [`Self::allows_joins`] true for good.
+    pub fn allow_joins(&self) -> Result<(), DirectoryError> {
+        write_file(&self.path, JOINS_MARKER, "")
     }
 
     /// Returns the directory's path.

@@ -12,4 +12,6 @@ mod runtime;
 
 pub use directory::{DataDirectory, DirectoryError, NodeConfig};
 pub use factory::{PERMANENT_SERVICES, create_service};
-pub use runtime::{IncomingCall, JoinRequest, Node, NodeHandle, StartError, Workers};
+pub use runtime::{
+    IncomingCall, JoinPermission, JoinRequest, Node, NodeHandle, StartError, Workers,
+};

@@ -54,7 +54,7 @@ pub(crate) fn store_history_id(file_system: &dyn FileSystem, history_id: u64) ->
 }
 
 /// Durably creates the empty file `name`.
-pub(crate) fn create_marker(file_system: &dyn FileSystem, name: &str) -> io::Result<()> {
+pub fn create_marker(file_system: &dyn FileSystem, name: &str) -> io::Result<()> {
     file_system.create_file(Path::new(name))?.sync()?;
     file_system.sync_directory(Path::new(""))
 }

@@ -31,7 +31,7 @@ mod settings_vote;
 mod tree;
 mod view_file;
 
-pub use history_file::{OUTDATED_MARKER, load_history};
+pub use history_file::{OUTDATED_MARKER, create_marker, load_history};
 pub use metadata::DIRECTORY as METADATA_DIRECTORY;
 pub use metadata::import::{NodeImporter, RetainedHistory, SummaryImporter};
 pub use service::ControlService;

@@ -30,6 +30,8 @@ use crate::{AccessConfig, ApiError, TokenScope, format_token_key, hash_token};
 pub(crate) struct AccessControl {
     pub node: NodeHandle,
     pub stored_config: AccessConfig,
+    /// The settings in the data directory at the node's start.
+    pub stored_settings: Option<Arc<ClusterSettings>>,
     pub has_tls: bool,
 }
 
@@ -96,7 +98,12 @@ fn parse_token_key(headers: &HeaderMap) -> Result<String, ApiError> {
 
 impl AccessControl {
     async fn find_scope(&self, token_key: &str, route: &str) -> Result<TokenScope, ApiError> {
-        let (settings, source) = self.node.find_cluster_settings().await?;
+        // No quorum precedes an activation, so it does not wait for one.
+        let is_activation = route == "/v1/activation" && self.node.get_view().is_none();
+        let (settings, source) = match is_activation {
+            true => (self.stored_settings.clone(), SettingsSource::Disk),
+            false => self.node.find_cluster_settings().await?,
+        };
         let values = match &settings {
             Some(settings) => &settings.values,
             None => &self.stored_config.list_token_values(),
@@ -113,6 +120,9 @@ impl AccessControl {
             }
             None if source == SettingsSource::Quorum && is_final && !is_local => {
                 self.read_confirmed_scope(token_key).await
+            }
+            None if is_activation && self.node.get_activation().explain_wait().is_some() => {
+                Err(create_unknown_token_error())
             }
             _ => Err(create_unconfirmed_error("the bearer token")),
         }

@@ -18,7 +18,6 @@ mod extract;
 mod history;
 mod job;
 mod job_catalog;
-mod join_hook;
 mod limited_work;
 mod log_scan;
 mod metrics;
@@ -38,7 +37,6 @@ pub use error::ApiError;
 use history::HistoryAccess;
 use job::{EncodedBatch, JobContext};
 pub use job_catalog::check_new_job;
-pub use join_hook::JoinHook;
 use results::{JobApi, SubscriptionEncoder};
 pub use routes::{
     ClusterDescription, HistoryDescription, NodeCertificates, ServerConfig, convert_regions,

@@ -7,9 +7,10 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use gyre_log::LogOwner;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::control::{ClusterView, ControlMessage, ControlPeerMessage, NodeState, Update};
-use crate::{ClusterConfig, Message, NodeId};
+use crate::{Activation, ClusterConfig, Message, NodeId};
 
 /// What the services and the network thread of a node know about its history.
 #[derive(Debug)]
@@ -19,6 +20,7 @@ pub struct NodeHistory {
     has_peers: bool,
     /// Only the Control service hears from the nodes with this id or a higher one.
     node_id_limit: AtomicU32,
+    activation: Mutex<Activation>,
 }
 
 impl Default for NodeHistory {
@@ -27,6 +29,7 @@ impl Default for NodeHistory {
             id: Arc::default(),
             has_peers: false,
             node_id_limit: AtomicU32::new(u32::MAX),
+            activation: Mutex::default(),
         }
     }
 }
@@ -53,6 +56,11 @@ impl NodeHistory {
     /// Sets the history id to `history_id` unless the node has one, and returns the resulting id.
     pub fn adopt_id(&self, history_id: u64) -> u64 {
         *self.id.get_or_init(|| history_id)
+    }
+
+    /// Locks the permission of this process to start or continue a history alone.
+    pub fn lock_activation(&self) -> MutexGuard<'_, Activation> {
+        self.activation.lock()
     }
 
     /// Returns the owner of the Raft logs of `node` in `cluster`.

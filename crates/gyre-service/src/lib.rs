@@ -3,6 +3,7 @@
 //! A node is a set of sans-I/O services that only exchange messages. Each is implemented in a crate
 //! of its own. This crate has a module of the same name with the types that the others may use.
 
+mod activation;
 mod address;
 pub mod checkpoint;
 mod config;
@@ -24,6 +25,7 @@ pub mod testing;
 mod time;
 mod zone;
 
+pub use activation::{Activation, FormationPhase};
 pub use address::{Address, NodeId, ServiceId, WorkerId};
 pub use config::{
     ClusterConfig, ClusterId, JobMismatch, NodeDescriptor, check_same_job, is_format_key,

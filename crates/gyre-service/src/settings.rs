@@ -86,23 +86,12 @@ pub struct Settings {
     /// read and change all data; turn it on only for measurements on an isolated network. See
     /// `journal/transport.md`.
     pub allow_plaintext_peers: bool,
-    /// Whether the cluster's configuration was generated for this start, so that the node need not
-    /// wait for members of an existing cluster. See `journal/cluster-formation.md`.
-    #[serde(skip)]
-    pub is_new_cluster: bool,
-    /// Whether the operator has declared that the cluster has already run. An empty disk then never
-    /// forms a second one, even without a writable bundle or a reachable member. It is off because the
-    /// first start needs that; turn it on afterwards. See `journal/cluster-formation.md`.
-    #[serde(skip)]
-    pub is_existing_cluster: bool,
-    /// Whether the data directory is known to be neither a copy nor the replacement of a lost one.
-    /// Otherwise the node forms the metadata group only with the confirmation of other members.
+    /// Whether the process starts [activated](crate::Activation), as those of tests do.
     #[serde(skip)]
     pub is_activated: bool,
-    /// The number of node ids that the cluster is known to have assigned, from a source other than
-    /// the data directory. A node whose view has fewer does not form the metadata group.
+    /// The initial value of [`Activation::is_standalone`](crate::Activation::is_standalone).
     #[serde(skip)]
-    pub min_next_node_id: u32,
+    pub is_standalone: bool,
 }
 
 impl Settings {
@@ -157,10 +146,8 @@ impl Default for Settings {
             catch_up_timeout: Duration::from_secs(600),
             checkpoint_scrub_interval: Duration::from_secs(600),
             allow_plaintext_peers: false,
-            is_new_cluster: false,
-            is_existing_cluster: false,
             is_activated: true,
-            min_next_node_id: 0,
+            is_standalone: false,
         }
     }
 }

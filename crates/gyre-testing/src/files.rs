@@ -29,3 +29,12 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> T {
 pub fn write_json(path: &Path, content: &impl Serialize) {
     fs::write(path, serde_json::to_vec(content).unwrap()).unwrap();
 }
+
+/// Copies the files below `source` to the same paths below `target`. An existing file keeps its inode.
+pub fn copy_directory(source: &Path, target: &Path) {
+    for path in list_files(source) {
+        let target_path = target.join(path.strip_prefix(source).unwrap());
+        std::fs::create_dir_all(target_path.parent().unwrap()).unwrap();
+        std::fs::copy(path, target_path).unwrap();
+    }
+}

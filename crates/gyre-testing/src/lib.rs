@@ -33,7 +33,7 @@ pub use data::{
     GRAPHALYTICS_COMPONENT_CASES, find_faketime_library, find_test_data, find_test_program,
     read_rows, report_skipped,
 };
-pub use files::{list_files, read_json, write_json};
+pub use files::{copy_directory, list_files, read_json, write_json};
 pub use float_rank::compute_float_ranks;
 pub use http::{Api, Reply, ServerEvent};
 pub use ports::{PortRange, close_listener};

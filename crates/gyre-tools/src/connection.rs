@@ -4,6 +4,7 @@ use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use crate::Activator;
 use crate::output::print_diagnostic;
 use anyhow::{Context, Result};
 use gyre_client::{Client, ClientConfig, ClientError, Producer};
@@ -44,6 +45,19 @@ impl ConnectionArgs {
     /// Returns an error if the certificate is unreadable or an option is invalid.
     pub fn connect(&self) -> Result<Client> {
         Ok(Client::new(self.build_config()?)?.pin_history())
+    }
+
+    /// Returns an activator that only founds a new cluster.
+    pub(crate) fn create_activator(&self) -> Result<Activator> {
+        Ok(Activator {
+            client: Client::new(self.build_config()?)?,
+            uses_reported_addresses: !self.no_discovery,
+            timeout: self.retry_timeout,
+            reports_wait: true,
+            activates_sole_member: false,
+            allow_joins: false,
+            confirm_images_deleted: false,
+        })
     }
 
     fn build_config(&self) -> Result<ClientConfig> {

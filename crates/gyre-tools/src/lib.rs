@@ -3,6 +3,7 @@
 // These macros panic on a closed pipe. Use `print_outcome` and `print_diagnostic`.
 #![cfg_attr(not(test), warn(clippy::print_stdout, clippy::print_stderr))]
 
+mod activation;
 mod bench;
 mod changes;
 mod commands;
@@ -19,6 +20,7 @@ mod shard;
 mod upload;
 mod workload_args;
 
+pub use activation::{ActivateCommand, Activator};
 pub use commands::load::load_initial;
 pub use commands::{ExtensionFactory, ExtensionReplay, JobCommand, SocialCommand};
 pub use connection::ConnectionArgs;

@@ -4,8 +4,6 @@
 //! |---|---|---|
 //! | `cluster.json` | The initial members, the job and the hashes of the tokens | Every initial member |
 //! | `nodes/ID.json` | One initial member's certificate and key | That initial member |
-//! | `growth/ID.json` | The number of assigned node ids, which an initial member writes after a join | That initial member |
-//! | `growth/ID.activation` | The permission to found the cluster, which the first start removes | That initial member |
 //! | `authority.json` | The key that signs certificates | A joining node |
 //! | `client/` | `ca.pem`, `urls` and one `SCOPE.token` per scope | Clients, a joining node |
 

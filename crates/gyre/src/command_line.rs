@@ -63,6 +63,7 @@ enum Command<Tool: Subcommand> {
     Up(up::UpCommand),
     Init(init::InitCommand),
     Node(node::NodeCommand),
+    Activate(gyre_tools::ActivateCommand),
     Deploy(deploy::DeployCommand),
     Drain(membership::DrainCommand),
     Remove(membership::RemoveCommand),
@@ -118,6 +119,7 @@ fn run_command<Tool: Subcommand, F: Future<Output = Result<()>>>(
         Command::Node(command) => {
             process::run_async(Some(node::MAX_SERVER_THREADS), command.run(application))
         }
+        Command::Activate(command) => process::run_async(Some(1), command.run()),
         Command::Deploy(command) => process::run_async(Some(1), command.run(application)),
         Command::Drain(command) => process::run_async(Some(1), command.run()),
         Command::Remove(command) => process::run_async(Some(1), command.run()),

@@ -135,6 +135,9 @@ impl LocalCluster {
                 cluster.wait_for_status(|_| true);
             }
             cluster.start_node(node);
+            if node + 1 == initial_member_count {
+                cluster.run_client(&["activate", "--allow-joins"]);
+            }
         }
         let seed = format!(r#"{{"type":"add_seed","source":{MARKER_ACCOUNT}}}"#);
         std::fs::write(cluster.get_path("seed.jsonl"), seed).unwrap();

@@ -1,5 +1,6 @@
 //! The production runtime: a thread per service, a network thread, and a handle for clients.
 
+mod activation;
 mod calls;
 mod clock;
 mod cluster_settings;
@@ -25,6 +26,7 @@ use std::thread::JoinHandle;
 use gyre_dataflow::Job;
 use gyre_storage::OsFileSystem;
 
+pub use self::activation::JoinPermission;
 pub use self::calls::IncomingCall;
 use self::clock::SystemClock;
 pub use self::handle::{JoinRequest, NodeHandle};
@@ -115,6 +117,7 @@ impl Node {
         }
         let file_system = Arc::new(OsFileSystem::new(directory.path())?);
         let history = gyre_control::load_history(&*file_system, config.node.id, &config.cluster)?;
+        history.lock_activation().is_standalone = settings.is_standalone;
         let context = ServiceContext {
             node_id: config.node.id,
             incarnation: rand::random(),

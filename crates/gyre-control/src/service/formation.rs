@@ -2,26 +2,22 @@
 //!
 //! With empty disks they cannot tell a restart from the first start, and a sole replica cannot tell
 //! that its disk is from before other nodes joined. Nor do they know those nodes' addresses. So the
-//! members keep contacting them, and they wait for that before they form the metadata group. The
-//! log partitions form only after a view is confirmed.
-//!
-//! Silence alone proves nothing, so a node that is not activated also needs a report of an empty disk
-//! from every other initial member, and never starts alone. See `journal/cluster-formation.md`.
+//! members keep contacting them, and they start alone only after an operator's
+//! [activation](gyre_service::Activation). The log partitions form only after a view is confirmed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::control::{ControlPeerMessage, send_to_peer};
-use gyre_service::{Instant, NodeId, Outbox, Settings};
+use gyre_service::control::{ControlPeerMessage, NodeState, send_to_peer};
+use gyre_service::{FormationPhase, Instant, NodeId, Outbox};
 
 use super::ControlService;
 
-/// The time between two rounds of pings. It is no setting, because all nodes must agree on it.
+/// The time between two rounds of pings.
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The rounds for which a node waits. They outlast a member's stalled attempt to connect.
-const FORMATION_DELAY_IN_ROUNDS: u64 = 6;
-
+/// A shorter wait is normal, and is not logged.
+const FIRST_WARNING_ROUND: u64 = 6;
 const WARNING_INTERVAL_IN_ROUNDS: u64 = 60;
 
 /// The members besides the metadata replicas that ping the initial ones.
@@ -35,15 +31,15 @@ pub(super) struct FormationGuard {
     existing_member: Option<NodeId>,
     /// The peers that have sent a ping or a pong, each with whether it shows that the cluster has run.
     peers: BTreeMap<NodeId, bool>,
-    /// The rounds that have started. Unlike the time, it does not advance during a pause.
+    /// The rounds that have started.
     round_count: u64,
     next_round_at: Instant,
 }
 
 impl FormationGuard {
-    pub fn new(settings: &Settings) -> Self {
+    pub fn new() -> Self {
         Self {
-            min_next_node_id: settings.min_next_node_id,
+            min_next_node_id: 0,
             existing_member: None,
             peers: BTreeMap::new(),
             round_count: 0,
@@ -74,40 +70,54 @@ impl ControlService {
         (self.replica).adopt_known_nodes(self.feed.view(), self.formation_guard.min_next_node_id);
     }
 
-    /// Returns whether the local replica may start although no other replica has a log.
-    pub(super) fn may_form_group(&self) -> bool {
-        let has_waited = self.formation_guard.round_count > FORMATION_DELAY_IN_ROUNDS
-            || (self.context.settings.is_new_cluster && self.replica.is_blank());
-        has_waited && !self.is_behind_cluster() && !self.needs_activation()
-    }
-
-    /// Returns whether the cluster is known to have members or a log that this node's files lack.
-    fn is_behind_cluster(&self) -> bool {
-        let guard = &self.formation_guard;
-        let has_run = guard.peers.values().any(|&has_run| has_run)
-            || self.context.settings.is_existing_cluster
-            || self.context.history.get_id().is_some();
-        self.feed.view().next_node_id < guard.min_next_node_id
-            || (has_run && self.replica.is_blank())
-    }
-
-    /// Returns whether neither an operator nor other members have confirmed that the disk is current.
-    fn needs_activation(&self) -> bool {
-        !self.context.settings.is_activated
-            && (self.feed.view().metadata_replicas == [self.context.node_id]
-                || !self.list_unconfirmed_members().is_empty())
-    }
-
-    /// Returns the initial members that have yet to report an empty disk before this node may found
-    /// the cluster.
-    fn list_unconfirmed_members(&self) -> Vec<NodeId> {
-        if self.context.settings.is_activated || !self.replica.is_blank() {
-            return Vec::new();
+    /// Updates the node's activation, and returns whether the local replica may start although no
+    /// other replica has a log.
+    pub(super) fn update_activation(&self) -> bool {
+        let phase = self.get_formation_phase();
+        let mut activation = self.context.history.lock_activation();
+        activation.phase = phase;
+        activation.is_requested |= self.context.settings.is_activated;
+        // Earlier releases let every cluster grow.
+        activation.is_standalone &= self.feed.view().next_node_id == 1;
+        match phase {
+            FormationPhase::New => activation.is_requested,
+            FormationPhase::SoleMember => activation.is_requested || activation.is_standalone,
+            FormationPhase::Rejoining => !self.replica.is_blank() && !self.is_view_outdated(),
+            FormationPhase::Active => true,
         }
-        (self.initial_view.nodes.keys().copied())
-            .filter(|&node| node != self.context.node_id)
-            .filter(|node| self.formation_guard.peers.get(node) != Some(&false))
-            .collect()
+    }
+
+    fn get_formation_phase(&self) -> FormationPhase {
+        let (node, view) = (self.context.node_id, self.feed.view());
+        let is_member = |replica: &&NodeId| {
+            (view.nodes.get(replica)).is_some_and(|info| info.state != NodeState::Removed)
+        };
+        if self.publisher.is_confirmed() {
+            FormationPhase::Active
+        } else if self.is_view_outdated() {
+            FormationPhase::Rejoining
+        } else if self.replica.is_present() && !self.replica.is_blank() {
+            match view.metadata_replicas.iter().filter(is_member).eq([&node]) {
+                true => FormationPhase::SoleMember,
+                false => FormationPhase::Rejoining,
+            }
+        } else if self.has_cluster_run() {
+            FormationPhase::Rejoining
+        } else {
+            FormationPhase::New
+        }
+    }
+
+    /// Returns whether the cluster is known to have members that this node's view lacks.
+    fn is_view_outdated(&self) -> bool {
+        self.feed.view().next_node_id < self.formation_guard.min_next_node_id
+    }
+
+    /// Returns whether a peer or a file besides the metadata log shows that the cluster has run.
+    fn has_cluster_run(&self) -> bool {
+        self.formation_guard.peers.values().any(|&has_run| has_run)
+            || self.context.history.get_id().is_some()
+            || self.feed.view().next_node_id > self.initial_view.next_node_id
     }
 
     /// Sends `ping` to the nodes that could form a second cluster, or to a member with a newer view.
@@ -121,14 +131,15 @@ impl ControlService {
         if now < guard.next_round_at {
             return;
         }
-        let is_warning_due =
-            guard.round_count % WARNING_INTERVAL_IN_ROUNDS == FORMATION_DELAY_IN_ROUNDS;
+        let is_warning_due = guard.round_count % WARNING_INTERVAL_IN_ROUNDS == FIRST_WARNING_ROUND;
         guard.next_round_at = now + ROUND_INTERVAL;
         guard.round_count += 1;
         let existing_member = (guard.existing_member)
             .or_else(|| (guard.peers.iter()).find_map(|(&node, &has_run)| has_run.then_some(node)));
         let mut targets = self.list_replaced_initial_members(now);
-        if self.is_behind_cluster() && !self.publisher.is_confirmed() {
+        let is_behind_cluster =
+            self.is_view_outdated() || (self.has_cluster_run() && self.replica.is_blank());
+        if is_behind_cluster && !self.publisher.is_confirmed() {
             targets.extend(existing_member);
             if is_warning_due {
                 tracing::warn!(
@@ -137,17 +148,11 @@ impl ControlService {
                      other members, or create a new cluster with `gyre init`"
                 );
             }
-        } else if !self.publisher.is_confirmed() && self.needs_activation() {
-            let unconfirmed_members = self.list_unconfirmed_members();
-            if is_warning_due {
-                tracing::warn!(
-                    awaited_node = unconfirmed_members.first().map(|node| node.0),
-                    "waiting for the other members, because this node's bundle has been used or \
-                     copied, or its data directory is a copy; if the cluster is new or has no other \
-                     member, stop the node and run its command once with --activate"
-                );
+        } else if is_warning_due {
+            let explanation = self.context.history.lock_activation().explain_wait();
+            if let Some(explanation) = explanation {
+                tracing::warn!("{explanation}");
             }
-            targets.extend(unconfirmed_members);
         }
         for node in targets {
             send_to_peer(outbox, node, ping.clone());

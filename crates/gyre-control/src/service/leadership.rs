@@ -100,6 +100,7 @@ impl ControlService {
         }
         // A restarted replica can wait for a removed member before any view is confirmed.
         self.update_known_nodes();
+        let may_form_group = self.update_activation();
         if self.publisher.is_confirmed() {
             let next_leader = self
                 .leadership
@@ -109,7 +110,7 @@ impl ControlService {
         } else {
             let replicas = &self.feed.view().metadata_replicas[..];
             self.replica
-                .set_presumed_replicas(self.may_form_group().then_some(replicas));
+                .set_presumed_replicas(may_form_group.then_some(replicas));
         }
 
         let view_version = self.feed.view().version;

@@ -119,7 +119,7 @@ impl ControlService {
         Ok(Self {
             layout: Arc::new(InitialPlacement::new(&context.cluster)),
             history_guard: HistoryGuard::open(&context)?,
-            formation_guard: FormationGuard::new(settings),
+            formation_guard: FormationGuard::new(),
             publisher: NoticePublisher::new(&context, &view),
             replica: MetadataReplica::open(&context, &initial_view)?,
             leadership: None,

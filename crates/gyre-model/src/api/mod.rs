@@ -1,5 +1,6 @@
 //! The request and reply bodies of the HTTP API.
 
+mod activation;
 mod changes;
 mod deployment;
 mod error;
@@ -11,6 +12,7 @@ mod results;
 mod settings;
 mod status;
 
+pub use activation::*;
 pub use changes::*;
 pub use deployment::*;
 pub use error::*;

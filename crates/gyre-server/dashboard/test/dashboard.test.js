@@ -264,7 +264,7 @@ describe("dashboard", { skip: SKIP_REASON }, () => {
     execFileSync(GYRE_BINARY, "init --hosts hosts --workers-per-node 1 --output bundle".split(" "), {
       cwd: secured.directory,
     });
-    secured.start("node --bundle bundle --id 0 --data-dir data".split(" "));
+    secured.start("node --bootstrap --bundle bundle --id 0 --data-dir data".split(" "));
     const page = await createPage(test, browser, `https://127.0.0.1:${secured.port}`);
     await waitUntil(() => page.goto("/"));
 

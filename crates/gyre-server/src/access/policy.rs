@@ -42,10 +42,10 @@ pub(super) fn get_required_scope(method: &Method, route: &str) -> TokenScope {
 }
 
 /// Returns who must have confirmed the tokens since the node's start, for a request to `route`. The
-/// exceptions let an operator diagnose a missing quorum, and restore it by removing a lost node.
+/// exceptions let an operator diagnose a missing quorum, and restore it by an activation or a removal.
 pub(super) fn get_required_source(route: &str) -> SettingsSource {
     match route {
-        "/v1/status" | "/metrics" => SettingsSource::Disk,
+        "/v1/status" | "/metrics" | "/v1/activation" => SettingsSource::Disk,
         "/v1/cluster" | "/v1/membership-fence" | "/v1/nodes/{id}" => SettingsSource::Peer,
         _ => SettingsSource::Quorum,
     }
@@ -55,8 +55,10 @@ pub(super) fn get_required_source(route: &str) -> SettingsSource {
 pub(super) fn get_confirmation(method: &Method, route: &str, uri: &Uri) -> Confirmation {
     if !is_read(method, route) {
         return match route {
-            // A removal or a join may be what restores the quorum.
-            "/v1/events" | "/v1/nodes" | "/v1/nodes/{id}" => Confirmation::InHandler,
+            // A removal, a join or an activation may be what restores the quorum.
+            "/v1/events" | "/v1/nodes" | "/v1/nodes/{id}" | "/v1/activation" => {
+                Confirmation::InHandler
+            }
             _ => Confirmation::BeforeHandler,
         };
     }
@@ -64,6 +66,7 @@ pub(super) fn get_confirmation(method: &Method, route: &str, uri: &Uri) -> Confi
         route,
         "/v1/status"
             | "/metrics"
+            | "/v1/activation"
             | "/v1/cluster"
             | "/v1/job"
             | "/v1/deployments"

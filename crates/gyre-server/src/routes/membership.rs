@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
 use super::Server;
+use super::activation::check_joins_allowed;
 use super::command_fences::FenceQuery;
-use crate::JoinHook;
 use crate::access::AccessGrant;
 use crate::extract::{Path, Query};
 use crate::{AccessConfig, ApiError};
@@ -87,15 +87,11 @@ pub(super) async fn admit_node(
     State(server): State<Arc<Server>>,
     Query(FenceQuery { fence }): Query<FenceQuery>,
     Extension(grant): Extension<AccessGrant>,
-    hook: Option<Extension<JoinHook>>,
     Query(request): Query<JoinRequest>,
 ) -> Result<Json<NodeConfig>, ApiError> {
     let precondition = async {
         grant.confirm_validity().await?;
-        if let Some(Extension(hook)) = hook {
-            hook.prepare_join().await?;
-        }
-        Ok::<_, ApiError>(())
+        check_joins_allowed(&server.node)
     };
     Ok(Json(
         server.node.admit_node(request, fence, precondition).await?,

@@ -1,5 +1,6 @@
 //! The routes that do not depend on the job, and the assembly of the router.
 
+mod activation;
 mod backup;
 mod changes;
 mod command_fences;
@@ -95,6 +96,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
     let access = Arc::new(access::AccessControl {
         node: node.clone(),
         stored_config: config.access.clone(),
+        stored_settings: config.stored_view.settings.clone(),
         has_tls: config.certificates.is_some(),
     });
     let metrics = Arc::<ServerMetrics>::default();
@@ -115,6 +117,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
     };
     let history_layer = map_request_with_state(node.clone(), history_fence::check_history_id);
     let header_layer = map_response_with_state(node.clone(), reply_headers::add_node_headers);
+    let refusal_layer = map_response_with_state(node.clone(), activation::explain_refusal);
     let history = Arc::clone(&context.history);
     let change_feed = ChangeFeed::start(context.clone());
     let job = Arc::new(JobApi::new(context));
@@ -184,6 +187,10 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
             .routes(routes!(backup::capture_state))
             .routes(routes!(backup::read_commands))
             .routes(routes!(backup::read_summaries))
+            .routes(routes!(
+                activation::get_activation,
+                activation::activate_node
+            ))
             .routes(routes!(membership::describe_cluster))
             .routes(routes!(membership::admit_node))
             .routes(routes!(membership::remove_node))
@@ -215,6 +222,7 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
         .merge(crate::dashboard::create_routes())
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
+        .layer(refusal_layer)
         .layer(header_layer)
         .layer(access::create_cors_layer())
         .layer(from_fn_with_state(access, access::check_origin))

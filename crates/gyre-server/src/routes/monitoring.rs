@@ -15,6 +15,7 @@ use tokio::time::timeout;
 use utoipa::IntoParams;
 
 use super::Server;
+use super::activation::describe_wait;
 use super::deployments::describe_progress;
 use crate::ApiError;
 use crate::extract::Query;
@@ -115,10 +116,8 @@ pub(super) async fn get_status(
         deployment,
         partition_count: server.node.cluster().partition_count() as u32,
         nodes,
-        blocked_on: status
-            .blocked_on
-            .into_iter()
-            .map(convert_blocked_on)
+        blocked_on: (describe_wait(&server.node, first_incomplete_epoch).into_iter())
+            .chain(status.blocked_on.into_iter().map(convert_blocked_on))
             .collect(),
     }))
 }

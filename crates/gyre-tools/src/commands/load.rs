@@ -8,6 +8,7 @@ use gyre_model::{BatchWriter, GraphEvent};
 use gyre_workload::{Workload, WorkloadConfig};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::activation::activate_new_cluster;
 use crate::connection::{ClusterClients, ConnectionArgs};
 use crate::input::{EdgeListArgs, InputSource, Table, is_standard_input};
 use crate::output::{format_counts, ignore_closed_pipe, print_report};
@@ -76,6 +77,9 @@ impl LoadArgs {
             shard: self.shard,
             prints_columns: !self.json,
         };
+        if is_initial {
+            activate_new_cluster(&self.connection, &loader.cluster.client).await?;
+        }
         if self.generate.is_some() || self.file.is_some() || self.seeds.is_some() {
             let totals = match self.generate {
                 Some(edge_count) => {

@@ -53,6 +53,7 @@ impl BackupCommand {
     after_help = "Examples:
   gyre restore s3://my-bucket/backups/monday --hosts hosts --output bundle
   gyre node --bundle bundle --data-dir /var/lib/gyre     # on each host
+  gyre activate                                          # once, as a client
   gyre up --restore /mnt/backups/monday                  # or all on this machine
 
 Each node reads its part of the backup at its first start."

@@ -23,7 +23,7 @@ use crate::group_options::GroupOptions;
 use crate::hosts::parse_hosts;
 use crate::job_file::configure_job;
 use crate::layout_plan::SizingOptions;
-use crate::node::{ActivationFile, ServerFile};
+use crate::node::ServerFile;
 use crate::options::{check_load_options, choose_workers_per_node};
 use crate::process::get_program_name;
 
@@ -32,7 +32,8 @@ use crate::process::get_program_name;
 #[command(after_help = "Example:
   printf '%s\\n' alpha beta gamma delta > hosts
   gyre init --hosts hosts --spares 1 --output bundle
-  gyre node --bundle bundle --data-dir /var/lib/gyre     # on each host")]
+  gyre node --bundle bundle --data-dir /var/lib/gyre     # on each host
+  gyre activate                                          # once, as a client")]
 pub struct InitCommand {
     /// A file with one HOST or HOST:PORT per line, optionally followed by zone=NAME. A node serves
     /// HTTP on PORT (default 7400) and accepts other nodes on PORT + 1000
@@ -185,9 +186,6 @@ impl InitCommand {
             .map(|node| format!("{scheme}://{}", addresses[node.0 as usize]))
             .collect();
         write_text(&bundle.urls_path(), &(urls.join(",") + "\n"))?;
-        for node in build_initial_view(&bootstrap_config.cluster).metadata_replicas {
-            ActivationFile::in_bundle(bundle.0, node).grant_permission()?;
-        }
         // This file marks the bundle as whole, so it is written last.
         bundle.write_bootstrap_config(&bootstrap_config)?;
 
@@ -208,11 +206,6 @@ impl InitCommand {
             "Copy it to each host, and run there:\n  {} node --bundle {output} --data-dir DIR\n",
             get_program_name()
         ))?;
-        if node_count == 1 {
-            print_outcome(
-                "With a copy of the bundle, first run that command once with --activate.\n",
-            )?;
-        }
         print_outcome("Set up a client with:")?;
         print_outcome(format_args!(
             "  export GYRE_URL=$(cat {})",
@@ -226,6 +219,20 @@ impl InitCommand {
             print_outcome(format_args!(
                 "  export GYRE_CA={}",
                 std::path::absolute(bundle.certificate_path())?.display()
+            ))?;
+        }
+        let program = get_program_name();
+        match self.await_load {
+            true => print_outcome(format_args!(
+                "\nThe cluster then waits for:\n  {program} load --initial FILE --finish"
+            ))?,
+            false => print_outcome(format_args!(
+                "\nThe cluster then waits for:\n  {program} activate"
+            ))?,
+        }
+        if node_count == 1 {
+            print_outcome(format_args!(
+                "\nA cluster of one host refuses joins. If it will grow, start it with:\n  {program} activate --allow-joins"
             ))?;
         }
         Ok(())

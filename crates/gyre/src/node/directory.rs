@@ -12,7 +12,6 @@ use gyre_service::{ClusterId, NodeId};
 use gyre_transport::{Credentials, resolve_address};
 use serde::{Deserialize, Serialize};
 
-use super::ActivationFile;
 use crate::address::RESOLUTION_RETRY_DELAY;
 use crate::backup::PendingImport;
 use crate::bundle::Bundle;
@@ -77,7 +76,7 @@ pub fn check_no_orphaned_data(path: &Path) -> Result<()> {
 
 /// Fails unless a new data directory at `path` can be written, and fits the disk and the quota. It leaves no file.
 ///
-/// It must precede a join and the use of a bundle's activation, which a failed start cannot undo.
+/// It must precede a join, which a failed start cannot undo.
 pub fn check_free_space(path: &Path) -> Result<()> {
     let write_test_file = || {
         // A trailing slash would resolve a link.
@@ -137,8 +136,6 @@ pub fn create_from_bundle(path: &Path, bundle: &Bundle, id: usize) -> Result<()>
         .transpose()?;
     check_no_orphaned_data(path)?;
     check_free_space(path)?;
-    ActivationFile::in_bundle(bundle.0, initial_member.id)
-        .transfer_permission(&ActivationFile::in_data_directory(path))?;
     bootstrap_config.create_initial_member(path, initial_member, credentials.as_ref())
 }
 

@@ -22,6 +22,7 @@ use super::parse_directory_index;
 use crate::address::{NodeAddress, PEER_PORT_OFFSET, bind_listener};
 use crate::bundle::Bundle;
 use crate::job_build::{JobBuild, configure_node_job};
+use crate::up::find_cluster_directory;
 
 /// The time between two checks for a metadata quorum while a join is pending.
 const QUORUM_CHECK_INTERVAL: Duration = Duration::from_secs(10);
@@ -98,6 +99,14 @@ impl JoinOptions {
         ensure!(
             address.is_loopback() || bundle.is_some(),
             "--address {address} is not a loopback address, so it needs a cluster from `gyre init` and its --bundle"
+        );
+        ensure!(
+            bundle.is_some()
+                || description.cluster.initial_members.len() > 1
+                || find_cluster_directory(path).is_some(),
+            "--data-dir must be DIR/node-N to join the cluster of `gyre up --nodes 1 --data-dir DIR`, got {}; \
+             an old copy of its first node could otherwise start alone",
+            path.display()
         );
         // Joining evicts a member with the same address, so first prove that none is running there.
         let peer_address = address.peer_address();

@@ -1,9 +1,7 @@
 //! `gyre node`.
 
-mod activation;
 mod crash_handler;
 mod directory;
-mod growth_record;
 mod join;
 mod proposal;
 #[cfg(test)]
@@ -22,12 +20,10 @@ use gyre_server::{NodeCertificates, ServerConfig, create_router, create_tls_acce
 use gyre_service::Settings;
 use gyre_service::control::{FirstJob, find_binary};
 
-pub use self::activation::ActivationFile;
 pub use self::directory::{
     ServerFile, complete_import, create_data_directory, format_directory_name, is_in_use,
     open_data_directory, parse_directory_index,
 };
-use self::growth_record::GrowthRecord;
 use self::proposal::NodeJob;
 use crate::address::bind_listener;
 use crate::bundle::Bundle;
@@ -36,6 +32,7 @@ use crate::logging::{LogFormat, start_logging};
 use crate::options::RuntimeOptions;
 use crate::process;
 use crate::tuning::apply_overrides;
+use crate::up::{find_cluster_directory, has_outdated_node};
 
 /// The most threads that serve HTTP. The workers need the remaining cores.
 pub const MAX_SERVER_THREADS: usize = 4;
@@ -72,10 +69,10 @@ pub struct NodeCommand {
     /// Create the data directory, import the backup if there is one, and exit
     #[arg(long, conflicts_with = "join")]
     prepare: bool,
-    /// Like --prepare, and let the node start without hearing from every other member. Use it only
-    /// if the cluster is new or has no other member
-    #[arg(long)]
-    activate: bool,
+    /// For tests: act as if `gyre activate --allow-joins` followed every start. A node with an empty
+    /// or old disk can then start a second history, and lose acknowledged input
+    #[arg(long, env = "GYRE_BOOTSTRAP")]
+    bootstrap: bool,
     #[command(flatten)]
     join: join::JoinOptions,
     /// Listen on this IP address, such as 0.0.0.0 [default: the address of the node's host]
@@ -87,8 +84,8 @@ pub struct NodeCommand {
     /// replaces a lost one
     #[arg(long, value_name = "FILE")]
     admin_token_file: Option<PathBuf>,
-    /// Never form a new cluster from an empty disk, but wait for a member. Add it after the first start
-    #[arg(long, env = "GYRE_EXISTING_CLUSTER")]
+    /// Overrides --bootstrap. Without that option it has no effect
+    #[arg(long, hide = true, env = "GYRE_EXISTING_CLUSTER")]
     existing_cluster: bool,
     /// The format of the log on standard error. GYRE_LOG sets its level
     #[arg(
@@ -101,9 +98,6 @@ pub struct NodeCommand {
     /// Stop at the end of standard input. This ties a node's lifetime to that of `gyre up`
     #[arg(long, hide = true)]
     stop_with_stdin: bool,
-    /// The cluster has just been created, so no member of it needs to be waited for
-    #[arg(long, hide = true, conflicts_with = "bundle")]
-    new_cluster: bool,
 }
 
 impl NodeCommand {
@@ -130,10 +124,6 @@ impl NodeCommand {
         if !DataDirectory::is_initialized(&self.data_dir) {
             let bundle = self.bundle.as_deref().map(Bundle);
             if !self.join.members.is_empty() {
-                ensure!(
-                    !self.activate,
-                    "--activate with --join needs the data directory of a node that has already joined"
-                );
                 self.join
                     .join_cluster(
                         application,
@@ -155,10 +145,6 @@ impl NodeCommand {
         }
         let (directory, mut server) = open_data_directory(&self.data_dir).await?;
         complete_import(&directory, &mut server, self.backup.as_deref()).await?;
-        let activation = ActivationFile::in_data_directory(directory.path());
-        if self.activate {
-            return activation.grant_permission();
-        }
         if self.prepare {
             return Ok(());
         }
@@ -195,19 +181,24 @@ impl NodeCommand {
         if !is_unrecorded_upgrade {
             directory::add_checksums(&directory, &server);
         }
-        let growth_record = match &self.bundle {
-            Some(path) => GrowthRecord::open(path, directory.config())?,
-            None => None,
-        };
         let is_from_bundle = server.is_insecure || directory.credentials().is_some();
+        let mut is_standalone =
+            is_from_bundle && cluster.initial_members.len() == 1 && !directory.allows_joins()?;
+        if is_standalone && self.bootstrap {
+            directory.allow_joins()?;
+            is_standalone = false;
+        }
+        // Every node that has joined such a cluster has its directory beside this one.
+        let is_current_local_node = !is_from_bundle
+            && cluster.initial_members.len() == 1
+            && stored_view.settings.is_some()
+            && find_cluster_directory(&self.data_dir).is_some_and(|path| !has_outdated_node(&path));
         let mut settings = Settings {
             proposal: Some(Arc::new(proposal)),
             // No timer seals an epoch before the node has the cluster's settings.
             epoch_interval: Duration::ZERO,
-            is_new_cluster: self.new_cluster,
-            is_existing_cluster: self.existing_cluster && !self.new_cluster,
-            is_activated: activation.permits_start(),
-            min_next_node_id: growth_record.as_ref().map_or(0, GrowthRecord::next_node_id),
+            is_activated: is_current_local_node || (self.bootstrap && !self.existing_cluster),
+            is_standalone,
             allow_plaintext_peers: server.is_insecure,
             ..apply_overrides(&self.runtime.overrides)?
         };
@@ -263,21 +254,10 @@ impl NodeCommand {
         if !server.awaits_load && descriptor.id.0 < SEALING_INITIAL_MEMBER_COUNT {
             tokio::spawn(seal_initial_epoch(node.handle()));
         }
-        let mut router = create_router(node.handle(), config, job);
-        if is_from_bundle {
-            router = activation
-                .create_join_hook(node.handle())
-                .add_to_router(router);
-        }
+        let router = create_router(node.handle(), config, job);
         let memory_usage = node.handle().measure_memory();
         let memory_limit_bytes = memory_usage.map_or(u64::MAX, |usage| usage.limit_bytes);
         tokio::spawn(serve(http_listener, tls, router, memory_limit_bytes));
-        if is_from_bundle {
-            tokio::spawn(activation.renew_permission(node.handle()));
-        }
-        if let Some(record) = growth_record {
-            tokio::spawn(record.record_joins(node.handle()));
-        }
         tokio::spawn(crate::allocator::manage_pages(node.handle()));
         let failure = node.wait_for_failure().await;
         if failure.needs_restart() {

@@ -1,4 +1,4 @@
-//! Corrupt, foreign and copied configuration files.
+//! Corrupt and foreign configuration files.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -10,7 +10,6 @@ use gyre_service::NodeId;
 use gyre_testing::list_files;
 use tokio::runtime::Runtime;
 
-use super::ActivationFile;
 use super::directory::{create_from_bundle, open_data_directory};
 use crate::bundle::Bundle;
 use crate::init::InitCommand;
@@ -74,48 +73,6 @@ fn server_file_of_another_cluster_is_refused() {
 }
 
 #[test]
-fn bundle_activates_one_data_directory_and_a_copy_activates_none() {
-    let directory = tempfile::tempdir().unwrap();
-    let [bundle_path, copy_path] = ["bundle", "copy"].map(|name| directory.path().join(name));
-    create_bundle(&bundle_path);
-    for path in list_files(&bundle_path) {
-        let target = copy_path.join(path.strip_prefix(&bundle_path).unwrap());
-        fs::create_dir_all(target.parent().unwrap()).unwrap();
-        fs::copy(path, target).unwrap();
-    }
-    let outcomes = [&copy_path, &bundle_path, &bundle_path].map(|path| {
-        let node_directory = tempfile::tempdir().unwrap();
-        create_from_bundle(node_directory.path(), &Bundle(path), 0).unwrap();
-        let activation = ActivationFile::in_data_directory(node_directory.path());
-        assert!(!activation.is_missing());
-        activation.is_valid()
-    });
-    assert_eq!(outcomes, [false, true, false]);
-}
-
-/// A known issue: such a copy has the same files as the original at its upgrade.
-#[test]
-#[should_panic(expected = "the copy may start alone")]
-fn copy_of_a_data_directory_of_release_0_2_needs_activation() {
-    let directory = tempfile::tempdir().unwrap();
-    let [bundle_path, node_path, copy_path] =
-        ["bundle", "node", "copy"].map(|name| directory.path().join(name));
-    create_bundle(&bundle_path);
-    create_from_bundle(&node_path, &Bundle(&bundle_path), 0).unwrap();
-    fs::remove_file(node_path.join("activation")).unwrap();
-    for path in list_files(&node_path) {
-        let target = copy_path.join(path.strip_prefix(&node_path).unwrap());
-        fs::create_dir_all(target.parent().unwrap()).unwrap();
-        fs::copy(path, target).unwrap();
-    }
-    assert!(ActivationFile::in_data_directory(&node_path).permits_start());
-    assert!(
-        !ActivationFile::in_data_directory(&copy_path).permits_start(),
-        "the copy may start alone"
-    );
-}
-
-#[test]
 fn every_flipped_bit_of_a_bundle_or_a_data_directory_is_detected() {
     let directory = tempfile::tempdir().unwrap();
     let [bundle_path, node_path] = ["bundle", "node"].map(|name| directory.path().join(name));
@@ -128,8 +85,6 @@ fn every_flipped_bit_of_a_bundle_or_a_data_directory_is_detected() {
     let runtime = Runtime::new().unwrap();
     for path in node_files {
         let open = || {
-            let is_activated = ActivationFile::in_data_directory(&node_path).is_valid();
-            anyhow::ensure!(is_activated, "activation is invalid");
             // It may wait for the lock, which a child of another test inherits until its `exec`.
             runtime.block_on(open_data_directory(&node_path)).map(drop)
         };

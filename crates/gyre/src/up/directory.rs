@@ -22,7 +22,7 @@ use crate::node::{
     parse_directory_index,
 };
 
-const STATE_FILE: &str = "up.json";
+pub const STATE_FILE: &str = "up.json";
 const LOCK_FILE: &str = "up.lock";
 
 /// The options that are fixed when the cluster is created.

@@ -1,5 +1,6 @@
 //! `gyre up`.
 
+mod activation;
 mod directory;
 mod processes;
 mod upgrade;
@@ -19,6 +20,7 @@ use gyre_job::Application;
 use gyre_model::EventFormat;
 use gyre_model::api::Redundancy;
 
+pub use self::activation::{find_cluster_directory, has_outdated_node};
 use self::directory::{ClusterDirectory, Layout};
 use self::processes::{Exit, NodeProcesses, wait_for_listener};
 use self::upgrade::Upgrade;
@@ -223,7 +225,7 @@ impl UpCommand {
         }
         let mut listeners = Vec::new();
         for (path, address) in stopped_nodes {
-            let exit = processes.spawn(&path, &self.runtime, &urls, is_new)?;
+            let exit = processes.spawn(&path, &self.runtime, &urls)?;
             listeners.push(wait_for_listener(address, exit));
         }
         // A majority answers before the other nodes listen, and the printed URL can be theirs.
@@ -234,6 +236,10 @@ impl UpCommand {
             retry_timeout: Duration::MAX,
             ..ClientConfig::new(&urls)
         })?;
+        tokio::spawn(activation::activate_cluster(
+            client.clone(),
+            self.data_dir.clone(),
+        ));
         let build = (self.runtime.upgrade).then(|| JobBuild::identify(application));
         let upgrade = build.transpose()?.map(|build| Upgrade {
             client: &client,

@@ -44,7 +44,6 @@ impl NodeProcesses {
         directory: &Path,
         options: &RuntimeOptions,
         urls: &[String],
-        is_new_cluster: bool,
     ) -> Result<oneshot::Receiver<()>> {
         let mut command = Command::new(std::env::current_exe()?);
         command
@@ -52,8 +51,7 @@ impl NodeProcesses {
             .arg("--data-dir")
             .arg(directory)
             .arg("--stop-with-stdin")
-            .args(options.upgrade.then_some("--upgrade"))
-            .args(is_new_cluster.then_some("--new-cluster"));
+            .args(options.upgrade.then_some("--upgrade"));
         if !gyre_cluster::DataDirectory::is_initialized(directory) {
             command.args(["--join", &urls.join(",")]);
         }

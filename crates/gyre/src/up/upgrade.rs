@@ -118,7 +118,7 @@ impl Upgrade<'_> {
             path.display()
         ));
         stop_node_process(former_pid.expect("the node has reported"), &path)?;
-        processes.spawn(&path, self.options, &[], false)?;
+        processes.spawn(&path, self.options, &[])?;
         let has_returned = |status: &Status| {
             (self.find_node(status, index))
                 .is_ok_and(|node| self.has_build(node) && is_live(node) && node.pid != former_pid)

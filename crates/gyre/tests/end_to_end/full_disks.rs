@@ -320,12 +320,12 @@ fn first_start_on_a_full_disk_changes_nothing_and_can_be_repeated() {
     let deployment = Deployment::spawn_in(directory, ports, 1, "--set min_free_disk_bytes=8388608");
     let SmallCluster { disks, deployment } = &mut SmallCluster { disks, deployment };
 
-    // The only member starts only if the bundle still holds its activation.
     check_start_on_full_disk(deployment, 0, &disks[0]);
     deployment.start_node(0);
     let api = deployment.get_api(0);
     api.wait_for_summary(1);
 
+    deployment.allow_joins();
     deployment.start_node(1);
     check_start_on_full_disk(deployment, 1, &disks[1]);
     let nodes = api.get_with_retries("/v1/status").expect_json()["nodes"].take();

@@ -2,9 +2,7 @@
 
 use std::fs;
 
-use crate::support::{
-    Cluster, Deployment, Load, list_files, pause_process, send_signal, wait_until,
-};
+use crate::support::{Cluster, Deployment, Load, copy_directory, list_files, wait_until};
 
 #[test]
 fn next_disk_may_be_lost_as_soon_as_redundancy_is_full() {
@@ -61,16 +59,14 @@ fn join_at_an_awaited_address_names_the_removal_that_restores_the_quorum() {
 /// Grows one initial member to four nodes under load. `image` is its data directory from before that.
 fn grow_cluster() -> (Deployment, Load) {
     let mut deployment = Deployment::start(1, "");
+    deployment.allow_joins();
     deployment.kill_node(0);
     let [directory, image] = ["node-0", "image"].map(|name| deployment.get_path(name));
-    for path in list_files(&directory) {
-        let target = image.join(path.strip_prefix(&directory).unwrap());
-        fs::create_dir_all(target.parent().unwrap()).unwrap();
-        fs::copy(path, target).unwrap();
-    }
+    copy_directory(&directory, &image);
     let apis = deployment.list_apis(4);
     for (index, api) in apis.iter().enumerate() {
         deployment.start_node(index);
+        deployment.run_client("activate").unwrap();
         api.wait_until_ready();
     }
     let load = Load::start(apis.clone());
@@ -84,7 +80,6 @@ fn sole_initial_member_with_an_empty_disk_and_the_original_bundle_rejoins() {
     let (mut deployment, load) = grow_cluster();
     let apis = deployment.list_apis(4);
     deployment.wipe_node(0);
-    _ = fs::remove_dir_all(deployment.get_path("bundle/growth"));
     wait_until("the replacement of node 0's replicas", || {
         let status = apis[1].get("/v1/status").expect_json();
         status["nodes"][0]["is_metadata_replica"] == false
@@ -107,7 +102,7 @@ fn sole_initial_member_waits_for_the_joined_nodes_if_all_of_them_are_down() {
         }
         deployment.start_node(0);
         let initial_member = deployment.processes.get_mut(&0).unwrap();
-        initial_member.wait_for_output("the cluster already exists");
+        initial_member.wait_for_output("waiting for activation");
         (1..4).for_each(|index| deployment.start_node(index));
         load.wait_for_progress(&apis[0]);
         apis[0].wait_until_healthy(4);
@@ -133,92 +128,22 @@ fn restored_sole_member_needs_activation_and_its_fork_never_replaces_the_log() {
     (1..4).for_each(|index| deployment.kill_node(index));
     deployment.wipe_node(0);
     fs::rename(deployment.get_path("image"), deployment.get_path("node-0")).unwrap();
-    fs::remove_dir_all(deployment.get_path("bundle/growth")).unwrap();
     deployment.start_node(0);
-    (deployment.processes.get_mut(&0).unwrap()).wait_for_output("once with --activate");
-    deployment.kill_node(0);
+    (deployment.processes.get_mut(&0).unwrap()).wait_for_output("waiting for activation");
 
-    // A block-level image has the same effect as this mistaken activation.
-    gyre_testing::run_gyre(
-        &deployment.get_path(""),
-        "node --data-dir node-0 --activate",
-    )
-    .unwrap();
-    deployment.start_node(0);
+    // The operator is mistaken.
+    deployment.run_client("activate").unwrap();
     apis[0].wait_until_ready();
     apis[0].send_epoch([serde_json::json!({"type": "follow", "source": 7, "target": 8})]);
     deployment.kill_node(0);
 
     (1..4).for_each(|index| deployment.start_node(index));
-    // Without its activation, the node waits for the others however slow they are.
-    fs::write(deployment.get_path("node-0/activation"), "").unwrap();
     deployment.start_node(0);
     (deployment.processes.get_mut(&0).unwrap()).wait_for_output("moved outdated data away");
     apis[0].wait_until_healthy(4);
     for index in 0..4 {
         assert!(read_history(index) == expected_history, "node {index}");
     }
-}
-
-#[test]
-fn sole_member_that_is_restored_in_place_after_a_join_needs_activation() {
-    let mut deployment = Deployment::start(1, "");
-    let (apis, directory) = (deployment.list_apis(2), deployment.get_path("node-0"));
-    apis[0].complete_epochs(1);
-    // The process keeps running, so that the join and no restart has to invalidate the copy.
-    let pid = deployment.processes[&0].pid();
-    pause_process(pid);
-    let read_file = |path| (fs::read(&path).unwrap(), path);
-    let files = Vec::from_iter(list_files(&directory).into_iter().map(read_file));
-    let activation_path = directory.join("activation");
-    let activation = fs::read(&activation_path).unwrap();
-    send_signal(pid, libc::SIGCONT);
-    deployment.start_node(1);
-    apis[1].wait_until_ready();
-    wait_until("the renewal of the activation", || {
-        fs::read(&activation_path).unwrap() != activation
-    });
-
-    (0..2).for_each(|index| deployment.kill_node(index));
-    _ = fs::remove_dir_all(deployment.get_path("bundle/growth"));
-    for entry in fs::read_dir(&directory).unwrap() {
-        let path = entry.unwrap().path();
-        if path.is_dir() {
-            fs::remove_dir_all(path).unwrap();
-        } else if path != activation_path {
-            fs::remove_file(path).unwrap();
-        }
-    }
-    for (bytes, path) in files {
-        fs::create_dir_all(path.parent().unwrap()).unwrap();
-        // An existing file keeps its inode and its birth time.
-        fs::write(path, bytes).unwrap();
-    }
-    deployment.start_node(0);
-    (deployment.processes.get_mut(&0).unwrap()).wait_for_output("once with --activate");
-}
-
-#[test]
-fn sole_member_admits_no_node_before_it_has_replaced_its_activation() {
-    let mut deployment = Deployment::start(1, "");
-    let apis = deployment.list_apis(2);
-    apis[0].complete_epochs(1);
-    // A directory at the temporary path prevents the replacement, as a crash would.
-    let path = deployment.get_path("node-0/activation.new");
-    wait_until("the end of the first renewal", || {
-        fs::create_dir(&path).is_ok()
-    });
-    let addresses = "http_address=127.0.0.1:1&peer_address=127.0.0.1:2";
-    let join_path = format!("/v1/nodes?join_token=1&{addresses}&is_spare=false");
-    apis[0]
-        .post(&join_path, "")
-        .expect_error(503, "unavailable");
-    let status = apis[0].get_with_retries("/v1/status").expect_json();
-    assert_eq!(status["nodes"].as_array().unwrap().len(), 1);
-
-    fs::remove_dir(path).unwrap();
-    deployment.start_node(1);
-    apis[1].wait_until_ready();
 }
 
 /// Replaces the disk of the last of `node_count` nodes as the runbook says.

@@ -1,6 +1,7 @@
 //! Tests that run the `gyre` binary as separate processes and use it over HTTP.
 
 mod access;
+mod activation;
 mod archive;
 mod backups;
 mod certificates;

@@ -105,6 +105,7 @@ fn admin_access_can_be_neither_revoked_nor_lost_for_good() {
 fn restarted_survivor_of_two_members_accepts_only_a_new_local_token() {
     let mut deployment = Deployment::start(1, "");
     let api = deployment.get_api(0);
+    deployment.allow_joins();
     deployment.join_node(1);
     wait_until("two voters in both groups", || {
         let issues = api.get("/v1/status").expect_json()["redundancy_issues"].to_string();

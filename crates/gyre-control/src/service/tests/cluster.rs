@@ -50,12 +50,6 @@ pub struct Cluster {
     pub refuses_connections: bool,
     /// What each node proposes from its next start on.
     pub proposals: BTreeMap<NodeId, Arc<SettingsProposal>>,
-    /// The setting of this name for the nodes that start from now on.
-    pub is_existing_cluster: bool,
-    /// Likewise.
-    pub is_activated: bool,
-    /// The `next_node_id` in the `growth` record of each node that starts.
-    pub min_next_node_id: u32,
     /// The history id that each node's packets carry.
     history_ids: BTreeMap<NodeId, Option<u64>>,
     clock_errors: BTreeMap<NodeId, i64>,
@@ -101,9 +95,6 @@ impl Cluster {
             send_delays: BTreeMap::new(),
             refuses_connections: false,
             proposals: BTreeMap::new(),
-            is_existing_cluster: false,
-            is_activated: true,
-            min_next_node_id: 0,
             history_ids: BTreeMap::new(),
             expected_failures: BTreeMap::new(),
             expected_outdated_node: None,
@@ -114,6 +105,7 @@ impl Cluster {
             next_id: 0,
         };
         (0..node_count).for_each(|node| cluster.start_node(NodeId(node)));
+        cluster.activate_nodes();
         cluster.offer_summary(NodeId(0), build_summary(0, 1));
         cluster.run_until_announced(0);
         cluster.run_for(Duration::from_secs(2));
@@ -134,10 +126,8 @@ impl Cluster {
             disk.sync_directory(Path::new("")).unwrap();
         }
         let settings = Arc::new(Settings {
-            is_activated: self.is_activated,
-            min_next_node_id: self.min_next_node_id,
+            is_activated: false,
             proposal: self.proposals.get(&node).cloned(),
-            is_existing_cluster: self.is_existing_cluster,
             ..Settings::default()
         });
         let clock = Arc::new(ManualClock::default());
@@ -159,6 +149,14 @@ impl Cluster {
             packet_count: 0,
         };
         self.processes.insert(node, process);
+    }
+
+    /// Activates the running processes.
+    pub fn activate_nodes(&mut self) {
+        for process in self.processes.values() {
+            let history = &process.host.service.context.history;
+            history.lock_activation().is_requested = true;
+        }
     }
 
     /// Joins a node with `peer_address` through `member`, starts it, and returns its id.

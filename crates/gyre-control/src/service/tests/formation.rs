@@ -134,10 +134,13 @@ fn wiped_metadata_group_is_not_formed_again_while_another_member_runs() {
         .into_iter()
         .for_each(|node| cluster.start_node(node));
     cluster.run_for(OUTAGE);
+    cluster.activate_nodes();
+    cluster.run_for(OUTAGE);
     assert_eq!(cluster.find_leader(), None);
 
     cluster.cut_power(NodeId(3));
     restart_cluster(&mut cluster);
+    cluster.activate_nodes();
     cluster.run_until(|cluster| cluster.find_leader().is_some());
     cluster.start_node(NodeId(3));
     assert_nodes_stop(
@@ -153,6 +156,7 @@ fn second_cluster_of_an_isolated_initial_member_stops_at_the_first_contact_and_s
         let mut cluster = grow_and_stop_initial_member(4, is_disk_empty);
         cluster.isolate_node(INITIAL_MEMBER);
         cluster.start_node(INITIAL_MEMBER);
+        cluster.activate_nodes();
         cluster.run_for(OUTAGE);
         cluster.network.blocked_links.clear();
         assert_nodes_stop(&mut cluster, &[INITIAL_MEMBER], "second cluster");
@@ -170,6 +174,7 @@ fn second_cluster_of_isolated_initial_replicas_stops_at_the_first_contact() {
         cluster.network.blocked_links.extend(links);
         cluster.start_node(node);
     }
+    cluster.activate_nodes();
     cluster.run_for(OUTAGE);
     cluster.network.blocked_links.clear();
     assert_nodes_stop(&mut cluster, &INITIAL_REPLICAS, "second cluster");
@@ -177,9 +182,8 @@ fn second_cluster_of_isolated_initial_replicas_stops_at_the_first_contact() {
 }
 
 #[test]
-fn isolated_initial_replicas_of_a_declared_cluster_wait_for_it() {
+fn isolated_initial_replicas_wait_for_their_cluster() {
     let mut cluster = replace_initial_replicas(false);
-    cluster.is_existing_cluster = true;
     for node in INITIAL_REPLICAS {
         let links = (3..6).flat_map(|other| [(node, NodeId(other)), (NodeId(other), node)]);
         cluster.network.blocked_links.extend(links);
@@ -251,6 +255,9 @@ fn lost_one_of_two_nodes_can_be_removed_or_replaced() {
             }
             assert_single_history(&mut cluster);
             restart_cluster(&mut cluster);
+            if !is_replaced {
+                cluster.activate_nodes();
+            }
             assert_single_history(&mut cluster);
         }
     }
@@ -260,7 +267,6 @@ fn lost_one_of_two_nodes_can_be_removed_or_replaced() {
 fn sole_initial_member_without_activation_waits_for_its_cluster() {
     for is_disk_empty in [true, false] {
         let mut cluster = grow_and_stop_initial_member(3, is_disk_empty);
-        cluster.is_activated = false;
         cluster.isolate_node(INITIAL_MEMBER);
         cluster.start_node(INITIAL_MEMBER);
         cluster.run_for(OUTAGE);
@@ -277,6 +283,7 @@ fn fork_of_a_sole_member_is_discarded_after_its_restart() {
     cluster.expected_outdated_node = Some(INITIAL_MEMBER);
     // The restart gives the cluster's entries the same term as the fork's.
     restart_cluster(&mut cluster);
+    cluster.activate_nodes();
     cluster.run_for(OUTAGE);
     complete_epochs(&mut cluster, 1..2, 1);
     for index in 1..3 {
@@ -287,6 +294,7 @@ fn fork_of_a_sole_member_is_discarded_after_its_restart() {
     cluster.disks.insert(INITIAL_MEMBER, old_disk);
     cluster.isolate_node(INITIAL_MEMBER);
     cluster.start_node(INITIAL_MEMBER);
+    cluster.activate_nodes();
     cluster.run_for(OUTAGE);
     cluster.offer_summary(INITIAL_MEMBER, build_summary(1, 2));
     cluster.run_until_announced(1);
@@ -322,9 +330,8 @@ fn wipe_initial_replicas(cluster: &mut Cluster) {
 }
 
 #[test]
-fn nodes_without_activation_found_a_cluster_only_if_every_disk_is_empty() {
+fn nodes_found_no_cluster_without_activation_even_if_every_disk_is_empty() {
     let mut cluster = Cluster::start(4);
-    cluster.is_activated = false;
     cluster.cut_power(NodeId(3));
     wipe_initial_replicas(&mut cluster);
     cluster.run_for(OUTAGE);
@@ -335,6 +342,9 @@ fn nodes_without_activation_found_a_cluster_only_if_every_disk_is_empty() {
     cluster.cut_power(NodeId(3));
     cluster.disks.remove(&NodeId(3));
     cluster.start_node(NodeId(3));
+    cluster.run_for(OUTAGE);
+    assert_eq!(cluster.find_leader(), None);
+    cluster.activate_nodes();
     cluster.run_until(|cluster| cluster.find_leader().is_some());
 }
 
@@ -350,6 +360,8 @@ fn node_of_a_former_history_stops_and_changes_no_other() {
     cluster.start_node(INITIAL_MEMBER);
     wipe_initial_replicas(&mut cluster);
     cluster.run_for(OUTAGE);
+    cluster.activate_nodes();
+    cluster.run_for(OUTAGE);
     complete_epochs(&mut cluster, 0..2, 1);
 
     // The former node has the higher term, and would win the vote of node 1.
@@ -364,9 +376,7 @@ fn node_of_a_former_history_stops_and_changes_no_other() {
     assert_replicas_agree(&mut cluster);
 }
 
-/// A known issue: a block-level image keeps its activation.
 #[test]
-#[should_panic(expected = "a second cluster has formed")]
 fn isolated_exact_image_of_a_sole_member_does_not_lead() {
     let mut cluster = grow_and_stop_initial_member(3, false);
     cluster.isolate_node(INITIAL_MEMBER);
@@ -378,15 +388,12 @@ fn isolated_exact_image_of_a_sole_member_does_not_lead() {
     );
 }
 
-/// A known issue: nothing tells this from the first start.
 #[test]
-#[should_panic(expected = "a second cluster has formed")]
 fn wiped_initial_members_that_are_cut_off_from_the_joined_nodes_do_not_lead() {
     let mut cluster = Cluster::start(3);
     let joined_node = cluster.join_node(INITIAL_MEMBER, "host-3:7500");
     cluster.run_for(OUTAGE);
     cluster.isolate_node(joined_node);
-    cluster.is_activated = false;
     wipe_initial_replicas(&mut cluster);
     cluster.run_for(OUTAGE);
     assert_eq!(cluster.find_leader(), None, "a second cluster has formed");

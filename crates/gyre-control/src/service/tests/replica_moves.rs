@@ -253,13 +253,21 @@ fn status_of_an_empty_disk_names_an_awaited_node_that_has_joined() {
     assert_eq!(list_blocking_nodes(&mut cluster, NodeId(0)), [2, 3]);
 }
 
-#[test]
-fn removal_ends_the_wait_for_a_node_that_only_a_growth_record_knows() {
+/// Returns three restarted nodes, one with an empty disk, that have heard from a node 3.
+fn restart_beside_unknown_node() -> Cluster {
     let mut cluster = Cluster::start(3);
-    cluster.min_next_node_id = 4;
     restart_cluster(&mut cluster);
     restart_with_empty_disk(&mut cluster, NodeId(0));
+    for process in cluster.processes.values_mut() {
+        (process.host.service.formation_guard).record_unknown_member(NodeId(3));
+    }
     cluster.run_for(OUTAGE);
+    cluster
+}
+
+#[test]
+fn removal_ends_the_wait_for_a_node_that_only_its_ping_has_shown() {
+    let mut cluster = restart_beside_unknown_node();
     assert_eq!(cluster.find_leader(), None);
     assert_eq!(list_blocking_nodes(&mut cluster, NodeId(1)), [3]);
     let request = ControlRequest::Administer(AdminCommand::ForceRemove(NodeId(3)));
@@ -270,12 +278,8 @@ fn removal_ends_the_wait_for_a_node_that_only_a_growth_record_knows() {
 /// A known issue: the leader's view lacks the node, so it records no removal.
 #[test]
 #[should_panic(expected = "the next join reuses the id")]
-fn removal_of_a_node_that_only_a_growth_record_knows_retires_its_id() {
-    let mut cluster = Cluster::start(3);
-    cluster.min_next_node_id = 4;
-    restart_cluster(&mut cluster);
-    restart_with_empty_disk(&mut cluster, NodeId(0));
-    cluster.run_for(OUTAGE);
+fn removal_of_a_node_that_only_its_ping_has_shown_retires_its_id() {
+    let mut cluster = restart_beside_unknown_node();
     let request = ControlRequest::Administer(AdminCommand::ForceRemove(NodeId(3)));
     cluster.send_request(NodeId(1), request);
     wait_until_replicas_are_current(&mut cluster);

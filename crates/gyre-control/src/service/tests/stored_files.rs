@@ -47,6 +47,7 @@ fn start_import_of_release_0_2() -> (Cluster, RetainedHistory) {
     for node in NODES {
         restart_with_import(&mut cluster, node, &history, true);
     }
+    cluster.activate_nodes();
     (cluster, history)
 }
 
@@ -84,6 +85,8 @@ fn sole_voter_without_a_view_file_keeps_a_log_that_has_the_joins() {
     cluster.start_node(NODES[0]);
     let replica = &cluster.processes[&NODES[0]].host.service.replica;
     assert!(replica.has_recovered_as_sole_voter());
+    cluster.run_for(RECOVERY_DURATION);
+    cluster.activate_nodes();
     cluster.run_until_announced(0);
     complete_epochs(&mut cluster, 1..2, 1);
 }
@@ -104,6 +107,7 @@ fn view_file_of_a_former_history_is_ignored() {
         cluster.disks.clear();
         cluster.run_for(RECOVERY_DURATION);
         NODES.iter().for_each(|&node| cluster.start_node(node));
+        cluster.activate_nodes();
         complete_epochs(&mut cluster, 0..1, 1);
 
         cluster.cut_power(NODES[2]);

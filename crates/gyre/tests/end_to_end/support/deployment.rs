@@ -12,6 +12,8 @@ use super::{Api, PortRange, Process, run_gyre};
 pub struct Deployment {
     /// The running nodes, by the index of their address.
     pub processes: BTreeMap<usize, Process>,
+    /// The `gyre activate` of a new cluster, which waits for the nodes.
+    activation: Option<Process>,
     initial_member_count: usize,
     node_options: String,
     /// The addresses of the nodes.
@@ -44,7 +46,9 @@ impl Deployment {
         command: &str,
         node_options: &str,
     ) -> Self {
-        let deployment = Self::spawn(initial_member_count, command, node_options);
+        let mut deployment = Self::spawn(initial_member_count, command, node_options);
+        let (status, output) = deployment.activation.take().unwrap().wait_for_exit();
+        assert!(status.success(), "{output}");
         (0..initial_member_count).for_each(|index| deployment.get_api(index).wait_until_ready());
         deployment
     }
@@ -70,7 +74,23 @@ impl Deployment {
     }
 
     /// Starts the initial members of the bundle in `directory`, which has the addresses of `ports`.
+    /// A new cluster is activated.
     pub fn spawn_in(
+        directory: TempDir,
+        ports: PortRange,
+        initial_member_count: usize,
+        node_options: &str,
+    ) -> Self {
+        let is_new = !directory.path().join("node-0/node.json").exists();
+        let mut deployment =
+            Self::spawn_inactive(directory, ports, initial_member_count, node_options);
+        let arguments = deployment.add_client_variables("activate");
+        deployment.activation = is_new.then(|| Process::spawn(deployment.path(), &arguments));
+        deployment
+    }
+
+    /// Like [`Self::spawn_in`], without an activation.
+    pub fn spawn_inactive(
         directory: TempDir,
         ports: PortRange,
         initial_member_count: usize,
@@ -78,6 +98,7 @@ impl Deployment {
     ) -> Self {
         let mut deployment = Self {
             processes: BTreeMap::new(),
+            activation: None,
             initial_member_count,
             node_options: node_options.to_owned(),
             ports,
@@ -117,10 +138,22 @@ impl Deployment {
 
     /// Runs `gyre` with `arguments` as an admin of the cluster, and returns its output.
     pub fn run_client(&self, arguments: &str) -> Result<String, String> {
+        run_gyre(self.directory.path(), &self.add_client_variables(arguments))
+    }
+
+    /// Lets a cluster of one host accept joins, and activates it if it waits for that.
+    pub fn allow_joins(&self) {
+        (self.run_client("activate --allow-joins --confirm-images-deleted")).unwrap();
+    }
+
+    fn add_client_variables(&self, arguments: &str) -> String {
         let urls = fs::read_to_string(self.get_path("bundle/client/urls")).unwrap();
+        let authority = match urls.starts_with("https") {
+            true => "GYRE_CA=bundle/client/ca.pem",
+            false => "",
+        };
         let token = self.read_token("admin");
-        let variables = format!("GYRE_URL={urls} GYRE_TOKEN={token} GYRE_CA=bundle/client/ca.pem");
-        run_gyre(self.directory.path(), &format!("{arguments} {variables}"))
+        format!("{arguments} GYRE_URL={urls} GYRE_TOKEN={token} {authority}")
     }
 
     /// Returns a client of each of the first `node_count` nodes.
