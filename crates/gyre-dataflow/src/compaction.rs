@@ -82,7 +82,7 @@ pub struct CompactedJob {
 }
 
 /// Consecutive events of the log for one compactor.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct LogSection {
     receiver: usize,
     /// The epoch in the log, the sender, and the number of batches that it has split before.

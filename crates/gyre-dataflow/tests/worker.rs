@@ -278,7 +278,7 @@ fn round_takes_a_bounded_number_of_link_bytes() {
 }
 
 /// Its encoding is 4 GiB of zeros, in pages that are mapped but never touched.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 struct LargeRecord;
 
 const LARGE_RECORD_BYTES: usize = 4 << 30;

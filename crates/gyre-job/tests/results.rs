@@ -253,9 +253,8 @@ fn upsert_rejects_a_value_that_would_lose_a_skipped_field() {
     });
 }
 
-/// A known issue: the records of a plain stream need not have a comparison.
 #[test]
-#[should_panic(expected = "the exchange has reset the field")]
-fn exchange_of_a_plain_stream_keeps_or_rejects_a_skipped_field() {
+#[should_panic(expected = "serde(skip) must not take part in comparisons")]
+fn exchange_of_a_plain_stream_rejects_a_value_that_would_lose_a_skipped_field() {
     assert_shard_is_kept(|reports| reports.exchange(|it| it.account.into()));
 }

@@ -22,7 +22,7 @@ const PAGES_PER_TABLE: u32 = 1 << 18;
 type Page = [u8; PAGE_LENGTH];
 
 /// Replaces a page with the bytes generated from `seed`.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Update {
     worker: usize,
     page_index: u32,
@@ -95,6 +95,7 @@ impl Job for PageJob {
     }
 
     fn build(&self, dataflow: &Dataflow) -> Box<dyn QueryHandler> {
+        dataflow.declare_lossless_crate(env!("CARGO_CRATE_NAME"));
         let (job, worker) = (*self, dataflow.worker_index());
         let mut builder = dataflow.root().new_operator("generate");
         let (output, updates) = builder.new_output();

@@ -3,11 +3,12 @@
 use std::cell::RefCell;
 
 use super::port::RecordQueue;
-use super::{Message, Output};
+use super::round_trip::RoundTripCheck;
+use super::{Message, Output, Scope};
 use crate::batch::HopWriter;
 use crate::codec::DecodeError;
 use crate::progress::{Location, Pointstamp};
-use crate::{Epoch, Grid, Iteration, Timestamp, clear_buffer};
+use crate::{Epoch, Iteration, Timestamp, clear_buffer};
 
 pub(super) type Combiner<T> = Box<dyn Fn(&mut Vec<T>)>;
 
@@ -48,10 +49,12 @@ pub(super) struct MessageRouter<T, F> {
     coordinates: Vec<Vec<u16>>,
     route: Destination<F>,
     combine: Option<Combiner<T>>,
+    round_trip_check: RoundTripCheck,
 }
 
-impl<T, F> MessageRouter<T, F> {
-    pub(super) fn new(grid: &Grid, route: Destination<F>, combine: Option<Combiner<T>>) -> Self {
+impl<T: Message, F> MessageRouter<T, F> {
+    pub(super) fn new(scope: &Scope, route: Destination<F>, combine: Option<Combiner<T>>) -> Self {
+        let grid = &scope.get_region().grid;
         let list_coordinates = |hop| {
             (0..grid.worker_count())
                 .map(|worker| grid.coordinate(worker, hop) as u16)
@@ -61,6 +64,7 @@ impl<T, F> MessageRouter<T, F> {
             coordinates: (0..grid.hop_count()).map(list_coordinates).collect(),
             route,
             combine,
+            round_trip_check: RoundTripCheck::new::<T>(scope),
         }
     }
 }
@@ -70,6 +74,10 @@ impl<T: Message, F: Fn(&T) -> usize + 'static> MessageRouter<T, F> {
     fn encode_records(&self, records: &mut Vec<T>, hop: usize, buffers: &mut [Vec<u8>]) {
         if let Some(combine) = &self.combine {
             combine(records);
+        }
+        // A relay has new values only if it combines them.
+        if hop == 0 || self.combine.is_some() {
+            self.round_trip_check.check_records(records);
         }
         match &self.route {
             Destination::To(select_worker) => {

@@ -92,7 +92,7 @@ impl<T: Message> Stream<T> {
         route: Destination<impl Fn(&T) -> usize + 'static>,
         combine: Option<Combiner<T>>,
     ) -> Self {
-        let router = MessageRouter::new(&self.scope.get_region().grid, route, combine);
+        let router = MessageRouter::new(&self.scope, route, combine);
         let mut sender = self.scope.new_operator("send");
         let input = sender.new_input(self);
         let mut receiver = self.scope.new_operator("receive");

@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 
 use super::channel::Destination;
+use super::round_trip::RoundTripCheck;
 use super::{
     DeclaredLink, Input, Message, OperatorBuilder, Output, RecordSource, Schedule, Scope, Stream,
 };
@@ -195,6 +196,7 @@ impl<T: Message> Stream<T> {
             },
             records: Box::new(TypedLinkRecords {
                 route,
+                round_trip_check: RoundTripCheck::new::<T>(&self.scope),
                 input,
                 output,
                 receiver_indexes,
@@ -274,6 +276,7 @@ struct BatchQueue<T> {
 
 struct TypedLinkRecords<T> {
     route: Route<T>,
+    round_trip_check: RoundTripCheck,
     input: Input<T>,
     output: Output<T>,
     /// The index in its group of the receiver of each payload.
@@ -285,6 +288,7 @@ struct TypedLinkRecords<T> {
 impl<T: Message> LinkRecords for TypedLinkRecords<T> {
     fn encode_records(&self, timestamp: Timestamp, channel: usize, writer: &mut HopWriter) {
         let records = self.input.take(&crate::Context::new(timestamp, true));
+        self.round_trip_check.check_records(&records);
         writer.write_sections(channel, timestamp.iteration, &mut |buffers| {
             for record in &records {
                 let position = match &self.route.destination {

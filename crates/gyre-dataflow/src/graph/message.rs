@@ -3,18 +3,22 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::codec::{DecodeError, decode_next, encode_into};
+use super::round_trip::reject_record;
+use crate::codec::{DecodeError, decode_next, try_encode_into};
 
-/// A value that serde can encode. It can be checkpointed, and sent as a [`Message`].
+/// A value that serde can encode. It can be checkpointed, and with `PartialEq` sent as a [`Message`].
 pub trait Record: Clone + Serialize + DeserializeOwned + 'static {}
 
 impl<T: Clone + Serialize + DeserializeOwned + 'static> Record for T {}
 
 /// A value that can be sent to another worker.
 ///
-/// Every [`Record`] is one. A type that is sent millions of times a second can implement this
-/// instead of the serde traits, to pack its fields and write them with one store.
-pub trait Message: Clone + 'static {
+/// Every [`Record`] with `PartialEq` is one. A type that is sent millions of times a second can
+/// implement this instead of the serde traits, to pack its fields and write them with one store.
+///
+/// An exchange or a link stops the job if a value does not decode to an equal one, as with a compared
+/// field that has `#[serde(skip)]`.
+pub trait Message: Clone + PartialEq + 'static {
     /// Appends at least one byte to `bytes`. They must depend only on the value.
     fn encode(&self, bytes: &mut Vec<u8>);
 
@@ -22,7 +26,7 @@ pub trait Message: Clone + 'static {
     fn decode(bytes: &mut &[u8]) -> Result<Self, DecodeError>;
 }
 
-impl<T: Record> Message for T {
+impl<T: Record + PartialEq> Message for T {
     #[inline]
     fn encode(&self, bytes: &mut Vec<u8>) {
         const {
@@ -31,7 +35,9 @@ impl<T: Record> Message for T {
                 "a zero-sized record has no encoding; send a bool"
             )
         };
-        encode_into(self, bytes);
+        if !try_encode_into(self, bytes) {
+            reject_record::<T>("it has no binary encoding");
+        }
     }
 
     #[inline]

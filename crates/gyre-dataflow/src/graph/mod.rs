@@ -9,6 +9,7 @@ mod message;
 
 mod port;
 
+mod round_trip;
 mod scope;
 mod stream;
 mod validation;
@@ -109,6 +110,8 @@ pub(crate) struct Graph {
     pub(crate) links: Vec<Link>,
     pub(crate) declared_links: Vec<DeclaredLink>,
     region_names: Vec<String>,
+    lossless_crates: Vec<&'static str>,
+    checked_types: Vec<&'static str>,
     pub(crate) input: Option<(Location, Output<InputBatch>)>,
     pub(crate) stored_outputs: crate::StoredOutputs,
     pub(crate) output: Rc<RefCell<std::collections::BTreeMap<crate::Epoch, Vec<u8>>>>,

@@ -9,7 +9,7 @@ use gyre_dataflow::{
 use proptest::prelude::*;
 
 /// A record: `fuel` bounds the number of loop iterations that it and its successors take.
-#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize, PartialEq)]
 pub struct Token {
     pub value: u64,
     pub fuel: u8,

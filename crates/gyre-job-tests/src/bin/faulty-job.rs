@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use gyre::dataflow::Context;
 use gyre::{Application, JobBuilder, Stream, upsert};
 
-#[derive(Clone, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, serde::Serialize, serde::Deserialize, PartialEq)]
 #[serde(tag = "type", rename_all = "snake_case")]
 enum Event {
     /// Assigns or removes `key` in the result `values`.

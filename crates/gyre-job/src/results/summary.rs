@@ -36,7 +36,7 @@ impl Totals {
 }
 
 /// The totals of all results, or a change of them.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct JobTotals {
     event_count: u64,
     results: Vec<Totals>,

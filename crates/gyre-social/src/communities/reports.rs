@@ -21,7 +21,7 @@ pub(super) enum ClusterFact {
 }
 
 /// Changes to the result.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Reports {
     /// The group of each account with edges, by account id. An addition replaces the account's
     /// previous group even without its removal.

@@ -57,7 +57,7 @@ impl Node {
 }
 
 /// Changes to the residual graph at one or more levels.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct ResidualUpdate {
     /// Keyed by vertex.
     pub nodes: Vec<Change<Node>>,

@@ -69,6 +69,9 @@ pub struct GraphOutput {
 
 /// Builds the operators that apply the edge and seed events of `input`.
 pub fn build(dataflow: &Dataflow, input: &Stream<InputBatch>) -> GraphOutput {
+    // Every part of the job is built on the graph, so this precedes all of its exchanges.
+    dataflow.declare_lossless_crate(env!("CARGO_CRATE_NAME"));
+    dataflow.declare_lossless_crate("gyre_model");
     let graph = Rc::new(RefCell::new(Graph::new(
         dataflow.worker_index(),
         dataflow.worker_count(),

@@ -9,7 +9,7 @@ use crate::state::{Decoder, write_varint};
 const INLINE_BYTES: usize = 40;
 
 /// Encoded records that share their sender and receiver. Relays copy them without decoding.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct Packet {
     pub sender: usize,
     pub receiver: usize,

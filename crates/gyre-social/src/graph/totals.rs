@@ -17,7 +17,7 @@ pub struct GraphTotals {
     pub seed_count: u64,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Differences {
     edge_count: i64,
     seed_count: i64,

@@ -22,7 +22,7 @@ pub(super) struct Change {
 }
 
 /// A [`Change`] in half the memory. Nearly all differences fit.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct SmallChange {
     pub index: u32,
     pub difference: i32,
@@ -37,7 +37,7 @@ impl From<SmallChange> for Change {
 }
 
 /// Changes in any order, in which an index may repeat. Adding one is a sequential write.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct ChangeList {
     small_changes: Vec<SmallChange>,
     large_changes: Vec<Change>,

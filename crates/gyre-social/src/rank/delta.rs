@@ -15,7 +15,7 @@ use crate::state::{Decoder, Lookahead, append_list, write_list, write_varint};
 const MAX_SCANNED_DEGREE: u32 = 32;
 
 /// A part of one base worker's changes in one epoch. Accounts are named by their rank index.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct GraphDelta {
     /// The input of [`read_source_changes`].
     pub source_changes: Bytes,

@@ -11,7 +11,7 @@ use crate::graph::Vertex;
 use crate::state::Decoder;
 
 /// What one worker's iteration passes to one worker of the next iteration.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct ShareBatch {
     pub worker: usize,
     pub slot: Slot,
@@ -22,7 +22,7 @@ pub(super) struct ShareBatch {
 }
 
 /// The low bits that all handles of one rank worker have in common, which the encoded shares omit.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct SourceSuffix {
     bit_count: u32,
     bits: u32,
@@ -73,7 +73,7 @@ impl ShareBatch {
 }
 
 /// The changes that some iterations made to the masses of one base worker's accounts.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct MassReport {
     pub base_worker: usize,
     /// The slot of the masses, if they belong to a shadow.
@@ -85,7 +85,7 @@ pub(super) struct MassReport {
 }
 
 /// The changes of a [`MassReport`], in the form in which they were produced.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) enum ReportedChanges {
     List(Arc<ChangeList>),
     /// What [`encode_lists`] would write for the list.

@@ -15,7 +15,7 @@ use super::unlimited_units::UnlimitedUnitsDetector;
 use crate::graph::{Direction, Graph, GraphChanges, GraphOutput};
 
 /// What one epoch does to the seeds of some workers.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct SeedActivity {
     /// The hints whose changes would move any mass, in ascending order.
     pub hints: Vec<SeedHint>,

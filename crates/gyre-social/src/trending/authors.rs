@@ -31,7 +31,7 @@ const WINDOW_TABLE: u8 = 0;
 const GROUP_TABLE: u8 = 1;
 
 /// A change of the number of mentions of `topic` in `group`.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct CountChange {
     pub group: Group,
     pub topic: Topic,

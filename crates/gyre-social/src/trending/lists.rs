@@ -20,14 +20,14 @@ const TOP_NAMES_TABLE: u8 = 2;
 const SURPLUS_TABLE: u8 = 3;
 
 /// Some of the topics of `community`, in trending order.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct TopicList {
     pub community: AccountId,
     pub topics: Vec<RankedTopic>,
 }
 
 /// The top topics of `community` among those that some workers count.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct PartialList {
     pub community: AccountId,
     /// For a small community, the worker whose earlier list this one replaces. All workers list a

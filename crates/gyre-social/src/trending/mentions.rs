@@ -13,7 +13,7 @@ const ACTIVE_EPOCH_TABLE: u8 = 0;
 const FREQUENT_AUTHOR_TABLE: u8 = 1;
 
 /// One topic of one message.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct Mention {
     pub author: AccountId,
     pub topic: Topic,

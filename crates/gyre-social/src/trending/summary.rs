@@ -19,7 +19,7 @@ pub struct TrendingSummary {
 }
 
 /// What changed in one epoch.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct SummaryChange {
     digest_change: u64,
     /// The name and size of each of the largest communities.

@@ -7,7 +7,7 @@ use crate::communities::aggregate::Aggregate;
 use crate::communities::parameters::Parameters;
 
 /// The volume of a set of accounts.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Volume {
     pub total: u64,
     /// The part by which degrees exceed [`Parameters::hub_degree`].
@@ -32,7 +32,7 @@ impl Volume {
 ///
 /// Every worker sends its part in each stage of an epoch that changed the graph, so all stages run, and
 /// the loop ends in the same round, in each such epoch.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct StageTotals {
     /// The best candidate for root. Only an election stage sets it.
     pub candidate: Option<Nomination>,
