@@ -45,7 +45,7 @@ def wait_for_alert(feed: Iterator[gyre.EpochChanges]) -> tuple[int, set[int]]:
     """Returns the first epoch that adds many suspects, and those accounts."""
     while True:
         epoch = next(feed)
-        suspects = {row.key for row in epoch.changes if isinstance(row, gyre.ResultAdded)}
+        suspects = {int(row.key) for row in epoch.changes if isinstance(row, gyre.ResultAdded)}
         if len(suspects) >= MIN_RING_SIZE:
             return epoch.epoch, suspects
 

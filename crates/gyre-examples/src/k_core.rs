@@ -1,9 +1,12 @@
 //! The k-core: the largest subgraph in which every account has at least k neighbors.
 
-use gyre::{Collection, Keyed};
+use gyre::{AccountId, Collection, Keyed};
 
 /// Returns each account of the `k`-core of `edges`, with its degree there. Direction is ignored.
-pub fn compute_core(edges: &Collection<(u64, u64)>, k: u32) -> Collection<(u64, i64)> {
+pub fn compute_core(
+    edges: &Collection<(AccountId, AccountId)>,
+    k: u32,
+) -> Collection<(AccountId, i64)> {
     let edges = edges.flat_map(|(a, b)| [(a, b), (b, a)]).distinct();
     let scope = edges.new_loop("peel");
     let edges = edges.arrange().enter(&scope);

@@ -1,6 +1,6 @@
 //! Global PageRank as the Graphalytics benchmark defines it, in integer arithmetic.
 
-use gyre::{Collection, Keyed};
+use gyre::{AccountId, Collection, Keyed};
 
 /// The sum of all ranks, before rounding down. Integer sums are the same in any order, and an
 /// update that is undone leaves no residue.
@@ -12,9 +12,9 @@ fn apply_damping(rank: i64) -> i64 {
 
 /// Returns the rank of each end of `edges` after `iteration_count` iterations.
 pub fn compute_ranks(
-    edges: &Collection<(u64, u64)>,
+    edges: &Collection<(AccountId, AccountId)>,
     iteration_count: u32,
-) -> Collection<(u64, i64)> {
+) -> Collection<(AccountId, i64)> {
     let accounts = edges
         .flat_map(|(source, target)| [source, target])
         .distinct();

@@ -1,12 +1,12 @@
 //! Shortest paths from a set of accounts.
 
-use gyre::{Collection, Keyed};
+use gyre::{AccountId, Collection, Keyed};
 
 /// Returns each account that `sources` reach along `edges`, with the least number of hops.
 pub fn compute_distances(
-    edges: &Collection<(u64, u64)>,
-    sources: &Collection<u64>,
-) -> Collection<(u64, u32)> {
+    edges: &Collection<(AccountId, AccountId)>,
+    sources: &Collection<AccountId>,
+) -> Collection<(AccountId, u32)> {
     let scope = edges.new_loop("shortest paths");
     let edges = edges.arrange().enter(&scope);
     let sources = sources.map(|source| (source, 0)).enter(&scope);

@@ -8,21 +8,41 @@ use std::fmt;
 use serde::de::{self, Deserializer, Unexpected, Visitor};
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::AccountId;
-
 /// Parses a decimal account id. Signs, spaces, fractions and exponents are rejected.
 #[inline]
-pub fn parse_account_id(text: &str) -> Option<AccountId> {
+pub fn parse_account_id(text: &str) -> Option<u64> {
     if text.starts_with('+') {
         return None;
     }
     text.parse().ok()
 }
 
-/// An account id that serializes as a decimal string and also deserializes from a number.
-struct Id(AccountId);
+/// An account's id in a job's events, parameters and results.
+///
+/// JSON has it as a decimal string, because JavaScript rounds numbers above 2^53, and a number is read
+/// too. Its order, its hash and its binary encoding are those of the `u64`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct AccountId(pub u64);
 
-impl Serialize for Id {
+impl From<u64> for AccountId {
+    fn from(id: u64) -> Self {
+        Self(id)
+    }
+}
+
+impl From<AccountId> for u64 {
+    fn from(id: AccountId) -> Self {
+        id.0
+    }
+}
+
+impl fmt::Display for AccountId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl Serialize for AccountId {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if serializer.is_human_readable() {
             serializer.collect_str(&self.0)
@@ -32,7 +52,7 @@ impl Serialize for Id {
     }
 }
 
-impl<'de> Deserialize<'de> for Id {
+impl<'de> Deserialize<'de> for AccountId {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         if deserializer.is_human_readable() {
             deserializer.deserialize_any(IdVisitor)
@@ -45,19 +65,19 @@ impl<'de> Deserialize<'de> for Id {
 struct IdVisitor;
 
 impl Visitor<'_> for IdVisitor {
-    type Value = Id;
+    type Value = AccountId;
 
     fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str("an unsigned 64-bit account id, as a number or a decimal string")
     }
 
-    fn visit_u64<E: de::Error>(self, value: u64) -> Result<Id, E> {
-        Ok(Id(value))
+    fn visit_u64<E: de::Error>(self, value: u64) -> Result<AccountId, E> {
+        Ok(AccountId(value))
     }
 
-    fn visit_str<E: de::Error>(self, text: &str) -> Result<Id, E> {
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<AccountId, E> {
         parse_account_id(text)
-            .map(Id)
+            .map(AccountId)
             .ok_or_else(|| E::invalid_value(Unexpected::Str(text), &self))
     }
 }
@@ -67,12 +87,12 @@ impl Visitor<'_> for IdVisitor {
 pub mod id {
     use super::*;
 
-    pub fn serialize<S: Serializer>(id: &AccountId, serializer: S) -> Result<S::Ok, S::Error> {
-        Id(*id).serialize(serializer)
+    pub fn serialize<S: Serializer>(id: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+        AccountId(*id).serialize(serializer)
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<AccountId, D::Error> {
-        Id::deserialize(deserializer).map(|id| id.0)
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+        AccountId::deserialize(deserializer).map(|id| id.0)
     }
 }
 
@@ -81,17 +101,14 @@ pub mod id {
 pub mod optional_id {
     use super::*;
 
-    pub fn serialize<S: Serializer>(
-        id: &Option<AccountId>,
-        serializer: S,
-    ) -> Result<S::Ok, S::Error> {
-        id.map(Id).serialize(serializer)
+    pub fn serialize<S: Serializer>(id: &Option<u64>, serializer: S) -> Result<S::Ok, S::Error> {
+        id.map(AccountId).serialize(serializer)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(
         deserializer: D,
-    ) -> Result<Option<AccountId>, D::Error> {
-        Ok(Option::<Id>::deserialize(deserializer)?.map(|id| id.0))
+    ) -> Result<Option<u64>, D::Error> {
+        Ok(Option::<AccountId>::deserialize(deserializer)?.map(|id| id.0))
     }
 }
 
@@ -100,14 +117,12 @@ pub mod optional_id {
 pub mod id_list {
     use super::*;
 
-    pub fn serialize<S: Serializer>(ids: &[AccountId], serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(ids.iter().copied().map(Id))
+    pub fn serialize<S: Serializer>(ids: &[u64], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(ids.iter().copied().map(AccountId))
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(
-        deserializer: D,
-    ) -> Result<Vec<AccountId>, D::Error> {
-        let ids = Vec::<Id>::deserialize(deserializer)?;
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u64>, D::Error> {
+        let ids = Vec::<AccountId>::deserialize(deserializer)?;
         Ok(ids.into_iter().map(|id| id.0).collect())
     }
 }

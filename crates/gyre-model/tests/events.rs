@@ -247,3 +247,28 @@ fn errors_name_the_line_and_the_field() {
     let error = parse_json_lines(b"\n{\"type\":\"\xff\"}").unwrap_err();
     assert_eq!(error.to_string(), "line 2: invalid UTF-8 at column 10");
 }
+
+#[test]
+fn seed_event_may_have_only_the_fields_of_a_download() {
+    for event_type in ["add_seed", "remove_seed"] {
+        let parse_event = |fields: &str| {
+            let line = format!(r#"{{"type":"{event_type}","source":7{fields}}}"#);
+            parse_json_lines(line.as_bytes()).map(BatchWriter::finish)
+        };
+        assert_eq!(
+            parse_event(r#","epoch":3,"partition":0,"offset":9"#).unwrap(),
+            parse_event("").unwrap()
+        );
+        for (name, value) in [
+            ("set", r#""known_bad""#),
+            ("target", "8"),
+            ("weight", "null"),
+        ] {
+            let error = parse_event(&format!(r#","{name}":{value}"#)).unwrap_err();
+            assert!(
+                error.reason.contains(&format!("unknown field `{name}`")),
+                "{error}"
+            );
+        }
+    }
+}

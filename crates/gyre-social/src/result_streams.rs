@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use gyre_dataflow::{Context, Epoch, Stream};
-use gyre_model::AccountId;
+use gyre_model::text_format::AccountId;
 
 use crate::accounts::Chunk;
 use crate::communities::{
@@ -55,7 +55,7 @@ impl ResultStreams {
             let (graph, ranks) = (graph.borrow(), ranks.borrow());
             let evaluate = |index, epoch: Option<Epoch>, rank_units| {
                 let account = Account {
-                    id: graph.account_id(index),
+                    id: AccountId(graph.account_id(index)),
                     in_degree: graph.degree(Direction::In, index, epoch?),
                     out_degree: graph.degree(Direction::Out, index, epoch?),
                     rank_units,
@@ -98,7 +98,11 @@ impl ResultStreams {
             };
             let mut indexes = list_edited_indexes(&graph, epoch);
             indexes.retain(|&index| !graph.has_edges(index, previous_epoch));
-            accounts.extend(indexes.into_iter().map(|index| graph.account_id(index)));
+            accounts.extend(
+                indexes
+                    .into_iter()
+                    .map(|index| AccountId(graph.account_id(index))),
+            );
         };
         build_reader(&self.graph_changes, "social.new_accounts", list_accounts)
     }
@@ -108,19 +112,23 @@ impl ResultStreams {
         let (graph, communities) = (self.graph.clone(), self.communities.clone());
         let list_updates = move |epoch, updates: &mut Vec<_>| {
             let graph = graph.borrow();
+            let create_pair = |account, community| (AccountId(account), AccountId(community));
             if epoch == 0 {
                 for index in list_edited_indexes(&graph, 0) {
                     let account = graph.account_id(index);
-                    updates.push(((account, communities.get_community(account, 0)), 1));
+                    updates.push((
+                        create_pair(account, communities.get_community(account, 0)),
+                        1,
+                    ));
                 }
                 return;
             }
             let mut push = |account, names: Transition, had_edges: bool, has_edges: bool| {
-                let previous = had_edges.then_some((account, names.previous));
+                let previous = had_edges.then_some(create_pair(account, names.previous));
                 push_replacement(
                     updates,
                     previous,
-                    has_edges.then_some((account, names.current)),
+                    has_edges.then_some(create_pair(account, names.current)),
                 );
             };
             for it in iterate_pages(|start| communities.list_moves(epoch, start)).flatten() {

@@ -54,8 +54,8 @@ impl Application {
     /// the results that `build` adds.
     ///
     /// ```
-    /// use gyre::Application;
     /// use gyre::testing::TestJob;
+    /// use gyre::{AccountId, Application};
     /// use serde_json::json;
     ///
     /// let application = Application::extend_social("followers", |social, job| {
@@ -65,7 +65,7 @@ impl Application {
     ///
     /// let mut job = TestJob::new(application);
     /// let epoch = job.push_epoch([json!({"type": "follow", "source": 1, "target": 2})]);
-    /// assert_eq!(job.get_rows("followers", epoch), [(2, 1)]);
+    /// assert_eq!(job.get_rows("followers", epoch), [(AccountId(2), AccountId(1))]);
     /// ```
     pub fn extend_social(
         name: &str,

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use gyre_collections::Data;
 use gyre_dataflow::{Dataflow, DecodeError, Epoch, InputBatch, Job, Stream};
 use gyre_job::{BaseJob, BaseOperators, JobBuilder, upsert};
-use gyre_model::{AccountId, EventBatch, EventFormat, GraphEvent};
+use gyre_model::text_format::AccountId;
+use gyre_model::{EventBatch, EventFormat, GraphEvent};
 use gyre_social::{Account, ResultStreams, SocialJob};
 
 pub(crate) fn define_social_job() -> gyre_job::Application {
@@ -73,8 +74,12 @@ impl Social {
     /// repeated follow or a self-follow changes nothing.
     pub fn follows(&self) -> Stream<((AccountId, AccountId), i64)> {
         let select_edge = |event| match event {
-            GraphEvent::Follow { source, target } => Some(((source, target), true)),
-            GraphEvent::Unfollow { source, target } => Some(((source, target), false)),
+            GraphEvent::Follow { source, target } => {
+                Some(((AccountId(source), AccountId(target)), true))
+            }
+            GraphEvent::Unfollow { source, target } => {
+                Some(((AccountId(source), AccountId(target)), false))
+            }
             _ => None,
         };
         let is_not_self_follow = |((source, target), _): &(_, bool)| source != target;
@@ -85,8 +90,8 @@ impl Social {
     /// Returns each account with +1 when it becomes a seed and -1 when it ceases to be one.
     pub fn seeds(&self) -> Stream<(AccountId, i64)> {
         let select_seed = |event| match event {
-            GraphEvent::AddSeed { source } => Some((source, true)),
-            GraphEvent::RemoveSeed { source } => Some((source, false)),
+            GraphEvent::AddSeed { source } => Some((AccountId(source), true)),
+            GraphEvent::RemoveSeed { source } => Some((AccountId(source), false)),
             _ => None,
         };
         (self.seeds.get_or_init(|| self.build_set(select_seed))).clone()
@@ -97,9 +102,12 @@ impl Social {
         self.input.flat_map(|input| {
             let messages = open_batch(&input).messages();
             let copy_topic = |topic| String::from_utf8_lossy(topic).into_owned();
-            Vec::from_iter(
-                messages.map(|message| (message.source, message.topics.map(copy_topic).collect())),
-            )
+            Vec::from_iter(messages.map(|message| {
+                (
+                    AccountId(message.source),
+                    message.topics.map(copy_topic).collect(),
+                )
+            }))
         })
     }
 
@@ -110,8 +118,8 @@ impl Social {
     /// unless you need them. The stream has no state of its own.
     ///
     /// ```
-    /// use gyre::Application;
     /// use gyre::testing::TestJob;
+    /// use gyre::{AccountId, Application};
     /// use serde_json::json;
     ///
     /// let mut job = TestJob::new(Application::extend_social("unranked", |social, job| {
@@ -120,7 +128,7 @@ impl Social {
     /// }));
     /// let follow = |source: u64| json!({"type": "follow", "source": source, "target": 2});
     /// let epoch = job.push_epoch([json!({"type": "add_seed", "source": 1}), follow(1), follow(3)]);
-    /// assert_eq!(job.get_rows("unranked", epoch), [(3, 1)]);
+    /// assert_eq!(job.get_rows("unranked", epoch), [(AccountId(3), 1)]);
     /// ```
     pub fn select_accounts<V: Data>(
         &self,

@@ -2,10 +2,14 @@
 
 use std::collections::BTreeSet;
 
+use gyre::collections::hash_key;
+use gyre::dataflow::codec::encode;
+use gyre::dataflow::{Dataflow, Job};
 use gyre::testing::{TestJob, TestOptions};
-use gyre::{Application, Collection};
+use gyre::{AccountId, Application, Collection};
 use gyre_model::{Event, JobSettings, mix};
 use gyre_reference::Reference;
+use gyre_social::SocialJob;
 use serde_json::json;
 
 fn define_application() -> Application {
@@ -57,27 +61,37 @@ fn streams_add_up_to_the_results_of_the_reference() {
                 job.fail_worker((seed % 4) as usize);
             }
         }
-        let mut previous_names: Vec<(u64, u64)> = Vec::new();
+        let mut previous_names: Vec<(AccountId, AccountId)> = Vec::new();
         for epoch in 0..14 {
             reference.apply_epoch(generate_events(seed, epoch));
             let mut rows = Vec::from_iter(reference.compute_results().accounts());
             rows.sort_unstable();
-            let accounts =
-                (rows.iter()).map(|it| (it.account, (it.in_degree, it.out_degree, it.rank_units)));
+            let accounts = (rows.iter()).map(|it| {
+                (
+                    AccountId(it.account),
+                    (it.in_degree, it.out_degree, it.rank_units),
+                )
+            });
             assert!(
                 job.get_rows("accounts", epoch) == Vec::from_iter(accounts),
                 "{seed}, {epoch}"
             );
             rows.retain(|it| it.community_size > 1);
-            let names = Vec::from_iter(rows.iter().map(|it| (it.account, it.community)));
+            let names = Vec::from_iter(
+                rows.iter()
+                    .map(|it| (AccountId(it.account), AccountId(it.community))),
+            );
             assert!(job.get_rows("names", epoch) == names, "{seed}, {epoch}");
             rows.retain(|it| {
                 previous_names
-                    .binary_search_by_key(&it.account, |row| row.0)
+                    .binary_search_by_key(&AccountId(it.account), |row| row.0)
                     .is_err()
             });
-            let new_accounts =
-                Vec::from_iter(rows.iter().filter(|_| epoch > 0).map(|it| (it.account, ())));
+            let new_accounts = Vec::from_iter(
+                rows.iter()
+                    .filter(|_| epoch > 0)
+                    .map(|it| (AccountId(it.account), ())),
+            );
             assert!(
                 job.get_rows("new", epoch) == new_accounts,
                 "{seed}, {epoch}"
@@ -103,28 +117,35 @@ fn social_streams_follow_the_built_in_semantics() {
         edge("follow", 1, 2),
         edge("follow", 1, 2),
         edge("follow", 3, 3),
-        edge("add_seed", 1, 0),
+        json!({"type": "add_seed", "source": 1}),
     ]);
     job.push_epoch([
         edge("unfollow", 1, 2),
         edge("unfollow", 4, 5),
-        edge("remove_seed", 1, 0),
+        json!({"type": "remove_seed", "source": 1}),
     ]);
     job.push_epoch([
         edge("follow", 4, 5),
         json!({"type": "message", "source": 4, "topics": ["é"]}),
     ]);
 
-    let expected_follows = [vec![(1, 2)], vec![], vec![(4, 5)]];
+    let expected_follows = [
+        vec![(json!("1"), json!("2"))],
+        vec![],
+        vec![(json!("4"), json!("5"))],
+    ];
     assert_eq!(
         [0, 1, 2].map(|epoch| job.get_rows("follows", epoch)),
         expected_follows
     );
     assert_eq!(
         [0, 1].map(|epoch| job.get_rows("seeds", epoch)),
-        [vec![(1, ())], vec![]]
+        [vec![(json!("1"), ())], vec![]]
     );
-    assert_eq!(job.get_rows("messages", 2), [(4, vec!["é".to_owned()])]);
+    assert_eq!(
+        job.get_rows("messages", 2),
+        [(json!("4"), vec!["é".to_owned()])]
+    );
 }
 
 #[test]
@@ -149,8 +170,33 @@ fn extended_social_job_gives_the_same_rows_in_every_layout() {
             job.run_actions(100);
             job.fail_worker(job.layout().worker_count() - 1);
         }
-        assert_eq!(job.get_rows("rows", epoch), [(1, 2), (2, 3)], "seed {seed}");
+        assert_eq!(
+            job.get_rows("rows", epoch),
+            [1, 2].map(|source| (AccountId(source), AccountId(source + 1))),
+            "seed {seed}"
+        );
         job.check_determinism();
     }
     assert!(group_counts.len() >= 4, "{group_counts:?}");
+}
+
+/// The check would encode and decode each record once more.
+#[test]
+fn built_in_job_checks_no_record_for_its_round_trip() {
+    let dataflow = Dataflow::new_detached();
+    SocialJob::new(JobSettings::default()).build(&dataflow);
+    assert_eq!(dataflow.list_checked_types(), [""; 0]);
+}
+
+/// A job that is rebuilt with `AccountId` in place of `u64` keeps its checkpoints and its digests.
+#[test]
+fn account_id_has_the_encoding_and_the_owner_of_its_integer() {
+    let partitioner = Dataflow::new_detached().root().partitioner();
+    for id in [0, 300, u64::MAX] {
+        assert_eq!(encode(&AccountId(id)), encode(&id));
+        assert_eq!(
+            hash_key(&partitioner, &(AccountId(id), 1)),
+            hash_key(&partitioner, &(id, 1))
+        );
+    }
 }

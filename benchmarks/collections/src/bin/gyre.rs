@@ -1,7 +1,7 @@
 //! The example programs on worker threads of the Gyre runtime.
 
 // The examples import the collections through `gyre`, which this benchmark does not need.
-extern crate gyre_collections as gyre;
+extern crate self as gyre;
 
 #[path = "../../../../crates/gyre-examples/src/shortest_paths.rs"]
 mod shortest_paths;
@@ -10,12 +10,13 @@ mod strong_components;
 
 use clap::Parser;
 use collections_benchmark::{
-    Arguments, Driver, Edge, Input, Program, generate_input, hash_update, print_report, time_epochs,
+    Arguments, Driver, Input, Program, generate_input, hash_update, print_report, time_epochs,
 };
-use gyre_collections::Collection;
 use gyre_collections::testing::encode_input;
+use gyre_collections::{Arrangement, Collection, Keyed, Time};
 use gyre_dataflow::testing::{ThreadedCluster, job_from_fn};
 use gyre_dataflow::{Context, Dataflow, Grid, InputBatch, codec};
+use gyre_model::text_format::AccountId;
 
 use crate::shortest_paths::compute_distances;
 use crate::strong_components::compute_components;
@@ -73,13 +74,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
 fn build_program(dataflow: &Dataflow, program: Program, sources: &[u64]) {
     let edges = Collection::new(&dataflow.input().flat_map(|batch| {
-        codec::decode::<Vec<(Edge, i64)>>(&batch.payload).expect("encode_input wrote the batch")
+        codec::decode::<Vec<((AccountId, AccountId), i64)>>(&batch.payload).expect("encode_input wrote the batch")
     }));
     let result = match program {
         Program::ShortestPaths => {
-            compute_distances(&edges, &create_constant(dataflow, sources)).map_values(u64::from)
+            compute_distances(&edges, &create_constant(dataflow, sources)).map(|(account, distance)| (account.0, distance.into()))
         }
-        Program::StrongComponents => compute_components(&edges),
+        Program::StrongComponents => compute_components(&edges).map(|(account, label)| (account.0, label.0)),
     };
     let digests = result.updates().map_batch(|updates| {
         let terms = updates.into_iter().map(|(it, diff)| hash_update(it, diff));
@@ -90,8 +91,8 @@ fn build_program(dataflow: &Dataflow, program: Program, sources: &[u64]) {
 }
 
 /// Returns the collection to which worker 0 adds `records` in epoch 0.
-fn create_constant(dataflow: &Dataflow, records: &[u64]) -> Collection<u64> {
-    let mut updates: Vec<_> = records.iter().map(|&record| (record, 1)).collect();
+fn create_constant(dataflow: &Dataflow, records: &[u64]) -> Collection<AccountId> {
+    let mut updates: Vec<_> = records.iter().map(|&record| (AccountId(record), 1)).collect();
     updates.retain(|_| dataflow.worker_index() == 0);
     let mut builder = dataflow.root().new_operator("constant");
     let (output, stream) = builder.new_output();

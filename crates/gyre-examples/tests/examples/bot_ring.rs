@@ -1,5 +1,6 @@
 //! The rule against bot rings.
 
+use gyre::AccountId;
 use gyre::testing::{TestJob, TestOptions};
 use serde_json::{Value, json};
 
@@ -25,7 +26,26 @@ fn suspects_are_new_active_and_unranked() {
     job.push_epoch([follow(41, 30)]);
     let expected_suspects: [&[u64]; 4] = [&[], &[20, 21, 22, 30, 31, 32], &[30, 31, 32], &[]];
     for (epoch, expected) in (0..).zip(expected_suspects) {
-        let rows = job.get_rows::<u64, ()>("suspects", epoch);
-        assert_eq!(Vec::from_iter(rows.iter().map(|row| row.0)), expected);
+        let rows = job.get_rows::<AccountId, ()>("suspects", epoch);
+        assert_eq!(Vec::from_iter(rows.iter().map(|row| row.0.0)), expected);
+    }
+}
+
+#[test]
+fn suspects_above_2_to_the_53_are_exact_json_strings() {
+    let options = TestOptions {
+        job_file: "parameters.min_degree = 2",
+        ..Default::default()
+    };
+    let mut job = TestJob::with_options(gyre_examples::define_bot_ring(), options);
+    job.push_epoch([follow(1, 2)]);
+    let epoch = job.push_epoch(build_ring((1 << 53) + 1));
+    let expected_ids = ["9007199254740993", "9007199254740994", "9007199254740995"];
+    assert_eq!(
+        job.get_rows("suspects", epoch),
+        expected_ids.map(|id| (json!(id), ()))
+    );
+    for key in ["9007199254740993", r#""9007199254740993""#] {
+        assert_eq!(job.get_provisional::<()>("suspects", key).len(), 1, "{key}");
     }
 }

@@ -5,8 +5,8 @@ mod reference;
 
 use std::collections::BTreeMap;
 
-use gyre::Application;
 use gyre::testing::{TestJob, TestOptions};
+use gyre::{AccountId, Application};
 use gyre_testing::{Cluster, MANUAL_SEAL_JOB, read_rows, wait_until};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -14,6 +14,9 @@ use reference::Graph;
 use serde_json::{Value, json};
 
 type Rows = BTreeMap<u64, u64>;
+
+/// A published row. Its account must be a JSON string, and its value is a number or another account.
+type Row = (String, AccountId);
 
 struct Example {
     define: fn() -> Application,
@@ -57,9 +60,10 @@ const PAGERANK: Example = Example {
 };
 
 #[track_caller]
-fn assert_rows_match(actual: &[(u64, u64)], expected: &Rows, tolerance: f64, description: &str) {
-    let is_close = |(actual, (account, &value)): (&(u64, u64), (&u64, &u64))| {
-        actual.0 == *account && actual.1.abs_diff(value) as f64 <= tolerance * value as f64
+fn assert_rows_match(actual: &[Row], expected: &Rows, tolerance: f64, description: &str) {
+    let is_close = |(actual, (account, &value)): (&Row, (&u64, &u64))| {
+        actual.0 == account.to_string()
+            && actual.1.0.abs_diff(value) as f64 <= tolerance * value as f64
     };
     assert!(
         actual.len() == expected.len() && actual.iter().zip(expected).all(is_close),

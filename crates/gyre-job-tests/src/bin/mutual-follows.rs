@@ -11,7 +11,7 @@ fn main() -> std::process::ExitCode {
         let follows = Collection::from(social.follows().link_to(&region, Route::to(|_| 0)));
         let reversed = follows.map(|(source, target)| (target, source));
         let mutual = follows.map(|edge| (edge, ())).semijoin(&reversed);
-        let rows = Stream::from(&mutual.map(|(edge, ())| edge));
+        let rows = Stream::from(&mutual.map(|((source, target), ())| (source.0, target.0)));
         job.publish(
             "mutual",
             rows.link_to(&job.dataflow().root(), Route::to(|_| 0)),

@@ -72,7 +72,7 @@ fn extended_social_job_frees_its_input() {
         |index| {
             // The second and third seed keep the `units_per_seed` of the first.
             let kind = match index {
-                10 | 20 | 30 => "add_seed",
+                10 | 20 | 30 => return json!({"type": "add_seed", "source": index % 7}),
                 _ => ["follow", "message", "follow", "unfollow", "follow"][index as usize % 5],
             };
             json!({"type": kind, "source": index % 7, "target": index % 8, "topics": ["rust"]})

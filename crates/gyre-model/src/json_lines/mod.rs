@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::fmt;
 
 use serde::Deserialize;
-use serde::de::{Deserializer, SeqAccess, Visitor};
+use serde::de::{Deserializer, IgnoredAny, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
 pub use self::typed::{EventFormat, JsonEvents, parse_typed_lines, split_typed_lines};
@@ -29,7 +29,7 @@ pub struct LineError {
 
 /// Parses all lines of `body` into one batch.
 ///
-/// Unknown fields, blank lines, CRLF and a byte order mark are ignored.
+/// Blank lines, CRLF and a byte order mark are ignored. So are unknown fields, except in a seed event.
 ///
 /// # Errors
 ///
@@ -108,6 +108,7 @@ fn append_event(line: &str, writer: &mut BatchWriter) -> Result<(), String> {
     let event_type = require_field("type", fields.r#type)?;
     let source = || parse_id_field("source", fields.source);
     let target = || parse_id_field("target", fields.target);
+    let seed = || check_seed_fields(line).and_then(|()| source());
     let graph_event = match parse_string(event_type).as_deref() {
         Some("message") => {
             return append_message(source()?, require_field("topics", fields.topics)?, writer);
@@ -120,8 +121,8 @@ fn append_event(line: &str, writer: &mut BatchWriter) -> Result<(), String> {
             source: source()?,
             target: target()?,
         },
-        Some("add_seed") => GraphEvent::AddSeed { source: source()? },
-        Some("remove_seed") => GraphEvent::RemoveSeed { source: source()? },
+        Some("add_seed") => GraphEvent::AddSeed { source: seed()? },
+        Some("remove_seed") => GraphEvent::RemoveSeed { source: seed()? },
         _ => {
             return Err(format!(
                 "\"type\" must be follow, unfollow, message, add_seed or remove_seed, got {}",
@@ -131,6 +132,31 @@ fn append_event(line: &str, writer: &mut BatchWriter) -> Result<(), String> {
     };
     writer.push_graph_event(graph_event);
     Ok(())
+}
+
+/// All fields that a seed event may have. `GET /v1/events` adds the last three.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+#[expect(dead_code, reason = "only the names are checked")]
+struct SeedFields {
+    r#type: IgnoredAny,
+    source: Option<IgnoredAny>,
+    epoch: Option<IgnoredAny>,
+    partition: Option<IgnoredAny>,
+    offset: Option<IgnoredAny>,
+}
+
+/// Fails if the seed event on `line` has an unknown field. Its sender may expect that field to
+/// restrict the event's effect, but the account would become a seed like any other.
+fn check_seed_fields(line: &str) -> Result<(), String> {
+    serde_json::from_str::<SeedFields>(line)
+        .map(drop)
+        .map_err(|error| {
+            let reason = describe_json_error(&error);
+            format!(
+                "{reason}; a seed event has no options, because a job has one set of equal seeds"
+            )
+        })
 }
 
 fn require_field<'a>(name: &str, value: Option<&'a RawValue>) -> Result<&'a str, String> {
