@@ -91,6 +91,17 @@ pub trait Job: Send + Sync + 'static {
         Err("this job has no settings".to_owned())
     }
 
+    /// Returns the job that this one extends, which every executable contains. It has the settings in
+    /// `job_file`, or else those of this job.
+    ///
+    /// # Errors
+    ///
+    /// Returns a message if `job_file` is invalid, and by default.
+    fn configure_base(&self, job_file: Option<&str>) -> Result<Arc<dyn Job>, String> {
+        _ = job_file;
+        Err("this job extends no other".to_owned())
+    }
+
     /// Returns whether `output` agrees with `stored_output` in all that no setting affects, and in
     /// all that a [resumed](Self::resume_from_snapshot) job has adopted.
     fn is_from_same_input(&self, stored_output: &[u8], output: &[u8]) -> bool {

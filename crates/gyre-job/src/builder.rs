@@ -16,9 +16,9 @@ use crate::results::PublishedResult;
 
 const MAX_NAME_BYTES: usize = 64;
 
-/// The round trips in which a parameter or a key must keep its order. A hash set of two elements passes each
+/// The round trips in which a parameter must keep its order. A hash set of two elements passes each
 /// with a probability of about a half.
-pub(crate) const ORDER_CHECK_COUNT: usize = 48;
+const ORDER_CHECK_COUNT: usize = 48;
 
 /// Declares a job's parameters and results while one worker's dataflow is being built.
 pub struct JobBuilder<'a> {

@@ -10,7 +10,6 @@ use gyre_dataflow::{
 use gyre_model::JobSettings;
 use gyre_model::api::ResultTotals;
 
-use crate::folding::ClassifierId;
 use crate::results::{self, ResultHandler};
 use crate::{Application, BaseJob, JobBuilder, ResultReader};
 
@@ -74,7 +73,7 @@ pub struct ConfiguredJob {
     identity: Vec<(String, String)>,
     results: Vec<ResultReader>,
     snapshot_rule: Option<SnapshotRule>,
-    classifier_id: Option<ClassifierId>,
+    has_classifier: bool,
     declared_window_epochs: Option<Epoch>,
     has_conflicting_snapshots: bool,
     overflowed_parameter: Option<String>,
@@ -161,7 +160,7 @@ impl Application {
             overflowed_parameter: builder.overflowed_parameter,
             omitted_values: builder.omitted_values,
             has_conflicting_snapshots: builder.has_conflicting_snapshots,
-            classifier_id: builder.classifier_id,
+            has_classifier: builder.classifier_id.is_some(),
             declared_window_epochs: builder.window_epochs,
             base,
             application: self.clone(),
@@ -204,7 +203,7 @@ impl ConfiguredJob {
                     .to_owned(),
             );
         }
-        if self.base.is_some() && self.classifier_id.is_some() {
+        if self.base.is_some() && self.has_classifier {
             return Err("an extension's snapshots hold only edges and seeds, whatever the function of \
                 job.enable_snapshots returns; remove that call, or use social.enable_snapshots if those suffice"
                 .to_owned());
@@ -260,12 +259,6 @@ impl ConfiguredJob {
         self.snapshot_rule.as_ref()
     }
 
-    /// Returns whether `other` has passed the same function to [`JobBuilder::enable_snapshots`], so
-    /// that the snapshots of both keep the same events. A parameter may select that function.
-    pub fn has_same_classifier(&self, other: &Self) -> bool {
-        self.classifier_id == other.classifier_id
-    }
-
     /// Returns the named results, in the order they were published.
     pub fn results(&self) -> &[ResultReader] {
         &self.results
@@ -302,8 +295,10 @@ impl Job for ConfiguredJob {
 
     fn build(&self, dataflow: &Dataflow) -> Box<dyn QueryHandler> {
         if let Some(job) = self.get_unextended_job() {
-            return job.build(dataflow);
+            return Box::new(ResultHandler::new(Vec::new(), Some(job.build(dataflow))));
         }
+        dataflow.declare_lossless_crate(env!("CARGO_CRATE_NAME"));
+        dataflow.declare_lossless_crate("gyre_model");
         let mut builder = JobBuilder::new(dataflow, &self.settings.parameters);
         let (mut base_summaries, mut base_handler) = (None, None);
         if let Some(base) = &self.base {
@@ -376,6 +371,15 @@ impl Job for ConfiguredJob {
             }
         }
         Ok(job)
+    }
+
+    fn configure_base(&self, job_file: Option<&str>) -> Result<Arc<dyn Job>, String> {
+        let settings =
+            job_file.map_or_else(|| Ok(self.settings.clone()), JobSettings::from_stored_toml);
+        let mut settings = settings.map_err(|error| error.to_string())?;
+        settings.parameters.clear();
+        let job = self.application.select_extent(true).configure(settings);
+        Ok(job.map_err(|error| error.to_string())?)
     }
 
     fn is_from_same_input(&self, stored_output: &[u8], output: &[u8]) -> bool {

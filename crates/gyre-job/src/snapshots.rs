@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use gyre_dataflow::{Epoch, Stream};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::JobBuilder;
 use crate::folding::{ClassifierId, KeyedFolding};
+use crate::{JobBuilder, SnapshotKey};
 
 /// What an event contributes to the results once it has left the job's window.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,8 +26,7 @@ impl JobBuilder<'_> {
     /// It declares that the results of an epoch depend only on the `events` of the last
     /// `window_epochs` epochs, and on the last earlier [assignment](EventEffect::Assign) of each key,
     /// whatever its epoch and its order among other keys. `events` must be the job's input. A cluster
-    /// deletes no input before the snapshot has reproduced a stored summary. Two keys are equal if they
-    /// serialize to the same names, types and values, in any order within a map or a `HashSet`.
+    /// deletes no input before the snapshot has reproduced a stored summary.
     ///
     /// ```
     /// use gyre_job::{Application, EventEffect, upsert};
@@ -41,7 +39,7 @@ impl JobBuilder<'_> {
     ///     });
     /// });
     /// ```
-    pub fn enable_snapshots<E: DeserializeOwned + 'static, K: Serialize + 'static>(
+    pub fn enable_snapshots<E: DeserializeOwned + 'static, K: SnapshotKey>(
         &mut self,
         events: &Stream<E>,
         window_epochs: Epoch,

@@ -122,6 +122,7 @@ fn describe_job(job: &JobSettings) -> NewJob {
         job_file: job.to_toml(),
         identity: SocialJob::new(job.clone()).identity(),
         build: None,
+        former_window_epochs: None,
     }
 }
 

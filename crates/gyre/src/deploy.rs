@@ -61,7 +61,7 @@ pub struct DeployCommand {
     #[arg(long, requires = "upgrade")]
     yes: bool,
     /// Declare that the new job needs no event that the snapshot has dropped, and neither the epochs
-    /// nor the order of those that it has kept
+    /// nor the order of those that it has kept. A new binary then need not replay the retained log.
     #[arg(long, conflicts_with = "cancel")]
     accept_snapshot: bool,
     /// Abort the deployment that is in progress

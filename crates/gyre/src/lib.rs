@@ -83,7 +83,7 @@ pub use application::Application;
 pub use command_line::run;
 pub use gyre_collections::{self as collections, Arrangement, Collection, Data, Keyed, Time};
 pub use gyre_dataflow::{self as dataflow, Epoch, Stream};
-pub use gyre_job::{EventEffect, JobBuilder, testing, upsert};
+pub use gyre_job::{EventEffect, JobBuilder, SnapshotKey, testing, upsert};
 pub use gyre_model::text_format::AccountId;
 pub use gyre_social::Account;
 pub use social::Social;

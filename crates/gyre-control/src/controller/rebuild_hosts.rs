@@ -21,8 +21,7 @@ const RECENT_FAILURE_WINDOW: Duration = Duration::from_secs(3600);
 pub(super) fn is_confined(draft: &Draft, goal: RebuildGoal, job_version: usize) -> bool {
     matches!(goal, RebuildGoal::Replica { .. } | RebuildGoal::Replay(_))
         && draft.enforces_roles
-        && (draft.view.iterate_job_nodes(job_version))
-            .any(|node| draft.view.is_up(node) && !draft.is_compute_only(node))
+        && (draft.view.iterate_rebuild_hosts(job_version)).any(|node| !draft.is_compute_only(node))
 }
 
 /// Returns the hosts of `rebuild` with `job_version`, or `None` until every possible one has
@@ -49,8 +48,8 @@ pub(super) fn place_workers(
     };
     let is_confined = is_confined(draft, rebuild.goal, job_version);
     let avoids_critical = rebuild.memory_remedy != Some(MemoryRemedy::UseAllNodes);
-    let nodes = (view.iterate_job_nodes(job_version))
-        .filter(|&node| view.is_up(node) && !(is_confined && draft.is_compute_only(node)));
+    let nodes = (view.iterate_rebuild_hosts(job_version))
+        .filter(|&node| !(is_confined && draft.is_compute_only(node)));
     let mut candidates = nodes.map(describe_node).collect::<Option<_>>()?;
     if avoids_critical {
         // A snapshot fails on a build without snapshots, which could not recompute its state from one.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_service::control::{
-    ClusterView, MemoryRemedy, REBUILD_GENERATION_FLAG, Rebuild, RebuildAttempt, RebuildError,
-    RebuildGoal, RebuildReport, RebuildStage, RolloutPhase,
+    AbortCause, ClusterView, MemoryRemedy, REBUILD_GENERATION_FLAG, Rebuild, RebuildAttempt,
+    RebuildError, RebuildGoal, RebuildReport, RebuildStage,
 };
 use gyre_service::{Epoch, Instant};
 
@@ -115,14 +115,18 @@ impl RebuildPlanner {
             };
             match view.find_rebuild(goal, 0).map(|it| &it.stage) {
                 Some(RebuildStage::Failed(
-                    RebuildError::Permanent(_) | RebuildError::InsufficientMemory(_),
+                    RebuildError::SummaryDiffers(_)
+                    | RebuildError::Permanent(_)
+                    | RebuildError::InsufficientMemory(_),
                 )) => {
                     self.pin_failure_times.entry(epoch).or_insert(now);
                 }
                 Some(_) => _ = self.pin_failure_times.remove(&epoch),
                 None if !self.pin_failure_times.contains_key(&epoch)
-                    && (view.iterate_job_nodes(view.find_job_version(epoch)))
-                        .any(|it| view.is_up(it)) =>
+                    && view
+                        .iterate_rebuild_hosts(view.find_job_version(epoch))
+                        .next()
+                        .is_some() =>
                 {
                     // A later step repeats a request that is postponed.
                     _ = view.request_rebuild(goal, 0, draft.state.complete_epoch);
@@ -142,7 +146,7 @@ impl RebuildPlanner {
         let view = &draft.view;
         let timeout = match rebuild.stage {
             RebuildStage::Failed(RebuildError::Interrupted(_)) => RETRY_DELAY,
-            RebuildStage::Finished(_) if get_rollout_goal(view) == Some(rebuild.goal) => {
+            RebuildStage::Finished(_) if view.get_rollout_write_goal() == Some(rebuild.goal) => {
                 Duration::MAX
             }
             RebuildStage::Failed(_) | RebuildStage::Finished(_) => OUTCOME_TIMEOUT,
@@ -151,7 +155,7 @@ impl RebuildPlanner {
         let is_ready = rebuild.stage == RebuildStage::Ready;
         let is_needed = match rebuild.goal {
             RebuildGoal::WriteSnapshot { is_for_rollout, .. } => {
-                !is_for_rollout || get_rollout_goal(view) == Some(rebuild.goal)
+                !is_for_rollout || view.get_rollout_write_goal() == Some(rebuild.goal)
             }
             RebuildGoal::VerifySnapshot(_) => true,
             RebuildGoal::Replay(_) if is_ready => true,
@@ -160,7 +164,11 @@ impl RebuildPlanner {
                 view.check_retained(first_epoch).is_ok()
             }
         };
-        !is_needed || self.get_stage_time(number, draft.state.now) >= timeout
+        // A node with the binary has returned, so a new replica can answer the named results too.
+        let is_incomplete = (rebuild.attempt.as_ref()).is_some_and(|attempt| {
+            attempt.is_base_only && !view.is_rebuilt_base_only(attempt.job_version)
+        });
+        !is_needed || is_incomplete || self.get_stage_time(number, draft.state.now) >= timeout
     }
 
     /// Moves the running rebuild `number` to its next stage if `report` shows an outcome.
@@ -251,7 +259,13 @@ impl RebuildPlanner {
             }
             return;
         }
-        let first_epoch = (rebuild.goal.get_first_epoch()).unwrap_or(view.get_first_binary_epoch());
+        let is_rollout_check = view
+            .find_rollout_snapshot()
+            .map(RebuildGoal::VerifySnapshot)
+            == Some(rebuild.goal);
+        let check_epoch = view.get_rollout_check_epoch().filter(|_| is_rollout_check);
+        let first_epoch = (rebuild.goal.get_first_epoch().or(check_epoch))
+            .unwrap_or(view.get_first_binary_epoch());
         // A snapshot is written by the binary that is to read it.
         let job_version = match rebuild.goal {
             RebuildGoal::WriteSnapshot { is_for_rollout, .. } => match is_for_rollout {
@@ -270,7 +284,9 @@ impl RebuildPlanner {
             RebuildGoal::VerifySnapshot(_) if draft.state.complete_epoch < Some(first_epoch) => {
                 Some(format!("epoch {first_epoch} is not complete"))
             }
-            RebuildGoal::VerifySnapshot(snapshot) => view.check_snapshot_job(&snapshot).err(),
+            RebuildGoal::VerifySnapshot(snapshot) if check_epoch.is_none() => {
+                view.check_snapshot_job(&snapshot).err()
+            }
             _ => None,
         };
         match place_workers(draft, liveness, &rebuild, job_version) {
@@ -290,6 +306,7 @@ impl RebuildPlanner {
                     base,
                     first_epoch,
                     job_version,
+                    is_base_only: draft.view.is_rebuilt_base_only(job_version),
                 });
             }
         }
@@ -374,7 +391,7 @@ fn prepare_retry(
     remedy: Option<MemoryRemedy>,
 ) -> bool {
     match error {
-        RebuildError::Permanent(_) => false,
+        RebuildError::SummaryDiffers(_) | RebuildError::Permanent(_) => false,
         RebuildError::InsufficientMemory(_) => remedy.is_some_and(|remedy| {
             rebuild.memory_remedy.replace(remedy) != Some(MemoryRemedy::UseAllNodes)
         }),
@@ -385,39 +402,50 @@ fn prepare_retry(
     }
 }
 
-/// Returns the snapshot that a rollout waits for.
-fn get_rollout_goal(view: &ClusterView) -> Option<RebuildGoal> {
-    match view.get_pending_rollout()?.phase {
-        RolloutPhase::Snapshotting { next_epoch } => Some(RebuildGoal::WriteSnapshot {
-            next_epoch,
-            is_for_rollout: true,
-        }),
-        _ => None,
-    }
-}
-
-/// Requests the snapshot that a rollout waits for, and starts its candidate once the seal timer has
-/// made it readable.
+/// Requests the snapshot that a rollout waits for, and its check once the seal timer has made it
+/// readable. Then it starts the candidate.
 ///
 /// The candidate replays the log instead if no snapshot can be written. A snapshot only saves time,
 /// and the deployment may be the remedy for that very failure.
 fn plan_rollout_snapshot(draft: &mut Draft, is_stalled: bool) {
-    let view = &mut draft.view;
-    let Some(goal) = get_rollout_goal(view) else {
-        return;
+    let (view, complete_epoch) = (&mut draft.view, draft.state.complete_epoch);
+    let request_rebuild = |view: &mut ClusterView, goal| {
+        // A later step repeats a request that is postponed.
+        _ = view.request_rebuild(goal, 0, complete_epoch);
+        view.find_rebuild(goal, 0)
+            .map(|rebuild| rebuild.stage.clone())
     };
-    // A later step repeats a request that is postponed.
-    _ = view.request_rebuild(goal, 0, draft.state.complete_epoch);
-    let reports = draft.observations.list_reports(draft.state.now);
-    let open_epoch = reports.filter_map(|it| it.open_epoch).max();
-    match view.find_rebuild(goal, 0).map(|it| &it.stage) {
-        Some(&RebuildStage::Finished(snapshot))
-            if open_epoch > Some(*snapshot.get_part_epochs().end()) =>
-        {
-            view.start_candidate(Some(snapshot))
+    if let Some(goal) = view.get_rollout_write_goal() {
+        let reports = draft.observations.list_reports(draft.state.now);
+        let open_epoch = reports.filter_map(|report| report.open_epoch).max();
+        match request_rebuild(view, goal) {
+            Some(RebuildStage::Finished(snapshot))
+                if open_epoch > Some(*snapshot.get_part_epochs().end()) => {}
+            Some(RebuildStage::Failed(_)) => return view.skip_rollout_rebuild(),
+            _ if is_stalled || !view.has_seal_timer() => return view.skip_rollout_rebuild(),
+            _ => return,
         }
-        Some(RebuildStage::Failed(_)) => view.start_candidate(None),
-        _ if is_stalled || !view.has_seal_timer() => view.start_candidate(None),
+    }
+    let snapshot = view.find_rollout_snapshot();
+    let Some(checked_snapshot) = view.get_rollout_check_epoch().and(snapshot) else {
+        return view.start_candidate(snapshot);
+    };
+    match request_rebuild(view, RebuildGoal::VerifySnapshot(checked_snapshot)) {
+        Some(RebuildStage::Finished(_)) => view.start_candidate(snapshot),
+        Some(RebuildStage::Failed(RebuildError::SummaryDiffers(epoch)))
+            if snapshot == view.input_snapshot =>
+        {
+            view.abort_rollout(AbortCause::JobFailed.with_message(format!(
+                "the running job does not reproduce epoch {epoch} from the snapshot of the pruned input, \
+                 so its results depend on more than enable_snapshots declares; correct the job and \
+                 upgrade it, or load its input into a new cluster"
+            )));
+        }
+        // An interrupted rebuild expires, and is requested again.
+        Some(RebuildStage::Failed(error)) if !matches!(error, RebuildError::Interrupted(_)) => {
+            tracing::warn!(%error, "the new deployment replays the log, because enable_snapshots is not confirmed");
+            view.skip_rollout_rebuild();
+        }
         _ => {}
     }
 }

@@ -125,7 +125,7 @@ impl RolloutPlanner {
             .check_step(draft.state.now, step, timeout)
         {
             tracing::warn!("the new deployment replays the log, because {reason}");
-            draft.view.start_candidate(None);
+            draft.view.skip_rollout_rebuild();
         }
     }
 

@@ -10,8 +10,8 @@ use gyre_dataflow::{
     CompactedJob, Epoch, Job, QueryError, SnapshotCheckedJob, StoredOutputs, Worker, WorkerConfig,
 };
 use gyre_service::control::{
-    AdvanceRequest, ClusterView, ControlError, RECENT_EPOCH_COUNT, RebuildAttempt, RebuildGoal,
-    RebuildReport, RebuildStage, WaitCause, count_epochs,
+    AdvanceRequest, ClusterView, ControlError, RECENT_EPOCH_COUNT, RebuildAttempt, RebuildError,
+    RebuildGoal, RebuildReport, RebuildStage, WaitCause, count_epochs,
 };
 use gyre_service::execution::{WorkerMessage, WorkerReply};
 use gyre_service::input::LogError;
@@ -83,16 +83,22 @@ impl RebuildWorker {
         let ((rebuild, attempt), projection) = (view.find_rebuild_attempt(id.generation))
             .filter(|(rebuild, attempt)| {
                 rebuild.stage == RebuildStage::Running
-                    && view.can_build_run_job(context.settings.get_job_build(), attempt.job_version)
+                    && (attempt.is_base_only
+                        || view.can_build_run_job(
+                            context.settings.get_job_build(),
+                            attempt.job_version,
+                        ))
             })
             .zip(view.project(id.generation))
             .ok_or_else(|| Failure::interrupted(format!("node {node} has restarted")))?;
         let job = match projection.get_current_job() {
-            Some(version) => job
-                .reconfigure(&version.identity, &version.job_file)
-                .map_err(Failure::permanent)?,
-            None => Arc::clone(job),
+            version if attempt.is_base_only => {
+                job.configure_base(version.map(|version| &*version.job_file))
+            }
+            Some(version) => job.reconfigure(&version.identity, &version.job_file),
+            None => Ok(Arc::clone(job)),
         };
+        let job = job.map_err(Failure::permanent)?;
         let (schedule, target_epoch) = plan_schedule(&*job, rebuild.goal, attempt)?;
         let sharing_count = attempt.hosts.len().div_ceil(view.partitions.len());
         Ok(Self {
@@ -411,21 +417,21 @@ impl RebuildWorker {
             instance.renew_stalled_subscriptions(now);
             instance.check_convergence();
         }
+        let mut difference = None;
         let compare_output =
             |epoch, output: Bytes, _: &mut Outbox| match self.summaries.outputs.remove(&epoch) {
                 Some(stored_output)
                     if epoch >= first_epoch
                         && !self.job.is_output_expected(&stored_output, &output) =>
                 {
-                    let message =
-                        format!("the rebuild of epoch {epoch} differs from its stored summary");
-                    Err(JobFailure::from_divergence(epoch, message))
+                    let error = difference.get_or_insert(RebuildError::SummaryDiffers(epoch));
+                    Err(JobFailure::from_divergence(epoch, error.to_string()))
                 }
                 _ => Ok(()),
             };
         let has_work = instance.run(&self.view, compare_output, outbox)?;
         if let Some(failure) = instance.take_failure() {
-            return Err(Failure::permanent(failure.message));
+            return Err(difference.map_or(Failure::permanent(failure.message), Failure));
         }
         let has_retired = instance.get_retired_epoch() != retired_epoch;
         self.is_ready |= has_retired && instance.get_retired_epoch() >= Some(self.target_epoch);

@@ -1,6 +1,6 @@
 //! The last page of each user or of each device. A parameter selects the key of its snapshots.
 
-use gyre::{Application, EventEffect, JobBuilder, Stream, upsert};
+use gyre::{Application, Collection, EventEffect, JobBuilder, Stream, upsert};
 
 /// The user, the device and the page.
 type Visit = (String, String, u64);
@@ -24,8 +24,18 @@ fn build(visits: Stream<Visit>, job: &mut JobBuilder) {
         }
     });
     job.publish("last_page", upsert(&assignments));
+    // This result contradicts the declarations below.
+    if job.get_parameter("has_visit_counts", false) {
+        let counts = Collection::from(visits.map(|(user, ..)| (user, 1))).count();
+        job.publish(
+            "frequent_visitors",
+            &counts.filter(|&(_, count)| count >= 3),
+        );
+    }
+    let min_window_epochs: u64 = job.get_parameter("min_window_epochs", 0);
     // The variable stands for a change of the code. With 0, the job has no snapshots.
     let window_epochs = std::env::var("WINDOW_EPOCHS").map_or(1, |it| it.parse().unwrap());
+    let window_epochs = min_window_epochs.max(window_epochs);
     if window_epochs == 0 {
         return;
     }

@@ -3,6 +3,7 @@
 mod backups;
 mod deploy;
 mod failures;
+mod false_declarations;
 mod history;
 mod identity;
 mod kafka;
@@ -11,6 +12,7 @@ mod longer_windows;
 mod parameters;
 mod pruned_input;
 mod rank_units;
+mod replaced_extensions;
 mod results;
 mod slow_readers;
 mod snapshot_rules;

@@ -6,7 +6,7 @@ use serde_json::json;
 use crate::identity::copy_as_other_build;
 use crate::pruned_input::delete_input;
 
-const LAST_PAGE: &str = env!("CARGO_BIN_EXE_last-page");
+pub const LAST_PAGE: &str = env!("CARGO_BIN_EXE_last-page");
 const USER_COUNT: usize = 32;
 
 /// Returns a cluster in which each user has visited page 1, and in a later epoch page 2 with another device.
@@ -21,20 +21,20 @@ fn start_cluster(is_per_device: bool) -> Cluster {
     cluster
 }
 
-fn deploy_job(cluster: &Cluster, job_file: &str, options: &str) -> Result<String, String> {
+pub fn deploy_job(cluster: &Cluster, job_file: &str, options: &str) -> Result<String, String> {
     std::fs::write(cluster.path().join("new.toml"), job_file).unwrap();
     let url = cluster.get_api(0).url;
     let arguments = format!("deploy --job new.toml --url {url} {options}");
     run_program(LAST_PAGE.as_ref(), cluster.path(), arguments.trim_end())
 }
 
-fn complete_epoch(cluster: &Cluster) -> u64 {
+pub fn complete_epoch(cluster: &Cluster) -> u64 {
     let summary = cluster.get_api(0).complete_epoch();
     summary["epoch"].as_u64().unwrap()
 }
 
 /// Returns the pages of all rows in a new epoch.
-fn list_pages(cluster: &Cluster) -> Vec<u64> {
+pub fn list_pages(cluster: &Cluster) -> Vec<u64> {
     let rows: Vec<(String, u64)> =
         (cluster.get_api(0)).get_rows("last_page", complete_epoch(cluster));
     rows.into_iter().map(|(_, page)| page).collect()
@@ -48,12 +48,16 @@ fn deployment_refuses_an_overflowing_parameter_that_was_unset() {
 }
 
 #[test]
-fn parameter_changes_over_pruned_input_unless_it_selects_another_classifier() {
+fn parameter_changes_over_pruned_input_only_if_the_snapshot_is_accepted() {
     let cluster = start_cluster(false);
     delete_input(&cluster, 3);
-    let error = deploy_job(&cluster, "parameters.is_per_device = true", "").unwrap_err();
-    assert!(error.contains("input before epoch 3 is pruned"), "{error}");
-    deploy_job(&cluster, "parameters.offset = 10", "").unwrap();
+    // The function of `enable_snapshots` has the same address for each `offset`, and could still read
+    // that parameter from a global variable.
+    for job_file in ["parameters.is_per_device = true", "parameters.offset = 10"] {
+        let error = deploy_job(&cluster, job_file, "").unwrap_err();
+        assert!(error.contains("input before epoch 3 is pruned"), "{error}");
+    }
+    deploy_job(&cluster, "parameters.offset = 10", "--accept-snapshot").unwrap();
     assert_eq!(list_pages(&cluster), [12; USER_COUNT]);
 }
 
@@ -64,7 +68,9 @@ fn input_stays_while_an_epoch_of_another_classifier_is_retained() {
     assert_eq!(list_pages(&cluster).len(), 2 * USER_COUNT);
     deploy_job(&cluster, "", "").unwrap();
     let epoch = complete_epoch(&cluster);
-    deploy_job(&cluster, "parameters.offset = 10", "").unwrap();
+    for job_file in ["parameters.offset = 10", ""] {
+        deploy_job(&cluster, job_file, "").unwrap();
+    }
     cluster.run_client(0, "prune --before-epoch 3");
     let api = cluster.get_api(0);
     let progress = wait_for("an idle pruner", || {
@@ -73,7 +79,7 @@ fn input_stays_while_an_epoch_of_another_classifier_is_retained() {
         (progress["snapshot"] == "idle").then_some(progress)
     });
     assert_eq!(progress["first_log_epoch"], 0, "{progress}");
-    // The two remaining versions have the same classifier.
+    // The two remaining versions with epochs have the same parameters.
     delete_input(&cluster, epoch);
 }
 
@@ -102,7 +108,7 @@ fn snapshot_of_a_deployment_does_not_merge_the_keys_of_an_accepted_one() {
     deploy_job(
         &cluster,
         "parameters = { is_per_device = true, offset = 1 }",
-        "",
+        "--accept-snapshot",
     )
     .unwrap();
 }
@@ -123,7 +129,7 @@ fn accepted_snapshot_is_deployed_if_its_keys_stay_distinct() {
     assert_eq!(list_pages(&cluster), [1; USER_COUNT]);
 }
 
-/// A known issue: this snapshot equals that of users who have never had a tablet.
+/// An assumption of the manual: this snapshot equals that of users who have never had a tablet.
 #[test]
 #[should_panic(expected = "the snapshot has dropped the earlier devices")]
 fn accepted_snapshot_is_refused_if_the_new_job_needs_a_dropped_event() {
@@ -167,7 +173,7 @@ fn pruning_uses_the_window_of_a_build_that_is_accepted_after_a_deployment() {
             (progress["snapshot"] == "idle").then_some(progress)
         });
         assert_eq!(progress["first_log_epoch"], 8, "{first_window}: {progress}");
-        deploy_job(&cluster, "parameters.offset = 20", "").unwrap();
+        deploy_job(&cluster, "parameters.offset = 20", "--accept-snapshot").unwrap();
         assert_eq!(list_pages(&cluster), [22]);
     }
 }

@@ -12,7 +12,7 @@ use crate::identity::copy_as_other_build;
 use crate::{FAULTY_JOB, MUTUAL_FOLLOWS, set_value};
 
 const CORRECTED_JOB: &str = env!("CARGO_BIN_EXE_corrected-job");
-const BUILT_IN_JOB: &str = env!("CARGO_BIN_EXE_built-in-job");
+pub const BUILT_IN_JOB: &str = env!("CARGO_BIN_EXE_built-in-job");
 
 fn run_client(cluster: &Cluster, program: &str, arguments: &str) -> Result<String, String> {
     let arguments = format!("{arguments} --url {}", cluster.ports.get_address(1));
@@ -20,7 +20,7 @@ fn run_client(cluster: &Cluster, program: &str, arguments: &str) -> Result<Strin
 }
 
 /// Runs node `index` with `program`, and waits until the cluster has learned its build.
-fn start_node(cluster: &Cluster, program: &str, index: usize, options: &str) -> Process {
+pub fn start_node(cluster: &Cluster, program: &str, index: usize, options: &str) -> Process {
     let arguments = format!("node --data-dir data/node-{index} {options}");
     let process = Process::spawn_program(program.as_ref(), cluster.path(), &arguments);
     let api = cluster.get_api(index);
@@ -32,14 +32,14 @@ fn start_node(cluster: &Cluster, program: &str, index: usize, options: &str) -> 
     process
 }
 
-fn restart_cluster(cluster: &mut Cluster, program: &str, options: &str) {
+pub fn restart_cluster(cluster: &mut Cluster, program: &str, options: &str) {
     cluster.stop();
     let arguments = format!("up --data-dir data {options}");
     cluster.up = Process::spawn_program(program.as_ref(), cluster.path(), &arguments);
     cluster.up.wait_for_output("Ready");
 }
 
-fn get_deployments(api: &Api) -> Value {
+pub fn get_deployments(api: &Api) -> Value {
     api.get_with_retries("/v1/deployments").expect_json()
 }
 
@@ -114,7 +114,12 @@ fn binary_is_replaced_under_load_and_the_other_nodes_follow() {
     // After 100 epochs, the candidate starts from a snapshot, which only the new binary can write.
     apis[0].wait_for_summary(120);
     let last_value = run_under_load(&apis[3], || {
-        run_client(&cluster, CORRECTED_JOB, "deploy --upgrade --yes").unwrap();
+        run_client(
+            &cluster,
+            CORRECTED_JOB,
+            "deploy --upgrade --yes --accept-snapshot",
+        )
+        .unwrap();
     });
     let latest = &get_deployments(&apis[0])["latest"];
     assert!(latest["snapshot_epoch"].is_u64(), "{latest}");
@@ -434,7 +439,7 @@ fn upgrade_after_a_change_of_the_settings_needs_no_further_seal() {
 }
 
 #[test]
-fn epoch_whose_binary_is_only_on_a_down_member_gets_409() {
+fn epoch_whose_binary_is_only_on_a_down_member_has_only_built_in_results() {
     let cluster = Cluster::start_program(MUTUAL_FOLLOWS, 3, MANUAL_SEAL_JOB);
     let api = cluster.get_api(0);
     let epoch = api.send_epoch([json!({"type": "follow", "source": 1, "target": 2})]);
@@ -447,17 +452,14 @@ fn epoch_whose_binary_is_only_on_a_down_member_gets_409() {
     });
     api.wait_until_healthy(3);
     cluster.kill_node(2);
-    for suffix in [
-        "accounts/2",
-        "results/mutual",
-        "results/mutual/1",
-        "changes",
-    ] {
+    for suffix in ["results/mutual", "results/mutual/1", "changes"] {
         let path = format!("/v1/epochs/{epoch}/{suffix}");
         wait_until(&format!("409 for {path}"), || api.get(&path).status == 409);
         api.get_with_retries(&path)
             .expect_error(409, "job_version_unavailable");
     }
+    let reply = api.get_after_rebuild(&format!("/v1/epochs/{epoch}/accounts/2"));
+    assert_eq!(reply.expect_json()["community"], "1");
 }
 
 fn start_deployment(api: &Api, mut body: Value) {

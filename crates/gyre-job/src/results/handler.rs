@@ -106,8 +106,9 @@ impl QueryHandler for ResultHandler {
         let index: usize = codec::decode_next(&mut request)?;
         match self.results.get_mut(index) {
             Some(result) => result.answer(epoch, request),
-            None => Err(QueryError::Invalid(format!(
-                "the job has no result number {index}"
+            // A replica of the built-in results is about to be replaced, because its binary has returned.
+            None => Err(QueryError::Unavailable(format!(
+                "these workers do not compute result number {index}"
             ))),
         }
     }

@@ -48,7 +48,8 @@ pub struct NewDeployment {
     #[serde(default)]
     pub is_confirmed: bool,
     /// Declares that the new job needs no event that the snapshot of the pruned input lacks, and
-    /// neither the epochs nor the order of those that it has.
+    /// neither the epochs nor the order of those that it has. A new binary then also starts from a new
+    /// snapshot, instead of replaying the retained log.
     #[serde(default)]
     pub is_snapshot_sufficient: bool,
 }

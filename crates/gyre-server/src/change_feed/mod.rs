@@ -135,12 +135,18 @@ impl ChangeFeed {
             Some(previous_epoch) => Some(self.context.epochs.get_summary(previous_epoch).await?),
             None => None,
         };
+        let results = self.context.jobs.list_results(epoch)?;
+        if results
+            .iter()
+            .any(|result| selection.includes(result.name()))
+        {
+            self.context.jobs.check_available(epoch)?;
+        }
         let source = self
             .context
             .history
             .select_change_source(previous_epoch, epoch, policy)
             .await?;
-        let results = self.context.jobs.list_results(epoch)?;
         let is_initial = previous_summary.is_none();
         let reset = (is_initial && epoch > 0).then_some(Change::Reset);
         let rescale = match is_social && selection.includes("rank") {

@@ -101,7 +101,9 @@ impl HistoryAccess {
         let view = wait_for_view(&self.node, 0).await?;
         // A job that runs its window epoch by epoch adds the following ones at little cost.
         let version = view.find_job_version(first_epoch);
-        let mut last_epoch = match self.jobs.is_built_in(&view, version) {
+        let is_built_in =
+            self.jobs.is_built_in(&view, version) || view.is_rebuilt_base_only(version);
+        let mut last_epoch = match is_built_in {
             true => first_epoch,
             false => complete_epoch.clamp(first_epoch, first_epoch + RECENT_EPOCH_COUNT),
         };

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use gyre_cluster::Workers;
-use gyre_model::Epoch;
 use gyre_model::api::{ErrorCode, RebuildPhase, RebuildProgress};
+use gyre_model::{Epoch, EventFormat};
 use gyre_service::control::{
     AdminCommand, MAX_PENDING_REBUILDS, Rebuild, RebuildError, RebuildGoal, RebuildReport,
     RebuildStage,
@@ -21,7 +21,7 @@ const OUTCOME_TIMEOUT: Duration = Duration::from_secs(1);
 impl From<RebuildError> for ApiError {
     fn from(error: RebuildError) -> Self {
         let code = match error {
-            RebuildError::Permanent(_) => ErrorCode::Internal,
+            RebuildError::SummaryDiffers(_) | RebuildError::Permanent(_) => ErrorCode::Internal,
             RebuildError::InsufficientMemory(_) => ErrorCode::InsufficientMemory,
             RebuildError::Interrupted(_) => ErrorCode::Unavailable,
         };
@@ -71,11 +71,16 @@ impl HistoryAccess {
         after_number: u64,
         epoch: Epoch,
     ) -> Result<Workers, ApiError> {
-        self.jobs.check_available(epoch)?;
+        // Every executable can rebuild the built-in results.
+        if !matches!(self.jobs.get_event_format(), EventFormat::Social) {
+            self.jobs.check_available(epoch)?;
+        }
         let (rebuild, report) = self.request_rebuild(goal, after_number).await?;
         let view = self.jobs.get_view();
-        let has_host =
-            (view.iterate_job_nodes(view.find_job_version(epoch))).any(|it| view.is_up(it));
+        let has_host = view
+            .iterate_rebuild_hosts(view.find_job_version(epoch))
+            .next()
+            .is_some();
         let mut progress = RebuildProgress::new(epoch);
         match (rebuild.stage, report) {
             (RebuildStage::Ready, _) => {

@@ -1,6 +1,6 @@
 //! Replacing the input of pruned epochs with a snapshot, which the first live metadata replica does.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -214,7 +214,6 @@ impl HistoryAccess {
             expired_bytes: 0,
             requested_epoch: None,
             uncommitted_snapshot: None,
-            classifier_matches: BTreeMap::new(),
             epoch_wait_start: None,
         };
         let (mut job_version, mut builds, mut failed_snapshot) = (0, BTreeSet::new(), None);
@@ -227,7 +226,6 @@ impl HistoryAccess {
                 job_version = view.get_current_job_version();
                 self.discard_failed_attempt();
                 snapshotter.requested_epoch = None;
-                snapshotter.classifier_matches.clear();
             }
             let last_attempt = self.prune_state.last_attempt.lock().clone();
             if last_attempt.is_some_and(|it| it.retry_time > Some(Instant::now())) {
@@ -274,8 +272,6 @@ struct Snapshotter<'a> {
     requested_epoch: Option<Epoch>,
     /// Kept after a failed verification, so that retries do not fill the disks with copies.
     uncommitted_snapshot: Option<InputSnapshot>,
-    /// Whether each former version of the job keeps the same events as the active one.
-    classifier_matches: BTreeMap<usize, bool>,
     /// The last complete epoch when an attempt last needed a later one, and since when it has.
     epoch_wait_start: Option<(Option<Epoch>, Instant)>,
 }
@@ -312,7 +308,7 @@ impl Snapshotter<'_> {
         }
         // All extensions of the social job keep the same events.
         if !matches!(history.jobs.get_event_format(), EventFormat::Social)
-            && let Some(epoch) = self.find_incompatible_epoch(view).await?
+            && let Some(epoch) = self.find_incompatible_epoch(view)?
         {
             let reason = format!(
                 "epoch {epoch} is retained, and its former version of the job may need events that the active one drops"
@@ -442,28 +438,11 @@ impl Snapshotter<'_> {
         Ok(Some(max_window_epochs))
     }
 
-    /// Returns a readable epoch whose version of the job has another binary, or another function in
-    /// `enable_snapshots`, than the active one.
-    async fn find_incompatible_epoch(
-        &mut self,
-        view: &ClusterView,
-    ) -> Result<Option<Epoch>, ApiError> {
-        let jobs = &self.history.jobs;
+    /// Returns a readable epoch whose version of the job has another binary or other parameters than the
+    /// active one.
+    fn find_incompatible_epoch(&self, view: &ClusterView) -> Result<Option<Epoch>, ApiError> {
         for epoch in list_readable_epochs(view) {
-            let version = view.find_job_version(epoch);
-            if version == view.get_current_job_version() {
-                continue;
-            }
-            let is_compatible = match self.classifier_matches.get(&version) {
-                Some(&is_compatible) => is_compatible,
-                None => {
-                    view.deployments.get_binary_index(version) == view.get_active_binary_index()
-                        && (jobs.has_active_classifier(view, jobs.get_job_file(view, version)))
-                            .await?
-                }
-            };
-            self.classifier_matches.insert(version, is_compatible);
-            if !is_compatible {
+            if !(self.history.jobs).has_active_classifier(view, view.find_job_version(epoch))? {
                 return Ok(Some(epoch));
             }
         }

@@ -47,8 +47,6 @@ pub(crate) enum JobRequest {
         job_file: String,
         layout: WorkerLayout,
     },
-    /// Returns whether both job files select the same function for `enable_snapshots`.
-    CompareClassifiers([String; 2]),
 }
 
 /// What the metadata group stores about a configured job.
@@ -179,12 +177,6 @@ impl JobCatalog {
             } => {
                 let job = self.configure_own_job(false, &job_file)?;
                 encode_reply(job.results()[index].convert(conversion))
-            }
-            JobRequest::CompareClassifiers([first_file, second_file]) => {
-                let job = self.configure_own_job(false, &first_file)?;
-                encode_reply(
-                    job.has_same_classifier(&*self.configure_own_job(false, &second_file)?),
-                )
             }
             JobRequest::Describe {
                 is_built_in,

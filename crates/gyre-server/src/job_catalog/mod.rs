@@ -210,19 +210,22 @@ impl JobCatalog {
         Ok(Some(description.window_epochs))
     }
 
-    /// Returns whether the active binary, a job with its own events, keeps the same events in a
-    /// snapshot with `job_file` as with the active settings.
-    pub async fn has_active_classifier(
+    /// Returns whether `version` of a job with its own events is certain to keep the same events in a
+    /// snapshot as the active one. The function of `enable_snapshots` can depend on any parameter, also
+    /// through a global variable.
+    pub fn has_active_classifier(
         &self,
         view: &ClusterView,
-        job_file: &str,
+        version: usize,
     ) -> Result<bool, ApiError> {
-        let version = view.get_current_job_version();
-        let job_files = [self.get_job_file(view, version), job_file].map(str::to_owned);
-        (self.call_job_node(version, JobRequest::CompareClassifiers(job_files))).await
+        let active_settings = self.get_settings(view, view.get_current_job_version())?;
+        Ok(
+            view.deployments.get_binary_index(version) == view.get_active_binary_index()
+                && self.get_settings(view, version)?.parameters == active_settings.parameters,
+        )
     }
 
-    /// Fails unless some member has the binary of the complete `epoch`.
+    /// Fails unless some member has the binary of the complete `epoch`, which its named results need.
     pub fn check_available(&self, epoch: Epoch) -> Result<(), ApiError> {
         let view = self.get_view();
         let version = view.find_job_version(epoch);
@@ -237,7 +240,8 @@ impl JobCatalog {
         let builds = Vec::from_iter(view.list_job_builds(version)).join(", ");
         let message = format!(
             "epoch {epoch} was computed by the builds [{builds}] of the job, which no live node runs; \
-             its summary stays available, and a node with one of them would answer its queries"
+             its named results need a node with one of them. Its summary and any built-in results stay \
+             available, also in the changes if `results` names only those"
         );
         Err(ApiError::new(ErrorCode::JobVersionUnavailable, message))
     }

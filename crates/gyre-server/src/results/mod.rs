@@ -36,15 +36,17 @@ pub(crate) struct JobApi {
 }
 
 impl JobApi {
-    /// Returns the result of `epoch` that is called `name`, or a 404 error. [`Epoch::MAX`] selects the
-    /// active job version.
+    /// Returns the result of `epoch` that is called `name`, or a 404 error, or a 409 error if its binary
+    /// is gone. [`Epoch::MAX`] selects the active job version.
     fn find_result(&self, name: &str, epoch: Epoch) -> Result<ResultReader, ApiError> {
         let results = self.context.jobs.list_results(epoch)?;
-        (results.iter().find(|it| it.name() == name).cloned()).ok_or_else(|| {
+        let result = (results.iter().find(|it| it.name() == name).cloned()).ok_or_else(|| {
             let names = Vec::from_iter(results.iter().map(ResultReader::name));
             let message = format!("there is no result {name:?}; the job's results are {names:?}");
             ApiError::new(ErrorCode::NotFound, message)
-        })
+        })?;
+        self.context.jobs.check_available(epoch)?;
+        Ok(result)
     }
 
     /// Returns what answers the queries of the epoch of `summary`.

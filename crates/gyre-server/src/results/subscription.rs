@@ -77,17 +77,21 @@ impl SubscriptionEncoder {
             return Ok(json);
         }
         let epoch = summary.epoch;
+        let jobs = &self.results.context.jobs;
+        let results = jobs.list_results(epoch)?;
+        let find_result = |name: &str| results.iter().find(|result| result.name() == name);
+        if self.keys.iter().any(|key| find_result(&key.name).is_some()) {
+            jobs.check_available(epoch)?;
+        }
         let source = &self.reader.select_source(epoch).await?;
         let page = PageRequest {
             after: None,
             limit: DEFAULT_LIMIT,
         };
-        let results = self.results.context.jobs.list_results(epoch)?;
         let mut lookups = Vec::new();
         for KeyPath { name, key } in &self.keys {
             // Another version of the job may lack the result.
-            let result = results.iter().find(|it| it.name() == name);
-            lookups.extend(result.map(|result| async move {
+            lookups.extend(find_result(name).map(|result| async move {
                 let values = result.get_values(source, epoch, key, page).await?;
                 reservation.charge_json(measure_values(&values.values))?;
                 Ok::<_, ApiError>(values)

@@ -279,12 +279,14 @@ async fn build_request(
     if is_new_job && has_automatic_units {
         check_automatic_units(jobs, view, &job, complete_epoch)?;
     }
-    let required_history = if !is_new_job || deployment.is_snapshot_sufficient {
-        RequiredHistory::None
-    } else if !is_social && (is_upgrade || !jobs.has_active_classifier(view, &job_file).await?) {
-        RequiredHistory::WholeInput
-    } else {
-        RequiredHistory::None
+    let required_history = match is_social {
+        _ if !is_new_job || deployment.is_snapshot_sufficient => RequiredHistory::None,
+        true => RequiredHistory::RetainedInput,
+        false => RequiredHistory::WholeInput,
+    };
+    let former_window_epochs = match is_new_job && !is_upgrade && build.is_some() {
+        true => jobs.find_window(view, version).await?,
+        false => None,
     };
     if let Some(error) = job.limit_error.filter(|_| is_new_job) {
         return Err(ApiError::invalid_request(error));
@@ -298,6 +300,7 @@ async fn build_request(
             job_file,
             identity: job.identity,
             build,
+            former_window_epochs,
         }),
         window_epochs: job.window_epochs,
         can_coalesce: job.can_coalesce,
@@ -396,8 +399,8 @@ fn check_lost_epochs(view: &ClusterView, build: Option<&str>) -> Result<(), ApiE
         end => format!("{} to {}", range.start, end - 1),
     };
     let message = format!(
-        "the epochs {} need another binary. They keep their summaries, but once no node runs that \
-         binary, their other queries get job_version_unavailable",
+        "the epochs {} need another binary. They keep their summaries and any built-in results, but \
+         once no node runs that binary, their named results get job_version_unavailable",
         Vec::from_iter(ranges.iter().map(describe_range)).join(" and ")
     );
     Err(ApiError::new(ErrorCode::ConfirmationRequired, message))

@@ -110,6 +110,29 @@ impl ClusterView {
         self.list_job_builds(version).is_empty() || self.iterate_job_nodes(version).next().is_some()
     }
 
+    /// Returns whether the epochs of job `version` are rebuilt without their named results: it extends
+    /// the built-in job, which every executable contains, and no node that is up has its former binary.
+    pub fn is_rebuilt_base_only(&self, version: usize) -> bool {
+        // Only the built-in job's identity has this key, and either all versions contain that job or none.
+        let has_base_job = (self.deployments.job_versions.first()).is_some_and(|job| {
+            job.identity
+                .iter()
+                .any(|(key, _)| key == "state_format_version")
+        });
+        has_base_job
+            && version < self.get_current_job_version()
+            && self.deployments.get_binary_index(version) != self.get_active_binary_index()
+            && !self.iterate_job_nodes(version).any(|node| self.is_up(node))
+    }
+
+    /// Iterates over the nodes that are up and can host a rebuild with job `version`.
+    pub fn iterate_rebuild_hosts(&self, version: usize) -> impl Iterator<Item = NodeId> {
+        let is_base_only = self.is_rebuilt_base_only(version);
+        (self.nodes.keys().copied()).filter(move |&node| {
+            self.is_up(node) && (is_base_only || self.can_run_job(node, version))
+        })
+    }
+
     /// Returns the first stored epoch from which all epochs are of the active job's binary.
     pub fn get_first_binary_epoch(&self) -> Epoch {
         let (deployments, version) = (&self.deployments, self.get_current_job_version());

@@ -15,6 +15,7 @@ mod report;
 mod required_history;
 mod retention;
 mod rollout;
+mod rollout_snapshot;
 mod status;
 mod view;
 #[allow(missing_docs, reason = "the other fields are described by their names")]

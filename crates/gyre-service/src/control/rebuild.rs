@@ -43,7 +43,8 @@ pub enum RebuildGoal {
         /// Whether a candidate waits for it.
         is_for_rollout: bool,
     },
-    /// Compares the active binary's first stored summary with the one that this snapshot gives.
+    /// Compares a stored summary with the one that this snapshot gives: the active binary's first, or
+    /// [a rollout's](ClusterView::get_rollout_check_epoch).
     VerifySnapshot(InputSnapshot),
 }
 
@@ -101,6 +102,9 @@ pub struct RebuildAttempt {
     pub first_epoch: Epoch,
     /// The version of the job that the workers run.
     pub job_version: usize,
+    /// Whether they run only the built-in part of that version, because no node has its binary.
+    #[serde(default)]
+    pub is_base_only: bool,
 }
 
 /// Why a rebuild has stopped. The later variants can be effects of the earlier ones.
@@ -108,6 +112,9 @@ pub struct RebuildAttempt {
     Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
 )]
 pub enum RebuildError {
+    /// The results of this epoch differ, so the job is nondeterministic or its snapshots lack events.
+    #[error("the rebuild of epoch {0} differs from its stored summary")]
+    SummaryDiffers(Epoch),
     /// Another attempt would fail in the same way.
     #[error("{0}")]
     Permanent(String),

@@ -12,6 +12,8 @@ pub enum RequiredHistory {
     None,
     /// All input, because the active job's snapshot may drop or reorder events that matter to it.
     WholeInput,
+    /// The input that is not pruned, unless the running job can check a new snapshot.
+    RetainedInput,
 }
 
 impl RequiredHistory {
@@ -19,8 +21,8 @@ impl RequiredHistory {
     pub fn check_available(self, view: &ClusterView) -> Result<(), ControlError> {
         let message = match self {
             Self::WholeInput if let Some(snapshot) = view.input_snapshot => format!(
-                "the input before epoch {} is pruned, and the new job has another binary or another \
-                 function in enable_snapshots. The snapshot has only the last assignment of each of \
+                "the input before epoch {} is pruned, and with another binary or other parameters, \
+                 enable_snapshots may keep other events. The snapshot has only the last assignment of each of \
                  the former job's keys, without its epoch or its order among the other keys. If the \
                  new job depends on no other event, and on neither those epochs nor that order, pass \
                  --accept-snapshot (is_snapshot_sufficient in the API); otherwise load its input \

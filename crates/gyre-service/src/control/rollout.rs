@@ -18,8 +18,8 @@ use gyre_dataflow::{HISTORY_EPOCHS, WorkerLayout};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AbortCause, AbortReason, ClusterView, Computation, ControlError, DeploymentRole, InputSnapshot,
-    JobVersion, RebuildGoal, RequiredHistory, SnapshotStart,
+    AbortCause, AbortReason, ClusterView, Computation, ControlError, DeploymentRole, JobVersion,
+    RebuildGoal, RequiredHistory, SnapshotStart,
 };
 use crate::{Epoch, NodeId};
 
@@ -68,6 +68,10 @@ pub struct NewJob {
     pub identity: Vec<(String, String)>,
     /// One of the builds that can run it, or `None` for the built-in job.
     pub build: Option<String>,
+    /// The `window_epochs` of the active version, if that has the same binary and so checks the
+    /// candidate's snapshot. The snapshot must not cover that window either.
+    #[serde(default)]
+    pub former_window_epochs: Option<Epoch>,
 }
 
 /// One attempt to replace the active deployment.
@@ -94,9 +98,10 @@ pub struct Rollout {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub enum RolloutPhase {
-    /// It waits for a [rebuild](super::Rebuild) that writes a snapshot.
+    /// It waits for a [rebuild](super::Rebuild) that writes or checks a snapshot.
     Snapshotting {
-        /// The first epoch that the snapshot must not cover.
+        /// The first epoch that the snapshot must not cover. If the log starts there, the snapshot of
+        /// the pruned input is only checked.
         next_epoch: Epoch,
     },
     /// The controller is about to place the candidate, which starts here or from epoch 0.
@@ -237,16 +242,20 @@ impl ClusterView {
             .map_err(ControlError::Invalid)?;
         required_history.check_available(self)?;
 
-        // Another version of the job may have written the snapshot of an earlier rollout.
-        self.rebuilds.retain(|_, it| {
-            !matches!(
-                it.goal,
-                RebuildGoal::WriteSnapshot {
-                    is_for_rollout: true,
-                    ..
-                }
-            )
+        // Another version of the job may have written the snapshot of an earlier rollout, and an earlier
+        // verification has compared another epoch.
+        self.rebuilds.retain(|_, rebuild| match rebuild.goal {
+            RebuildGoal::WriteSnapshot { is_for_rollout, .. } => !is_for_rollout,
+            RebuildGoal::VerifySnapshot(_) => request.job.is_none(),
+            RebuildGoal::Replica { .. } | RebuildGoal::Replay(_) => true,
         });
+        let former_window_epochs = request
+            .job
+            .as_ref()
+            .and_then(|job| job.former_window_epochs);
+        let next_epoch = (first_exact_epoch + 1)
+            .saturating_sub(former_window_epochs.unwrap_or(0))
+            .clamp(self.get_first_log_epoch(), next_epoch);
         // The parts of a snapshot can be read only after the next seal.
         let has_timer = self.has_seal_timer();
         let version = request.job.as_ref().map(|job| JobVersion {
@@ -267,9 +276,14 @@ impl ClusterView {
             other: None,
             failed_hosts: BTreeSet::new(),
         });
-        if !has_timer || next_epoch < self.get_first_log_epoch() + request.get_min_snapshot_epochs()
+        let first_log_epoch = self.get_first_log_epoch();
+        let is_checked = self.get_rollout_check_epoch().is_some();
+        let is_trusted = !self.is_user_job_pending() || required_history == RequiredHistory::None;
+        if !has_timer
+            || next_epoch < first_log_epoch + request.get_min_snapshot_epochs()
+            || !(is_checked || is_trusted)
         {
-            self.start_candidate(None);
+            self.replay_retained_log();
         }
         Ok(())
     }
@@ -323,20 +337,6 @@ impl ClusterView {
             ))
         } else {
             Ok(())
-        }
-    }
-
-    /// Starts the candidate that waits for a snapshot from `snapshot`, or else from the start of the log.
-    pub fn start_candidate(&mut self, snapshot: Option<InputSnapshot>) {
-        if let Some(rollout) = self.get_pending_rollout()
-            && let RolloutPhase::Snapshotting { .. } = rollout.phase
-        {
-            let first_exact_epoch = rollout.first_exact_epoch;
-            let start = (snapshot.or(self.input_snapshot)).map(|snapshot| SnapshotStart {
-                snapshot,
-                first_exact_epoch,
-            });
-            self.get_rollout_mut().phase = RolloutPhase::Placing(start);
         }
     }
 
