@@ -83,7 +83,7 @@ pub struct UpCommand {
     #[arg(long, requires = "upgrade")]
     yes: bool,
     /// With --upgrade, declare that the new job needs no event that the snapshot has dropped, and
-    /// neither the epochs nor the order of those that it has kept
+    /// neither the epochs nor the order of those that it has kept. It then need not replay the retained log.
     #[arg(long, requires = "upgrade")]
     accept_snapshot: bool,
     #[command(flatten)]
