@@ -12,3 +12,6 @@ The controller decides per attempt and records it, because a worker that derived
 `[rank]` and `[trending]`, and compare its part of the stored summary. Such a replica is dropped when a node with the binary returns.
 
 Named results still get 409. So do changes that would include one, since a feed that silently omitted them would look complete.
+
+The reproduction `absent-binary-rebuilds-forever` expects 409 for an account, and now gets its row. It passes when it asks for a named result.
+`epoch_whose_binary_is_only_on_a_down_member_has_only_built_in_results` asserts both replies.
