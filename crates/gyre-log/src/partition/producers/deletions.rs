@@ -4,7 +4,6 @@
 //! producers up to a generation, and advances the current one beyond that, so a late copy of it removes
 //! nothing. Once a name has been deleted, its batches must carry the producer's generation.
 
-use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
@@ -14,8 +13,8 @@ use super::{ProducerTable, is_temporary};
 use crate::codec::encode;
 use crate::partition::LogError;
 
-/// The filter has at most 1 MiB of bits. Both constants are part of the stored format.
-const FILTER_WORD_COUNT: u64 = 1 << 17;
+/// The filter has 1 MiB. Both constants are part of the stored format.
+const FILTER_WORD_COUNT: usize = 1 << 17;
 const FILTER_HASH_COUNT: u64 = 10;
 
 /// The producers that a deletion concerns.
@@ -42,31 +41,55 @@ impl ProducerSelection {
     }
 }
 
-/// A sparse Bloom filter of every deleted name and prefix.
+/// A Bloom filter of every deleted name and prefix. It has no words until the first deletion.
 ///
 /// It never forgets one. A false positive only makes a request need its generation or fence.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct DeletionFilter(BTreeMap<u32, u64>);
+#[serde(from = "SparseWords", into = "SparseWords")]
+struct DeletionFilter(Vec<u64>);
+
+/// The index and the value of each word that is not 0.
+type SparseWords = Vec<(usize, u64)>;
+
+impl From<SparseWords> for DeletionFilter {
+    fn from(words: SparseWords) -> Self {
+        let mut filter = Self::default();
+        filter.set_bits(words);
+        filter
+    }
+}
+
+impl From<DeletionFilter> for SparseWords {
+    fn from(filter: DeletionFilter) -> Self {
+        let words = filter.0.into_iter().enumerate();
+        words.filter(|&(_, word)| word != 0).collect()
+    }
+}
 
 impl DeletionFilter {
     /// Returns the word index and the mask of each bit of `selection`.
-    fn list_bits(selection: &ProducerSelection) -> impl Iterator<Item = (u32, u64)> + use<> {
+    fn list_bits(selection: &ProducerSelection) -> impl Iterator<Item = (usize, u64)> + use<> {
         let key = encode(selection);
         (0..FILTER_HASH_COUNT).map(move |seed| {
             let hash = xxh3_64_with_seed(&key, seed);
-            ((hash / 64 % FILTER_WORD_COUNT) as u32, 1 << (hash % 64))
+            ((hash / 64) as usize % FILTER_WORD_COUNT, 1 << (hash % 64))
         })
     }
 
-    fn insert(&mut self, selection: &ProducerSelection) {
-        for (word_index, mask) in Self::list_bits(selection) {
-            *self.0.entry(word_index).or_default() |= mask;
+    fn set_bits(&mut self, bits: impl IntoIterator<Item = (usize, u64)>) {
+        for (word_index, mask) in bits {
+            self.0.resize(FILTER_WORD_COUNT, 0);
+            self.0[word_index] |= mask;
         }
+    }
+
+    fn insert(&mut self, selection: &ProducerSelection) {
+        self.set_bits(Self::list_bits(selection));
     }
 
     fn contains(&self, selection: &ProducerSelection) -> bool {
         Self::list_bits(selection)
-            .all(|(word_index, mask)| self.0.get(&word_index).is_some_and(|word| word & mask != 0))
+            .all(|(word_index, mask)| self.0.get(word_index).is_some_and(|word| word & mask != 0))
     }
 }
 
