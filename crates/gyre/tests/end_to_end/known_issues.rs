@@ -66,21 +66,6 @@ fn accepted_initial_load_fits_in_memory() {
     });
 }
 
-/// Without `writer_id`, the second writer's request equals a retry of the first one's.
-#[test]
-#[should_panic(expected = "both writers have a receipt")]
-fn plain_http_writers_with_equal_events_do_not_share_a_receipt() {
-    let cluster = start_single_node();
-    let follow = json!({"type": "follow", "source": 1, "target": 2});
-    let path = "/v1/events?producer=a&sequence=0";
-    cluster.get_api(0).send_events(path, [&follow]);
-    let status = wait_for("a reply other than 503", || {
-        let reply = cluster.get_api(0).post(path, &follow.to_string());
-        Some(reply.status).filter(|&status| status != 503)
-    });
-    assert_ne!(status, 200, "both writers have a receipt");
-}
-
 /// A read of an announced epoch by its number needs no quorum, so that it outlasts an outage.
 #[test]
 #[should_panic(expected = "the cut-off node has answered for the pruned epoch")]
