@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gyre_model::api::{ErrorCode, SavedBatchHeader};
-use gyre_model::{JobSettings, Summary, SummaryContent};
+use gyre_model::{JobSettings, RankScale, Summary, SummaryContent};
 use serde_json::json;
 
 #[test]
@@ -22,10 +22,16 @@ fn job_file_overrides_only_the_keys_that_it_has() {
     );
     for settings in [settings, JobSettings::default()] {
         assert_eq!(
-            JobSettings::from_toml(&settings.to_toml()).unwrap(),
-            settings
+            JobSettings::from_stored_toml(&settings.to_toml()).unwrap(),
+            settings.with_default_scale(RankScale::Proportional)
         );
     }
+}
+
+#[test]
+fn stored_job_file_without_a_scale_is_stepwise() {
+    let settings = JobSettings::from_stored_toml("[rank]\niterations = 30").unwrap();
+    assert_eq!(settings.rank.scale, Some(RankScale::Stepwise));
 }
 
 #[test]

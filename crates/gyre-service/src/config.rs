@@ -195,7 +195,13 @@ pub fn check_same_job(
 ) -> Result<(), JobMismatch> {
     let get_value = |identity: &[(String, String)], key: &String| {
         let entry = identity.iter().find(|(other, _)| other == key);
-        entry.map_or("unset", |(_, value)| value).to_owned()
+        // Releases up to 0.3.0 had only that scale, so an identity omits it.
+        let default = if key == "rank.scale" {
+            "stepwise"
+        } else {
+            "unset"
+        };
+        entry.map_or(default, |(_, value)| value).to_owned()
     };
     let pairs = expected_identity.iter().chain(identity);
     // The operators that the library builds for a user's job may change with its format.

@@ -11,6 +11,7 @@ fn cluster_with_a_large_top_k_completes_its_largest_summary() {
     let deployment = spawn_with_edited_bundle(1, "", |config| {
         config["job_file"] = json!(format!("{MANUAL_SEAL_JOB}[trending]\ntop_k = 500\n"));
         let identity = config["cluster"]["job_identity"].as_array_mut().unwrap();
+        identity.retain(|pair| pair[0] != "rank.scale");
         let entry = identity.iter_mut().find(|it| it[0] == "trending.top_k");
         entry.unwrap()[1] = json!("500");
     });
