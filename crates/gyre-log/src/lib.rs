@@ -35,7 +35,6 @@
 //!     directory: "log".into(),
 //!     owner: Default::default(),
 //!     initial_placements: vec![placement.clone()],
-//!     stores_placements: false,
 //!     heartbeat_interval: Duration::from_millis(200),
 //!     election_timeout: Duration::from_millis(800),
 //!     random_seed: 1,
@@ -62,7 +61,7 @@ mod storage;
 
 pub use group::{
     GroupEvent, GroupImporter, GroupMessage, GroupStatus, Groups, GroupsConfig, ImportedLog,
-    KnownNodes, NotLeader, Placement, ReadError, StateMachine,
+    NotLeader, Placement, ReadError, StateMachine, WitnessAnswer, Witnesses,
 };
 #[cfg(feature = "fuzzing")]
 pub use storage::fuzzing;

@@ -102,7 +102,11 @@ impl NodeHistory {
             // These name their history, so that the Control service can decide which node stops.
             ControlPeerMessage::Ping { .. } | ControlPeerMessage::Pong { .. } => true,
             // A node with an empty disk gets its history id from the metadata log or from a path to its leader.
+            // Until then its replica needs the witnesses and the operator's removals.
             ControlPeerMessage::Raft(_)
+            | ControlPeerMessage::AskWitness { .. }
+            | ControlPeerMessage::WitnessReply(_)
+            | ControlPeerMessage::DeclareLost { .. }
             | ControlPeerMessage::Update(Update { root: Some(_), .. }) => {
                 is_compatible || own_id.is_none()
             }

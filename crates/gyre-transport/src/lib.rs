@@ -98,12 +98,9 @@ impl Transport {
         Ok((transport, NetworkThread(reactor)))
     }
 
-    /// Records the address of `peer`. A node keeps its address for life.
+    /// Records the address of `peer` for the next connection.
     pub fn add_peer(&self, peer: NodeId, peer_address: &str) {
-        let mut peer_addresses = self.peer_addresses.write();
-        peer_addresses
-            .entry(peer)
-            .or_insert_with(|| peer_address.to_owned());
+        (self.peer_addresses.write()).insert(peer, peer_address.to_owned());
     }
 
     /// Closes all connections and ends the network thread.

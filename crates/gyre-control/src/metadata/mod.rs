@@ -10,9 +10,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use gyre_log::{
-    GroupEvent, GroupId, GroupMessage, Groups, GroupsConfig, KnownNodes, NotLeader, Placement,
-};
+use gyre_log::{GroupEvent, GroupId, GroupMessage, Groups, GroupsConfig, NotLeader, Placement};
 
 use self::state::MetadataChange;
 pub(super) use self::state::{MetadataCommand, MetadataState, SummaryTail};
@@ -30,11 +28,6 @@ const GROUP: GroupId = 0;
 /// The subdirectory of a node that holds its metadata replica.
 pub const DIRECTORY: &str = "metadata";
 
-struct LossDeclaration {
-    expires_at: Instant,
-    accepts_data_loss: bool,
-}
-
 /// This node's replica of the metadata group. It is empty and silent on most nodes.
 pub(super) struct MetadataReplica {
     node: NodeId,
@@ -44,13 +37,12 @@ pub(super) struct MetadataReplica {
     was_sole_voter: bool,
     /// The view's version and the preferred leader that the group was last given.
     placement_source: Option<(u64, NodeId)>,
-    /// The members whose removal an operator is waiting for.
-    loss_declarations: BTreeMap<NodeId, LossDeclaration>,
+    /// The members whose removal an operator is waiting for, each with the time at which that expires.
+    loss_declarations: BTreeMap<NodeId, Instant>,
     /// The members that have been removed.
     lost_nodes: Vec<gyre_log::NodeId>,
-    /// The view's version and the `next_node_id` that the group was last given, unless
-    /// `loss_declarations` has changed since.
-    known_nodes_source: Option<(u64, u32)>,
+    /// The version of the view that `lost_nodes` are from.
+    lost_nodes_version: Option<u64>,
     /// The epoch before which the log has been pruned.
     pruned_epoch: Epoch,
 }
@@ -63,7 +55,6 @@ impl MetadataReplica {
             file_system: context.file_system.clone(),
             directory: DIRECTORY.into(),
             owner: context.build_log_owner(),
-            stores_placements: true,
             initial_placements: vec![build_placement(
                 initial_view,
                 initial_view.metadata_replicas[0],
@@ -82,7 +73,7 @@ impl MetadataReplica {
             placement_source: None,
             loss_declarations: BTreeMap::new(),
             lost_nodes: Vec::new(),
-            known_nodes_source: None,
+            lost_nodes_version: None,
             pruned_epoch: 0,
         })
     }
@@ -106,20 +97,18 @@ impl MetadataReplica {
     }
 
     /// Lets the local replica continue without `node` until `expires_at`.
-    pub fn declare_lost(&mut self, node: NodeId, expires_at: Instant, accepts_data_loss: bool) {
-        let declaration = LossDeclaration {
-            expires_at,
-            accepts_data_loss,
-        };
-        self.loss_declarations.insert(node, declaration);
-        self.known_nodes_source = None;
+    pub fn declare_lost(&mut self, node: NodeId, expires_at: Instant) {
+        self.loss_declarations.insert(node, expires_at);
         self.update_lost_nodes();
     }
 
+    pub fn is_declared_lost(&self, node: NodeId) -> bool {
+        self.loss_declarations.contains_key(&node)
+    }
+
     fn expire_loss_declarations(&mut self, now: Instant) {
-        let expired = (self.loss_declarations).extract_if(.., |_, it| it.expires_at <= now);
+        let expired = (self.loss_declarations).extract_if(.., |_, expires_at| *expires_at <= now);
         if expired.count() > 0 {
-            self.known_nodes_source = None;
             self.update_lost_nodes();
         }
     }
@@ -130,29 +119,24 @@ impl MetadataReplica {
         self.groups.set_lost_nodes(nodes.collect());
     }
 
-    /// Tells the group of the nodes of `view` and those below `min_next_node_id`, and declares the
-    /// removed ones lost. Joins and removals are final, so any view will do.
-    pub fn adopt_known_nodes(&mut self, view: &ClusterView, min_next_node_id: u32) {
-        let next_node_id = view.next_node_id.max(min_next_node_id);
-        let source = (view.version, next_node_id);
-        if self.known_nodes_source.replace(source) != Some(source) {
+    /// Declares the removed nodes of `view` lost. Removals are final, so any view will do.
+    pub fn adopt_removed_nodes(&mut self, view: &ClusterView) {
+        if self.lost_nodes_version.replace(view.version) != Some(view.version) {
             self.lost_nodes = view.removed_nodes().map(|node| node.0).collect();
             self.update_lost_nodes();
-            let accepted_losses = (self.loss_declarations.iter())
-                .filter_map(|(node, it)| it.accepts_data_loss.then_some(node.0));
-            let known_nodes = KnownNodes {
-                next_node_id,
-                exempt_nodes: accepted_losses.chain(self.lost_nodes.clone()).collect(),
-            };
-            let replicas = view.metadata_replicas.iter().map(|node| node.0);
-            self.groups.set_known_nodes(known_nodes, replicas.collect());
         }
+    }
+
+    /// See [`Groups::set_witnessed_replicas`].
+    pub fn set_witnessed_replicas(&mut self, nodes: Option<&[NodeId]>) {
+        self.groups
+            .set_witnessed_replicas(nodes.map(convert_node_ids));
     }
 
     /// See [`Groups::set_presumed_replicas`].
     pub fn set_presumed_replicas(&mut self, nodes: Option<&[NodeId]>) {
-        let nodes = nodes.map(|nodes| nodes.iter().map(|node| node.0).collect());
-        self.groups.set_presumed_replicas(nodes);
+        self.groups
+            .set_presumed_replicas(nodes.map(convert_node_ids));
     }
 
     /// Returns whether there is a local replica, and no leader has written to its log.
@@ -198,6 +182,9 @@ impl MetadataReplica {
         }
         self.groups
             .set_placement(GROUP, build_placement(view, source.1));
+        let record = view.witness_record.as_ref();
+        (self.groups)
+            .set_voters_frozen(record.is_some_and(|record| record.former_witnesses.is_some()));
         let first_epoch = view.get_first_summary_epoch();
         if self.pruned_epoch < first_epoch
             && let Some(index) =
@@ -370,9 +357,13 @@ impl MetadataReplica {
     }
 }
 
+fn convert_node_ids(nodes: &[NodeId]) -> Vec<gyre_log::NodeId> {
+    nodes.iter().map(|node| node.0).collect()
+}
+
 fn build_placement(view: &ClusterView, preferred_leader: NodeId) -> Placement {
     Placement {
-        replicas: view.metadata_replicas.iter().map(|node| node.0).collect(),
+        replicas: convert_node_ids(&view.metadata_replicas),
         preferred_leader: preferred_leader.0,
     }
 }

@@ -65,11 +65,6 @@ impl FormationGuard {
 }
 
 impl ControlService {
-    /// Passes what this node knows of the cluster's nodes to the metadata group.
-    pub(super) fn update_known_nodes(&mut self) {
-        (self.replica).adopt_known_nodes(self.feed.view(), self.formation_guard.min_next_node_id);
-    }
-
     /// Updates the node's activation, and returns whether the local replica may start although no
     /// other replica has a log.
     pub(super) fn update_activation(&self) -> bool {

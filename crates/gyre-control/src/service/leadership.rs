@@ -13,6 +13,7 @@ use gyre_service::{Address, Fatal, Instant, NodeId, Outbox};
 
 use super::ControlService;
 use super::commands::CommandTable;
+use super::witness_write::WitnessWrite;
 use crate::cluster_clock::ClusterTime;
 use crate::controller::{Controller, LeaderState};
 use crate::metadata::{MetadataCommand, SummaryTail};
@@ -32,6 +33,7 @@ pub(super) struct Leadership {
     history_id: u64,
     controller: Controller,
     pub commands: CommandTable,
+    pub witness_write: WitnessWrite,
     /// The summaries as they will be once all proposals are committed.
     proposed_summaries: SummaryTail,
     /// The version of the last view proposed. No other is proposed until it is committed.
@@ -94,12 +96,11 @@ impl ControlService {
     ) -> Result<Option<Instant>, Fatal> {
         if let Some(mut leadership) = self.leadership.take()
             && self.replica.get_leader_term() == Some(leadership.term)
-            && self.propose_commands(now, &mut leadership).is_ok()
+            && self.propose_commands(now, &mut leadership, outbox).is_ok()
         {
             self.leadership = Some(leadership);
         }
-        // A restarted replica can wait for a removed member before any view is confirmed.
-        self.update_known_nodes();
+        self.read_witnesses(now, outbox);
         let may_form_group = self.update_activation();
         if self.publisher.is_confirmed() {
             let next_leader = self
@@ -194,7 +195,14 @@ impl ControlService {
     /// Returns the cluster's status if this node leads.
     pub(super) fn build_leader_status(&self, now: Instant) -> Option<ClusterStatus> {
         let leadership = self.leadership.as_ref()?;
-        Some((leadership.controller).build_status(&self.describe_leader(now, leadership)?))
+        let mut status =
+            (leadership.controller).build_status(&self.describe_leader(now, leadership)?);
+        // The wait matters only once a replica is missing or moving, which is an issue of its own.
+        if !status.redundancy_issues.is_empty() {
+            let issue = (leadership.witness_write).explain_wait(now, &self.context.settings);
+            status.redundancy_issues.splice(..0, issue);
+        }
+        Some(status)
     }
 
     /// Returns the state of the rebuild with `generation` if this node leads.
@@ -250,6 +258,7 @@ impl ControlService {
                 self.uplink.get_last_leader(),
             ),
             commands: CommandTable::new(term),
+            witness_write: WitnessWrite::new(self.context.incarnation, term),
             proposed_summaries,
             proposed_view_version,
             generation: self.feed.view().generation,
@@ -270,6 +279,7 @@ impl ControlService {
         &mut self,
         now: Instant,
         leadership: &mut Leadership,
+        outbox: &mut Outbox,
     ) -> Result<(), NotLeader> {
         while let Some(summary) = self
             .offers
@@ -312,9 +322,19 @@ impl ControlService {
         if view_version > leadership.proposed_view_version {
             return Err(NotLeader);
         }
-        if self.is_view_committed(leadership)
-            && let Some(next_view) = self.plan_next_view(now, leadership)?
-        {
+        if !self.is_view_committed(leadership) {
+            return Ok(());
+        }
+        let (view, settings) = (self.feed.view(), &self.context.settings);
+        let next_record = (leadership.witness_write).poll_record(now, view, settings, outbox);
+        let next_view = self.plan_next_view(now, leadership)?;
+        let copy_view = || {
+            next_record
+                .as_ref()
+                .map(|_| ClusterView::clone(self.feed.view()))
+        };
+        if let Some(mut next_view) = next_view.or_else(copy_view) {
+            (leadership.witness_write).update_view(self.feed.view(), &mut next_view, next_record);
             let delta = ViewDelta::between(self.feed.view(), &next_view);
             self.replica
                 .propose(&MetadataCommand::ChangeView(Arc::new(delta)))?;

@@ -14,6 +14,15 @@ impl ControlService {
         Some(self.feed.view().settings.as_ref()?.version)
     }
 
+    /// Returns the oldest settings against which `peer` may have checked the token of a removal. A node
+    /// with an empty disk has none itself, and holds other nodes to those of the witnesses.
+    pub(super) fn get_required_settings_version(&self, peer: NodeId) -> Option<u64> {
+        match peer == self.context.node_id {
+            true => self.get_settings_version(),
+            false => Some(self.get_witnessed_view().settings.as_ref()?.version),
+        }
+    }
+
     /// Declares lost the member that `command` removes, if any, until `deadline` at the latest.
     ///
     /// # Errors
@@ -35,6 +44,7 @@ impl ControlService {
             let message = ControlPeerMessage::DeclareLost {
                 node,
                 accepts_data_loss: matches!(command, AdminCommand::ForceRemove(_)),
+                is_replaced: matches!(command, AdminCommand::Join { .. }),
                 settings_version,
             };
             // A node that the view no longer lists as a replica votes until the group has replaced it.
@@ -56,6 +66,7 @@ impl ControlService {
         peer: NodeId,
         node: NodeId,
         accepts_data_loss: bool,
+        is_replaced: bool,
         outbox: &mut Outbox,
     ) {
         let replicas = &self.feed.view().metadata_replicas;
@@ -65,16 +76,17 @@ impl ControlService {
         // The view has no address at which to probe a node that joined later.
         let is_unreachable = match node.0 < self.feed.view().next_node_id {
             true => self.monitor.is_unreachable(now, node),
-            false => accepts_data_loss && !self.monitor.is_connected(node),
+            false => !self.monitor.is_connected(node),
         };
         if !is_unreachable {
             self.monitor.suspect_node(now, node);
-        } else if self.replica.may_lack_entries() && !accepts_data_loss {
-            send_to_peer(outbox, peer, ControlPeerMessage::RefuseLoss(node));
-        } else {
+        } else if accepts_data_loss || !self.replica.may_lack_entries() {
             let expires_at = now + self.context.settings.failure_timeout;
-            self.replica
-                .declare_lost(node, expires_at, accepts_data_loss);
+            self.replica.declare_lost(node, expires_at);
+        } else if is_replaced && !self.replica.list_awaited_members().contains(&node) {
+            self.witness_read.record_replacement(node);
+        } else {
+            send_to_peer(outbox, peer, ControlPeerMessage::RefuseLoss(node));
         }
     }
 

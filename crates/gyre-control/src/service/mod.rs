@@ -16,6 +16,8 @@ mod settings;
 mod speed_monitor;
 #[cfg(test)]
 mod tests;
+mod witness_read;
+mod witness_write;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -40,6 +42,7 @@ use self::publisher::NoticePublisher;
 use self::requests::{ReadRequester, Requests};
 use self::settings::SettingsAdoption;
 use self::speed_monitor::SpeedMonitor;
+use self::witness_read::WitnessRead;
 use super::cluster_clock::ClusterClock;
 use super::feed::MetadataFeed;
 use super::metadata::MetadataReplica;
@@ -67,6 +70,7 @@ pub struct ControlService {
     publisher: NoticePublisher,
     settings_adoption: SettingsAdoption,
     replica: MetadataReplica,
+    witness_read: WitnessRead,
     leadership: Option<Leadership>,
     is_leader_metric: Metric,
     commit_latency: CommitLatencyMonitor,
@@ -122,6 +126,7 @@ impl ControlService {
             formation_guard: FormationGuard::new(),
             publisher: NoticePublisher::new(&context, &view),
             replica: MetadataReplica::open(&context, &initial_view)?,
+            witness_read: WitnessRead::default(),
             leadership: None,
             settings_adoption: SettingsAdoption::new(context.clock.now()),
             is_leader_metric: context.metrics.register_gauge(
@@ -220,7 +225,7 @@ impl ControlService {
         }
         self.sample_speed(now);
         self.children.probe_silent_children(now, &mut self.monitor);
-        for node in self.replica.list_awaited_members() {
+        for node in self.list_awaited_nodes() {
             self.monitor.suspect_node(now, node);
         }
         if self.leadership.is_none() {

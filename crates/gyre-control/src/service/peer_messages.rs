@@ -113,11 +113,19 @@ impl ControlService {
             ControlPeerMessage::DeclareLost {
                 node,
                 accepts_data_loss,
+                is_replaced,
                 settings_version,
             } => {
                 // Newer settings may have revoked the token. The client's retry is checked against them.
-                if settings_version >= self.get_settings_version() {
-                    self.handle_loss_declaration(now, peer, node, accepts_data_loss, outbox);
+                if settings_version >= self.get_required_settings_version(peer) {
+                    self.handle_loss_declaration(
+                        now,
+                        peer,
+                        node,
+                        accepts_data_loss,
+                        is_replaced,
+                        outbox,
+                    );
                 }
             }
             ControlPeerMessage::RefuseLoss(node) => self.last_loss_refusal = Some((node, now)),
@@ -135,11 +143,14 @@ impl ControlService {
                 request,
                 unix_time_micros,
             ),
-            ControlPeerMessage::Raft(message) => {
-                // A probe can arrive before the first poll.
-                self.update_known_nodes();
-                self.replica.handle_message(peer, message);
+            ControlPeerMessage::AskWitness {
+                round_id,
+                view_version,
+            } => self.answer_as_witness(peer, round_id, view_version, outbox)?,
+            ControlPeerMessage::WitnessReply(reply) => {
+                self.handle_witness_reply(now, peer, reply, outbox)
             }
+            ControlPeerMessage::Raft(message) => self.handle_group_message(peer, message, outbox),
             ControlPeerMessage::SlowCommits(latency) => {
                 self.commit_latency.record_peer_handover(now, latency)
             }

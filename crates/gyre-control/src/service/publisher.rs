@@ -18,7 +18,10 @@ pub(super) struct NoticePublisher {
     is_confirmed: bool,
     /// Whether the cluster has settings under which this node may run.
     are_settings_accepted: bool,
+    /// The last view that this node has tried to store.
     stored_view: Arc<ClusterView>,
+    /// The version in the `view` file. A full disk keeps it below that of `stored_view`.
+    synced_version: u64,
     seen_version: Option<u64>,
     published_version: Option<u64>,
     published_epoch: Option<Epoch>,
@@ -32,6 +35,7 @@ impl NoticePublisher {
             is_confirmed: false,
             are_settings_accepted: false,
             stored_view: Arc::clone(stored_view),
+            synced_version: stored_view.version,
             seen_version: None,
             published_version: None,
             published_epoch: None,
@@ -76,6 +80,7 @@ impl NoticePublisher {
                 || self.stored_view.deployments.current != view.deployments.current
                 || self.stored_view.deployments.binaries != view.deployments.binaries
             {
+                self.stored_view = Arc::clone(view);
                 self.store_view(context, view)?;
             }
             if self.seen_version.replace(view.version).is_none() || is_new_membership {
@@ -107,8 +112,22 @@ impl NoticePublisher {
         }
     }
 
-    fn store_view(&mut self, context: &ServiceContext, view: &Arc<ClusterView>) -> io::Result<()> {
-        self.stored_view = Arc::clone(view);
+    /// Stores `view` unless the file has its last change of witnesses or metadata replicas. Returns the
+    /// version in the file.
+    pub fn store_witness_record(
+        &mut self,
+        context: &ServiceContext,
+        view: &ClusterView,
+    ) -> io::Result<u64> {
+        if (view.witness_record.as_ref())
+            .is_some_and(|record| record.view_version > self.synced_version)
+        {
+            self.store_view(context, view)?;
+        }
+        Ok(self.synced_version)
+    }
+
+    fn store_view(&mut self, context: &ServiceContext, view: &ClusterView) -> io::Result<()> {
         let (cluster_id, history_id) = (context.cluster.cluster_id, context.history.get_id());
         match write_view_file(&*context.file_system, cluster_id, history_id, view) {
             // The older file still leads to the cluster as long as one of its members remains.
@@ -116,7 +135,7 @@ impl NoticePublisher {
                 tracing::warn!(%error, "cannot store the view");
                 Ok(())
             }
-            result => result,
+            result => result.map(|()| self.synced_version = view.version),
         }
     }
 }

@@ -476,7 +476,7 @@ impl ControlService {
                     complete_epoch,
                     report,
                     &self.monitor,
-                    &self.replica.list_awaited_members(),
+                    &self.list_awaited_nodes(),
                 )
             })
         })?;

@@ -82,7 +82,6 @@ impl LogService {
             file_system: Arc::clone(&context.file_system),
             directory: gyre_service::input::DIRECTORY.into(),
             owner: context.build_log_owner(),
-            stores_placements: false,
             initial_placements: view.partitions.iter().map(convert_placement).collect(),
             heartbeat_interval: settings.heartbeat_interval,
             // A new leader is then in place by the time that the old one's workers are replaced.

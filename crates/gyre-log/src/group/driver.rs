@@ -8,7 +8,7 @@ use gyre_storage::corruption_error;
 use raft::eraftpb::MessageType;
 
 use super::directories::Directories;
-use super::message::{Body, KnownNodes, ProbeReply};
+use super::message::{Body, ProbeReply};
 use super::pacing::CopyRate;
 use super::replica::Replica;
 use super::{GroupEvent, GroupMessage, GroupsConfig, HEARTBEAT_TICKS, Placement, StateMachine};
@@ -58,12 +58,10 @@ pub(super) struct Shared<Output> {
     pub placements: Vec<Option<Placement>>,
     /// See [`Groups::set_presumed_replicas`].
     pub presumed_replicas: Option<Vec<NodeId>>,
-    /// See [`GroupsConfig::stores_placements`].
-    pub stores_placements: bool,
-    /// See [`Groups::set_known_nodes`].
-    pub known_nodes: KnownNodes,
-    /// See [`Groups::set_known_nodes`].
-    pub last_known_replicas: Vec<NodeId>,
+    /// See [`Groups::set_witnessed_replicas`].
+    pub witnessed_replicas: Option<Vec<NodeId>>,
+    /// See [`Groups::set_voters_frozen`].
+    pub are_voters_frozen: bool,
     pub initial_leaders: Vec<NodeId>,
     pub lost_nodes: Vec<NodeId>,
     pub down_nodes: Vec<NodeId>,
@@ -77,14 +75,6 @@ impl<Output> Shared<Output> {
     pub fn is_undesired(&self, group: GroupId) -> bool {
         let placement = self.placements.get(group).and_then(Option::as_ref);
         placement.is_some_and(|placement| !placement.replicas.contains(&self.node))
-    }
-
-    /// Returns the nodes on which `group` is known, or else presumed, to be placed.
-    pub fn get_placed_replicas(&self, group: GroupId) -> Option<&[NodeId]> {
-        match &self.placements[group] {
-            Some(placement) => Some(&placement.replicas),
-            None => self.presumed_replicas.as_deref(),
-        }
     }
 
     pub fn get_preferred_leader(&self, group: GroupId) -> NodeId {
@@ -142,9 +132,8 @@ impl<S: StateMachine> Groups<S> {
                 directories,
                 placements: vec![None; placements.len()],
                 presumed_replicas: None,
-                stores_placements: config.stores_placements,
-                known_nodes: KnownNodes::default(),
-                last_known_replicas: Vec::new(),
+                witnessed_replicas: None,
+                are_voters_frozen: false,
                 initial_leaders: placements
                     .iter()
                     .map(|initial| initial.preferred_leader)
@@ -182,27 +171,28 @@ impl<S: StateMachine> Groups<S> {
     /// Sets the desired members and leader of `group`. All nodes should be given the same value.
     ///
     /// The leader adds missing members and then removes surplus ones. A node deletes its replica
-    /// once it is neither desired nor a member. A new group and a sole voter start only after this
-    /// call or [`Groups::set_presumed_replicas`].
+    /// once it is neither desired nor a member. A voter starts only after this call, whose first
+    /// `placement` must have been current since the process started, or one of the next two.
     pub fn set_placement(&mut self, group: GroupId, placement: Placement) {
         self.shared.placements[group] = Some(placement);
     }
 
-    /// Sets the nodes on which the groups without a known placement are presumed to be.
-    ///
-    /// It is for the group that stores the placements, and so must start without one. If that group
-    /// has moved to other nodes after all, `nodes` with blank or old disks can form it again.
+    /// Sets the placement that a read quorum of [`Witnesses`](super::Witnesses) has reported, for the
+    /// group that stores the placements and so must start without [`Groups::set_placement`].
+    pub fn set_witnessed_replicas(&mut self, nodes: Option<Vec<NodeId>>) {
+        self.shared.witnessed_replicas = nodes;
+    }
+
+    /// Lets a replica of that group start although no other has a log. If it has none either, it founds
+    /// the group on `nodes` without witnesses, even if the group exists elsewhere.
     pub fn set_presumed_replicas(&mut self, nodes: Option<Vec<NodeId>>) {
         self.shared.presumed_replicas = nodes;
     }
 
-    /// Sets the cluster's nodes and the `last_known_replicas`, which may both be outdated.
-    ///
-    /// It is for the group that stores the placements. A replica of it that starts without a
-    /// placement asks these nodes whether the group has moved.
-    pub fn set_known_nodes(&mut self, known_nodes: KnownNodes, last_known_replicas: Vec<NodeId>) {
-        self.shared.known_nodes = known_nodes;
-        self.shared.last_known_replicas = last_known_replicas;
+    /// Keeps the leaders from adding or removing a voter while `is_frozen`, because the witnesses have
+    /// yet to store the placement. Learners still catch up.
+    pub fn set_voters_frozen(&mut self, is_frozen: bool) {
+        self.shared.are_voters_frozen = is_frozen;
     }
 
     /// Declares that `nodes` will never return, so that starting replicas do not wait for them.
@@ -246,7 +236,6 @@ impl<S: StateMachine> Groups<S> {
                 let reply = Body::ProbeReply(ProbeReply {
                     nonce,
                     replica: None,
-                    known_nodes: self.shared.known_nodes.clone(),
                 });
                 self.shared.send(from, group, reply);
             }

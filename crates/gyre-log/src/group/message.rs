@@ -1,7 +1,5 @@
 //! The messages between the replicas of a group.
 
-use std::collections::BTreeSet;
-
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +23,11 @@ impl GroupMessage {
     /// it, so the transport may let other traffic overtake it.
     pub fn is_bulk(&self) -> bool {
         self.is_bulk
+    }
+
+    /// Returns whether this message is an answer on which a starting replica can be admitted.
+    pub fn is_probe_reply(&self) -> bool {
+        matches!(self.body, Body::ProbeReply(_))
     }
 }
 
@@ -68,17 +71,6 @@ pub(super) struct ProbeReply {
     pub nonce: u64,
     /// `None` if the sender has no replica of the group.
     pub replica: Option<ReplicaSummary>,
-    pub known_nodes: KnownNodes,
-}
-
-/// What a node knows of the cluster's nodes.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[cfg_attr(test, derive(PartialEq, Eq, Hash))]
-pub struct KnownNodes {
-    /// Every lower id has been assigned to a node.
-    pub next_node_id: NodeId,
-    /// The nodes that are removed, or that an operator is removing at the risk of data loss.
-    pub exempt_nodes: BTreeSet<NodeId>,
 }
 
 /// What a replica reports to one that is rejoining.

@@ -14,6 +14,7 @@ mod rejoin;
 #[cfg(test)]
 mod rejoin_model;
 mod replica;
+mod witnesses;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -27,8 +28,9 @@ use serde::de::DeserializeOwned;
 
 pub use driver::Groups;
 pub use import::{GroupImporter, ImportedLog};
-pub use message::{GroupMessage, KnownNodes};
+pub use message::GroupMessage;
 pub use reconfiguration::Placement;
+pub use witnesses::{WitnessAnswer, Witnesses};
 
 use crate::storage::Membership;
 use crate::{GroupId, LogOwner, NodeId};
@@ -80,8 +82,6 @@ pub struct GroupsConfig {
     /// The first voters and leader of every group, by [`GroupId`]. It must be the same on all nodes
     /// and in every run.
     pub initial_placements: Vec<Placement>,
-    /// Whether the current placements are stored in these groups, which must then start without them.
-    pub stores_placements: bool,
     /// A leader sends each follower a message at least this often.
     pub heartbeat_interval: Duration,
     /// The silence after which followers elect a new leader.
@@ -143,7 +143,7 @@ pub struct GroupStatus {
     pub is_current: bool,
     /// The members whose answers a rejoining replica still needs.
     pub awaited_members: Vec<NodeId>,
-    /// Whether a rejoining replica cannot start before [`Groups::set_placement`] is called.
+    /// Whether a rejoining replica waits only to learn where its group is placed.
     pub is_awaiting_placement: bool,
     /// The index of the first retained entry.
     pub first_index: u64,

@@ -13,17 +13,13 @@
 //! A replica that is itself rejoining answers too, and the one with the best log meets every
 //! floor, so a whole group can restart at once. Only a removal exempts a member.
 //!
-//! If no other replica has a log, nothing shows that the membership is current: a sole voter's disk
-//! may be from before the group grew, and blank initial members may all have been replaced. The replica
-//! then also waits until it is told where the group is placed, and for those nodes' answers.
-//!
-//! A voter that has no log, or is lost, may have been the only one to know that the group has moved. The
-//! placement names its successors. The group that stores the placements learns its own only from a
-//! quorum, so until then it waits for [`Rejoin::list_possible_successors`].
+//! The members that it knows of may all have missed or forgotten a move of the group. So it also waits
+//! until it is told where the group is placed, and for those nodes' answers. The group that stores the
+//! placements learns its own from a leader or from its [witnesses](super::witnesses).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::message::{KnownNodes, ReplicaSummary};
+use super::message::ReplicaSummary;
 use crate::NodeId;
 use crate::storage::{EntryId, Membership};
 
@@ -36,8 +32,6 @@ pub(super) struct Rejoin {
     /// The last entry that any answer has called committed. It matters only if a second disk is
     /// lost before this replica has caught up: the group then stops instead of dropping entries.
     committed_position: EntryId,
-    /// The latest value from each node, because an exemption expires if its removal fails.
-    known_nodes: BTreeMap<NodeId, KnownNodes>,
 }
 
 /// The conditions under which a starting replica takes part in Raft.
@@ -68,27 +62,13 @@ impl Rejoin {
         self.answers.insert(node, answer);
     }
 
-    pub fn record_known_nodes(&mut self, node: NodeId, known_nodes: KnownNodes) {
-        self.known_nodes.insert(node, known_nodes);
-    }
-
     pub fn committed_position(&self) -> EntryId {
         self.committed_position
-    }
-
-    pub fn has_answer(&self, node: NodeId) -> bool {
-        self.answers.contains_key(&node)
     }
 
     /// Returns whether another replica has answered that has more than the initial log.
     pub fn is_corroborated(&self) -> bool {
         (self.answers.values().flatten()).any(|summary| !summary.last_position.is_blank())
-    }
-
-    /// Returns whether `node` has answered that it has no replica, or no more than the initial log.
-    pub fn has_blank_answer(&self, node: NodeId) -> bool {
-        (self.answers.get(&node))
-            .is_some_and(|it| it.as_ref().is_none_or(|it| it.last_position.is_blank()))
     }
 
     /// Returns the newest of `own` and the reported memberships.
@@ -100,42 +80,18 @@ impl Rejoin {
             .unwrap_or(own)
     }
 
-    /// Returns the nodes that may hold a later membership than `node`, whose disk holds `own`, and
-    /// the answers know of. It stands in for a current placement.
-    pub fn list_possible_successors(
+    /// Returns the members and `placed_replicas` that have yet to answer `node`, whose disk holds `own`.
+    pub fn list_awaited_nodes(
         &self,
         node: NodeId,
-        own: &ReplicaSummary,
+        own: &Membership,
         lost_nodes: &[NodeId],
-        own_known_nodes: &KnownNodes,
-        last_known_replicas: &[NodeId],
-    ) -> Vec<NodeId> {
-        // A new group has its own rule, and its voters are all blank.
-        if (self.committed_position.max(own.committed_position)).is_blank() {
-            return Vec::new();
-        }
-        let voters = &self.find_membership(&own.membership).voters;
-        // A node learns of a removal together with a placement that follows the removed voter's last move.
-        let successors = match voters.iter().any(|voter| lost_nodes.contains(voter)) {
-            true => last_known_replicas,
-            false => &[],
-        };
-        let is_blank = |&other: &NodeId| match other == node {
-            true => own.last_position.is_blank(),
-            false => self.has_blank_answer(other),
-        };
-        if !voters.iter().chain(successors).any(is_blank) {
-            return successors.to_vec();
-        }
-        // An emptied disk keeps no record of a move, so any node can be a successor.
-        let sources = || {
-            [own_known_nodes]
-                .into_iter()
-                .chain(self.known_nodes.values())
-        };
-        let next_node_id = sources().map(|it| it.next_node_id).max().unwrap_or(0);
-        (0..next_node_id)
-            .filter(|other| !sources().any(|it| it.exempt_nodes.contains(other)))
+        placed_replicas: &[NodeId],
+    ) -> BTreeSet<NodeId> {
+        (self.find_membership(own).iterate_members())
+            .chain(placed_replicas.iter().copied())
+            .filter(|other| *other != node && !self.answers.contains_key(other))
+            .filter(|other| !lost_nodes.contains(other))
             .collect()
     }
 
@@ -163,14 +119,15 @@ impl Rejoin {
             });
         }
 
-        let needs_no_answer = |other: &NodeId| *other == node || lost_nodes.contains(other);
-        let has_placement_answered = placed_replicas.is_some_and(|replicas| {
-            (replicas.contains(&node) || !own.last_position.is_blank())
-                && (replicas.iter()).all(|other| needs_no_answer(other) || self.has_answer(*other))
-        });
-        if !self.is_corroborated() && !has_placement_answered {
+        let placed_replicas = placed_replicas?;
+        let awaited_nodes =
+            self.list_awaited_nodes(node, &own.membership, lost_nodes, placed_replicas);
+        // Blank initial members may all have been replaced.
+        let has_log = self.is_corroborated() || !own.last_position.is_blank();
+        if !awaited_nodes.is_empty() || !(has_log || placed_replicas.contains(&node)) {
             return None;
         }
+        let needs_no_answer = |other: &NodeId| *other == node || lost_nodes.contains(other);
         let membership = self.find_membership(&own.membership);
         // The membership on disk can be so old that all of its other members have been replaced.
         // Only another replica can then name the current ones. Of one or two voters, each has every
@@ -178,11 +135,6 @@ impl Rejoin {
         let is_last_voter =
             membership.voters.len() <= 2 && membership.voters.iter().all(needs_no_answer);
         if !is_last_voter && self.answers.values().all(Option::is_none) {
-            return None;
-        }
-        // An exempt voter may have been the only member to know that the group has moved.
-        let has_exempt_voter = membership.voters.iter().any(|it| lost_nodes.contains(it));
-        if has_exempt_voter && placed_replicas.is_some() && !has_placement_answered {
             return None;
         }
         let mut admission = Admission {
@@ -195,8 +147,7 @@ impl Rejoin {
             let summary = match self.answers.get(&member) {
                 _ if member == node => Some(own),
                 Some(answer) => answer.as_ref(),
-                None if lost_nodes.contains(&member) => continue,
-                None => return None,
+                None => continue,
             };
             let (term, position) = summary.map_or_else(Default::default, |summary| {
                 (summary.term, summary.last_position)
@@ -210,13 +161,6 @@ impl Rejoin {
                 admission.floor = admission.floor.max(position);
                 blank_voter_count += usize::from(position.is_blank());
             }
-        }
-        // A voter without a log may have deleted it after a move that the others have missed or forgotten.
-        let mut placed_nodes = placed_replicas.into_iter().flatten();
-        if blank_voter_count > 0
-            && placed_nodes.any(|other| !needs_no_answer(other) && !self.has_answer(*other))
-        {
-            return None;
         }
         // If a quorum has lost its data, the remaining logs may lack committed entries.
         let is_data_intact = is_new_group || blank_voter_count < membership.quorum_size();
@@ -286,23 +230,6 @@ mod tests {
     }
 
     #[test]
-    fn possible_successors_of_a_blank_voter_are_the_nodes_that_any_answer_knows_of() {
-        let (mut rejoin, own) = (Rejoin::default(), create_summary(2, 5));
-        let create_known_nodes = |next_node_id, removed_node| KnownNodes {
-            next_node_id,
-            exempt_nodes: [removed_node].into(),
-        };
-        let list_successors = |rejoin: &Rejoin| {
-            rejoin.list_possible_successors(0, &own, &[], &create_known_nodes(5, 3), &[0, 1, 2])
-        };
-        rejoin.record_answer(2, Some(create_summary(2, 5)));
-        rejoin.record_known_nodes(2, create_known_nodes(6, 4));
-        assert!(list_successors(&rejoin).is_empty());
-        rejoin.record_answer(1, None);
-        assert_eq!(list_successors(&rejoin), [0, 1, 2, 5]);
-    }
-
-    #[test]
     fn replica_whose_former_members_are_all_gone_waits_for_the_current_ones() {
         let (mut rejoin, own) = (Rejoin::default(), create_summary(2, 5));
         assert_eq!(rejoin.evaluate(0, &own, &[1, 2], PLACEMENT), None);
@@ -335,7 +262,11 @@ mod tests {
             rejoin.record_answer(1, Some(summary.clone()));
             assert_eq!(rejoin.evaluate(0, &own, &[], Some(&[0])), None);
             rejoin.record_answer(2, Some(summary));
-            assert_eq!(rejoin.evaluate(0, &own, &[], None), create_admission(3, 9));
+            assert_eq!(rejoin.evaluate(0, &own, &[], None), None);
+            assert_eq!(
+                rejoin.evaluate(0, &own, &[], PLACEMENT),
+                create_admission(3, 9)
+            );
         }
     }
 

@@ -3,6 +3,8 @@
 //! A request and its effect on the receiver are one step. The sender acts on the votes and
 //! acknowledgements in a later step, by which time the receiver may have forgotten them.
 
+mod moves;
+
 use stateright::{Checker, Model, Property};
 
 use super::message::ReplicaSummary;

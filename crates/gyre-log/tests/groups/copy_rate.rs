@@ -41,7 +41,6 @@ impl Nodes {
                 file_system: Arc::new(SimulatedFileSystem::new(node.into())),
                 directory: "log".into(),
                 owner: Default::default(),
-                stores_placements: false,
                 initial_placements: placements.clone(),
                 heartbeat_interval: 4 * TICK,
                 election_timeout: 16 * TICK,

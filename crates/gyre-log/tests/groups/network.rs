@@ -118,7 +118,6 @@ impl Network {
             file_system: Arc::new(self.get_disk(node).clone()),
             directory: "log".into(),
             owner: self.owner.clone(),
-            stores_placements: false,
             initial_placements: vec![self.initial_placement.clone()],
             heartbeat_interval: 4 * TICK,
             election_timeout: 16 * TICK,

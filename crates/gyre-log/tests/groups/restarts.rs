@@ -132,3 +132,42 @@ fn old_disk_does_not_undo_a_move_before_it_learns_the_placement() {
     assert!(!network.get_status(0).is_awaiting_placement);
     network.wait_until_converged();
 }
+
+#[test]
+fn two_old_disks_beside_a_lagging_member_do_not_undo_a_move() {
+    let mut network = Network::start(&[0, 1, 2]);
+    network.commit_commands(3, 8);
+    let images = [0, 1].map(|node| (node, network.get_disk(node).capture_image()));
+    let paused_node = network.nodes.remove(&2).unwrap();
+    network.set_placement(&[1, 3, 4]);
+    network.wait_until(|network| network.nodes[&0].get_status(GROUP).is_none());
+    network.commit_commands(3, 8);
+
+    network.nodes.clear();
+    network.packets.clear();
+    network.nodes.insert(2, paused_node);
+    for (node, image) in images {
+        network.get_disk(node).restore_image(&image);
+        network.restart_node(node).unwrap();
+    }
+    network.run_ticks(300);
+    assert!(!has_leader(&network));
+    assert_eq!(network.get_status(0).awaited_members, [3, 4]);
+    (3..5).for_each(|node| network.restart_node(node).unwrap());
+    network.wait_until_converged();
+}
+
+#[test]
+fn frozen_voters_stay_while_a_learner_catches_up() {
+    let mut network = Network::start(&[0, 1, 2]);
+    (0..3).for_each(|node| network.get_groups(node).set_voters_frozen(true));
+    network.set_placement(&[0, 1, 3]);
+    network.run_ticks(300);
+    let membership = network.get_status(3).membership;
+    assert_eq!(
+        (membership.voters, membership.learners),
+        (vec![0, 1, 2], vec![3])
+    );
+    (0..3).for_each(|node| network.get_groups(node).set_voters_frozen(false));
+    network.wait_until_converged();
+}

@@ -20,6 +20,7 @@ mod status;
 mod view;
 #[allow(missing_docs, reason = "the other fields are described by their names")]
 mod view_delta;
+mod witness_record;
 
 pub use cluster_settings::{
     ClusterSettings, FirstJob, OptionSet, SettingValues, SettingsProposal, SettingsSource,
@@ -36,7 +37,7 @@ pub use message::{
     MAX_SUMMARY_LIST_BYTES, SummaryOffer, limit_summaries,
 };
 pub use protocol::{
-    ClockRequest, ControlPeerMessage, FeedPosition, LeaderPath, Update, send_to_peer,
+    ClockRequest, ControlPeerMessage, FeedPosition, LeaderPath, Update, WitnessReply, send_to_peer,
 };
 pub use query_routes::{QueryRoute, QueryRoutes};
 pub use reasons::{AbortCause, AbortReason, RefusalReason};
@@ -61,3 +62,4 @@ pub use view::{
     PartitionPlacement, WorkerPlacement,
 };
 pub use view_delta::ViewDelta;
+pub use witness_record::WitnessRecord;

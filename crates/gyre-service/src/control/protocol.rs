@@ -93,11 +93,22 @@ pub enum ControlPeerMessage {
         node: NodeId,
         /// Whether the operator accepts the loss of the entries that only `node` holds.
         accepts_data_loss: bool,
+        /// Whether a node with an empty disk is joining at the address of `node`.
+        is_replaced: bool,
         /// The version of the settings against which the operator's token was checked.
         settings_version: Option<u64>,
     },
     /// Answers a [`ControlPeerMessage::DeclareLost`]: the sender may lack entries that this node holds.
     RefuseLoss(NodeId),
+    /// Asks a node to store its view's witness record, and for a [`WitnessReply`].
+    AskWitness {
+        /// Identifies the reply.
+        round_id: u64,
+        /// The version of the sender's view.
+        view_version: u64,
+    },
+    /// The answer to a [`ControlPeerMessage::AskWitness`].
+    WitnessReply(WitnessReply),
     /// Asks another metadata replica for a [`ControlPeerMessage::ClockReading`].
     ReadClock(ClockRequest),
     /// The answer to a [`ControlPeerMessage::ReadClock`].
@@ -111,6 +122,19 @@ pub enum ControlPeerMessage {
     Raft(GroupMessage),
     /// The leader tells the other replicas that it hands over because its commits take up to this long.
     SlowCommits(Duration),
+}
+
+/// What a node knows of the metadata group's placement.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WitnessReply {
+    pub round_id: u64,
+    /// `None` if the sender's disk is empty.
+    pub history_id: Option<u64>,
+    /// The version of the view that the sender has synced to its disk.
+    pub stored_view_version: u64,
+    /// The sender's view, if it is newer than that of the request.
+    #[serde(with = "crate::tagged")]
+    pub view: Option<Arc<ClusterView>>,
 }
 
 /// Identifies a request for a peer's clock. The reply repeats it.

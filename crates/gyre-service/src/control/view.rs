@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterSettings, Deployments, InputSnapshot, Rebuild, RefusalReason};
+use super::{ClusterSettings, Deployments, InputSnapshot, Rebuild, RefusalReason, WitnessRecord};
 use crate::input::PartitionAssignment;
 use crate::{Epoch, NodeId, Zone};
 
@@ -43,6 +43,8 @@ pub struct ClusterView {
     pub nodes: BTreeMap<NodeId, NodeInfo>,
     /// The nodes that should hold a replica of the metadata group.
     pub metadata_replicas: Vec<NodeId>,
+    /// The nodes that store `metadata_replicas`. The initial view and those of releases up to 0.3.0 have none.
+    pub witness_record: Option<WitnessRecord>,
     /// The placement of each logical worker, by worker index.
     pub workers: Vec<WorkerPlacement>,
     /// The placement of each log partition.

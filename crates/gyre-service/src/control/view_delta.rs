@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ClusterSettings, ClusterView, CommittedCheckpoint, Deployments, HostFailures, InputSnapshot,
-    MemoryShortage, NodeInfo, PartitionPlacement, Rebuild, RefusalReason, WorkerPlacement,
+    MemoryShortage, NodeInfo, PartitionPlacement, Rebuild, RefusalReason, WitnessRecord,
+    WorkerPlacement,
 };
 use crate::tagged::is_default;
 use crate::{Epoch, NodeId};
@@ -42,6 +43,9 @@ pub struct ViewDelta {
     pub settings: Option<Arc<ClusterSettings>>,
     pub next_node_id: u32,
     pub metadata_replicas: Vec<NodeId>,
+    /// `None` if the record is unchanged.
+    #[serde(skip_serializing_if = "is_default")]
+    pub witness_record: Option<WitnessRecord>,
     #[serde(skip_serializing_if = "is_default")]
     pub removed_nodes: Vec<NodeId>,
     #[serde(skip_serializing_if = "is_default")]
@@ -100,6 +104,8 @@ impl ViewDelta {
             settings: (next.settings.clone()).filter(|_| next.settings != base.settings),
             next_node_id: next.next_node_id,
             metadata_replicas: next.metadata_replicas.clone(),
+            witness_record: (next.witness_record.clone())
+                .filter(|_| next.witness_record != base.witness_record),
             removed_nodes: removed_nodes.copied().collect(),
             nodes: nodes.map(|(&node, info)| (node, info.clone())).collect(),
             workers: list_changed_elements(&base.workers, &next.workers),
@@ -146,6 +152,7 @@ impl ViewDelta {
         view.settings = self.settings.clone().or(view.settings.take());
         view.next_node_id = self.next_node_id;
         view.metadata_replicas.clone_from(&self.metadata_replicas);
+        view.witness_record = self.witness_record.clone().or(view.witness_record.take());
         for node in &self.removed_nodes {
             view.nodes.remove(node);
         }

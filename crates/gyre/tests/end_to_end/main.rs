@@ -28,6 +28,7 @@ mod lost_checkpoints;
 mod lost_disks;
 mod membership;
 mod memory;
+mod metadata_moves;
 mod monitoring;
 mod oversized_input;
 mod producers;

@@ -122,16 +122,21 @@ fn old_disk_that_learns_of_a_removal_waits_for_the_successors() {
     assert_move_is_kept(&mut cluster);
 }
 
-/// A known issue: no reachable disk shows that nodes 3 and 4 exist.
+#[test]
+fn two_bad_disks_wait_for_a_successor_that_joined_later() {
+    for is_disk_empty in [false, true] {
+        assert_move_survives_two_disks(4, is_disk_empty);
+    }
+}
+
+/// A limit of three nodes, which must replace one with the other two: no reachable disk shows the joins.
 #[test]
 #[should_panic(expected = "admitted without the successor")]
-fn old_disk_beside_an_empty_one_waits_for_successors_that_joined_later() {
+fn two_bad_disks_of_three_nodes_wait_for_successors_that_joined_later() {
     assert_move_survives_two_disks(3, true);
 }
 
-/// A known issue: the reachable disks equal those of a restart beside two down nodes.
 #[test]
-#[should_panic(expected = "admitted without the successor")]
 fn two_old_disks_beside_a_lagging_replica_wait_for_the_successors() {
     assert_move_survives_two_disks(5, false);
 }
@@ -165,10 +170,8 @@ fn restart_with_empty_disk(cluster: &mut Cluster, node: NodeId) {
 }
 
 #[test]
-fn restart_or_empty_disk_alone_does_not_wait_for_nodes_without_a_replica() {
+fn empty_disk_beside_a_running_quorum_does_not_wait_for_witnesses() {
     let mut cluster = start_with_down_nodes();
-    restart_cluster(&mut cluster);
-    wait_until_replicas_are_current(&mut cluster);
     for node in (0..3).map(NodeId) {
         restart_with_empty_disk(&mut cluster, node);
         wait_until_replicas_are_current(&mut cluster);
@@ -228,9 +231,7 @@ fn empty_disk_does_not_wait_for_an_unknown_node_whose_loss_is_accepted() {
     assert_removals_restore_the_quorum(Some(0));
 }
 
-/// A known issue: a node without a history id drops the other nodes' loss declarations.
 #[test]
-#[should_panic(expected = "no leader after the removals")]
 fn removal_through_the_intact_replica_reaches_an_empty_disk() {
     assert_removals_restore_the_quorum(None);
 }
@@ -266,30 +267,12 @@ fn restart_beside_unknown_node() -> Cluster {
 }
 
 #[test]
-fn removal_ends_the_wait_for_a_node_that_only_its_ping_has_shown() {
-    let mut cluster = restart_beside_unknown_node();
-    assert_eq!(cluster.find_leader(), None);
-    assert_eq!(list_blocking_nodes(&mut cluster, NodeId(1)), [3]);
-    let request = ControlRequest::Administer(AdminCommand::ForceRemove(NodeId(3)));
-    cluster.send_request(NodeId(1), request);
-    wait_until_replicas_are_current(&mut cluster);
+fn empty_disk_does_not_wait_for_a_node_that_all_replicas_have_forgotten() {
+    wait_until_replicas_are_current(&mut restart_beside_unknown_node());
 }
 
-/// A known issue: the leader's view lacks the node, so it records no removal.
+/// Release 0.2.0 confirmed a removal before it had stored the commit index or the view.
 #[test]
-#[should_panic(expected = "the next join reuses the id")]
-fn removal_of_a_node_that_only_its_ping_has_shown_retires_its_id() {
-    let mut cluster = restart_beside_unknown_node();
-    let request = ControlRequest::Administer(AdminCommand::ForceRemove(NodeId(3)));
-    cluster.send_request(NodeId(1), request);
-    wait_until_replicas_are_current(&mut cluster);
-    let view = cluster.processes[&NodeId(1)].host.service.feed.view();
-    assert!(view.next_node_id > 3, "the next join reuses the id");
-}
-
-/// A known issue: 0.2.0 confirmed a removal before it had stored the commit index or the view.
-#[test]
-#[should_panic(expected = "the group waits for the removed node")]
 fn empty_disk_does_not_wait_for_a_node_whose_removal_is_only_in_the_log() {
     let (mut cluster, node) = (Cluster::start(4), NodeId(3));
     let is_removed = |cluster: &Cluster| {

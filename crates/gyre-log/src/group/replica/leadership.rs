@@ -366,6 +366,8 @@ impl<S: StateMachine> Replica<S> {
                 leadership.transfer_started_tick = Some(leadership.tick_count);
                 self.raw_node.transfer_leader(to_raft_id(node));
             }
+            Some(ReconfigurationStep::ChangeMembership(membership))
+                if shared.are_voters_frozen && membership.voters != self.membership.voters => {}
             Some(ReconfigurationStep::ChangeMembership(membership)) => {
                 leadership.queued_proposals.push(Entry {
                     term: 0,

@@ -1,7 +1,5 @@
 //! Sends and answers probes, and enforces the rule in [`crate::group::rejoin`].
 
-use std::collections::BTreeSet;
-
 use raft::eraftpb::{self, MessageType};
 
 use super::Replica;
@@ -99,7 +97,7 @@ impl<S: StateMachine> Replica<S> {
         self.ticks_until_probe = HEARTBEAT_TICKS - 1;
         let mut targets = self.contacts.clone();
         targets.extend(self.membership.iterate_members());
-        targets.extend(shared.get_placed_replicas(self.group).unwrap_or_default());
+        targets.extend(self.get_placed_replicas(shared).unwrap_or_default());
         for target in targets {
             self.send_probe(target, shared);
         }
@@ -118,7 +116,7 @@ impl<S: StateMachine> Replica<S> {
             tracing::warn!(
                 group,
                 "a starting replica waits for its group's placement, which this node has yet to \
-                 receive from a metadata quorum; restore that quorum, or this node's connection to it"
+                 learn; see `blocked_on` in this node's status, and GyreNoQuorum in the runbook"
             );
         } else {
             tracing::warn!(
@@ -180,11 +178,7 @@ impl<S: StateMachine> Replica<S> {
         shared.send(
             to,
             self.group,
-            Body::ProbeReply(ProbeReply {
-                nonce,
-                replica,
-                known_nodes: shared.known_nodes.clone(),
-            }),
+            Body::ProbeReply(ProbeReply { nonce, replica }),
         );
     }
 
@@ -207,82 +201,53 @@ impl<S: StateMachine> Replica<S> {
             return;
         };
         rejoin.record_answer(from, reply.replica);
-        rejoin.record_known_nodes(from, reply.known_nodes);
         self.evaluate_rejoin(shared);
-        for member in self.list_awaited_members(shared) {
-            self.add_contact(member, shared);
-        }
     }
 
     pub(super) fn list_awaited_members(&self, shared: &Shared<S::Output>) -> Vec<NodeId> {
         let Some(rejoin) = self.rejoin.as_ref().filter(|_| self.floor.is_none()) else {
             return Vec::new();
         };
-        let membership = rejoin.find_membership(&self.membership);
-        let placed_replicas = shared.get_placed_replicas(self.group).unwrap_or_default();
-        let needs_placement = !rejoin.is_corroborated()
-            || (membership.voters.iter())
-                .any(|&it| shared.lost_nodes.contains(&it) || rejoin.has_blank_answer(it));
-        let possible_members = (placed_replicas.iter().copied())
-            .filter(|&node| needs_placement && !membership.contains(node));
-        let mut members: BTreeSet<_> = (membership.iterate_members().chain(possible_members))
-            .filter(|&member| member != self.node && !rejoin.has_answer(member))
-            .filter(|member| !shared.lost_nodes.contains(member))
-            .collect();
-        members.extend(self.list_awaited_successors(rejoin, shared));
-        Vec::from_iter(members)
+        let placed_replicas = self.get_placed_replicas(shared).unwrap_or_default();
+        let (node, lost_nodes) = (self.node, &shared.lost_nodes);
+        Vec::from_iter(rejoin.list_awaited_nodes(
+            node,
+            &self.membership,
+            lost_nodes,
+            placed_replicas,
+        ))
     }
 
-    /// Returns the nodes that have yet to show that the group that stores the placements has not moved.
-    fn list_awaited_successors(&self, rejoin: &Rejoin, shared: &Shared<S::Output>) -> Vec<NodeId> {
-        if !shared.stores_placements
-            || shared.placements[self.group].is_some()
-            || self.floor.is_some()
-        {
-            return Vec::new();
+    /// Returns the nodes on which the group is placed, if this replica may rely on any source.
+    fn get_placed_replicas<'a>(&self, shared: &'a Shared<S::Output>) -> Option<&'a [NodeId]> {
+        if let Some(placement) = &shared.placements[self.group] {
+            return Some(&placement.replicas);
         }
-        let mut nodes = rejoin.list_possible_successors(
-            self.node,
-            &self.summarize(),
-            &shared.lost_nodes,
-            &shared.known_nodes,
-            &shared.last_known_replicas,
-        );
-        nodes.retain(|&node| {
-            node != self.node && !rejoin.has_answer(node) && !shared.lost_nodes.contains(&node)
-        });
-        nodes
+        if !self.rejoin.as_ref()?.is_corroborated() {
+            let presumed_replicas = shared.presumed_replicas.as_deref()?;
+            if self.get_last_position().is_blank() {
+                return Some(presumed_replicas);
+            }
+        }
+        shared.witnessed_replicas.as_deref()
     }
 
     pub(super) fn is_awaiting_placement(&self, shared: &Shared<S::Output>) -> bool {
-        let needs_placement =
-            |rejoin: &Rejoin| !rejoin.is_corroborated() || self.has_blank_voter(rejoin);
         self.floor.is_none()
-            && !shared.stores_placements
-            && shared.get_placed_replicas(self.group).is_none()
-            && self.rejoin.as_ref().is_some_and(needs_placement)
+            && self.get_placed_replicas(shared).is_none()
             && self.list_awaited_members(shared).is_empty()
     }
 
-    fn has_blank_voter(&self, rejoin: &Rejoin) -> bool {
-        let mut voters = rejoin.find_membership(&self.membership).voters.iter();
-        voters.any(|&voter| rejoin.has_blank_answer(voter))
-    }
-
-    fn evaluate_rejoin(&mut self, shared: &Shared<S::Output>) {
+    fn evaluate_rejoin(&mut self, shared: &mut Shared<S::Output>) {
         let Some(rejoin) = &self.rejoin else {
             return;
         };
-        let (own, replicas) = (self.summarize(), shared.get_placed_replicas(self.group));
-        // Only the placement shows whether a voter without a log has been replaced.
-        if replicas.is_none() && !shared.stores_placements && self.has_blank_voter(rejoin) {
-            return;
-        }
-        if !self.list_awaited_successors(rejoin, shared).is_empty() {
-            return;
-        }
+        let (own, replicas) = (self.summarize(), self.get_placed_replicas(shared));
         if let Some(admission) = rejoin.evaluate(self.node, &own, &shared.lost_nodes, replicas) {
             self.admit(admission, shared);
+        }
+        for member in self.list_awaited_members(shared) {
+            self.add_contact(member, shared);
         }
     }
 

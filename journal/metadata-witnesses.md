@@ -1,0 +1,63 @@
+# Witnesses of the metadata group's placement
+
+## Problem
+
+A restarted replica waits for all members that it knows of. If the group has moved, and those members have all missed or forgotten
+that, they elect a leader and acknowledge input that is then lost. That takes two bad disks and a replica that was replaced while it was cut off
+([the first report](bug-old-disk-undoes-a-replica-move.md)). Only three disks were consulted, so release 0.3.0 guessed: beside an empty disk it waited for
+every node id that anyone had heard of. The guess missed two old disks, and caused three stalls.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A removed replica keeps its last membership | Useless: that disk is one of the bad ones |
+| Every restart waits for all nodes | Safe, but one dead node of 1,000 stops the cluster |
+| W of all N members sync each join, removal and move, and a restart reads R, with W + R ≥ N + 3 | The starting design. It was rejected by reasoning: R grows with a zone's size, to about 340 of 1,000 nodes. Of five nodes, two that fail one after the other block the move, and also the removals that would end that. |
+| **The view names at most nine witnesses and their W, and the leader replaces those that fail** | Chosen |
+
+With named witnesses, a join or a removal needs no quorum of its own. Only two things wait for one: a change of the voters, and the next change of witnesses.
+The record is a field of the view, and a witness stores it in its `view` file, so there is no new file. Dropping a down witness is what ends the
+stalls: a restart does not wait for a node that was down before. W never drops below three for that, so dropping witnesses costs no safety.
+
+## The model
+
+`rejoin_model/moves.rs` runs the real `Rejoin` and `Witnesses`. Each write reaches any set of nodes, a disk returns to any earlier step or is emptied, and a
+replica hears from any set of nodes. It does not model `choose_witnesses`, removals, or the messages.
+
+| Rule | Script | Bad disks | Result |
+|---|---|---|---|
+| 0.3.0 | 5 nodes, two moves | 1 | Safe in 173,955 states |
+| 0.3.0 | The same | 2 | The reported loss, in 5 steps |
+| Witnesses | The same | 2 | Safe in 3,805,510 states |
+| Witnesses | 4 witnesses become 3 and then 4 again; one move | 2 | Safe in 821,888 states |
+| Witnesses | 6 nodes, W = 4; one move; 2 witnesses dropped | 2 | Safe in 6,145,672 states. The test omits the last step, to save a minute. |
+| Witnesses | 3 witnesses, W = 2; a move to a node that joins | 1; 2 | Safe; unsafe |
+| One witness less than W | 5 nodes | 2 | Unsafe |
+| The read is not repeated with newer witnesses | As in row 4 | 2 | Unsafe |
+
+The first version reported a loss for every rule, even without a bad disk. It let a deleted replica keep voting.
+
+## Findings
+
+- **Log partitions had the same bug.** A replica waited for the placed nodes only if a voter was blank or removed, so two old disks beside a lagging one revived a
+  partition although their view named the successors (`two_old_disks_beside_a_lagging_member_do_not_undo_a_move` fails on 0.3.0). Now every starting voter waits for its placement and those nodes,
+  which replaces four special cases. The cost is that a restarted log replica does not vote without a metadata quorum.
+- **An empty disk must read too.** In the model's last row it forms a quorum with the lagging replica. It may not adopt a history without a leader, so it keeps the witnesses'
+  views in memory only. Those also give it settings, against which it can check another node's removal. That was the obstacle in [the first stall](bug-removal-misses-empty-disk.md).
+- **The witnesses of a very old disk can be just itself,** in a cluster that grew from one node. So a member's answer to a probe counts only after it has reported its view.
+- **A zone of empty disks is more than two bad disks.** Counting each empty answer would let it fill the read quorum, and counting none would make five nodes wait for all beside one empty
+  disk. Together they count as one.
+- **A proposed set of witnesses cannot be withdrawn,** because readers already rely on it. One that includes a dead node could block all moves, so the leader first checks that both write quorums answer.
+- **A join at a witness's address** shows that its disk is empty, and counts as that answer. A removal shows nothing, and still needs `--accept-data-loss`.
+
+## Costs and limits
+
+- A start without a leader needs up to six nodes instead of three, and all nodes in a cluster of four, or of five in three zones. It waits if one fails during the outage.
+  No rule avoids that: the reachable disks are then the same as in the loss.
+- If more than N − W witnesses fail at once, such as two of five without zones, the group keeps its voters until one returns or is removed. Epochs still complete.
+- W is two if only two nodes remain without one node or the largest zone. Such a cluster must be able to replace its third node, so it tolerates one bad disk. Two also lose its log without any move.
+- A removed witness counts as having synced, or a removal could not end that wait. If it runs again, it counts as a bad disk.
+- If every reachable disk is from before a join, nothing waits for that node, and its id is reused.
+- Earlier releases waited for no witness. Their views imply witnesses, which have a move if they were connected at any time since. Beside an empty disk, all of those must answer.
+- A move within a zone has four voters, two of them in that zone, from one tick of the leader to a later one. Losing the zone just then stalls the group until one of the two returns. Joint consensus would end that; it was not attempted.
