@@ -1,8 +1,14 @@
 import socket
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
 import gyre
+from gyre._transport import Transport
 
 
 def test_request_leaves_a_frozen_node_without_a_timeout(
@@ -14,3 +20,55 @@ def test_request_leaves_a_frozen_node_without_a_timeout(
         with gyre.Client([frozen_url, urls[0]], request_timeout=60) as client:
             assert client.get_snapshot().epoch == 0
     assert f"{frozen_url}: Server disconnected" in caplog.text
+
+
+@contextmanager
+def run_mock_node(status: int, probe_delay: float = 0, reply_delay: float = 0) -> Iterator[str]:
+    """Yields the URL of a node that answers every request with `status`."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            time.sleep(probe_delay if self.path.startswith("/healthz") else reply_delay)
+            with suppress(OSError):
+                self.wfile.write(b"HTTP/1.0 %d Mock\r\n\r\n{}" % status)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.02]).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+@contextmanager
+def run_failed_node(fault: str) -> Iterator[str]:
+    if fault == "without_quorum":
+        with run_mock_node(503) as url:
+            yield url
+        return
+    with socket.socket() as listener:
+        listener.bind(("127.0.0.1", 0))
+        if fault == "paused":
+            listener.listen()
+        yield f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+
+@pytest.mark.parametrize("fault", ["killed", "paused", "without_quorum"])
+def test_request_leaves_a_failed_zone_within_two_seconds(urls: list[str], fault: str) -> None:
+    with ExitStack() as stack:
+        failed_urls = [stack.enter_context(run_failed_node(fault)) for _ in range(20)]
+        client = stack.enter_context(gyre.Client([*failed_urls, *urls], retry_timeout=5))
+        started_at = time.monotonic()
+        assert client.get_snapshot().epoch == 0
+        assert time.monotonic() - started_at < 2
+
+
+@pytest.mark.parametrize("probe_delay", [0, 0.4])
+def test_long_poll_stays_on_its_node(probe_delay: float, caplog: pytest.LogCaptureFixture) -> None:
+    caplog.set_level("INFO", "gyre")
+    with ExitStack() as stack:
+        urls = [stack.enter_context(run_mock_node(200, probe_delay, 2.5)) for _ in range(6)]
+        transport = Transport(urls, None, None, request_timeout=10, retry_timeout=5)
+        stack.callback(transport.close)
+        assert transport.request("status", dict[str, int]) == {}
+    assert "retrying" not in caplog.text

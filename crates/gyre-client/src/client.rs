@@ -1,5 +1,6 @@
 //! Connections, retries and failover.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -16,7 +17,7 @@ use crate::history_pin::HistoryPin;
 use crate::http::{
     build_http_client, check_path, normalize_url, parse_retry_after, read_error, read_json,
 };
-use crate::liveness::NodeMonitor;
+use crate::liveness::{MIN_UPLOAD_BYTES_PER_SECOND, NodeMonitor};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
@@ -103,9 +104,10 @@ impl Client {
         if urls.is_empty() {
             return Err(ClientError::InvalidConfig("urls must not be empty".into()));
         }
+        let http = build_http_client(&config, &urls).map_err(ClientError::InvalidConfig)?;
         Ok(Self {
-            http: build_http_client(&config, &urls).map_err(ClientError::InvalidConfig)?,
-            monitor: Arc::new(NodeMonitor::new(urls.len())),
+            monitor: NodeMonitor::new(http.clone(), Arc::clone(&urls)),
+            http,
             urls,
             node_index: Arc::default(),
             retries_unreachable: Arc::new(config.waits_for_startup.into()),
@@ -138,7 +140,7 @@ impl Client {
             .collect();
         assert!(!urls.is_empty(), "addresses must not be empty");
         Self {
-            monitor: Arc::new(NodeMonitor::new(urls.len())),
+            monitor: NodeMonitor::new(self.http.clone(), Arc::clone(&urls)),
             urls,
             ..self.with_first_node(0)
         }
@@ -306,15 +308,37 @@ impl Client {
 
     /// Moves on to the next node, unless a concurrent request has already left `node_index`.
     pub(crate) fn leave_node(&self, node_index: usize) {
+        self.replace_node(node_index, node_index + 1);
+    }
+
+    /// Moves to `replacement_index`, unless a concurrent request has already left `node_index`.
+    fn replace_node(&self, node_index: usize, replacement_index: usize) {
         let current_index = self.node_index.load(Relaxed);
         if current_index % self.urls.len() == node_index {
             _ = (self.node_index).compare_exchange(
                 current_index,
-                current_index + 1,
+                replacement_index,
                 Relaxed,
                 Relaxed,
             );
         }
+    }
+
+    /// Returns the node for the next attempt. If one of `suspect_indexes` is known to have failed, that
+    /// is its replacement, because the URLs after it may be in the same zone.
+    fn select_node(&self, suspect_indexes: &mut BTreeSet<usize>) -> usize {
+        let get_failure = |&index: &usize| Some((index, self.monitor.get_replacement(index)?));
+        if let Some((failed_index, healthy_index)) = suspect_indexes.iter().find_map(get_failure) {
+            // The node may have recovered.
+            self.monitor.start_comparison(failed_index);
+            self.node_index.store(healthy_index, Relaxed);
+            suspect_indexes.clear();
+        }
+        self.get_node_index()
+    }
+
+    fn get_node_index(&self) -> usize {
+        self.node_index.load(Relaxed) % self.urls.len()
     }
 
     pub(crate) fn attempt_timeout(&self) -> Duration {
@@ -322,6 +346,7 @@ impl Client {
     }
 
     /// Waits for the `reply` of `node_index` to a request with `body_bytes`, or returns why it gave up.
+    /// If the node has failed, the client moves to a healthy one.
     pub(crate) async fn wait_for_reply<T>(
         &self,
         node_index: usize,
@@ -329,13 +354,15 @@ impl Client {
         max_duration: Duration,
         reply: impl Future<Output = T>,
     ) -> Result<T, String> {
-        let failure =
-            (self.monitor).wait_for_failure(&self.http, &self.urls, node_index, body_bytes);
+        let failure = self.monitor.wait_for_failure(node_index, body_bytes);
         match select(pin!(timeout(max_duration, reply)), Box::pin(failure)).await {
             Either::Left((result, _)) => {
                 result.map_err(|_| format!("no reply within {max_duration:?}"))
             }
-            Either::Right(_) => Err("the node hangs or is cut off from the cluster".to_owned()),
+            Either::Right((replacement_index, _)) => {
+                self.replace_node(node_index, replacement_index);
+                Err("the node hangs or is cut off from the cluster".to_owned())
+            }
         }
     }
 
@@ -360,8 +387,9 @@ impl Client {
         let mut started_at = Instant::now();
         let (mut failure_count, mut timeout_count) = (0, 0);
         let mut is_outcome_unknown = false;
+        let mut suspect_indexes = BTreeSet::from([self.get_node_index()]);
         loop {
-            let node_index = self.node_index.load(Relaxed) % self.urls.len();
+            let node_index = self.select_node(&mut suspect_indexes);
             let url = &self.urls[node_index];
             let request = complete_request(
                 self.http
@@ -369,7 +397,12 @@ impl Client {
             );
             let request = request.build();
             let body = request.as_ref().ok().and_then(|it| it.body()?.as_bytes());
-            let body_bytes = body.map_or(0, <[u8]>::len);
+            let mut body_bytes = body.map_or(0, <[u8]>::len);
+            // A large body delays the first failover by at most a second. In case a slow upload was
+            // mistaken for a failure, later attempts get the time for all of it.
+            if timeout_count == 0 {
+                body_bytes = body_bytes.min(MIN_UPLOAD_BYTES_PER_SECOND);
+            }
             let mut retry_after = None;
             let attempt = async {
                 let mut request = request?;
@@ -428,7 +461,8 @@ impl Client {
             failure_count += 1;
             is_outcome_unknown |= error.is_outcome_unknown();
             let is_overloaded = error.code() == Some(ErrorCode::Overloaded);
-            if !is_overloaded {
+            // A 404, such as the end of a long poll, is the answer of a healthy node.
+            if !is_overloaded && !matches!(error, ClientError::Api { status: 404, .. }) {
                 self.leave_node(node_index);
             }
             if !error.is_transient()
@@ -452,13 +486,13 @@ impl Client {
                 );
             }
             let backoff = MAX_BACKOFF.min(MIN_BACKOFF * (1 << (failure_count - 1).min(8)));
-            sleep(
-                retry_after
-                    .filter(|_| is_overloaded)
-                    .unwrap_or(backoff)
-                    .max(MIN_BACKOFF),
-            )
-            .await;
+            if is_overloaded {
+                sleep(retry_after.unwrap_or(backoff).max(MIN_BACKOFF)).await;
+            } else {
+                suspect_indexes.insert(node_index);
+                self.monitor.start_comparison(node_index);
+                sleep(backoff).await;
+            }
         }
     }
 }

@@ -51,7 +51,7 @@ pub enum SubscriptionEvent<C = Box<CompleteEvent>, P = Provisional<ProvisionalRe
 /// Complete epochs in order, without gaps or duplicates.
 ///
 /// If its node fails or sends neither an event nor a heartbeat within the client's
-/// `attempt_timeout`, the subscription continues on the next node. It never continues on a restored
+/// `attempt_timeout`, the subscription continues on another node. It never continues on a restored
 /// cluster, where the same epoch numbers have other results.
 pub struct Subscription {
     client: Client,

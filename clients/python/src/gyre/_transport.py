@@ -16,7 +16,7 @@ from urllib.parse import quote
 import httpx
 import msgspec
 
-from gyre._liveness import NodeMonitor
+from gyre._liveness import PROBE_INTERVAL, SEARCH_TIMEOUT, NodeMonitor, NodeProber
 from gyre.errors import ApiError, GyreError, HistoryChangedError, UnavailableError
 
 T = TypeVar("T")
@@ -113,18 +113,17 @@ class _Connections:
     """The connection pools of one process."""
 
     def __init__(self, urls: Sequence[str], token: str | None, tls_context: ssl.SSLContext) -> None:
+        limits = httpx.Limits(max_connections=None)
         self.http = httpx.Client(
             headers={"Authorization": f"Bearer {token.strip()}"} if token else {},
             verify=tls_context,
-            limits=httpx.Limits(max_connections=None),
+            limits=limits,
             trust_env=False,
         )
         # A request must not reuse the connection of a probe, which no monitor can interrupt.
-        self.probe_http = httpx.Client(verify=tls_context, trust_env=False)
-        self.monitors = [
-            NodeMonitor(self.probe_http, url, urls[(index + 1) % len(urls)])
-            for index, url in enumerate(urls)
-        ]
+        probe_http = httpx.Client(verify=tls_context, limits=limits, trust_env=False)
+        self.prober = NodeProber(probe_http, urls)
+        self.monitors = [NodeMonitor(self.prober, index) for index in range(len(urls))]
 
 
 @dataclass
@@ -198,7 +197,7 @@ class Transport:
     def close(self) -> None:
         connections = self.get_connections()
         connections.http.close()
-        connections.probe_http.close()
+        connections.prober.http.close()
 
     def request(
         self,
@@ -253,6 +252,7 @@ class Attempts:
         self._node_index = transport.node_selection.index
         self._failure_count = 0
         self._first_failure_time = 0.0
+        self._attempt_start_time = 0.0
 
     def record_progress(self) -> None:
         """Restarts `retry_timeout` at the next failure."""
@@ -278,6 +278,7 @@ class Attempts:
         """Yields the current node's successful reply, after any rebuild of an old epoch."""
         monitor = self._transport.get_connections().monitors[self._node_index]
         while True:
+            self._attempt_start_time = time.monotonic()
             with (
                 monitor.watch_request(self),
                 self._transport.get_connections().http.stream(
@@ -309,7 +310,7 @@ class Attempts:
 
     @contextmanager
     def catch_failure(self) -> Iterator[None]:
-        """Suppresses a transient failure, selects the next node and backs off."""
+        """Suppresses a transient failure, selects another node and backs off."""
         try:
             yield
         except (TransientError, httpx.TransportError) as error:
@@ -321,8 +322,8 @@ class Attempts:
             if self._failure_count == 0:
                 self._first_failure_time = now
             self._failure_count += 1
-            self._node_index = (self._node_index + 1) % len(urls)
-            self._transport.node_selection.index = self._node_index
+            failed_index = self._node_index
+            self._select_node((failed_index + 1) % len(urls))
             retry_deadline = self._first_failure_time + self._transport.retry_timeout
             remaining_time = min(self._deadline, retry_deadline) - now
             if remaining_time <= 0:
@@ -333,4 +334,15 @@ class Attempts:
             logger.info("retrying after a failure of %s", description)
             backoff = min(MIN_BACKOFF * 2 ** min(self._failure_count, 10), MAX_BACKOFF)
             retry_after = error.retry_after if isinstance(error, TransientError) else 0
-            time.sleep(min(retry_after + random.uniform(0, backoff), remaining_time))
+            delay = min(retry_after + random.uniform(0, backoff), remaining_time)
+            # After a silent node, trying the next one unprobed could cost a timeout too.
+            was_silent = now - self._attempt_start_time >= PROBE_INTERVAL
+            healthy_index = self._transport.get_connections().prober.find_healthy_node(
+                failed_index, min(SEARCH_TIMEOUT if was_silent else backoff, remaining_time)
+            )
+            if healthy_index is not None:
+                self._select_node(healthy_index)
+            time.sleep(max(now + delay - time.monotonic(), 0))
+
+    def _select_node(self, node_index: int) -> None:
+        self._node_index = self._transport.node_selection.index = node_index

@@ -37,7 +37,7 @@ class _Estimates(msgspec.Struct):
 
 
 class Client:
-    """A thread-safe connection to a cluster. Requests move to the next URL when a node fails.
+    """A thread-safe connection to a cluster. Requests leave a failed node for a healthy one.
 
     Args:
         urls: The nodes, as a list or comma-separated. Defaults to `GYRE_URL`, then to `gyre up`.
