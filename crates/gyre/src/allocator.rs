@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use gyre_cluster::NodeHandle;
 use gyre_dataflow::growth::{MIN_HOOKED_BYTES, set_reallocation_hook};
 use gyre_service::WorkerId;
-use gyre_service::control::MemoryUsage;
+use gyre_service::control::{MemoryUsage, RefusalReason};
 use mimalloc::sys::{
     mi_option_arena_purge_min_size, mi_option_purge_delay, mi_option_remap_threshold,
 };
@@ -118,12 +118,23 @@ impl PurgePolicy {
     }
 
     /// Records the node's `workers`. The free memory of one that has left would count against the
-    /// failover reserve. Rebuilds end too often for a purge.
-    fn record_workers(&mut self, now: Instant, workers: Vec<WorkerId>) {
-        if (self.workers.iter()).any(|id| !id.is_rebuild() && !workers.contains(id)) {
+    /// failover reserve. Rebuilds end often, so they count only from half of the threshold, where the
+    /// workers of two such nodes no longer fit on one.
+    fn record_workers(&mut self, now: Instant, workers: Vec<WorkerId>, usage: MemoryUsage) {
+        let is_reserve_at_risk = usage.resident_bytes >= usage.threshold_bytes() / 2;
+        let mut former_workers = self.workers.iter().filter(|id| !workers.contains(id));
+        if former_workers.any(|id| is_reserve_at_risk || !id.is_rebuild()) {
             self.release_end_time = now + WORKER_RELEASE_TIME;
         }
         self.workers = workers;
+    }
+
+    /// Records the `reason` for which the cluster refuses input. The failover reserve depends on the
+    /// resident memory of all nodes, so none may keep free pages meanwhile.
+    fn record_refusal(&mut self, now: Instant, reason: &RefusalReason) {
+        if !matches!(reason, RefusalReason::JobLimit(_)) {
+            self.purge_deadline = now;
+        }
     }
 
     /// Takes the node's `usage`, and whether an epoch has completed since the last call.
@@ -188,10 +199,14 @@ pub async fn manage_pages(node: NodeHandle) {
         if std::mem::replace(&mut checkpoint_epoch, epoch) != epoch {
             policy.record_checkpoint(Instant::now());
         }
-        if let Some(view) = node.get_view() {
-            policy.record_workers(Instant::now(), view.list_worker_services(node.node_id()));
-        }
         if let Some(usage) = node.measure_memory() {
+            if let Some(view) = node.get_view() {
+                let workers = view.list_worker_services(node.node_id());
+                policy.record_workers(Instant::now(), workers, usage);
+                if let Some(reason) = &view.refusal_reason {
+                    policy.record_refusal(Instant::now(), reason);
+                }
+            }
             let decision = policy.observe(Instant::now(), usage, has_completed);
             allow_huge_pages(decision.uses_huge_pages);
             if decision.must_purge {
@@ -297,13 +312,45 @@ mod tests {
                 generation,
                 index: 0,
             });
-            policy.record_workers(now, workers.collect());
+            policy.record_workers(now, workers.collect(), create_usage(300));
             policy.observe(now, create_usage(300), true).must_purge
         };
         assert_eq!(
             Vec::from_iter((0..20).filter(must_purge)),
             [2, 10, 11, 12, 13, 14]
         );
+    }
+
+    #[test]
+    fn memory_of_a_rebuild_is_purged_if_it_could_use_up_the_failover_reserve() {
+        let rebuild_worker = WorkerId {
+            generation: u64::MAX,
+            index: 0,
+        };
+        assert!(rebuild_worker.is_rebuild());
+        for (mebibytes, is_purge_expected) in [(300, false), (450, true)] {
+            let (now, usage) = (Instant::now(), create_usage(mebibytes));
+            let mut policy = PurgePolicy::new(now);
+            policy.record_workers(now, vec![rebuild_worker], usage);
+            assert!(!policy.observe(now, usage, true).must_purge);
+            policy.record_workers(now, Vec::new(), usage);
+            assert_eq!(
+                policy.observe(now, usage, true).must_purge,
+                is_purge_expected
+            );
+        }
+    }
+
+    #[test]
+    fn node_purges_while_the_failover_reserve_refuses_input() {
+        let (now, usage) = (Instant::now(), create_usage(300));
+        let mut policy = PurgePolicy::new(now);
+        policy.record_refusal(
+            now,
+            &RefusalReason::FailoverReserve(gyre_service::NodeId(1)),
+        );
+        assert!(policy.observe(now, usage, true).must_purge);
+        assert!(!policy.observe(now, usage, true).must_purge);
     }
 
     #[test]
