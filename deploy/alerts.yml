@@ -99,6 +99,14 @@ groups:
         annotations:
           summary: A checkpoint file on {{ $labels.instance }} failed verification.
 
+      # A retry can clear the gauge for a while, although it fails too.
+      - alert: GyreSnapshotFailing
+        expr: max by (job) (max_over_time(gyre_snapshot_failed[5m])) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Pruned input cannot be deleted, so the disks are filling up.
+
       - alert: GyreArchiveFailing
         expr: sum by (job) (gyre_archive_failing_partitions) > 0
         for: 10m

@@ -59,6 +59,16 @@ tests:
     promql_expr_test:
       - { expr: 'count(ALERTS{alertstate="firing", severity="warning"})', eval_time: 30m, exp_samples: [{ value: 7 }] }
 
+  - name: a snapshot raises its warning only if its retry fails too
+    interval: 1m
+    input_series:
+      - { series: 'gyre_snapshot_failed{job="gyre", instance="a"}', values: 1x8 0x1 1x10 }
+      - { series: 'gyre_snapshot_failed{job="gyre-recovered", instance="b"}', values: 1x2 0x18 }
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertstate="firing", alertname="GyreSnapshotFailing"})
+        eval_time: 12m
+        exp_samples: [{ labels: '{job="gyre"}', value: 1 }]
+
   - name: disk and memory that run out after 100 hours raise alerts long before
     interval: 5m
     input_series:

@@ -124,6 +124,12 @@ impl Exposition {
         self.add_gauge("checkpoint_age_seconds", help, get_age_seconds(summary));
     }
 
+    /// Adds whether the last snapshot of the pruned input `has_failed`.
+    pub fn add_snapshot_failure(&self, has_failed: bool) {
+        let help = "1 if the last snapshot has failed, so that the log keeps the pruned input.";
+        self.add_gauge("snapshot_failed", help, has_failed);
+    }
+
     /// Adds the gauges that describe the whole cluster.
     pub fn add_cluster_status(&self, status: &ClusterStatus) {
         let has_quorum = status.metadata_leader.is_some();

@@ -27,6 +27,8 @@ pub struct Status {
     /// The worker groups that will soon need more memory.
     #[serde(default)]
     pub capacity_issues: Vec<String>,
+    /// Why the last snapshot has failed, so that pruning frees no input from the disks.
+    pub snapshot_failure: Option<String>,
     /// Changes that the operator should make, although nothing has failed.
     #[serde(default)]
     pub recommendations: Vec<String>,

@@ -35,6 +35,9 @@ const FAILED_SNAPSHOT_DELAY: Duration = Duration::from_secs(600);
 /// How long the reply to a prune waits for a pruner that does not answer.
 const RETRY_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// How often each node asks the pruner whether the snapshot has failed.
+const FAILURE_POLL_INTERVAL: Duration = Duration::from_secs(2);
+
 /// The time beyond the seal interval without a complete epoch, after which a snapshot counts as waiting.
 const EPOCH_STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -65,12 +68,14 @@ struct Attempt {
     retry_time: Option<Instant>,
 }
 
-/// What the pruner knows about its attempts.
+/// What a node knows about the pruner's attempts.
 #[derive(Default)]
 pub(super) struct PruneState {
     last_attempt: Mutex<Option<Attempt>>,
     /// Why the log refuses the snapshot that is being written.
     stall_cause: Mutex<Option<String>>,
+    /// Why the snapshot has failed, as the pruner has last reported it to this node.
+    reported_failure: Mutex<Option<String>>,
 }
 
 /// Returns the node that commits snapshots. Two nodes that disagree about it share their rebuilds.
@@ -101,6 +106,7 @@ impl HistoryAccess {
     pub(super) fn start_pruner(self: &Arc<Self>, calls: &CallRouter) {
         tokio::spawn(Arc::clone(self).replace_pruned_input());
         tokio::spawn(Arc::clone(self).prune_unused_summaries());
+        tokio::spawn(Arc::clone(self).poll_snapshot_failure());
         let history = Arc::clone(self);
         calls.add_handler(move |request| {
             let history = Arc::clone(&history);
@@ -115,6 +121,30 @@ impl HistoryAccess {
                 }
             }
         });
+    }
+
+    /// Returns why the log cannot delete the pruned input, if the last snapshot has failed.
+    pub fn get_snapshot_failure(&self) -> Option<String> {
+        self.prune_state.reported_failure.lock().clone()
+    }
+
+    /// Copies the pruner's failure to this node, so that no status request waits for the pruner.
+    async fn poll_snapshot_failure(self: Arc<Self>) {
+        loop {
+            sleep(FAILURE_POLL_INTERVAL).await;
+            let view = (self.node.get_view()).filter(|view| view.oldest_epoch > 0);
+            let Some(pruner) = view.and_then(|view| find_pruner(&view)) else {
+                continue;
+            };
+            let call = call_node(&self.node, pruner, &Request::GetPruneProgress(0));
+            if let Ok(Ok(PruneProgress {
+                snapshot, reason, ..
+            })) = timeout(FAILURE_POLL_INTERVAL, call).await
+            {
+                *self.prune_state.reported_failure.lock() =
+                    reason.filter(|_| snapshot == SnapshotState::Failed);
+            }
+        }
     }
 
     /// Makes the pruner of `view` repeat a failed attempt at once. If it is unreachable, it does so

@@ -88,6 +88,12 @@ fn format_status(status: &Status) -> String {
         (status.capacity_issues.iter().chain(&status.recommendations))
             .map(|text| escape_text(text)),
     );
+    if let Some(reason) = &status.snapshot_failure {
+        let reason = escape_text(reason);
+        sections.push(format!(
+            "The disks keep the pruned input, because its snapshot has failed: {reason}"
+        ));
+    }
     if !status.has_quorum {
         sections.push(format!(
             "Node {} cannot reach a quorum; this status may be stale.",

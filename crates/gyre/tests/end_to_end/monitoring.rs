@@ -49,6 +49,43 @@ fn metrics_pass_promtool_and_include_those_of_the_alert_rules() {
 }
 
 #[test]
+fn every_node_reports_a_failed_snapshot_until_one_succeeds() {
+    let job = "[trending]\nwindow_epochs = 3\n[retention]\nmax_age = '1s'\n";
+    let limit_option = "--set max_rebuild_bytes=1";
+    let options = format!("--job job.toml --edges edges {limit_option}");
+    let edges =
+        String::from_iter((0..200_000).map(|index| format!("{} {}\n", index / 20, index % 9973)));
+    let mut cluster =
+        Cluster::start_with_files(4, &[("job.toml", job), ("edges", &edges)], &options);
+    let get_failure = |api: &gyre_testing::Api| {
+        let status = api.get_with_retries("/v1/status").expect_json();
+        status["snapshot_failure"].as_str().map(str::to_owned)
+    };
+    for api in cluster.list_apis(4) {
+        let reason = wait_for("snapshot_failure", || get_failure(&api));
+        assert!(reason.contains("max_rebuild_bytes"), "{reason}");
+    }
+    assert_eq!(cluster.sum_metric(4, "gyre_snapshot_failed"), 4);
+    assert!(
+        cluster
+            .run_client(3, "status")
+            .contains("snapshot has failed")
+    );
+
+    let _spare = cluster.spawn_node(
+        4,
+        &format!("--join {} --spare", cluster.ports.get_address(0)),
+    );
+    cluster.get_api(4).wait_until_healthy(5);
+    cluster.run_client(0, "prune --before-epoch 5");
+    for api in cluster.list_apis(4) {
+        gyre_testing::wait_until("the end of the failure", || get_failure(&api).is_none());
+    }
+    assert_eq!(cluster.sum_metric(4, "gyre_snapshot_failed"), 0);
+    cluster.stop();
+}
+
+#[test]
 fn alert_rules_pass_their_tests() {
     run_promtool("check config --syntax-only prometheus.yml", Stdio::null());
     run_promtool("test rules alerts_test.yml", Stdio::null());
