@@ -88,7 +88,7 @@ enum Command<Tool: Subcommand> {
 /// The commands include `up`, `init`, `node`, `send`, `query`, `watch` and `status`; `--help` lists
 /// them all. Return the result from `main`.
 pub fn run(application: Application) -> ExitCode {
-    process::raise_open_file_limit();
+    process::prepare_process();
     let result = match application.event_format() {
         EventFormat::Social => run_command(&application, |tool: SocialCommand| {
             tool.run(create_extension_factory(&application))

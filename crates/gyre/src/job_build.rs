@@ -36,11 +36,7 @@ impl JobBuild {
 }
 
 fn hash_executable() -> Result<String> {
-    // On Linux, this is the running executable even if a deployment has since replaced its file.
-    let path = match cfg!(target_os = "linux") {
-        true => "/proc/self/exe".into(),
-        false => std::env::current_exe()?,
-    };
+    let path = crate::process::get_executable_path()?;
     let mut hasher = Xxh3::new();
     for path in std::iter::once(path).chain(list_own_libraries()?) {
         io::copy(

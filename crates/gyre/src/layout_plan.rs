@@ -74,9 +74,10 @@ impl SizingOptions {
         workers_per_node: usize,
     ) -> Resources {
         let measure_memory = || {
-            let mut system = sysinfo::System::new().ok()?;
-            system.refresh_memory();
-            Some(system.total_memory() / count_cores() as u64 * workers_per_node as u64)
+            Some(
+                gyre_service::memory::measure_total_bytes()? / count_cores() as u64
+                    * workers_per_node as u64,
+            )
         };
         Resources {
             node_count,

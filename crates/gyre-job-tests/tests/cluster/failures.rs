@@ -109,6 +109,27 @@ fn abort_stops_the_job_and_ends_no_node() {
 }
 
 #[test]
+fn node_restarts_its_own_executable_after_the_file_is_replaced() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let path = directory.path().join("job");
+    std::fs::hard_link(FAULTY_JOB, &path).unwrap();
+    let mut cluster = Cluster::start_program(&path, 3, MANUAL_SEAL_JOB);
+    std::fs::remove_file(&path).unwrap();
+    std::fs::write(&path, "another version").unwrap();
+
+    let api = cluster.get_api(0);
+    send_epoch_with_retries(&api, json!({"type": "abort_once"}));
+    cluster.up.wait_for_output("restarting the process");
+    let epoch = send_epoch_with_retries(&api, set_value("key", 8));
+    assert_eq!(api.get_rows("values", epoch), [("key".to_owned(), 8)]);
+    for index in 0..3 {
+        let name = std::fs::read_to_string(format!("/proc/{}/comm", cluster.get_pid(index)));
+        assert_eq!(name.unwrap(), "job\n");
+    }
+    assert_clean_shutdown(&mut cluster);
+}
+
+#[test]
 fn job_continues_after_a_crash_that_does_not_repeat() {
     let mut cluster = start_cluster("");
     let api = cluster.get_api(0);

@@ -2,11 +2,12 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Once;
 
 use procfs::process::Process;
 use rlimit::Resource;
 
-use super::MemoryReading;
+use super::MemoryPool;
 
 /// The part of a resource limit that is kept for threads whose allocations cannot wait. Such a limit
 /// aborts the process at once, whereas a control group first reclaims the page cache.
@@ -40,22 +41,51 @@ const VERSION_2: Interface = Interface {
     ],
 };
 
-/// Lowers `reading` to what the limits of this process allow.
-pub(super) fn apply_process_limits(reading: MemoryReading) -> MemoryReading {
-    let Ok(process) = Process::myself() else {
-        return reading;
-    };
-    let group_bytes =
-        find_control_group(&process).and_then(|group| group.measure_available_bytes());
-    MemoryReading {
-        available_bytes: reading.available_bytes.min(group_bytes.unwrap_or(u64::MAX)),
-        mappable_bytes: measure_mappable_bytes(&process).unwrap_or(u64::MAX),
-        ..reading
+/// The key in version 1's `memory.stat` of the least limit of a group and its ancestors. A container's
+/// mount hides their own files.
+const INHERITED_LIMIT_KEY: &str = "hierarchical_memory_limit";
+
+/// Lowers `machine_pool` to what the control groups of this process allow.
+pub(super) fn apply_group_limits(
+    machine_pool: Option<MemoryPool>,
+    resident_bytes: u64,
+) -> Option<MemoryPool> {
+    let machine_pool = machine_pool.or_else(|| estimate_machine_pool(resident_bytes));
+    let group_pool = find_control_group().and_then(|group| group.measure_pool(resident_bytes));
+    machine_pool
+        .into_iter()
+        .chain(group_pool)
+        .reduce(intersect_pools)
+}
+
+fn intersect_pools(left: MemoryPool, right: MemoryPool) -> MemoryPool {
+    MemoryPool {
+        total_bytes: left.total_bytes.min(right.total_bytes),
+        available_bytes: left.available_bytes.min(right.available_bytes),
     }
 }
 
-fn measure_mappable_bytes(process: &Process) -> Option<u64> {
-    let pages = process.statm().ok()?;
+/// Replaces `/proc/meminfo`, which systemd's `ProcSubset=pid` hides. No system call tells the memory of
+/// other processes from the page cache, so only `resident_bytes` count as used.
+fn estimate_machine_pool(resident_bytes: u64) -> Option<MemoryPool> {
+    static WARNING: Once = Once::new();
+    WARNING.call_once(|| {
+        tracing::warn!(
+            "cannot read /proc/meminfo, so the memory limit ignores the machine's other processes"
+        );
+    });
+    // SAFETY: `sysconf` takes no pointers.
+    let page_count = u64::try_from(unsafe { libc::sysconf(libc::_SC_PHYS_PAGES) }).ok()?;
+    let total_bytes = page_count.checked_mul(procfs::page_size())?;
+    Some(MemoryPool {
+        total_bytes,
+        available_bytes: total_bytes.checked_sub(resident_bytes)?,
+    })
+}
+
+/// Returns the further resident bytes that fit in the resource limits of this process.
+pub(super) fn measure_mappable_bytes() -> Option<u64> {
+    let pages = Process::myself().ok()?.statm().ok()?;
     let get_remainder = |(resource, page_count): (Resource, u64)| {
         let limit = resource.get_soft().ok()?;
         let usable_bytes = limit - limit / RESOURCE_RESERVE_DIVISOR;
@@ -75,7 +105,8 @@ struct ControlGroup {
     path: PathBuf,
 }
 
-fn find_control_group(process: &Process) -> Option<ControlGroup> {
+fn find_control_group() -> Option<ControlGroup> {
+    let process = Process::myself().ok()?;
     let groups = process.cgroups().ok()?.0;
     let version_1_group =
         (groups.iter()).find(|group| group.controllers.iter().any(|name| name == "memory"));
@@ -86,10 +117,12 @@ fn find_control_group(process: &Process) -> Option<ControlGroup> {
             ("cgroup2", None) => VERSION_2,
             _ => return None,
         };
+        // Only `mountinfo` escapes these characters. The names of systemd's units can have backslashes.
+        let root = mount.root.replace(r"\040", " ").replace(r"\134", r"\");
         Some(ControlGroup {
             interface,
             path: Path::new(&group.pathname)
-                .strip_prefix(&mount.root)
+                .strip_prefix(root)
                 .ok()?
                 .to_owned(),
             mount_point: mount.mount_point,
@@ -98,28 +131,45 @@ fn find_control_group(process: &Process) -> Option<ControlGroup> {
 }
 
 impl ControlGroup {
-    /// Returns the least that the group or any ancestor has left. An ancestor's usage includes that
-    /// of the group's siblings.
-    fn measure_available_bytes(&self) -> Option<u64> {
+    /// Returns the least that the group or any ancestor allows, and has left. An ancestor's usage
+    /// includes that of the group's siblings. Without `memory.stat`, as in some sandboxes, the usage is
+    /// `resident_bytes`.
+    fn measure_pool(&self, resident_bytes: u64) -> Option<MemoryPool> {
         let measure_level = |path: &Path| {
             let read_file = |name| fs::read_to_string(self.mount_point.join(path).join(name)).ok();
-            let limit_bytes = (self.interface.limit_files.iter())
+            let mut total_bytes = (self.interface.limit_files.iter())
                 .filter_map(|&name| read_file(name)?.trim().parse::<u64>().ok())
                 .min()?;
-            let usage_bytes = (read_file("memory.stat")?.lines())
-                .filter_map(|line| line.split_once(' '))
-                .filter(|(key, _)| self.interface.usage_keys.contains(key))
-                .filter_map(|(_, value)| value.parse::<u64>().ok())
-                .sum();
-            Some(limit_bytes.saturating_sub(usage_bytes))
+            let mut usage_bytes = resident_bytes;
+            if let Some(statistics) = read_file("memory.stat") {
+                total_bytes =
+                    iterate_values(&statistics, &[INHERITED_LIMIT_KEY]).fold(total_bytes, u64::min);
+                usage_bytes = iterate_values(&statistics, self.interface.usage_keys).sum();
+            }
+            Some(MemoryPool {
+                total_bytes,
+                available_bytes: total_bytes.saturating_sub(usage_bytes),
+            })
         };
-        self.path.ancestors().filter_map(measure_level).min()
+        self.path
+            .ancestors()
+            .filter_map(measure_level)
+            .reduce(intersect_pools)
     }
+}
+
+/// Iterates over the values of `keys` in the `statistics` of a `memory.stat`.
+fn iterate_values(statistics: &str, keys: &[&str]) -> impl Iterator<Item = u64> {
+    (statistics.lines().filter_map(|line| line.split_once(' ')))
+        .filter(|(key, _)| keys.contains(key))
+        .filter_map(|(_, value)| value.parse().ok())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const RESIDENT_BYTES: u64 = 30;
 
     /// Returns what is available to the group `parent/node` in a hierarchy of `files`.
     fn measure_hierarchy(interface: Interface, files: &[(&str, &str)]) -> Option<u64> {
@@ -133,7 +183,32 @@ mod tests {
         for (name, content) in files {
             fs::write(directory.path().join(name), content).unwrap();
         }
-        group.measure_available_bytes()
+        group
+            .measure_pool(RESIDENT_BYTES)
+            .map(|pool| pool.available_bytes)
+    }
+
+    #[test]
+    fn limit_of_a_hidden_ancestor_applies() {
+        let files = [
+            ("memory.limit_in_bytes", "9223372036854771712\n"),
+            (
+                "memory.stat",
+                "hierarchical_memory_limit 1000\ntotal_rss 100\n",
+            ),
+        ];
+        assert_eq!(measure_hierarchy(VERSION_1, &files), Some(900));
+    }
+
+    #[test]
+    fn limit_applies_without_statistics() {
+        for (interface, name) in [
+            (VERSION_1, "memory.limit_in_bytes"),
+            (VERSION_2, "memory.max"),
+        ] {
+            let available_bytes = measure_hierarchy(interface, &[(name, "1000\n")]);
+            assert_eq!(available_bytes, Some(1000 - RESIDENT_BYTES));
+        }
     }
 
     #[test]

@@ -80,19 +80,46 @@ impl MemoryLimit {
     }
 }
 
+/// The memory of the machine, or what a control group allows of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct MemoryPool {
+    total_bytes: u64,
+    available_bytes: u64,
+}
+
 /// Reads the operating system's figures. Returns `None` on a system that has none.
 pub fn measure_memory() -> Option<MemoryReading> {
+    let (resident_bytes, pool) = measure_process()?;
+    Some(MemoryReading {
+        resident_bytes,
+        available_bytes: pool.available_bytes,
+        #[cfg(target_os = "linux")]
+        mappable_bytes: linux::measure_mappable_bytes().unwrap_or(u64::MAX),
+        #[cfg(not(target_os = "linux"))]
+        mappable_bytes: u64::MAX,
+    })
+}
+
+/// Returns the machine's memory, or the least limit of this process's control groups if that is less.
+pub fn measure_total_bytes() -> Option<u64> {
+    measure_process().map(|(_, pool)| pool.total_bytes)
+}
+
+/// Returns the resident bytes of this process, and the pool from which it allocates.
+fn measure_process() -> Option<(u64, MemoryPool)> {
     let mut system = System::new().ok()?;
     system.refresh_memory_specifics(MemoryRefreshKind::nothing().with_ram());
     let process_id = sysinfo::get_current_pid().ok()?;
     let details = ProcessRefreshKind::nothing().with_memory().without_tasks();
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&[process_id]), false, details);
-    let reading = MemoryReading {
-        resident_bytes: system.process(process_id)?.memory(),
+    let resident_bytes = system.process(process_id)?.memory();
+    let pool = MemoryPool {
+        total_bytes: system.total_memory(),
         available_bytes: system.available_memory(),
-        mappable_bytes: u64::MAX,
     };
+    // `sysinfo` reports zeros for figures that it cannot read.
+    let pool = (pool.total_bytes > 0).then_some(pool);
     #[cfg(target_os = "linux")]
-    let reading = linux::apply_process_limits(reading);
-    Some(reading)
+    let pool = linux::apply_group_limits(pool, resident_bytes);
+    Some((resident_bytes, pool?))
 }

@@ -104,6 +104,7 @@ impl NodeCommand {
     pub async fn run(self, application: &Application) -> Result<()> {
         start_logging(self.log_format, tracing::Level::INFO)?;
         let stop_signal = process::listen_for_stop_signal()?;
+        process::ignore_reload_signals()?;
         let end_of_stdin =
             async { tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await };
         tokio::select! {

@@ -45,7 +45,7 @@ impl NodeProcesses {
         options: &RuntimeOptions,
         urls: &[String],
     ) -> Result<oneshot::Receiver<()>> {
-        let mut command = Command::new(std::env::current_exe()?);
+        let mut command = Command::from(crate::process::create_self_command()?);
         command
             .arg("node")
             .arg("--data-dir")

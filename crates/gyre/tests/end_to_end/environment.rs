@@ -1,5 +1,7 @@
 //! Nodes with low resource limits, a wrong clock, or a standard error that nothing reads.
 
+mod supervisors;
+
 use std::io::{BufRead, BufReader, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
