@@ -86,6 +86,7 @@ impl GroupImporter {
             index: EntryId::INITIAL.index,
             voters,
             learners: Vec::new(),
+            replacement: None,
         };
         let hard_state = HardState {
             term: EntryId::INITIAL.term,

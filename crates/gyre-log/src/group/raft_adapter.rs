@@ -39,8 +39,19 @@ pub(super) fn convert_to_raft_entry(index: u64, entry: Entry) -> eraftpb::Entry 
     }
 }
 
+/// Converts `entry` for a leader with `membership`. In a joint configuration, Raft accepts only the
+/// kind of change that ends it.
+pub(super) fn convert_to_proposal(entry: Entry, membership: &Membership) -> eraftpb::Entry {
+    let ends_replacement = entry.is_membership && membership.replacement.is_some();
+    let mut proposal = convert_to_raft_entry(0, entry);
+    if ends_replacement {
+        proposal.entry_type = EntryType::EntryConfChangeV2;
+    }
+    proposal
+}
+
 pub(super) fn convert_from_raft_entry(entry: &eraftpb::Entry) -> Entry {
-    let is_membership = entry.entry_type == EntryType::EntryConfChange;
+    let is_membership = entry.entry_type != EntryType::EntryNormal;
     let data = if is_membership {
         &entry.context
     } else {
@@ -55,11 +66,22 @@ pub(super) fn convert_from_raft_entry(entry: &eraftpb::Entry) -> Entry {
 
 fn build_conf_state(membership: &Membership) -> ConfState {
     let convert = |nodes: &[NodeId]| nodes.iter().copied().map(to_raft_id).collect::<Vec<_>>();
-    ConfState::from((convert(&membership.voters), convert(&membership.learners)))
+    let mut state = ConfState::from((convert(&membership.voters), convert(&membership.learners)));
+    if let Some([leaving, joining]) = membership.replacement {
+        state.voters_outgoing = state.voters.clone();
+        (state.voters_outgoing).retain(|&id| id != to_raft_id(joining));
+        state.voters.retain(|&id| id != to_raft_id(leaving));
+    }
+    state
 }
 
 /// Returns the Raft change from `old` to `new`, which differ in one node.
-pub(super) fn build_conf_change(old: &Membership, new: &Membership) -> eraftpb::ConfChange {
+pub(super) fn build_conf_change(old: &Membership, new: &Membership) -> eraftpb::ConfChangeV2 {
+    let mut change = eraftpb::ConfChangeV2::default();
+    // An empty change ends a joint configuration.
+    if old.replacement.is_some() {
+        return change;
+    }
     let find_missing = |nodes: &[NodeId], others: &[NodeId]| {
         nodes.iter().copied().find(|node| !others.contains(node))
     };
@@ -72,11 +94,18 @@ pub(super) fn build_conf_change(old: &Membership, new: &Membership) -> eraftpb::
         let node = node.unwrap_or_else(|| panic!("membership {new:?} must differ from {old:?}"));
         (ConfChangeType::RemoveNode, node)
     };
-    eraftpb::ConfChange {
-        change_type,
-        node_id: to_raft_id(node),
-        ..Default::default()
+    let removal = (new.replacement).map(|[leaving, _]| (ConfChangeType::RemoveNode, leaving));
+    if removal.is_some() {
+        change.transition = eraftpb::ConfChangeTransition::Explicit;
     }
+    for (change_type, node) in [(change_type, node)].into_iter().chain(removal) {
+        change.changes.push(eraftpb::ConfChangeSingle {
+            change_type,
+            node_id: to_raft_id(node),
+            ..Default::default()
+        });
+    }
+    change
 }
 
 pub(super) fn build_raft_snapshot(

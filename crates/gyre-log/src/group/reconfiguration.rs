@@ -24,7 +24,8 @@ pub(super) enum ReconfigurationStep {
 /// which it must hold the committed log.
 ///
 /// A voter is removed only after its replacement has become one, so the number of copies of the
-/// log never drops below the desired number.
+/// log never drops below the desired number. In between, a group of three is in a
+/// [joint configuration](Membership::replacement), which always ends with that removal.
 pub(super) fn choose_step(
     leader: NodeId,
     membership: &Membership,
@@ -39,6 +40,25 @@ pub(super) fn choose_step(
         voters, learners, ..
     } = membership;
 
+    let mut next = membership.clone();
+    if let Some([leaving, _]) = next
+        .replacement
+        .take_if(|&mut [leaving, _]| leaving != leader)
+    {
+        next.voters.retain(|&node| node != leaving);
+        return Some(ReconfigurationStep::ChangeMembership(next));
+    }
+    if membership.replacement.is_some() {
+        let mut candidates = std::iter::once(&placement.preferred_leader).chain(voters);
+        let successor = candidates.find(|&&node| {
+            node != leader
+                && voters.contains(&node)
+                && may_lead(node)
+                && !down_nodes.contains(&node)
+        });
+        return successor.map(|&node| ReconfigurationStep::TransferLeadership(node));
+    }
+
     // A leader that is to be removed or is declared down hands over to any voter that stays.
     let must_hand_over = !is_desired(&leader) || down_nodes.contains(&leader);
     let fallbacks = placement.replicas.iter().filter(|_| must_hand_over);
@@ -52,7 +72,7 @@ pub(super) fn choose_step(
         return Some(ReconfigurationStep::TransferLeadership(successor));
     }
 
-    let mut next = membership.clone();
+    let surplus = voters.iter().filter(|node| !is_desired(node));
     if let Some(index) = learners.iter().position(|node| !is_desired(node)) {
         next.learners.remove(index);
     } else if let Some(&node) =
@@ -60,11 +80,14 @@ pub(super) fn choose_step(
     {
         next.learners.push(node);
     } else if let Some(index) = learners.iter().position(is_available) {
-        next.voters.push(next.learners.remove(index));
+        let joining = next.learners.remove(index);
+        let leaving = surplus.min_by_key(|&node| (is_available(node), *node == leader));
+        next.voters.push(joining);
+        // A smaller group needs one of the two for any quorum.
+        next.replacement =
+            (leaving.filter(|_| voters.len() == 3)).map(|&leaving| [leaving, joining]);
     } else if voters.len() > placement.replicas.len() {
-        let surplus = voters
-            .iter()
-            .filter(|&node| !is_desired(node) && *node != leader);
+        let surplus = surplus.filter(|&&node| node != leader);
         let removed = surplus.min_by_key(|node| is_available(node))?;
         next.voters.retain(|node| node != removed);
     } else {
@@ -72,8 +95,7 @@ pub(super) fn choose_step(
     }
     next.voters.sort_unstable();
     next.learners.sort_unstable();
-    let available_count = next.voters.iter().filter(|node| is_available(node)).count();
-    (next.voters == *voters || available_count >= next.quorum_size())
+    (next.voters == *voters || next.is_quorum(|node| is_available(&node)))
         .then_some(ReconfigurationStep::ChangeMembership(next))
 }
 

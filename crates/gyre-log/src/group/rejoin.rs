@@ -141,7 +141,7 @@ impl Rejoin {
             term: own.term,
             floor: self.committed_position.max(own.committed_position),
         };
-        let mut blank_voter_count = 0;
+        let mut blank_voters = Vec::new();
         let mut is_new_group = admission.floor.is_blank();
         for member in membership.iterate_members() {
             let summary = match self.answers.get(&member) {
@@ -159,11 +159,12 @@ impl Rejoin {
             is_new_group &= position >= EntryId::INITIAL;
             if membership.voters.contains(&member) {
                 admission.floor = admission.floor.max(position);
-                blank_voter_count += usize::from(position.is_blank());
+                blank_voters.extend(position.is_blank().then_some(member));
             }
         }
         // If a quorum has lost its data, the remaining logs may lack committed entries.
-        let is_data_intact = is_new_group || blank_voter_count < membership.quorum_size();
+        let is_data_intact =
+            is_new_group || !membership.is_quorum(|node| blank_voters.contains(&node));
         (is_data_intact && !membership.voters.is_empty()).then_some(admission)
     }
 }
@@ -183,6 +184,7 @@ mod tests {
                 index: 1,
                 voters: vec![0, 1, 2],
                 learners: Vec::new(),
+                replacement: None,
             },
             ..Default::default()
         }

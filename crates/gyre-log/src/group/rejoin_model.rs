@@ -49,6 +49,7 @@ impl Disk {
                 index: 1,
                 voters: vec![0, 1, 2],
                 learners: Vec::new(),
+                replacement: None,
             },
             ..Default::default()
         }

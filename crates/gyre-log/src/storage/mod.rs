@@ -6,6 +6,7 @@
 
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod membership;
 mod owner;
 mod recovery;
 mod repair;
@@ -21,6 +22,7 @@ use bytes::Bytes;
 use gyre_storage::{File, FileSystem};
 use serde::{Deserialize, Serialize};
 
+pub use membership::Membership;
 pub use owner::LogOwner;
 pub(crate) use owner::SegmentOwner;
 pub(crate) use recovery::{RecoveredReplica, replay_records};
@@ -28,7 +30,7 @@ pub(crate) use replica_log::{LogImage, ReplicaLog};
 pub use wal::DiskActivity;
 pub(crate) use wal::Wal;
 
-use crate::{GroupId, NodeId};
+use crate::GroupId;
 
 /// The largest unit that a device is assumed to rewrite for a shorter write. A power loss can destroy it.
 const SECTOR_BYTES: usize = 4096;
@@ -76,35 +78,6 @@ pub(crate) struct HardState {
     /// The Raft id that this replica voted for in `term`, or 0.
     pub vote: u64,
     pub commit_index: u64,
-}
-
-/// The members of a group.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[cfg_attr(test, derive(Hash))]
-pub struct Membership {
-    /// The index of the entry that established this membership.
-    pub index: u64,
-    /// The members that count toward a quorum, ascending.
-    pub voters: Vec<NodeId>,
-    /// The members that only receive the log, ascending.
-    pub learners: Vec<NodeId>,
-}
-
-impl Membership {
-    /// Returns the voters and then the learners.
-    pub fn iterate_members(&self) -> impl Iterator<Item = NodeId> {
-        self.voters.iter().chain(&self.learners).copied()
-    }
-
-    /// Returns whether `node` is a voter or a learner.
-    pub fn contains(&self, node: NodeId) -> bool {
-        self.iterate_members().any(|member| member == node)
-    }
-
-    /// Returns the number of voters that form a majority.
-    pub fn quorum_size(&self) -> usize {
-        self.voters.len() / 2 + 1
-    }
 }
 
 /// A group's replicated state as of the entry at `index`.

@@ -224,3 +224,40 @@ fn learner_is_promoted_and_healthy_if_its_constant_lag_is_below_the_election_tim
         }
     }
 }
+
+/// Starts to replace node 0 by node 3, and passes the network to `check` after each number of steps.
+fn interrupt_replacement(check: impl Fn(&mut Network)) {
+    for initial_replicas in [[0, 1, 2], [1, 2, 0]] {
+        for step_count in 0.. {
+            let mut network = Network::start(&initial_replicas);
+            network.set_placement(&[1, 2, 3]);
+            for step in 0..step_count {
+                if step % 8 == 0 {
+                    network.propose_command(8);
+                }
+                network.run_step();
+            }
+            if network.get_status(2).membership.voters == [1, 2, 3] {
+                break;
+            }
+            check(&mut network);
+            network.wait_until_converged();
+        }
+    }
+}
+
+#[test]
+fn group_survives_the_loss_of_a_voter_and_its_successor_at_any_step_of_the_replacement() {
+    interrupt_replacement(|network| {
+        network.nodes.retain(|node, _| ![0, 3].contains(node));
+        network.set_placement(&[1, 2, 4]);
+    });
+}
+
+#[test]
+fn replacement_can_be_reverted_after_a_restart_at_any_step() {
+    interrupt_replacement(|network| {
+        network.set_placement(&[0, 1, 2]);
+        (0..4).for_each(|node| network.restart_node(node).unwrap());
+    });
+}

@@ -202,6 +202,7 @@ impl MoveModel {
                 index: position.index,
                 voters: self.get_stage(entry).voters.clone(),
                 learners: Vec::new(),
+                replacement: None,
             },
             ..Default::default()
         })

@@ -13,7 +13,7 @@ use crate::codec::encode;
 use crate::group::driver::Shared;
 use crate::group::message::{Body, FollowerState};
 use crate::group::pacing::PacedAppends;
-use crate::group::raft_adapter::{convert_to_raft_entry, to_raft_id};
+use crate::group::raft_adapter::{convert_to_proposal, to_raft_id};
 use crate::group::reconfiguration::{ReconfigurationStep, choose_step};
 use crate::group::{GroupEvent, HEARTBEAT_TICKS, NotLeader, StateMachine};
 use crate::storage::Entry;
@@ -137,7 +137,7 @@ impl<S: StateMachine> Replica<S> {
             msg_type: MessageType::MsgPropose,
             from: to_raft_id(self.node),
             entries: entries
-                .map(|entry| convert_to_raft_entry(0, entry))
+                .map(|entry| convert_to_proposal(entry, &self.membership))
                 .collect(),
             ..Default::default()
         };
@@ -293,20 +293,18 @@ impl<S: StateMachine> Replica<S> {
             raft.abort_leader_transfer();
         }
 
-        let count_responsive_voters = |max_silent_ticks| {
-            let voters = self.membership.voters.iter().filter(|&node| {
-                let follower = leadership.followers.get(node);
-                let last_response_tick = follower.map_or(0, |follower| follower.last_response_tick);
-                *node == self.node || now - last_response_tick <= max_silent_ticks
-            });
-            voters.count()
+        let has_responded = |node, max_silent_ticks| {
+            let follower = leadership.followers.get(&node);
+            let last_response_tick = follower.map_or(0, |follower| follower.last_response_tick);
+            node != self.node && now - last_response_tick <= max_silent_ticks
         };
-        let quorum_size = self.membership.quorum_size();
-        let responsive_count = count_responsive_voters(shared.election_ticks);
+        let is_responsive = |node| has_responded(node, shared.election_ticks);
         // An early resignation helps only if the followers can form a quorum without this node.
-        let is_cut_off =
-            responsive_count > quorum_size && count_responsive_voters(election_ticks) == 1;
-        if responsive_count < quorum_size || is_cut_off {
+        let is_cut_off = self.membership.is_quorum(is_responsive)
+            && !(self.membership.voters.iter()).any(|&node| has_responded(node, election_ticks));
+        if is_cut_off
+            || !(self.membership).is_quorum(|node| node == self.node || is_responsive(node))
+        {
             self.resign(shared);
         } else {
             self.reconfigure(shared);

@@ -87,6 +87,7 @@ impl<S: StateMachine> Replica<S> {
             index,
             voters: placement.replicas.clone(),
             learners: Vec::new(),
+            replacement: None,
         };
         membership.voters.sort_unstable();
         let hard_state = HardState {

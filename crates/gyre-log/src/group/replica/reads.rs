@@ -56,12 +56,10 @@ impl<S: StateMachine> Replica<S> {
 
     pub fn is_read_confirmed_by(&self, voter: NodeId, voter_term: u64) -> bool {
         let raft = &self.raw_node.raft;
-        let voters = self.membership.voters.iter();
-        let confirming_voters = voters.filter(|&&node| node == self.node || node == voter);
         self.is_leader()
             && raft.term == voter_term
             && self.get_leader_term() == Some(voter_term)
-            && confirming_voters.count() >= self.membership.quorum_size()
+            && (self.membership).is_quorum(|node| node == self.node || node == voter)
             && self.applied_index() == raft.raft_log.committed
     }
 
