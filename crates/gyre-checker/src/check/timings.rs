@@ -146,16 +146,14 @@ fn measure_fault(
     timings
 }
 
-/// Returns the longest gap that starts in `window`. The end of the history ends the last gap.
+/// Returns the longest gap that ends in `window`. The end of the history ends the last gap.
 fn find_longest_gap(history: &History, completions: &Completions, window: Range<Time>) -> Time {
     let times = completions.0.iter().map(|&(time, _)| time);
     let end_times = times
         .clone()
         .skip(1)
         .chain(history.records.last().map(|record| record.completed_at));
-    let gaps = times
-        .zip(end_times)
-        .filter(|(start, _)| window.contains(start));
+    let gaps = times.zip(end_times).filter(|(_, end)| window.contains(end));
     gaps.map(|(start, end)| end - start).max().unwrap_or(0)
 }
 

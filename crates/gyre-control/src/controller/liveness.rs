@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use gyre_service::control::NodeState;
-use gyre_service::{Instant, NodeId};
+use gyre_service::{Instant, NodeId, Zone};
 
 use super::draft::Draft;
 use crate::peer_monitor::FIRST_CONTACT_GRACE_IN_TIMEOUTS;
@@ -72,8 +72,8 @@ pub(super) struct LivenessPlanner {
     broken_since: BTreeMap<(NodeId, NodeId), Instant>,
     /// When each such link was last broken, within [`LINK_HISTORY_WINDOW`].
     last_broken_at: BTreeMap<(NodeId, NodeId), Instant>,
-    /// When nodes were marked down within the window of a series, oldest first.
-    failure_times: VecDeque<Instant>,
+    /// When and in which zones nodes were marked down within the window of a series, oldest first.
+    recent_failures: VecDeque<(Instant, Option<Zone>)>,
 }
 
 impl LivenessPlanner {
@@ -85,7 +85,7 @@ impl LivenessPlanner {
             histories: BTreeMap::new(),
             broken_since: BTreeMap::new(),
             last_broken_at: BTreeMap::new(),
-            failure_times: VecDeque::new(),
+            recent_failures: VecDeque::new(),
         }
     }
 
@@ -129,7 +129,14 @@ impl LivenessPlanner {
                 is_leader_isolated: false,
             };
         }
-        let (is_series, is_leader_lossy) = (self.is_failure_series(), self.is_leader_lossy(draft));
+        let (zones, is_leader_lossy) = (draft.zones, self.is_leader_lossy(draft));
+        // The loss of a zone is one failure, although its nodes are marked down one after another.
+        let is_series = |node| {
+            let mut failed_zones = self.recent_failures.iter().map(|(_, zone)| zone.as_ref());
+            let is_zone_loss = zones.can_survive_zone_loss()
+                && failed_zones.all(|zone| zone == zones.get_zone(node));
+            self.is_failure_series() && !is_zone_loss
+        };
         // Right after startup, a reporter's probe may date from before the suspect's process ran.
         let (now, monitor, mut candidates) =
             (draft.state.now, draft.state.monitor, suspects.clone());
@@ -156,13 +163,14 @@ impl LivenessPlanner {
     }
 
     fn is_failure_series(&self) -> bool {
-        self.failure_times.len() >= SERIES_LENGTH
+        self.recent_failures.len() >= SERIES_LENGTH
     }
 
     fn record_transitions(&mut self, draft: &Draft) {
         let now = draft.state.now;
         let window = draft.settings.failure_timeout * SERIES_WINDOW_IN_TIMEOUTS;
-        self.failure_times.retain(|&time| now - time < window);
+        self.recent_failures
+            .retain(|&(time, _)| now - time < window);
         self.histories
             .retain(|node, _| draft.view.nodes.contains_key(node));
         for (&node, info) in &draft.view.nodes {
@@ -178,7 +186,7 @@ impl LivenessPlanner {
                 continue;
             }
             if !is_live {
-                self.failure_times.push_back(now);
+                self.recent_failures.push_back((now, info.zone.clone()));
                 let is_flapping = history.has_returned && now - history.changed_at < FLAP_WINDOW;
                 history.flap_count = if is_flapping {
                     MAX_FLAP_COUNT.min(history.flap_count + 1)
@@ -340,7 +348,7 @@ fn evict_unresponsive_nodes(
     draft: &mut Draft,
     suspects: &[NodeId],
     links: &[(NodeId, NodeId)],
-    is_series: bool,
+    is_series: impl Fn(NodeId) -> bool,
     is_leader_lossy: bool,
 ) {
     let (now, leader, monitor) = (draft.state.now, draft.state.leader, draft.state.monitor);
@@ -361,13 +369,13 @@ fn evict_unresponsive_nodes(
     if is_mass_failure && is_any_quorum_lost(draft, &unresponsive_nodes) {
         return;
     }
-    let is_timeout_extended = is_mass_failure || draft.state.complete_epoch.is_none();
-    let timeout = get_effective_timeout(draft, is_timeout_extended || is_series);
-    let max_silence = (timeout * 2).max(get_effective_timeout(draft, is_leader_lossy));
+    let is_zone_loss =
+        draft.zones.can_survive_zone_loss() && draft.zones.count_zones(&unresponsive_nodes) == 1;
+    let is_timeout_extended =
+        (is_mass_failure && !is_zone_loss) || draft.state.complete_epoch.is_none();
     // A probe starts only after some silence, which counts toward the timeout.
     let probe_delay =
         get_max_silence(draft.settings).div_duration_f64(draft.settings.failure_timeout);
-    let probe_timeout = timeout.mul_f64(1.0 - probe_delay.min(0.5));
     // A node that has failed itself finds every peer unreachable.
     let reported_nodes: BTreeSet<_> = (links.iter())
         .filter(|&&(source, _)| {
@@ -378,6 +386,9 @@ fn evict_unresponsive_nodes(
         .map(|&(_, target)| target)
         .collect();
     for node in unresponsive_nodes {
+        let timeout = get_effective_timeout(draft, is_timeout_extended || is_series(node));
+        let max_silence = (timeout * 2).max(get_effective_timeout(draft, is_leader_lossy));
+        let probe_timeout = timeout.mul_f64(1.0 - probe_delay.min(0.5));
         let has_reporter = reported_nodes.contains(&node);
         let has_timed_out = monitor.get_unanswered_time(now, node)
             >= match monitor.is_probe_conclusive(now, node) {

@@ -315,3 +315,17 @@ fn node_without_a_zone_cannot_join_a_cluster_with_zones() {
     assert!(error.to_string().contains("--zone"), "{error}");
     model.administer(create_command("d".parse().ok())).unwrap();
 }
+
+#[test]
+fn nodes_of_a_large_zone_are_marked_down_without_the_timeout_for_an_overload() {
+    for is_gradual in [false, true] {
+        let mut model = start_model((&[6, 3, 3], 8, 2, 2));
+        let nodes = Vec::from_iter(list_zone_nodes(&model, "a"));
+        for nodes in nodes.chunks(if is_gradual { 1 } else { nodes.len() }) {
+            model.stopped_nodes.extend(nodes);
+            let delay =
+                model.run_until(|model| !nodes.iter().any(|&node| model.view.is_live(node)));
+            assert!(delay < Duration::from_secs(2), "{nodes:?} took {delay:?}");
+        }
+    }
+}
