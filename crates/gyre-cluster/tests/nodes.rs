@@ -12,7 +12,7 @@ use gyre_dataflow::{
     QueryHandler, QueryTransport, StateMap, StateWriter, codec,
 };
 use gyre_service::control::Redundancy;
-use gyre_service::input::{AppendRequest, ProducerSequence, ReadRequest, Receipt};
+use gyre_service::input::{AppendRequest, BatchKind, ProducerSequence, ReadRequest, Receipt};
 use gyre_service::{ClusterConfig, NodeDescriptor, NodeId, Settings};
 use gyre_transport::CertificateAuthority;
 use parking_lot::Mutex;
@@ -217,6 +217,7 @@ impl Cluster {
         self.next_sequence += 1;
         self.expected_sum += payload.iter().copied().map(u64::from).sum::<u64>();
         let request = AppendRequest {
+            kind: BatchKind::Events,
             writer_id: None,
             generation: None,
             is_removal: false,

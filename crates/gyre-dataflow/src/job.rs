@@ -248,9 +248,25 @@ impl From<crate::DecodeError> for QueryError {
     }
 }
 
+/// How a job treats an [`InputBatch`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum InputKind {
+    /// Events of the batch's epoch.
+    Events,
+    /// [Lasting events](crate::EventFilters) that are moved out of their own epoch, and are not counted.
+    Deferred {
+        /// The events follow those of every lower section on all workers.
+        section: u16,
+    },
+    /// Advice from the server, which must affect no result. As events, its payload is empty.
+    Hint,
+}
+
 /// One batch of encoded events from a partition of the input log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InputBatch {
+    /// What `payload` holds.
+    pub kind: InputKind,
     /// The number of events before this batch in its partition.
     pub offset: u64,
     /// The number of events in `payload`.
@@ -260,23 +276,34 @@ pub struct InputBatch {
 }
 
 impl InputBatch {
-    /// The bit that is set in the `offset` of a deferred batch, whose other bits are its section.
-    const DEFERRED_FLAG: u64 = 1 << 63;
-
-    /// Creates a batch of [lasting events](crate::EventFilters) that is moved out of its own epoch.
-    /// Its events follow those of every lower `section` on all workers, and are not counted.
+    /// Creates a batch of [`InputKind::Deferred`].
     pub fn new_deferred(section: u16, payload: impl Into<Bytes>) -> Self {
-        Self::new(Self::DEFERRED_FLAG | u64::from(section), 0, payload)
+        Self {
+            kind: InputKind::Deferred { section },
+            ..Self::new(0, 0, payload)
+        }
+    }
+
+    /// Creates a batch of [`InputKind::Hint`].
+    pub fn new_hint(payload: impl Into<Bytes>) -> Self {
+        Self {
+            kind: InputKind::Hint,
+            ..Self::new(0, 0, payload)
+        }
     }
 
     /// Returns the section of a [deferred](Self::new_deferred) batch, and 0 for any other.
     pub fn get_section(&self) -> u16 {
-        (self.offset.checked_sub(Self::DEFERRED_FLAG)).map_or(0, |section| section as u16)
+        match self.kind {
+            InputKind::Deferred { section } => section,
+            InputKind::Events | InputKind::Hint => 0,
+        }
     }
 
     /// Creates a batch of `event_count` events that starts at `offset`.
     pub fn new(offset: u64, event_count: u32, payload: impl Into<Bytes>) -> Self {
         Self {
+            kind: InputKind::Events,
             offset,
             event_count,
             payload: payload.into(),

@@ -71,8 +71,8 @@ pub use graph::{
 };
 pub use grid::Grid;
 pub use job::{
-    DEFAULT_BYTES_PER_EVENT, EpochInput, InputBatch, Job, QueryClass, QueryError, QueryHandler,
-    QueryTransport,
+    DEFAULT_BYTES_PER_EVENT, EpochInput, InputBatch, InputKind, Job, QueryClass, QueryError,
+    QueryHandler, QueryTransport,
 };
 pub use layout::{LayoutRequest, RegionLayout, WorkerGroup, WorkerLayout};
 pub use operator::{Context, Operator};

@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 
 use gyre_dataflow::{Epoch, EpochInput, InputBatch};
 use gyre_service::control::InputSnapshot;
-use gyre_service::input::{InputDelivery, LogError, LogMessage};
+use gyre_service::input::{BatchKind, InputDelivery, LogError, LogMessage};
 use gyre_service::{Address, Outbox, ServiceContext};
 
 /// Takes sealed epochs from the local Log service, as many as can be in flight.
@@ -92,8 +92,12 @@ impl InputFeed {
         for delivery in self.queues.iter_mut().filter_map(VecDeque::pop_front) {
             input.checkpoint |= delivery.checkpoint;
             input.batches.extend(
-                (delivery.batches.into_iter())
-                    .map(|batch| InputBatch::new(batch.offset, batch.event_count, batch.payload)),
+                (delivery.batches.into_iter()).map(|batch| match batch.kind {
+                    BatchKind::Events | BatchKind::SnapshotPart => {
+                        InputBatch::new(batch.offset, batch.event_count, batch.payload)
+                    }
+                    BatchKind::Hint => InputBatch::new_hint(batch.payload),
+                }),
             );
         }
         #[cfg(feature = "injected-bugs")]

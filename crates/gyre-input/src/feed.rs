@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 
 use gyre_log::partition::{RecordPage, RecordRange, SavedRecord};
 use gyre_service::control::InputSnapshot;
-use gyre_service::input::{InputDelivery, LogError, LogMessage, SavedBatch, SnapshotPartDecoder};
+use gyre_service::input::{
+    BatchKind, InputDelivery, LogError, LogMessage, SavedBatch, SnapshotPartDecoder,
+};
 use gyre_service::{Epoch, Instant};
 
 pub(super) fn count_payload_bytes(page: &RecordPage) -> usize {
@@ -121,7 +123,7 @@ impl PartitionFeed {
                         return Ok(vec![self.finish_epoch(false)]);
                     }
                 }
-                (SavedRecord::Batch(batch), None) if batch.is_snapshot_part() => {}
+                (SavedRecord::Batch(batch), None) if batch.kind == BatchKind::SnapshotPart => {}
                 (SavedRecord::Batch(batch), None) => self.batches.push(batch),
                 (SavedRecord::Seal(seal), None) => {
                     assert_eq!(
@@ -163,6 +165,7 @@ mod tests {
         let answer_read = || {
             let epoch = feed.start_read(0)?.from_epoch;
             let batch = SavedBatch {
+                kind: Default::default(),
                 epoch,
                 offset: epoch,
                 event_count: 1,

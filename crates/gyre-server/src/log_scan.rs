@@ -9,8 +9,7 @@ use gyre_cluster::NodeHandle;
 use gyre_model::Epoch;
 use gyre_model::api::ErrorCode;
 use gyre_service::NodeId;
-use gyre_service::input::{ReadRequest, SavedBatch};
-use gyre_social::rank::SeedHint;
+use gyre_service::input::{BatchKind, ReadRequest, SavedBatch};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::connection::HeldBytes;
@@ -66,8 +65,7 @@ impl PageSource for NodeHandle {
 
     async fn read_page(&self, request: ReadRequest) -> Result<Page<SavedBatch>, ApiError> {
         let mut page = (self.read_epochs(request).await).map_err(ApiError::from_log_read)?;
-        (page.batches)
-            .retain(|it| !it.is_snapshot_part() && SeedHint::decode(&it.payload).is_none());
+        (page.batches).retain(|batch| batch.kind == BatchKind::Events);
         Ok((page.batches, page.next_cursor))
     }
 

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use gyre_dataflow::{Epoch, HISTORY_EPOCHS, QueryError};
 use gyre_model::api::ResultStatus;
 use gyre_service::control::{ControlReply, ControlRequest};
-use gyre_service::input::{LogRequest, LogResponse, ReadRequest};
+use gyre_service::input::{BatchKind, LogRequest, LogResponse, ReadRequest};
 
 use crate::Violation;
 use crate::handle::WorldHandle;
@@ -150,7 +150,9 @@ pub async fn read_partition(
         else {
             return Ok(false);
         };
-        batches.extend((page.batches.into_iter()).filter(|batch| !batch.is_snapshot_part()));
+        batches.extend(
+            (page.batches.into_iter()).filter(|batch| batch.kind != BatchKind::SnapshotPart),
+        );
         request.cursor = page.next_cursor;
         if request.cursor.is_none() {
             break;

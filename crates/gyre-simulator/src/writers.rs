@@ -2,7 +2,9 @@
 
 use std::convert::Infallible;
 
-use gyre_service::input::{AppendRequest, LogError, LogRequest, LogResponse, ProducerSequence};
+use gyre_service::input::{
+    AppendRequest, BatchKind, LogError, LogRequest, LogResponse, ProducerSequence,
+};
 use rand::Rng;
 
 use crate::Violation;
@@ -171,6 +173,7 @@ fn prepare_batch(
         .input
         .add_batch(batch.payload.clone(), predecessor);
     let request = AppendRequest {
+        kind: BatchKind::Events,
         writer_id: None,
         generation: None,
         producer,

@@ -208,6 +208,7 @@ mod tests {
                     epoch,
                     checkpoint: false,
                     batches: vec![SavedBatch {
+                        kind: Default::default(),
                         epoch,
                         offset: 0,
                         event_count: 1,

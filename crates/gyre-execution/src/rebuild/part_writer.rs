@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use gyre_service::control::{InputSnapshot, RebuildReport};
 use gyre_service::input::{
-    AppendRequest, LogError, LogMessage, LogReply, LogRequest, LogResponse, encode_snapshot_part,
+    AppendRequest, BatchKind, LogError, LogMessage, LogReply, LogRequest, LogResponse,
+    encode_snapshot_part,
 };
 use gyre_service::{Address, Epoch, Instant, NodeId, Outbox, RequestId, ServiceContext, WorkerId};
 
@@ -86,6 +87,7 @@ impl PartWriter {
             let message = LogMessage::Request {
                 request_id: self.request_id,
                 request: LogRequest::Append(AppendRequest {
+                    kind: BatchKind::SnapshotPart,
                     payload,
                     ..AppendRequest::default()
                 }),

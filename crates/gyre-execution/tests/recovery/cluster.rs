@@ -455,6 +455,7 @@ impl Cluster {
                     epoch,
                     checkpoint: worker == 0 && epoch % CHECKPOINT_INTERVAL == 0,
                     batches: vec![SavedBatch {
+                        kind: Default::default(),
                         epoch,
                         offset: epoch,
                         event_count: 1,

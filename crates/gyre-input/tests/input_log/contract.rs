@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use gyre_service::Settings;
 use gyre_service::control::{InputSnapshot, RebuildGoal, RebuildStage};
+use gyre_service::input::BatchKind;
 use gyre_service::input::*;
 
 use crate::cluster::Cluster;
@@ -344,6 +345,7 @@ fn nearly_full_disk_of_any_replica_refuses_input() {
 fn snapshot_may_use_half_of_the_space_that_events_must_leave() {
     let mut cluster = Cluster::start(1, 3, 1, Settings::default());
     let part = AppendRequest {
+        kind: BatchKind::SnapshotPart,
         payload: gyre_service::input::encode_snapshot_part(1, 0, 0, b"edges"),
         ..AppendRequest::default()
     };
@@ -417,6 +419,7 @@ fn snapshot_of_a_deployment_does_not_take_the_reserve_of_the_pruner() {
         (cluster.nodes[2].disk).set_capacity(min_free_bytes + (spare_mebibytes << 20));
         cluster.run_for(500);
         let part = AppendRequest {
+            kind: BatchKind::SnapshotPart,
             payload: encode_snapshot_part(id, 0, 0, b"edges"),
             ..AppendRequest::default()
         };
@@ -428,6 +431,7 @@ fn snapshot_of_a_deployment_does_not_take_the_reserve_of_the_pruner() {
 fn snapshot_part_is_saved_once_across_attempts_nodes_and_restarts() {
     let mut cluster = Cluster::start(1, 3, 3, Settings::default());
     let create_part = |index, payload: &[u8]| AppendRequest {
+        kind: BatchKind::SnapshotPart,
         payload: gyre_service::input::encode_snapshot_part(1, 0, index, payload),
         ..AppendRequest::default()
     };

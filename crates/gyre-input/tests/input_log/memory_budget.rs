@@ -1,7 +1,7 @@
 //! Admission while the workers have little free memory.
 
 use gyre_service::Settings;
-use gyre_service::input::{AppendRequest, LogError, LogRequest, encode_snapshot_part};
+use gyre_service::input::{AppendRequest, BatchKind, LogError, LogRequest, encode_snapshot_part};
 
 use crate::cluster::Cluster;
 use crate::workload::create_batch;
@@ -34,6 +34,7 @@ fn snapshot_parts_leave_the_budget_to_events() {
     cluster.is_completion_stalled = true;
     for index in 0..3 {
         let part = AppendRequest {
+            kind: BatchKind::SnapshotPart,
             payload: encode_snapshot_part(1, 0, index, &[7; 900]),
             ..AppendRequest::default()
         };

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use gyre_service::input::BatchKind;
 use gyre_service::input::*;
 use gyre_service::{Epoch, Instant, RequestId, Settings};
 use rand::Rng;
@@ -12,6 +13,7 @@ use crate::cluster::Cluster;
 /// Returns a stream batch of one event.
 pub fn create_batch(producer: Option<(&str, u64)>, payload: impl Into<Bytes>) -> AppendRequest {
     AppendRequest {
+        kind: BatchKind::Events,
         is_removal: false,
         writer_id: None,
         generation: None,

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::{
-    AppendRequest, LogError, MAX_CURSOR_LENGTH, MAX_PAYLOAD_LENGTH, MAX_PRODUCER_NAME_LENGTH,
-    PartitionState,
+    AppendRequest, BatchKind, LogError, MAX_CURSOR_LENGTH, MAX_PAYLOAD_LENGTH,
+    MAX_PRODUCER_NAME_LENGTH, PartitionState,
 };
 use crate::{Epoch, NodeId};
 
@@ -85,7 +85,7 @@ impl DiskShortage {
 
     /// Returns whether the disk has no space for `request`.
     pub(super) fn refuses_batch(self, request: &AppendRequest) -> bool {
-        self == Self::AllBatches || !request.is_snapshot_part()
+        self == Self::AllBatches || request.kind != BatchKind::SnapshotPart
     }
 }
 
@@ -158,7 +158,7 @@ pub(super) fn admit_batch(
         state.producers().check_capacity(&producer.name)?;
     }
     if let Some(node) = load.full_member {
-        let remedy = match request.is_snapshot_part() {
+        let remedy = match request.kind == BatchKind::SnapshotPart {
             true => "free space on it for the snapshot",
             false => "free space on it or prune old epochs",
         };

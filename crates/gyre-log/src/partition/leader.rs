@@ -13,8 +13,9 @@ use super::admission::{Load, PartitionEnvironment, PartitionsConfig, admit_batch
 use super::reader::read_page;
 use super::record::{BatchHeader, Header};
 use super::{
-    AppendRequest, CapturedState, LogError, ObjectId, Outcome, PartitionRequest, PartitionResponse,
-    PartitionState, ProducerRange, ProducerSelection, Receipt, RecordRange, RequestOrigin, Seal,
+    AppendRequest, BatchKind, CapturedState, LogError, ObjectId, Outcome, PartitionRequest,
+    PartitionResponse, PartitionState, ProducerRange, ProducerSelection, Receipt, RecordRange,
+    RequestOrigin, Seal,
 };
 use crate::{Epoch, Groups, ReadError, StateMachine};
 
@@ -310,7 +311,7 @@ impl<Ticket> Leader<Ticket> {
         let environment = &context.environment;
         if let Some(reason) = &environment.refusal_reason
             && !request.is_removal
-            && !request.is_snapshot_part()
+            && request.kind != BatchKind::SnapshotPart
         {
             return Err(LogError::Refused(reason.clone()));
         }
@@ -341,9 +342,10 @@ impl<Ticket> Leader<Ticket> {
             event_count: receipt.event_count,
             source,
         };
-        let header = match request.seal_epoch {
-            Some(_) => Header::FinalBatch(batch),
-            None => Header::Batch(batch),
+        let header = match (request.kind, request.seal_epoch) {
+            (BatchKind::Events, Some(_)) => Header::FinalBatch(batch),
+            (BatchKind::Events, None) => Header::Batch(batch),
+            (kind, _) => Header::AuxiliaryBatch(kind, batch),
         };
         self.propose(header, &request.payload, context);
         Ok(receipt)

@@ -6,12 +6,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ObjectId, ProducerSelection, ProducerSequence, RequestOrigin, SavedBatch, SavedRecord, Seal,
+    BatchKind, ObjectId, ProducerSelection, ProducerSequence, RequestOrigin, SNAPSHOT_PART_PREFIX,
+    SavedBatch, SavedRecord, Seal,
 };
 use crate::Epoch;
 use crate::codec::{decode_prefix, encode_into};
 
 /// The start of a command. The rest is a batch's payload, which is read without copying.
+///
+/// Variants are stored by index, so a new one goes last.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Header {
     Batch(BatchHeader),
@@ -44,6 +47,8 @@ pub(super) enum Header {
         selection: ProducerSelection,
         last_generation: u64,
     },
+    /// A batch of another kind than [`BatchKind::Events`].
+    AuxiliaryBatch(BatchKind, BatchHeader),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -67,6 +72,19 @@ pub(super) enum BatchIdentity {
     Anonymous(RequestOrigin),
 }
 
+/// Recognizes the `payload` of an auxiliary batch that a release up to 0.3.0 stored as one without events.
+fn infer_legacy_kind(payload: &[u8]) -> Option<BatchKind> {
+    /// An empty event batch of the social job, and the version of its seed hint.
+    const SEED_HINT_PREFIX: &[u8] = b"\x01\0\0\0\0\0\0\0\0\0\0\0\0\x01";
+    if payload.starts_with(SNAPSHOT_PART_PREFIX) {
+        Some(BatchKind::SnapshotPart)
+    } else {
+        payload
+            .starts_with(SEED_HINT_PREFIX)
+            .then_some(BatchKind::Hint)
+    }
+}
+
 impl Header {
     pub fn encode(&self, payload: &[u8]) -> Bytes {
         let header_length = postcard::serialized_size(self).unwrap_or(0);
@@ -79,6 +97,13 @@ impl Header {
     /// Returns the header and the payload of `command`.
     pub fn decode(command: &Bytes) -> io::Result<(Self, Bytes)> {
         let (header, payload) = decode_prefix(command)?;
+        let header = match header {
+            Self::Batch(batch) if batch.event_count == 0 => match infer_legacy_kind(payload) {
+                Some(kind) => Self::AuxiliaryBatch(kind, batch),
+                None => Self::Batch(batch),
+            },
+            header => header,
+        };
         Ok((header, command.slice_ref(payload)))
     }
 
@@ -86,6 +111,7 @@ impl Header {
         match self {
             Self::Batch(BatchHeader { epoch, .. })
             | Self::FinalBatch(BatchHeader { epoch, .. })
+            | Self::AuxiliaryBatch(_, BatchHeader { epoch, .. })
             | Self::Seal(Seal { epoch, .. })
             | Self::Archived { epoch, .. }
             | Self::ProducerDeleted { epoch, .. }
@@ -96,19 +122,52 @@ impl Header {
     }
 
     pub fn into_saved_record(self, payload: Bytes) -> Option<SavedRecord> {
-        match self {
-            Self::Batch(batch) | Self::FinalBatch(batch) => Some(SavedRecord::Batch(SavedBatch {
+        let create_record = |kind, batch: BatchHeader| {
+            SavedRecord::Batch(SavedBatch {
                 epoch: batch.epoch,
                 offset: batch.offset,
+                kind,
                 event_count: batch.event_count,
                 payload,
-            })),
+            })
+        };
+        match self {
+            Self::Batch(batch) | Self::FinalBatch(batch) => {
+                Some(create_record(BatchKind::Events, batch))
+            }
+            Self::AuxiliaryBatch(kind, batch) => Some(create_record(kind, batch)),
             Self::Seal(seal) => Some(SavedRecord::Seal(seal)),
             Self::Archived { .. }
             | Self::ProducerDeleted { .. }
             | Self::ProducersDeleted { .. }
             | Self::GenerationsDeleted { .. }
             | Self::ProducerRegistered { .. } => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_of_release_0_3_get_their_kind() {
+        let empty_batch = [&[1][..], &[0; 12]].concat();
+        let seed_hint = [&empty_batch[..], &[1, 1, 7, 1, 9]].concat();
+        for (event_count, payload, expected_kind) in [
+            (0, &b"gyre-snapshot\x02"[..], BatchKind::SnapshotPart),
+            (0, &seed_hint, BatchKind::Hint),
+            (0, &empty_batch, BatchKind::Events),
+            (0, &[], BatchKind::Events),
+            (1, b"gyre-snapshot\x02", BatchKind::Events),
+        ] {
+            // The variant, `epoch`, `offset`, `event_count`, and the first batch of the producer "p".
+            let header = [0, 5, 9, event_count, 0, 1, b'p', 0, 0, 0, 0];
+            let (header, body) = Header::decode(&[&header, payload].concat().into()).unwrap();
+            let Some(SavedRecord::Batch(batch)) = header.into_saved_record(body) else {
+                panic!("expected a batch");
+            };
+            assert_eq!((batch.kind, &batch.payload[..]), (expected_kind, payload));
         }
     }
 }

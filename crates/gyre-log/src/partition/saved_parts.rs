@@ -6,8 +6,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::state::{BatchPosition, push_bounded};
-use super::types::is_snapshot_part;
-use super::{AppendRequest, LogError, SNAPSHOT_PART_PREFIX};
+use super::{AppendRequest, BatchKind, LogError, SNAPSHOT_PART_PREFIX};
 
 /// The snapshots whose parts are recognized. Attempts on different numbers of hosts differ.
 const RETAINED_SNAPSHOT_COUNT: usize = 4;
@@ -20,11 +19,11 @@ struct PartId {
 }
 
 impl PartId {
-    /// Returns the id of the batch with `event_count` and `payload`, if that is a part.
-    fn parse_batch(event_count: u32, payload: &[u8]) -> Option<Self> {
+    /// Returns the id of the batch with `kind` and `payload`, if that is a part.
+    fn parse_batch(kind: BatchKind, payload: &[u8]) -> Option<Self> {
         // A version byte follows the prefix.
         let bytes = (payload.get(SNAPSHOT_PART_PREFIX.len() + 1..))
-            .filter(|_| is_snapshot_part(event_count, payload))?;
+            .filter(|_| kind == BatchKind::SnapshotPart)?;
         let (snapshot_id, bytes) = bytes.split_first_chunk()?;
         let (shard, bytes) = bytes.split_first_chunk()?;
         Some(Self {
@@ -39,7 +38,7 @@ impl AppendRequest {
     /// Returns the partition of a snapshot part. It is the same in every attempt, and spreads the
     /// snapshot evenly.
     pub fn find_part_partition(&self, partition_count: usize) -> Option<usize> {
-        let id = PartId::parse_batch(self.event_count, &self.payload)?;
+        let id = PartId::parse_batch(self.kind, &self.payload)?;
         Some((id.shard as usize + id.index as usize) % partition_count)
     }
 }
@@ -52,9 +51,9 @@ type PartTable = BTreeMap<(u32, u32), (u64, BatchPosition)>;
 pub(super) struct SavedParts(VecDeque<(u64, PartTable)>);
 
 impl SavedParts {
-    /// Records the batch with `event_count` and `payload`, if it is a part.
-    pub fn record_batch(&mut self, event_count: u32, payload: &[u8], position: BatchPosition) {
-        let Some(id) = PartId::parse_batch(event_count, payload) else {
+    /// Records the batch with `kind` and `payload`, if it is a part.
+    pub fn record_batch(&mut self, kind: BatchKind, payload: &[u8], position: BatchPosition) {
+        let Some(id) = PartId::parse_batch(kind, payload) else {
             return;
         };
         let index = self.0.iter().position(|it| it.0 == id.snapshot_id);
@@ -69,7 +68,7 @@ impl SavedParts {
 
     /// Returns the position of `request` if it is a saved part. It fails if their payloads differ.
     pub fn find_part(&self, request: &AppendRequest) -> Result<Option<BatchPosition>, LogError> {
-        let part = PartId::parse_batch(request.event_count, &request.payload).and_then(|id| {
+        let part = PartId::parse_batch(request.kind, &request.payload).and_then(|id| {
             let (_, parts) = self.0.iter().find(|it| it.0 == id.snapshot_id)?;
             parts.get(&(id.shard, id.index))
         });

@@ -12,7 +12,9 @@ use super::epoch_sizes::push_epoch_size;
 use super::producers::{BatchFingerprint, ProducerTable};
 use super::record::{BatchHeader, BatchIdentity, Header};
 use super::saved_parts::SavedParts;
-use super::{AppendRequest, LogError, ObjectId, ProducerSelection, Receipt, RequestOrigin};
+use super::{
+    AppendRequest, BatchKind, LogError, ObjectId, ProducerSelection, Receipt, RequestOrigin,
+};
 use crate::codec::{decode_prefix, encode, encode_into};
 use crate::{Epoch, NodeId, StateMachine};
 
@@ -179,28 +181,32 @@ impl PartitionState {
                 .delete_generations(&selection, last_generation),
             Header::ProducerRegistered { name, .. } => self.producers.register(name),
             Header::Batch(batch) | Header::FinalBatch(batch) => {
-                let BatchHeader {
-                    epoch,
-                    offset,
-                    event_count,
-                    source,
-                } = batch;
-                assert_eq!(
-                    offset, self.next_offset,
-                    "a batch's offset must be the next_offset"
-                );
-                self.next_offset += u64::from(event_count);
-                self.record_size(count_charged_bytes(payload.len(), event_count));
-                let position = BatchPosition {
-                    epoch,
-                    offset,
-                    event_count,
-                };
-                self.saved_parts
-                    .record_batch(event_count, payload, position);
-                self.record_source(source, position);
+                self.apply_batch(BatchKind::Events, batch, payload)
             }
+            Header::AuxiliaryBatch(kind, batch) => self.apply_batch(kind, batch, payload),
         }
+    }
+
+    fn apply_batch(&mut self, kind: BatchKind, batch: BatchHeader, payload: &[u8]) {
+        let BatchHeader {
+            epoch,
+            offset,
+            event_count,
+            source,
+        } = batch;
+        assert_eq!(
+            offset, self.next_offset,
+            "a batch's offset must be the next_offset"
+        );
+        self.next_offset += u64::from(event_count);
+        self.record_size(count_charged_bytes(payload.len(), event_count));
+        let position = BatchPosition {
+            epoch,
+            offset,
+            event_count,
+        };
+        self.saved_parts.record_batch(kind, payload, position);
+        self.record_source(source, position);
     }
 
     fn record_size(&mut self, byte_count: u64) {

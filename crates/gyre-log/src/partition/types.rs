@@ -20,6 +20,18 @@ pub const MAX_PRODUCER_TABLE_BYTES: usize = 144 << 20;
 /// The longest batch payload, in bytes.
 pub const MAX_PAYLOAD_LENGTH: usize = 24 << 20;
 
+/// What the payload of a batch holds. It is stored by index, so a new kind goes last.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BatchKind {
+    /// Events that a client has sent. Only this kind has an `event_count`.
+    #[default]
+    Events,
+    /// A compacted copy of older input, which workers do not receive in the batch's epoch.
+    SnapshotPart,
+    /// Advice from the server to the job, which affects no result.
+    Hint,
+}
+
 /// Events to save atomically, in one epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AppendRequest {
@@ -37,6 +49,8 @@ pub struct AppendRequest {
     pub seal_epoch: Option<Epoch>,
     /// Whether every event removes data. Such a batch is accepted while memory is short.
     pub is_removal: bool,
+    /// What `payload` holds.
+    pub kind: BatchKind,
     /// The number of events in `payload`.
     pub event_count: u32,
     /// The encoded events. The log does not interpret them.
@@ -85,6 +99,8 @@ pub struct SavedBatch {
     pub epoch: Epoch,
     /// The number of events that precede the batch in its partition.
     pub offset: u64,
+    /// What `payload` holds.
+    pub kind: BatchKind,
     /// The number of events in `payload`.
     pub event_count: u32,
     /// The encoded events.
@@ -93,24 +109,6 @@ pub struct SavedBatch {
 
 /// The first bytes of a batch that is part of a snapshot.
 pub const SNAPSHOT_PART_PREFIX: &[u8] = b"gyre-snapshot";
-
-impl SavedBatch {
-    /// Returns whether the batch is a compacted copy of older input, which workers never receive.
-    pub fn is_snapshot_part(&self) -> bool {
-        is_snapshot_part(self.event_count, &self.payload)
-    }
-}
-
-impl AppendRequest {
-    /// See [`SavedBatch::is_snapshot_part`].
-    pub fn is_snapshot_part(&self) -> bool {
-        is_snapshot_part(self.event_count, &self.payload)
-    }
-}
-
-pub(super) fn is_snapshot_part(event_count: u32, payload: &[u8]) -> bool {
-    event_count == 0 && payload.starts_with(SNAPSHOT_PART_PREFIX)
-}
 
 /// Why a request to the input log failed.
 ///

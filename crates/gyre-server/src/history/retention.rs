@@ -14,7 +14,7 @@ use gyre_service::control::{
     AdminCommand, ClusterView, InputSnapshot, RebuildError, RebuildGoal, RebuildReport,
     RebuildStage,
 };
-use gyre_service::input::ReadRequest;
+use gyre_service::input::{BatchKind, ReadRequest};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -581,7 +581,7 @@ async fn count_page(
     request: ReadRequest,
 ) -> Result<(u64, Option<u64>), ApiError> {
     let page = (node.read_epochs(request).await).map_err(ApiError::from_log_read)?;
-    let batches = (page.batches.iter()).filter(|batch| !batch.is_snapshot_part());
+    let batches = (page.batches.iter()).filter(|batch| batch.kind != BatchKind::SnapshotPart);
     let byte_count = batches.map(|batch| batch.payload.len() as u64).sum();
     Ok((byte_count, page.next_cursor))
 }

@@ -10,7 +10,7 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use gyre_model::api::{ErrorCode, ErrorReply, LogEpochs, Receipt, SealReply};
 use gyre_model::{Epoch, MAX_BATCH_BYTES};
-use gyre_service::input::{AppendRequest, ProducerSequence};
+use gyre_service::input::{AppendRequest, BatchKind, ProducerSequence};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -129,6 +129,7 @@ pub(super) async fn append_events(
         _ => None,
     };
     let request = AppendRequest {
+        kind: BatchKind::Events,
         producer,
         writer_id,
         generation,

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use gyre_cluster::NodeHandle;
 use gyre_dataflow::codec::encode;
 use gyre_model::{AccountId, BatchWriter, Epoch};
-use gyre_service::input::{ReadRequest, SavedBatch};
+use gyre_service::input::{BatchKind, ReadRequest, SavedBatch};
 use serde::{Deserialize, Serialize};
 
 use super::decode_batch;
@@ -55,7 +55,7 @@ pub(super) fn serve_filter_requests(context: &JobContext) {
 async fn filter_page(node: &NodeHandle, request: FilterRequest) -> Result<FilteredPage, ApiError> {
     let page = (node.read_epochs(request.read).await).map_err(ApiError::from_log_read)?;
     let batches = (page.batches.iter())
-        .filter(|batch| !batch.is_snapshot_part())
+        .filter(|batch| batch.kind == BatchKind::Events)
         .filter_map(|batch| filter_batch(batch, request.account).transpose());
     Ok(FilteredPage {
         batches: batches.collect::<Result<_, _>>()?,

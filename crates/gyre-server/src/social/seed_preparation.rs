@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gyre_model::{EventBatch, SummaryContent};
-use gyre_service::input::AppendRequest;
+use gyre_service::input::{AppendRequest, BatchKind};
 use gyre_social::rank::SeedHint;
 use tokio::sync::MutexGuard;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout_at};
@@ -50,6 +50,7 @@ impl SocialApi {
                 return;
             }
             let request = AppendRequest {
+                kind: BatchKind::Hint,
                 writer_id: None,
                 generation: None,
                 producer: None,

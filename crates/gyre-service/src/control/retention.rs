@@ -18,7 +18,7 @@ const JOB_VERSION_MASK: u64 = 0xffff;
 /// The location of a compacted copy of the input before `next_epoch`.
 ///
 /// Its parts are batches in any partitions of the input log; see
-/// [`SavedBatch::is_snapshot_part`](crate::input::SavedBatch::is_snapshot_part).
+/// [`BatchKind::SnapshotPart`](crate::input::BatchKind::SnapshotPart).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct InputSnapshot {

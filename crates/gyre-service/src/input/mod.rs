@@ -9,9 +9,9 @@ mod snapshot_part;
 
 pub use assignment::PartitionAssignment;
 pub use gyre_log::partition::{
-    AppendRequest, LogError, MAX_CURSOR_LENGTH, MAX_PAYLOAD_LENGTH, MAX_PRODUCER_NAME_LENGTH,
-    MAX_PRODUCER_TABLE_BYTES, PRODUCER_PAGE_LENGTH, ProducerRange, ProducerSelection,
-    ProducerSequence, ProducerStatus, Receipt, SNAPSHOT_PART_PREFIX, SavedBatch,
+    AppendRequest, BatchKind, LogError, MAX_CURSOR_LENGTH, MAX_PAYLOAD_LENGTH,
+    MAX_PRODUCER_NAME_LENGTH, MAX_PRODUCER_TABLE_BYTES, PRODUCER_PAGE_LENGTH, ProducerRange,
+    ProducerSelection, ProducerSequence, ProducerStatus, Receipt, SNAPSHOT_PART_PREFIX, SavedBatch,
     TEMPORARY_PRODUCER_PREFIX,
 };
 pub use message::{

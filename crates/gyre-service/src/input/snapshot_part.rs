@@ -1,6 +1,6 @@
 //! The batches that hold a snapshot of the input in the log.
 //!
-//! A part is a batch with `event_count` 0. Its integers are big-endian:
+//! A part is a batch of [`BatchKind::SnapshotPart`]. Its integers are big-endian:
 //!
 //! ```text
 //! SNAPSHOT_PART_PREFIX, version: u8, snapshot id: u64, shard: u32, index: u32, the job's payload
@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 
-use super::{SNAPSHOT_PART_PREFIX, SavedBatch};
+use super::{BatchKind, SNAPSHOT_PART_PREFIX, SavedBatch};
 
 const FORMAT_VERSION: u8 = 2;
 
@@ -54,8 +54,8 @@ impl SnapshotPartDecoder {
     ///
     /// Returns a message if the part has an unknown format version.
     pub fn decode_part(&mut self, batch: &SavedBatch) -> Result<Option<Bytes>, String> {
-        let part =
-            (batch.payload.strip_prefix(SNAPSHOT_PART_PREFIX)).filter(|_| batch.is_snapshot_part());
+        let part = (batch.payload.strip_prefix(SNAPSHOT_PART_PREFIX))
+            .filter(|_| batch.kind == BatchKind::SnapshotPart);
         let Some([version, rest @ ..]) = part else {
             return Ok(None);
         };
@@ -79,6 +79,7 @@ mod tests {
         SavedBatch {
             epoch: 0,
             offset: 0,
+            kind: BatchKind::SnapshotPart,
             event_count: 0,
             payload,
         }

@@ -77,7 +77,7 @@ pub fn encode_seed_step(workload: &Workload, epoch: u64, step_count: u64) -> Opt
         1 => Some(batch),
         count if count <= step_count => {
             let hint = SeedHint::new(&EventBatch::new(&batch.payload).ok()?, count as u32)?;
-            Some(InputBatch::new(0, 0, hint.encode()))
+            Some(InputBatch::new_hint(hint.encode()))
         }
         _ => None,
     }

@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use gyre_dataflow::{
-    Context, Dataflow, DecodeError, Epoch, Input, Iteration, Operator, Output, StateWriter, Stream,
-    codec,
+    Context, Dataflow, DecodeError, Epoch, Input, InputKind, Iteration, Operator, Output,
+    StateWriter, Stream, codec,
 };
 use gyre_model::RankSettings;
 use serde::{Deserialize, Serialize};
@@ -45,7 +45,9 @@ pub(super) fn build(
     resumed_epoch: Option<Epoch>,
 ) -> Stream<SeedActivity> {
     let hints = (dataflow.input())
-        .flat_map(|batch| SeedHint::decode(&batch.payload))
+        .flat_map(|batch| {
+            (batch.kind == InputKind::Hint).then(|| SeedHint::decode(&batch.payload))?
+        })
         .broadcast();
     let mut builder = dataflow.root().new_operator("rank.seed_activity");
     let (hints, graph_changes) = (builder.new_input(&hints), builder.new_input(&graph.changes));

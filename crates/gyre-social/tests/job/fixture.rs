@@ -92,7 +92,7 @@ impl Fixture {
         let mut batches: Vec<Vec<_>> = batches.collect();
         for (index, hint) in self.seed_hints.drain(..).enumerate() {
             batches.resize(self.used_partition_count, Vec::new());
-            batches[index % self.used_partition_count].push(InputBatch::new(0, 0, hint.encode()));
+            batches[index % self.used_partition_count].push(InputBatch::new_hint(hint.encode()));
         }
         self.cluster.push_epoch(batches);
         self.reference.apply_epoch(events)
