@@ -393,8 +393,12 @@ impl Job for ConfiguredJob {
     }
 
     fn is_output_expected(&self, stored_output: &[u8], output: &[u8]) -> bool {
+        let has_same_totals = self.application.is_built_in()
+            || results::find_encoded_totals(stored_output) == results::find_encoded_totals(output);
+        // An earlier release has stored the base job's summary in another format.
         stored_output == output
-            || (self.get_unextended_job())
-                .is_some_and(|job| job.is_output_expected(stored_output, output))
+            || has_same_totals
+                && (self.base.as_ref())
+                    .is_some_and(|base| base.as_job().is_output_expected(stored_output, output))
     }
 }

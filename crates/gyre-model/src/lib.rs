@@ -20,6 +20,7 @@ mod event;
 mod json_lines;
 mod settings;
 mod summary;
+mod summary_payload;
 pub mod text_format;
 
 pub use arithmetic::{dither, fnv1a_64, mix, normalize_rank, weight};
@@ -39,6 +40,5 @@ pub use settings::{
     EpochSettings, JobSettings, RankScale, RankSettings, RetentionSettings, SettingsError,
     TrendingSettings,
 };
-pub use summary::{
-    CommunityRow, Digests, RankRow, Summary, SummaryContent, SummaryDecodeError, TopicCount,
-};
+pub use summary::{CommunityRow, Digests, RankRow, Summary, SummaryContent, TopicCount};
+pub use summary_payload::{StateDigest, StateDigests, SummaryDecodeError, SummaryPayload};

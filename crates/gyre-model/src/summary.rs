@@ -10,8 +10,6 @@ use crate::api::{ResultStatus, ResultSummary};
 use crate::text_format::{digest, id};
 use crate::{AccountId, Epoch};
 
-const FORMAT_VERSION: u8 = 1;
-
 /// The summary of a complete epoch, as the API and the reference print it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Summary {
@@ -77,39 +75,6 @@ pub struct SummaryContent {
     pub top_ranks: Vec<RankRow>,
     /// The `top_k` largest communities of accounts with edges. Ties go to the smaller id.
     pub top_communities: Vec<CommunityRow>,
-}
-
-/// A stored summary cannot be decoded.
-#[derive(Debug, thiserror::Error)]
-pub enum SummaryDecodeError {
-    /// The payload is empty or has a format version that this build cannot read.
-    #[error("summary format version is {0:?}, expected {FORMAT_VERSION}")]
-    UnsupportedVersion(Option<u8>),
-    /// The payload is truncated or corrupt.
-    #[error("malformed summary: {0}")]
-    Malformed(String),
-}
-
-impl SummaryContent {
-    /// Returns the versioned binary payload that the metadata group stores.
-    pub fn encode(&self) -> Vec<u8> {
-        postcard::to_vec(&(FORMAT_VERSION, self)).expect("a summary must be serializable")
-    }
-
-    /// Decodes the result of [`encode`](Self::encode).
-    ///
-    /// # Errors
-    ///
-    /// Returns [`SummaryDecodeError`] if `payload` is corrupt or of another version.
-    pub fn decode(payload: &[u8]) -> Result<Self, SummaryDecodeError> {
-        match payload.split_first() {
-            Some((&FORMAT_VERSION, body)) => postcard::from_bytes(body)
-                .map_err(|error| SummaryDecodeError::Malformed(error.to_string())),
-            _ => Err(SummaryDecodeError::UnsupportedVersion(
-                payload.first().copied(),
-            )),
-        }
-    }
 }
 
 /// Wrapping sums over each whole result, written as 16 hexadecimal digits.

@@ -64,7 +64,7 @@ fn summary_survives_json_and_binary_encoding() {
         "event_count": 4, "edge_count": 5, "account_count": 5, "community_count": 1,
         "units_per_seed": 4194304, "total_rank_units": 19009493,
         "digests": {"communities": "70fa18ce40874260", "rank": "c1b1e89380170b15", "trending": "0000000000000000"},
-        "top_ranks": [{"account": "18446744073709551615", "rank_units": 6052919, "rank": 0.3184}],
+        "top_ranks": [{"account": "18446744073709551615", "rank_units": 6052919, "rank": 6052919.0 / 19009493.0}],
         "top_communities": [{"community": "1", "size": 5, "trending": [{"topic": "café", "count": 1}]}],
     });
     let summary: Summary = serde_json::from_value(document.clone()).unwrap();

@@ -155,6 +155,7 @@ impl Reference {
             communities,
             rank_units,
             trending,
+            state_digests: Default::default(),
         };
         results.complete_summary(top_k);
         results

@@ -2,8 +2,11 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
+use std::sync::OnceLock;
 
-use gyre_model::{AccountId, CommunityRow, RankRow, Summary, TopicCount, mix, weight};
+use gyre_model::{
+    AccountId, CommunityRow, RankRow, StateDigest, StateDigests, Summary, TopicCount, mix, weight,
+};
 use rayon::prelude::*;
 
 use crate::communities::Communities;
@@ -21,6 +24,7 @@ pub struct Results {
     pub(crate) communities: Communities,
     pub(crate) rank_units: Vec<u64>,
     pub(crate) trending: Trending,
+    pub(crate) state_digests: OnceLock<StateDigests>,
 }
 
 /// The results of one account.
@@ -50,6 +54,19 @@ impl Results {
     /// Returns the summary.
     pub fn summary(&self) -> &Summary {
         &self.summary
+    }
+
+    /// Returns the digests of the edges and the seeds.
+    pub fn get_state_digests(&self) -> &StateDigests {
+        self.state_digests.get_or_init(|| {
+            let edge_hashes = (self.edges())
+                .map(|(source, target)| mix(mix(target).wrapping_add(mix(source) >> 32)));
+            let seed_hashes = self.seeds.iter().map(|&seed| mix(seed));
+            StateDigests::from([
+                (StateDigest::Edges, edge_hashes.fold(0, u64::wrapping_add)),
+                (StateDigest::Seeds, seed_hashes.fold(0, u64::wrapping_add)),
+            ])
+        })
     }
 
     /// Returns the seeds in ascending order.

@@ -7,7 +7,7 @@ use gyre_dataflow::{
     Dataflow, DecodeError, Epoch, Job, LayoutRequest, Partitioner, QueryClass, QueryError,
     QueryHandler, QueryTransport, SnapshotRule, Stream, WorkerLayout,
 };
-use gyre_model::{JobSettings, RankScale, SummaryContent};
+use gyre_model::{JobSettings, RankScale, SummaryContent, SummaryPayload};
 
 use crate::accounts::AccountHandler;
 use crate::changes::ChangeHandler;
@@ -21,7 +21,7 @@ const STATE_FORMAT_VERSION: u32 = 11;
 /// The job that keeps communities, rank and trending topics exact for every epoch.
 ///
 /// Its input payloads are [`gyre_model::EventBatch`]es, its output is one encoded
-/// [`gyre_model::SummaryContent`] per epoch, and a [`Reader`](crate::Reader) queries it.
+/// [`gyre_model::SummaryPayload`] per epoch, and a [`Reader`](crate::Reader) queries it.
 #[derive(Clone, Debug)]
 pub struct SocialJob {
     settings: JobSettings,
@@ -91,6 +91,7 @@ impl SocialJob {
         }
         let top_k = self.settings.trending.top_k;
         let graph = graph::build(dataflow, &dataflow.input());
+        let digest_changes = graph::digests::build(&graph);
         let communities = communities::build(dataflow, &graph, top_k);
         let trending = trending::build(dataflow, &communities, &self.settings.trending);
         // The link from rank is built last, because its records arrive last.
@@ -104,6 +105,7 @@ impl SocialJob {
         let summaries = summary::build(
             dataflow,
             &graph.totals,
+            &digest_changes,
             &rank,
             &communities.summary,
             &trending.summary,
@@ -195,8 +197,9 @@ impl Job for SocialJob {
     }
 
     fn is_output_expected(&self, stored_output: &[u8], output: &[u8]) -> bool {
-        let summaries = [stored_output, output].map(SummaryContent::decode);
-        matches!(summaries, [Ok(expected), Ok(actual)] if expected == actual)
+        let summaries = [stored_output, output].map(SummaryPayload::decode);
+        matches!(summaries, [Ok(expected), Ok(actual)]
+            if expected.content == actual.content && expected.has_same_state(&actual))
     }
 
     fn reconfigure(&self, _: &[(String, String)], job_file: &str) -> Result<Arc<dyn Job>, String> {
@@ -213,13 +216,18 @@ impl Job for SocialJob {
             .resumed_scale
             .is_some_and(|resumed| resumed.seed_scale.is_some())
             && self.settings.rank.units_per_seed.is_none();
-        let facts = [stored_output, output].map(|payload| {
-            SummaryContent::decode(payload).map(|it| {
-                let units = has_adopted_units.then_some(it.units_per_seed);
-                (it.event_count, it.edge_count, it.digests.communities, units)
-            })
-        });
-        matches!(facts, [Ok(expected), Ok(actual)] if expected == actual)
+        let get_facts = |content: &SummaryContent| {
+            let units = has_adopted_units.then_some(content.units_per_seed);
+            (
+                content.event_count,
+                content.edge_count,
+                content.digests.communities,
+                units,
+            )
+        };
+        let summaries = [stored_output, output].map(SummaryPayload::decode);
+        matches!(summaries, [Ok(expected), Ok(actual)]
+            if get_facts(&expected.content) == get_facts(&actual.content) && expected.has_same_state(&actual))
     }
 }
 

@@ -3,19 +3,21 @@
 use gyre_dataflow::{
     Context, Dataflow, DecodeError, Input, Iteration, Operator, Output, StateWriter, Stream, codec,
 };
-use gyre_model::{RankRow, SummaryContent};
+use gyre_model::{RankRow, StateDigest, SummaryPayload};
 
 use crate::communities::CommunitySummary;
 use crate::graph::GraphTotals;
+use crate::graph::digests::DigestChange;
 use crate::rank::{RankOutput, RankSummary};
 use crate::trending::TrendingSummary;
 
-/// Returns one encoded [`SummaryContent`] per epoch, on worker 0.
+/// Returns one encoded [`SummaryPayload`] per epoch, on worker 0.
 ///
 /// A part that has no record in an epoch keeps its value, so an idle epoch needs no exchange here.
-pub fn build(
+pub(crate) fn build(
     dataflow: &Dataflow,
     totals: &Stream<GraphTotals>,
+    digest_changes: &Stream<DigestChange>,
     rank: &RankOutput,
     communities: &Stream<CommunitySummary>,
     trending: &Stream<TrendingSummary>,
@@ -28,12 +30,13 @@ pub fn build(
         is_publisher: dataflow.worker_index() == 0,
         event_count: builder.new_input(&event_count),
         totals: builder.new_input(totals),
+        digest_changes: builder.new_input(digest_changes),
         units_per_seed: builder.new_input(&rank.units_per_seed),
         rank: builder.new_input(&rank.summary),
         communities: builder.new_input(communities),
         trending: builder.new_input(trending),
         output,
-        content: SummaryContent::default(),
+        payload: SummaryPayload::default(),
     };
     builder.run_every_epoch();
     builder.build(operator);
@@ -45,17 +48,18 @@ struct Summarize {
     is_publisher: bool,
     event_count: Input<u64>,
     totals: Input<GraphTotals>,
+    digest_changes: Input<DigestChange>,
     units_per_seed: Input<u64>,
     rank: Input<RankSummary>,
     communities: Input<CommunitySummary>,
     trending: Input<TrendingSummary>,
     output: Output<Vec<u8>>,
-    content: SummaryContent,
+    payload: SummaryPayload,
 }
 
 impl Operator for Summarize {
     fn run(&mut self, context: &mut Context) {
-        let content = &mut self.content;
+        let content = &mut self.payload.content;
         content.event_count = self.event_count.take(context).into_iter().sum();
         for totals in self.totals.take(context) {
             content.edge_count = totals.edge_count;
@@ -79,19 +83,27 @@ impl Operator for Summarize {
             content.digests.trending = trending.digest;
             content.top_communities = trending.top_communities;
         }
+        let change = self.digest_changes.take(context).pop().unwrap_or_default();
+        for (subject, difference) in [
+            (StateDigest::Edges, change.edges),
+            (StateDigest::Seeds, change.seeds),
+        ] {
+            let digest = self.payload.state_digests.entry(subject).or_default();
+            *digest = digest.wrapping_add(difference);
+        }
         if self.is_publisher {
-            self.output.send(content.encode());
+            self.output.send(self.payload.clone().encode());
         }
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter) {
         if self.is_publisher {
-            writer.table(0).put(&[], &codec::encode(&self.content));
+            writer.table(0).put(&[], &codec::encode(&self.payload));
         }
     }
 
     fn restore(&mut self, _: Iteration, _: u8, _: &[u8], value: &[u8]) -> Result<(), DecodeError> {
-        self.content = codec::decode(value)?;
+        self.payload = codec::decode(value)?;
         Ok(())
     }
 }

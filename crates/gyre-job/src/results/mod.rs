@@ -23,4 +23,4 @@ pub(crate) use self::handler::ResultHandler;
 pub(crate) use self::operator::PublishedResult;
 pub use self::reader::{PageRequest, ResultReader};
 pub use self::summary::decode_totals;
-pub(crate) use self::summary::{build_summary, decode_event_count};
+pub(crate) use self::summary::{build_summary, decode_event_count, find_encoded_totals};

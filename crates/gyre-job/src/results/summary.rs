@@ -89,11 +89,14 @@ pub(crate) fn build_summary(
     dataflow.output(&payloads);
 }
 
+/// Returns the part of `output` that follows the summary of the base job.
+pub(crate) fn find_encoded_totals(output: &[u8]) -> Option<&[u8]> {
+    let (body, length) = output.split_last_chunk()?;
+    body.get((body.len()).checked_sub(u32::from_le_bytes(*length) as usize)?..)
+}
+
 fn decode_job_totals(output: &[u8]) -> Result<JobTotals, DecodeError> {
-    let encoding = output.split_last_chunk().and_then(|(body, length)| {
-        let start = (body.len()).checked_sub(u32::from_le_bytes(*length) as usize)?;
-        body.get(start..)
-    });
+    let encoding = find_encoded_totals(output);
     codec::decode(encoding.ok_or_else(|| DecodeError::new("the summary has no result totals"))?)
 }
 

@@ -2,7 +2,7 @@
 
 use gyre_dataflow::Epoch;
 use gyre_model::api::AccountRow;
-use gyre_model::{CommunityRow, EventBatch, JobSettings, SummaryContent};
+use gyre_model::{CommunityRow, EventBatch, JobSettings, SummaryPayload};
 use gyre_reference::{Reference, Results};
 use gyre_service::control::JobVersion;
 
@@ -67,7 +67,7 @@ impl ResultHistory {
 
     /// Returns the expected summary payload of the complete `epoch`.
     pub fn encode_summary(&self, epoch: Epoch) -> Vec<u8> {
-        self.expected[epoch as usize].summary().content.encode()
+        build_payload(&self.expected[epoch as usize]).encode()
     }
 
     /// Checks the payload of a summary.
@@ -77,8 +77,8 @@ impl ResultHistory {
         epoch: Epoch,
         payload: &[u8],
     ) -> Result<(), Violation> {
-        let expected = &self.compute_expected(input, epoch)?.summary().content;
-        let actual = SummaryContent::decode(payload).ok();
+        let expected = &build_payload(self.compute_expected(input, epoch)?);
+        let actual = SummaryPayload::decode(payload).ok();
         compare_values("the summary", epoch, &actual.as_ref(), &Some(expected))
     }
 
@@ -114,6 +114,13 @@ impl ResultHistory {
     ) -> Result<(), Violation> {
         let expected = self.expected[epoch as usize].get_community(member);
         compare_values(&format!("the community of {member}"), epoch, row, &expected)
+    }
+}
+
+fn build_payload(results: &Results) -> SummaryPayload {
+    SummaryPayload {
+        content: results.summary().content.clone(),
+        state_digests: results.get_state_digests().clone(),
     }
 }
 

@@ -14,6 +14,7 @@ mod checkpoint;
 mod column;
 mod compaction;
 mod decode;
+pub(crate) mod digests;
 mod edit;
 mod event_sorter;
 mod packet;

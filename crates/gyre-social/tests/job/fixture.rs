@@ -9,7 +9,9 @@ use futures::executor::block_on;
 use gyre_dataflow::testing::TestCluster;
 use gyre_dataflow::{Epoch, Grid, InputBatch, WorkerLayout};
 use gyre_model::api::{AccountRow, CommunitySize, ExportLine};
-use gyre_model::{AccountId, BatchWriter, Event, JobSettings, SummaryContent, normalize_rank};
+use gyre_model::{
+    AccountId, BatchWriter, Event, JobSettings, SummaryContent, SummaryPayload, normalize_rank,
+};
 use gyre_reference::{Reference, Results};
 use gyre_social::rank::SeedHint;
 use gyre_social::{Direction, Reader, SocialJob};
@@ -130,6 +132,12 @@ impl Fixture {
             assert_eq!(
                 self.get_summary(epoch),
                 expected.summary().content,
+                "epoch {epoch}"
+            );
+            let payload = SummaryPayload::decode(&self.cluster.outputs()[epoch as usize]).unwrap();
+            assert_eq!(
+                &payload.state_digests,
+                expected.get_state_digests(),
                 "epoch {epoch}"
             );
         }
