@@ -143,7 +143,7 @@ fn last_estimate_lists_the_top_accounts_after_their_ranks_fall() {
         (1000..1800).map(|source| Event::RemoveSeed { source }),
     ));
     let mut last_accounts = None;
-    while fixture.cluster.run_actions(1) {
+    while fixture.cluster.run_single_step() {
         let reply = block_on(fixture.reader().get_provisional()).unwrap();
         for result in reply.results {
             if let ProvisionalResult::Rank { top_ranks } = result.value {
