@@ -74,13 +74,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
 fn build_program(dataflow: &Dataflow, program: Program, sources: &[u64]) {
     let edges = Collection::new(&dataflow.input().flat_map(|batch| {
-        codec::decode::<Vec<((AccountId, AccountId), i64)>>(&batch.payload).expect("encode_input wrote the batch")
+        codec::decode::<Vec<((AccountId, AccountId), i64)>>(&batch.payload)
+            .expect("encode_input wrote the batch")
     }));
     let result = match program {
-        Program::ShortestPaths => {
-            compute_distances(&edges, &create_constant(dataflow, sources)).map(|(account, distance)| (account.0, distance.into()))
+        Program::ShortestPaths => compute_distances(&edges, &create_constant(dataflow, sources))
+            .map(|(account, distance)| (account.0, distance.into())),
+        Program::StrongComponents => {
+            compute_components(&edges).map(|(account, label)| (account.0, label.0))
         }
-        Program::StrongComponents => compute_components(&edges).map(|(account, label)| (account.0, label.0)),
     };
     let digests = result.updates().map_batch(|updates| {
         let terms = updates.into_iter().map(|(it, diff)| hash_update(it, diff));
@@ -92,7 +94,10 @@ fn build_program(dataflow: &Dataflow, program: Program, sources: &[u64]) {
 
 /// Returns the collection to which worker 0 adds `records` in epoch 0.
 fn create_constant(dataflow: &Dataflow, records: &[u64]) -> Collection<AccountId> {
-    let mut updates: Vec<_> = records.iter().map(|&record| (AccountId(record), 1)).collect();
+    let mut updates: Vec<_> = records
+        .iter()
+        .map(|&record| (AccountId(record), 1))
+        .collect();
     updates.retain(|_| dataflow.worker_index() == 0);
     let mut builder = dataflow.root().new_operator("constant");
     let (output, stream) = builder.new_output();
