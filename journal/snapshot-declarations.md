@@ -24,6 +24,13 @@ A new binary has no summary to reproduce. It replays the retained log, unless th
 **Cost:** one more rebuild of the window per change of a user's job, and a slower upgrade of a cluster with a long log. The built-in job is not checked.
 **Limit:** a check is evidence about one epoch. A declaration that only the new parameters or later input make false passes it.
 
+These are alternating runs of `deploy --job` with `last-page`, on one node with two workers, in the test profile on a busy machine. Each started from a snapshot.
+
+| Input | Without the check, seconds | With it, seconds |
+|---|---|---|
+| 1,000 events | 2.1, 1.8, 1.3 | 1.8, 2.0, 1.5 |
+| 1,000,000 events of 200,000 keys | 3.6, 3.1, 4.3 | 4.3, 3.8, 4.1 |
+
 ## Parameters
 
 The plan was to add all parameter values to the function's id. But one binary with equal parameters always selects the same function, so the address then decides nothing.
