@@ -145,6 +145,7 @@ impl From<ControlError> for ApiError {
             ControlError::Pruned { .. } => ErrorCode::EpochPruned,
             ControlError::ConfirmationRequired(_) => ErrorCode::ConfirmationRequired,
             ControlError::Overloaded(_) => ErrorCode::Overloaded,
+            ControlError::FenceRequired(_) => ErrorCode::FenceRequired,
             ControlError::StaleFence => ErrorCode::StaleFence,
             ControlError::Invalid(_) => ErrorCode::InvalidRequest,
         };

@@ -13,6 +13,7 @@ impl Controller {
         command: &AdminCommand,
     ) -> Result<(ClusterView, Option<NodeId>), ControlError> {
         let mut view = state.view.clone();
+        view.record_command(command);
         let node = match *command {
             AdminCommand::Join {
                 join_token,
@@ -82,6 +83,10 @@ impl Controller {
             AdminCommand::Unpin(epoch) => {
                 view.pins.remove(&epoch);
                 None
+            }
+            AdminCommand::Unfenced(ref command) => {
+                view.check_unfenced_command(command)?;
+                return self.plan_command(state, command);
             }
             AdminCommand::CommitSnapshot(snapshot) => {
                 view.commit_snapshot(snapshot)?;

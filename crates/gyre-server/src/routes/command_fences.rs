@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use gyre_model::api::FenceReply;
-use gyre_service::control::CommandFence;
+use gyre_service::control::{AdminCommand, ClusterView, CommandFence};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 use utoipa::IntoParams;
@@ -32,6 +32,19 @@ fn parse_fence<'de, D: Deserializer<'de>>(input: D) -> Result<Option<CommandFenc
     });
     let create_error = || D::Error::custom(format!("{text:?} is not from /v1/command-fence"));
     fence.ok_or_else(create_error).map(Some)
+}
+
+/// Commits `command`. Without a `fence`, it fails if a late copy of it could delete data.
+pub(super) async fn commit_command(
+    server: &Server,
+    command: AdminCommand,
+    fence: Option<CommandFence>,
+) -> Result<Arc<ClusterView>, ApiError> {
+    let command = match fence {
+        Some(_) => command,
+        None => AdminCommand::Unfenced(Box::new(command)),
+    };
+    Ok(server.node.administer_after(command, fence).await?)
 }
 
 /// Get a fence for one attempt of an administrative request.

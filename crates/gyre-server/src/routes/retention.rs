@@ -5,13 +5,13 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::{Extension, Json};
 use gyre_model::Epoch;
-use gyre_model::api::{ErrorCode, PruneProgress, Retention};
+use gyre_model::api::{ErrorCode, ErrorReply, PruneProgress, Retention};
 use gyre_service::control::{AdminCommand, ClusterView, CommandFence};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::Server;
-use super::command_fences::FenceQuery;
+use super::command_fences::{FenceQuery, commit_command};
 use crate::access::AccessGrant;
 use crate::epoch_request::{EpochPath, WaitParameters};
 use crate::extract::{Path, Query};
@@ -60,7 +60,10 @@ pub(super) async fn add_pin(
 #[utoipa::path(
     delete, path = "/v1/pins/{epoch}", tag = "history",
     params(("epoch" = u64, Path, description = "An epoch number."), FenceQuery),
-    responses((status = 200, description = "The epoch is not pinned.", body = Retention)),
+    responses(
+        (status = 200, description = "The epoch is not pinned.", body = Retention),
+        (status = 428, description = "The epoch has been pinned more than once, and `fence` is missing.", body = ErrorReply),
+    ),
 )]
 pub(super) async fn delete_pin(
     State(server): State<Arc<Server>>,
@@ -122,6 +125,6 @@ async fn change_retention(
     command: AdminCommand,
     fence: Option<CommandFence>,
 ) -> Result<Json<Retention>, ApiError> {
-    let view = server.node.administer_after(command, fence).await?;
+    let view = commit_command(server, command, fence).await?;
     Ok(describe_retention(&view))
 }

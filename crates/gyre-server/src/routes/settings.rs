@@ -9,7 +9,7 @@ use gyre_service::control::{AdminCommand, ClusterSettings, CommandFence};
 use serde::Deserialize;
 
 use super::Server;
-use super::command_fences::FenceQuery;
+use super::command_fences::{FenceQuery, commit_command};
 use crate::access::{AccessGrant, confirm_revocation};
 use crate::extract::{Path, Query};
 use crate::settings::{CHANGEABLE_KEYS, check_key, parse_setting};
@@ -52,7 +52,10 @@ pub(super) async fn list_settings(
         ("value" = String, Query, description = "The new value, such as `7d`."),
         FenceQuery,
     ),
-    responses((status = 200, description = "The settings after the change.", body = SettingList)),
+    responses(
+        (status = 200, description = "The settings after the change.", body = SettingList),
+        (status = 428, description = "It shortens a chosen `retention.max_age`, and `fence` is missing.", body = ErrorReply),
+    ),
 )]
 pub(super) async fn set_setting(
     State(server): State<Arc<Server>>,
@@ -170,9 +173,10 @@ pub(super) async fn revoke_token(
     Extension(grant): Extension<AccessGrant>,
     Path(id): Path<String>,
 ) -> Result<Json<TokenList>, ApiError> {
+    let has_id = |hash: &str| hash[..TOKEN_ID_LENGTH].eq_ignore_ascii_case(&id);
     let change = |settings: &ClusterSettings| {
-        let (matches, others): (Vec<_>, Vec<_>) = list_token_hashes(settings)
-            .partition(|(hash, _)| hash[..TOKEN_ID_LENGTH].eq_ignore_ascii_case(&id));
+        let (matches, others): (Vec<_>, Vec<_>) =
+            list_token_hashes(settings).partition(|(hash, _)| has_id(hash));
         let Some((hash, _)) = matches.first() else {
             let message = "no token has this id; `gyre token list` lists the ids";
             return Err(ApiError::new(ErrorCode::NotFound, message));
@@ -186,7 +190,10 @@ pub(super) async fn revoke_token(
     let (settings, result) = match commit_change(&server, &grant, fence, change).await {
         // An earlier attempt may have revoked it without reaching every member.
         Err(error) if error.code() == ErrorCode::NotFound => {
-            (server.node.read_cluster_settings().await?, Err(error))
+            let settings = server.node.read_cluster_settings().await?;
+            let view = server.node.get_view().unwrap_or_default();
+            let was_revoked = view.past_commands.list_revoked_tokens().any(has_id);
+            (settings, was_revoked.then_some(()).ok_or(error))
         }
         result => (result?, Ok(())),
     };
@@ -212,7 +219,7 @@ async fn commit_change(
         value,
         settings_version: settings.version,
     };
-    let view = server.node.administer_after(command, fence).await?;
+    let view = commit_command(server, command, fence).await?;
     Ok(view.settings.clone().unwrap_or(settings))
 }
 

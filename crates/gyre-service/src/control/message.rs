@@ -208,6 +208,8 @@ pub enum AdminCommand {
     Pin(Epoch),
     /// Ends an epoch's exemption from pruning.
     Unpin(Epoch),
+    /// A command whose request had no fence. It is refused if it could be a late copy that deletes data.
+    Unfenced(Box<AdminCommand>),
     /// Lets the input log delete the epochs that a stored snapshot covers.
     CommitSnapshot(InputSnapshot),
     /// Starts to replace the active deployment.
@@ -292,6 +294,11 @@ pub enum ControlError {
          get another from /v1/command-fence"
     )]
     StaleFence,
+    /// The command changed nothing, because it has no fence and a late copy of it could delete data.
+    #[error(
+        "{0}, so a late copy of this request could delete data; pass the fence that GET /v1/command-fence returns"
+    )]
+    FenceRequired(String),
     /// The request changed nothing, because a queue is full.
     #[error("{0}")]
     Overloaded(String),

@@ -6,6 +6,7 @@ mod job_builds;
 mod layout;
 mod memory_usage;
 mod message;
+mod past_commands;
 #[allow(missing_docs, reason = "the other fields are described by their names")]
 mod protocol;
 mod query_routes;
@@ -36,6 +37,7 @@ pub use message::{
     ControlRequest, ControlResult, EncodedSummary, MAX_SUMMARIES_PER_REPLY, MAX_SUMMARY_BYTES,
     MAX_SUMMARY_LIST_BYTES, SummaryOffer, limit_summaries,
 };
+pub use past_commands::PastCommands;
 pub use protocol::{
     ClockRequest, ControlPeerMessage, FeedPosition, LeaderPath, Update, WitnessReply, send_to_peer,
 };

@@ -6,7 +6,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterSettings, Deployments, InputSnapshot, Rebuild, RefusalReason, WitnessRecord};
+use super::{
+    ClusterSettings, Deployments, InputSnapshot, PastCommands, Rebuild, RefusalReason,
+    WitnessRecord,
+};
 use crate::input::PartitionAssignment;
 use crate::{Epoch, NodeId, Zone};
 
@@ -33,6 +36,8 @@ pub struct ClusterView {
     pub oldest_epoch: Epoch,
     /// The epochs that stay answerable even if they are before `oldest_epoch`.
     pub pins: BTreeSet<Epoch>,
+    /// The commands whose repetition must be recognized.
+    pub past_commands: Arc<PastCommands>,
     /// What replaces the start of the input log. Without it, the log deletes nothing.
     pub input_snapshot: Option<InputSnapshot>,
     /// The cluster's settings, once enough nodes have proposed theirs.

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ClusterSettings, ClusterView, CommittedCheckpoint, Deployments, HostFailures, InputSnapshot,
-    MemoryShortage, NodeInfo, PartitionPlacement, Rebuild, RefusalReason, WitnessRecord,
-    WorkerPlacement,
+    MemoryShortage, NodeInfo, PartitionPlacement, PastCommands, Rebuild, RefusalReason,
+    WitnessRecord, WorkerPlacement,
 };
 use crate::tagged::is_default;
 use crate::{Epoch, NodeId};
@@ -36,6 +36,9 @@ pub struct ViewDelta {
     pub oldest_epoch: Epoch,
     #[serde(skip_serializing_if = "is_default")]
     pub pins: BTreeSet<Epoch>,
+    /// `None` if they are unchanged.
+    #[serde(skip_serializing_if = "is_default")]
+    pub past_commands: Option<Arc<PastCommands>>,
     #[serde(skip_serializing_if = "is_default")]
     pub input_snapshot: Option<InputSnapshot>,
     /// `None` if the settings are unchanged.
@@ -100,6 +103,8 @@ impl ViewDelta {
             worker_count: Some(next.workers.len()).filter(|&it| it != base.workers.len()),
             oldest_epoch: next.oldest_epoch,
             pins: next.pins.clone(),
+            past_commands: (next.past_commands != base.past_commands)
+                .then(|| next.past_commands.clone()),
             input_snapshot: next.input_snapshot,
             settings: (next.settings.clone()).filter(|_| next.settings != base.settings),
             next_node_id: next.next_node_id,
@@ -148,6 +153,9 @@ impl ViewDelta {
         }
         view.oldest_epoch = self.oldest_epoch;
         view.pins.clone_from(&self.pins);
+        if let Some(past_commands) = &self.past_commands {
+            view.past_commands = Arc::clone(past_commands);
+        }
         view.input_snapshot = self.input_snapshot;
         view.settings = self.settings.clone().or(view.settings.take());
         view.next_node_id = self.next_node_id;

@@ -105,3 +105,57 @@ fn cancellation_ends_the_fence_of_a_delayed_first_deployment() {
     Reply::receive(request.body(json!({"layout": layout}).to_string()))
         .expect_error(409, "stale_fence");
 }
+
+#[test]
+fn late_copy_of_a_command_does_not_undo_a_later_command() {
+    let mut cluster = start_single_node();
+    let api = cluster.get_api(0);
+    let epoch = api.complete_epochs(1);
+    let path = format!("/v1/pins/{epoch}");
+    let list_pins = || api.get_with_retries("/v1/pins").expect_json()["pins"].take();
+    api.send_with_retries(Method::PUT, &path).expect_json();
+    let late_copy = start_delayed_request(&cluster, &format!("DELETE {path}"));
+    for method in [Method::DELETE, Method::PUT] {
+        api.send_with_retries(method, &path).expect_json();
+    }
+    finish_delayed_request(late_copy);
+    assert_eq!(
+        list_pins(),
+        json!([epoch]),
+        "the late copy has removed the pin"
+    );
+
+    cluster.stop();
+    cluster.restart();
+    api.wait_until_ready();
+    api.send_with_retries(Method::DELETE, &path)
+        .expect_error(428, "fence_required");
+    let reply = api.get_with_retries("/v1/command-fence").expect_json();
+    let fenced_path = format!("{path}?fence={}", reply["fence"].as_str().unwrap());
+    for path in [fenced_path, path] {
+        assert_eq!(
+            api.send_with_retries(Method::DELETE, &path).expect_json()["pins"],
+            json!([])
+        );
+    }
+}
+
+#[test]
+fn shorter_max_age_needs_a_fence_after_a_longer_one() {
+    const PATH: &str = "/v1/settings/retention.max_age";
+    let cluster = start_single_node();
+    let api = cluster.get_api(0);
+    let set_max_age = |value| api.send_with_retries(Method::PUT, &format!("{PATH}?value={value}"));
+    for value in ["1h", "1h", "2h"] {
+        set_max_age(value).expect_json();
+    }
+    set_max_age("1h").expect_error(428, "fence_required");
+    api.send_with_retries(Method::DELETE, PATH).expect_json();
+    set_max_age("2h").expect_error(428, "fence_required");
+    assert!(!cluster.run_client(0, "settings").contains("2h"));
+    assert!(
+        cluster
+            .run_client(0, "settings set retention.max_age 2h")
+            .contains("2h")
+    );
+}

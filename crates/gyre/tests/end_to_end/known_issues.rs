@@ -5,33 +5,10 @@ use reqwest::Method;
 use serde_json::json;
 
 use crate::memory::{LIMIT_BYTES, NO_RESERVE_OPTION, read_process_bytes, send_batch};
-use crate::producers::{finish_delayed_request, start_delayed_request};
 use crate::support::*;
 
 fn start_single_node() -> Cluster {
     Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], "--job job.toml")
-}
-
-/// While its connection is open, the late copy of a command equals a new command.
-#[test]
-#[should_panic(expected = "the late copy has removed the pin")]
-fn late_copy_of_a_command_does_not_undo_a_later_command() {
-    let cluster = start_single_node();
-    let api = cluster.get_api(0);
-    let path = format!("/v1/pins/{}", api.complete_epochs(1));
-    let list_pins = || api.get_with_retries("/v1/pins").expect_json()["pins"].take();
-    let send_command = |method| {
-        let reply = api.send_with_retries(method, &path);
-        assert!(matches!(reply.status, 200..300), "{reply:?}");
-    };
-    send_command(Method::PUT);
-    let late_copy = start_delayed_request(&cluster, &format!("DELETE {path}"));
-    send_command(Method::DELETE);
-    send_command(Method::PUT);
-    let count_pins = || list_pins().as_array().unwrap().len();
-    assert_eq!(count_pins(), 1);
-    finish_delayed_request(late_copy);
-    assert_eq!(count_pins(), 1, "the late copy has removed the pin");
 }
 
 /// Admission charges an initial load per event, but a graph without a dense part needs 20 times more.

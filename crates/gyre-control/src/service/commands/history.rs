@@ -34,6 +34,7 @@ fn get_subject(command: &AdminCommand) -> Option<Subject> {
         AdminCommand::Pin(epoch) | AdminCommand::Unpin(epoch) => Subject::Pin(*epoch),
         AdminCommand::ChangeSetting { key, .. } => Subject::Setting(key.clone()),
         AdminCommand::Deploy(..) | AdminCommand::CancelDeployment(_) => Subject::Deployment,
+        AdminCommand::Unfenced(command) => return get_subject(command),
         AdminCommand::CommitSnapshot(_)
         | AdminCommand::PruneSummaries { .. }
         | AdminCommand::Rebuild { .. } => return None,

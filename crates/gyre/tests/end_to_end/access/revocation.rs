@@ -42,9 +42,8 @@ fn format_revocation_path() -> String {
 }
 
 fn revoke_token(api: &Api) {
-    let reply = api.send_with_retries(Method::DELETE, &format_revocation_path());
-    // A retry finds the token gone.
-    assert!(matches!(reply.status, 200 | 404), "{reply:?}");
+    api.send_with_retries(Method::DELETE, &format_revocation_path())
+        .expect_json();
 }
 
 fn revoke_token_without_node_0(api: &Api) {
@@ -226,4 +225,21 @@ fn isolated_node_refuses_its_status_to_a_revoked_token() {
     apis[0].get_with_retries("/v1/status").expect_json();
     let reply = revoked_apis[0].get("/v1/status");
     assert_ne!(reply.status, 200, "the revoked token has read the status");
+}
+
+#[test]
+fn revocation_succeeds_once_the_missing_member_is_removed() {
+    let (mut deployment, apis) = start_nodes();
+    deployment.kill_node(0);
+    revoke_token_without_node_0(&apis[1]);
+    wait_until("the removal of node 0", || {
+        apis[1]
+            .send_with_retries(Method::DELETE, "/v1/nodes/0")
+            .status
+            < 300
+    });
+    revoke_token(&apis[1]);
+    apis[1]
+        .send_with_retries(Method::DELETE, "/v1/tokens/0000000000000000")
+        .expect_error(404, "not_found");
 }
