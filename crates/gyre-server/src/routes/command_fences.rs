@@ -12,6 +12,7 @@ use utoipa::IntoParams;
 
 use super::Server;
 use crate::ApiError;
+use crate::settings::wait_for_view;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -44,7 +45,10 @@ pub(super) async fn commit_command(
         Some(_) => command,
         None => AdminCommand::Unfenced(Box::new(command)),
     };
-    Ok(server.node.administer_after(command, fence).await?)
+    let view = server.node.administer_after(command, fence).await?;
+    // The leader's reply can overtake the view, by which this node answers the client's next read.
+    wait_for_view(&server.node, view.version).await?;
+    Ok(view)
 }
 
 /// Get a fence for one attempt of an administrative request.

@@ -91,7 +91,7 @@ pub(super) async fn prune_epochs(
     Query(parameters): Query<PruneParameters>,
 ) -> Result<Json<Retention>, ApiError> {
     let command = AdminCommand::PruneBefore(parameters.before_epoch);
-    let view = server.node.administer_after(command, fence).await?;
+    let view = commit_command(&server, command, fence).await?;
     server.history.retry_snapshot(&view).await;
     Ok(describe_retention(&view))
 }
