@@ -238,7 +238,8 @@ fn extract_first_release() -> (StoredCluster, Bucket) {
 fn migration_ignores_one_stale_job_file_and_adds_checksums() {
     let (stored, bucket) = extract_first_release();
     let path = stored.path().join("data/node-0/job.toml");
-    let mut job = gyre_model::JobSettings::from_toml(&fs::read_to_string(&path).unwrap()).unwrap();
+    let mut job =
+        gyre_model::JobSettings::from_stored_toml(&fs::read_to_string(&path).unwrap()).unwrap();
     job.retention.max_age = Some(Duration::from_secs(1));
     job.epochs.interval_ms = 1;
     fs::write(&path, job.to_toml()).unwrap();
