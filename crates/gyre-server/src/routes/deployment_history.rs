@@ -1,10 +1,28 @@
 //! Refuses a new version of the job that could not equal a run over all input.
 
-use gyre_model::Epoch;
+use gyre_model::api::ErrorCode;
+use gyre_model::{Epoch, RankScale};
 use gyre_service::control::ClusterView;
 
 use crate::ApiError;
 use crate::job_catalog::{JobCatalog, JobDescription};
+
+/// Fails while a deployment switches `rank.scale`. No summary has that candidate's seed scale before
+/// its takeover, so a recomputation could not follow a change of the seeds.
+pub(super) fn check_seed_change(jobs: &JobCatalog) -> Result<(), ApiError> {
+    let view = jobs.get_view();
+    let versions = [
+        view.get_current_job_version(),
+        view.deployments.job_versions.len(),
+    ];
+    match versions.map(|version| RankScale::from_identity(jobs.get_identity(&view, version))) {
+        [Some(active), Some(newest)] if active != newest => Err(ApiError::new(
+            ErrorCode::Refused,
+            "seed events are refused while a deployment switches rank.scale; retry after its takeover",
+        )),
+        _ => Ok(()),
+    }
+}
 
 /// Fails unless the stored summaries have the automatic `units_per_seed` that `job`, a social job
 /// that does not pin it, would adopt when it is deployed after `complete_epoch`.

@@ -122,6 +122,9 @@ pub(super) async fn append_events(
     } = encode_batch(&server, media_type, body.bytes, Arc::clone(&reservation)).await?;
     scope.require(required_scope, "an event of this batch")?;
     // Only seed events require that scope.
+    if required_scope == TokenScope::Admin {
+        super::deployment_history::check_seed_change(&server.jobs)?;
+    }
     let _guard = match required_scope {
         TokenScope::Admin if !is_initial && seal_epoch.is_none() => {
             server.job.prepare_seeds(&payload).await

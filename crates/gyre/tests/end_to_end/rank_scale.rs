@@ -1,6 +1,7 @@
 //! `rank.scale` in a cluster.
 
 use gyre_model::Event;
+use reqwest::Method;
 use serde_json::json;
 
 use crate::support::*;
@@ -30,11 +31,9 @@ fn deployment_switches_to_the_proportional_scale() {
     let edges = String::from_iter(
         (0..EDGE_COUNT).map(|number| format!("{} {}\n", number % 1024, 1024 + number / 1024)),
     );
-    let [stepwise_job, proportional_job] =
-        ["stepwise", "proportional"].map(|scale| format!("{JOB}rank.scale = '{scale}'"));
+    let stepwise_job = format!("{JOB}rank.scale = 'stepwise'");
     let files = [
         ("job.toml", stepwise_job.as_str()),
-        ("proportional.toml", &proportional_job),
         ("other.toml", &format!("{JOB}trending.top_k = 3")),
         ("edges.txt", &edges),
         ("seeds.txt", "1"),
@@ -53,12 +52,23 @@ fn deployment_switches_to_the_proportional_scale() {
     cluster.run_client(0, "deploy --job other.toml");
     api.complete_epochs(1);
     assert_eq!(add_edge(2), (1 << 23, false));
-    let job = api.get_with_retries("/v1/job").expect_json();
+    let mut job = api.get_with_retries("/v1/job").expect_json();
     assert_eq!(job["rank"]["scale"], json!("stepwise"));
     assert_eq!(count_recommendations(&api), 1);
 
     // A run from epoch 0 would have kept the seed scale 2^22 of one seed.
-    cluster.run_client(0, "deploy --job proportional.toml");
+    job["rank"]["scale"] = json!("proportional");
+    let layout = &api.get_with_retries("/v1/deployments").expect_json()["layout"];
+    let body = json!({"layout": layout, "job": job}).to_string();
+    Reply::receive(
+        api.create_request(Method::PUT, "/v1/deployments/2")
+            .body(body),
+    )
+    .expect_json();
+    // The candidate must load the graph before it takes over.
+    let reply = api.post("/v1/events", r#"{"type":"remove_seed","source":2}"#);
+    assert!(reply.expect_error(503, "refused").contains("rank.scale"));
+    cluster.run_client(0, "deploy");
     api.complete_epochs(1);
     assert_eq!(count_recommendations(&api), 0);
     assert_eq!(add_edge(3), (2 * (EDGE_COUNT + 2), false));
