@@ -74,6 +74,7 @@ pub struct TransportConfig {
 pub struct Transport {
     links: RwLock<HashMap<NodeId, Arc<Mutex<PeerLink>>>>,
     peer_addresses: RwLock<HashMap<NodeId, String>>,
+    initial_member_count: usize,
     commands: CommandSender,
     traffic: [TrafficMetrics; TRAFFIC_CLASSES.len()],
 }
@@ -91,6 +92,7 @@ impl Transport {
         let transport = Arc::new(Self {
             links: RwLock::default(),
             peer_addresses: RwLock::new(peer_addresses.collect()),
+            initial_member_count: config.cluster.initial_members.len(),
             commands,
             traffic: TRAFFIC_CLASSES.map(|class| TrafficMetrics::register(&config.metrics, class)),
         });
@@ -98,9 +100,11 @@ impl Transport {
         Ok((transport, NetworkThread(reactor)))
     }
 
-    /// Records the address of `peer` for the next connection.
+    /// Records the address of `peer` for the next connection. An initial member keeps its configured one.
     pub fn add_peer(&self, peer: NodeId, peer_address: &str) {
-        (self.peer_addresses.write()).insert(peer, peer_address.to_owned());
+        if peer.0 as usize >= self.initial_member_count {
+            (self.peer_addresses.write()).insert(peer, peer_address.to_owned());
+        }
     }
 
     /// Closes all connections and ends the network thread.
