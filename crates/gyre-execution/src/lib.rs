@@ -30,6 +30,7 @@ mod subscriber;
 mod summaries;
 mod window_filter;
 
+pub use queries::QUERY_TIMEOUT;
 pub use rebuild::RebuildService;
 pub use service::WorkerService;
 pub use spill::remove_spill_files;

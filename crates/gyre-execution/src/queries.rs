@@ -11,7 +11,7 @@ use gyre_service::execution::WorkerReply;
 use gyre_service::{Address, Instant, Outbox, RequestId};
 
 /// How long a query waits for its epoch, and again for its turn. It covers a typical restore.
-const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
+pub const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The queueing delay beyond which a class refuses further queries.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);

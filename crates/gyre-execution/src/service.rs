@@ -707,6 +707,10 @@ impl Service for WorkerService {
         Ok(deadline.unwrap_or(Some(now + REPORT_INTERVAL)))
     }
 
+    fn is_restoring(&self) -> bool {
+        self.instance.is_none()
+    }
+
     fn stop(&mut self, _: Instant, outbox: &mut Outbox) -> Result<(), Fatal> {
         self.end_session(outbox);
         Ok(())

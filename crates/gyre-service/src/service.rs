@@ -46,6 +46,11 @@ pub trait Service {
     /// returned deadline. Return `Some(now)` to continue once the outbox has been flushed.
     fn poll(&mut self, now: Instant, outbox: &mut Outbox) -> Result<Option<Instant>, Fatal>;
 
+    /// Returns whether a worker service lacks its state, so that its next call may load a checkpoint.
+    fn is_restoring(&self) -> bool {
+        false
+    }
+
     /// Releases a worker service's files when the view no longer places it on this node.
     ///
     /// It is not called when the process stops.

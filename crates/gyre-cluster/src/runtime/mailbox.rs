@@ -1,6 +1,7 @@
 //! The queue between a service's thread and the threads that send to it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use gyre_service::Delivery;
@@ -34,6 +35,7 @@ struct State {
 pub struct Mailbox {
     state: Mutex<State>,
     is_ready: Condvar,
+    is_restoring: AtomicBool,
 }
 
 impl Mailbox {
@@ -65,6 +67,16 @@ impl Mailbox {
     pub fn is_busy(&self) -> bool {
         let state = self.state.lock();
         state.is_running || !state.deliveries.is_empty()
+    }
+
+    /// Records the result of the consumer's [`is_restoring`](gyre_service::Service::is_restoring).
+    pub fn set_restoring(&self, is_restoring: bool) {
+        self.is_restoring.store(is_restoring, Ordering::Relaxed);
+    }
+
+    /// Returns the last argument of [`Self::set_restoring`].
+    pub fn is_restoring(&self) -> bool {
+        self.is_restoring.load(Ordering::Relaxed)
     }
 
     /// Makes the consumer stop.

@@ -10,6 +10,7 @@ mod gateway;
 mod handle;
 mod hedging;
 mod mailbox;
+mod query_deadlines;
 #[cfg(target_os = "linux")]
 mod realtime;
 mod receiver;
@@ -165,6 +166,7 @@ impl Node {
         }
         node.supervisor.spawn_watchdog()?;
         node.supervisor.spawn_disk_probe()?;
+        query_deadlines::spawn_query_timer(&node.supervisor.router)?;
         Ok(node)
     }
 

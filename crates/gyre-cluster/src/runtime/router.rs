@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use gyre_service::execution::WorkerMessage;
 use gyre_service::{
     Address, Delivery, Envelope, Fatal, Instant, Lane, Message, NodeHistory, NodeId, Notice,
     ServiceId, WorkerId,
@@ -15,6 +16,7 @@ use super::IncomingCall;
 use super::deferred_writes::DeferredWrites;
 use super::gateway::Gateway;
 use super::mailbox::{Closure, MAX_REMOTE_BYTES, Mailbox, Wakeups};
+use super::query_deadlines::QueryDeadlines;
 
 /// The directory of a node's running services.
 pub struct ServiceRouter {
@@ -22,6 +24,7 @@ pub struct ServiceRouter {
     pub history: Arc<NodeHistory>,
     pub transport: Arc<Transport>,
     pub gateway: Gateway,
+    pub query_deadlines: QueryDeadlines,
     /// The reason why the node has stopped.
     pub failure: watch::Sender<Option<Fatal>>,
     mailboxes: RwLock<BTreeMap<ServiceId, Arc<Mailbox>>>,
@@ -35,6 +38,7 @@ impl ServiceRouter {
             history,
             transport,
             gateway: Gateway::new(),
+            query_deadlines: QueryDeadlines::default(),
             failure: watch::Sender::new(None),
             mailboxes: RwLock::default(),
             deferred_writes: DeferredWrites::default(),
@@ -44,6 +48,8 @@ impl ServiceRouter {
     /// Creates the mailbox of `service`, with `notices` ahead of everything else.
     pub fn open_mailbox(&self, service: ServiceId, notices: Vec<Notice>) -> Arc<Mailbox> {
         let mailbox = Arc::new(Mailbox::default());
+        // A worker starts without an instance, and its thread may first wait for its predecessor.
+        mailbox.set_restoring(matches!(service, ServiceId::Worker(id) if !id.is_rebuild()));
         for notice in notices {
             Wakeups::default().deliver(&mailbox, Delivery::Notice(notice), 0);
         }
@@ -230,6 +236,12 @@ impl Dispatcher {
             if remote_bytes > 0 && mailbox.remote_bytes() > MAX_REMOTE_BYTES {
                 let reason = format!("service {to} has over {MAX_REMOTE_BYTES} unread bytes");
                 return Err(Fatal::new(reason));
+            }
+            if let Message::Worker(WorkerMessage::Query { request_id, .. }) = message
+                && let ServiceId::Worker(worker) = to
+                && mailbox.is_restoring()
+            {
+                (self.router.query_deadlines).add_query(from, request_id, worker);
             }
             self.wakeups
                 .deliver(mailbox, Delivery::Message(from, message), remote_bytes);

@@ -266,6 +266,7 @@ impl Supervisor {
                 dispatcher.flush();
             }
             let mut deadline = service.poll(clock.now(), &mut outbox)?;
+            mailbox.set_restoring(service.is_restoring());
             self.dispatch_outbox(id, &mut outbox, &mut dispatcher)?;
             if id == ServiceId::Control {
                 self.retry_failed_starts(&mut dispatcher)?;

@@ -62,7 +62,11 @@ fn build(events: Stream<Event>, job: &mut JobBuilder) {
         && Path::new("block-restores").exists()
     {
         File::create("restoring").unwrap();
-        block_forever();
+        // The file is empty, or holds the duration of the load in seconds.
+        match std::fs::read_to_string("block-restores").unwrap().parse() {
+            Ok(seconds) => std::thread::sleep(std::time::Duration::from_secs(seconds)),
+            Err(_) => block_forever(),
+        }
     }
     let scale: i64 = job.get_parameter("scale", 1);
     let assignments = events.flat_map(move |event| match event {

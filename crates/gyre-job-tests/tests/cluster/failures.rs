@@ -1,5 +1,7 @@
 //! Jobs that panic, differ between runs, or never finish.
 
+use std::time::{Duration, Instant};
+
 use gyre_testing::{
     Api, Cluster, MANUAL_SEAL_JOB, Reply, list_checkpoint_directories, run_program, wait_for,
     wait_until,
@@ -328,27 +330,38 @@ fn slow_loop_is_named_beside_the_explanation_of_another_operator() {
     assert_eq!(wait_for_block(&api, "iterating")["explanation"], expected);
 }
 
-/// An open issue: the thread that loads a checkpoint is also the one that expires the waiting queries.
-#[test]
-#[should_panic(expected = "the query has outlasted the worker's timeout")]
-fn query_of_a_restoring_worker_fails_within_four_seconds() {
+/// Restarts a node with `restore_seconds` in `block-restores`, and returns the reply to the first
+/// query that reaches a worker, with its latency.
+fn query_restoring_worker(restore_seconds: &str) -> (Reply, Duration) {
     let mut cluster = Cluster::start_program(FAULTY_JOB, 1, MANUAL_SEAL_JOB);
     let api = cluster.get_api(0);
     let epoch = api.complete_epochs(1);
     cluster.stop();
-    std::fs::write(cluster.path().join("block-restores"), "").unwrap();
+    std::fs::write(cluster.path().join("block-restores"), restore_seconds).unwrap();
     let mut node = cluster.spawn_node(0, "");
     wait_until("a restore", || cluster.path().join("restoring").exists());
     api.wait_for_summary(epoch);
-    let message = wait_for("a query that reaches a worker", || {
+    let outcome = wait_for("a query that reaches a worker", || {
+        let start_time = Instant::now();
         let reply = api.get(&format!("/v1/epochs/{epoch}/results/values"));
-        Some(reply.expect_error(503, "unavailable")).filter(|it| it.contains("worker"))
+        (reply.status != 503 || reply.text.contains("worker"))
+            .then(|| (reply, start_time.elapsed()))
     });
     node.stop(libc::SIGKILL);
-    assert!(
-        !message.contains("did not answer within"),
-        "the query has outlasted the worker's timeout: {message}"
-    );
+    outcome
+}
+
+#[test]
+fn query_of_a_restoring_worker_fails_within_four_seconds() {
+    let (reply, latency) = query_restoring_worker("");
+    let message = reply.expect_error(503, "unavailable");
+    assert!(latency.as_secs() <= 4, "latency is {latency:?}: {message}");
+}
+
+#[test]
+fn query_is_answered_after_a_short_restore() {
+    let (reply, latency) = query_restoring_worker("2");
+    assert_eq!(reply.status, 200, "latency is {latency:?}: {reply:?}");
 }
 
 #[test]
