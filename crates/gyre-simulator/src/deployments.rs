@@ -357,6 +357,57 @@ pub(crate) mod tests {
         });
     }
 
+    /// Deploys a candidate that starts 120 epochs behind, and whose rate depends on `network_delay`.
+    /// The epochs are too long to be lengthened. `check_outcome` gets the last view and the duration.
+    fn deploy_trailing_candidate(network_delay: Duration, check_outcome: fn(&ClusterView, u64)) {
+        let mut scenario = create_scenario(0);
+        scenario.layout = Grid::new(&[1]).into();
+        scenario.job.epochs.interval_ms = 500;
+        scenario.job.rank.iterations = 30;
+        scenario.network_delay = network_delay;
+        scenario.settings.max_epochs_in_flight = 2;
+        scenario.settings.catch_up_timeout = Duration::from_secs(40);
+        run_scenario_script(scenario, None, async move |handle| {
+            handle.sleep(Duration::from_secs(60)).await;
+            let request = DeploymentRequest {
+                layout: Grid::new(&[6]).into(),
+                copy_count: 1,
+                node_count: 6,
+                job: None,
+                window_epochs: 3000,
+                can_coalesce: false,
+                ..draw_request(handle)
+            };
+            send_request(handle, || request.clone()).await?;
+            let mut seconds = 0;
+            while check_deployment(handle)? {
+                assert!(seconds < 600, "the deployment is pending after {seconds} s");
+                handle.sleep(Duration::from_secs(1)).await;
+                seconds += 1;
+            }
+            println!("the deployment has taken {seconds} s of virtual time");
+            check_outcome(&get_view(handle), seconds);
+            Ok(())
+        });
+    }
+
+    #[test]
+    fn candidate_that_gains_slowly_takes_over_after_several_timeouts() {
+        deploy_trailing_candidate(Duration::from_micros(5500), |view, seconds| {
+            let phase = &view.deployments.rollout.as_ref().unwrap().phase;
+            assert!(matches!(phase, RolloutPhase::Active { .. }), "{phase:?}");
+            assert!(seconds > 120, "the candidate is too fast for this test");
+        });
+    }
+
+    #[test]
+    fn candidate_that_barely_gains_is_aborted() {
+        deploy_trailing_candidate(Duration::from_micros(6800), |view, _| {
+            let rollout = &view.deployments.rollout;
+            assert!(find_slow_request(view).is_some(), "{rollout:?}");
+        });
+    }
+
     #[test]
     fn takeover_does_not_wait_for_a_slow_copy() {
         for seed in 0..4 {

@@ -172,8 +172,9 @@ fn primaries_answer_queries_after_a_takeover_on_slow_disks() {
 }
 
 /// Expects full redundancy without the failed machine, if a sync takes about `sync_millis`.
-fn check_redundancy_after_deployment(sync_millis: u32) {
+fn check_redundancy_after_deployment(seed: u64, sync_millis: u32) {
     let mut scenario = create_scenario(NODE_COUNT);
+    scenario.seed = seed;
     scenario.settings.failure_timeout *= 3;
     run_script(&scenario, async move |handle| {
         (handle.world().machines.iter_mut()).for_each(|it| it.disk_slowdown = sync_millis);
@@ -187,14 +188,12 @@ fn check_redundancy_after_deployment(sync_millis: u32) {
 
 #[test]
 fn redundancy_returns_after_a_deployment_on_moderately_slow_disks() {
-    check_redundancy_after_deployment(60);
+    check_redundancy_after_deployment(0, 60);
 }
 
-/// See `journal/bug-candidate-copy-never-starts.md`.
+/// A known issue, which shows in about half of the schedules. See `journal/bug-candidate-copy-never-starts.md`.
 #[test]
-#[should_panic(expected = "waited for")]
+#[should_panic(expected = "stall: waited for")]
 fn redundancy_returns_after_a_deployment_on_very_slow_disks() {
-    check_redundancy_after_deployment(200);
-    // The bug depends on the schedule, which any commit can change.
-    panic!("the bug did not show: this schedule has not waited for too long");
+    (0..16).for_each(|seed| check_redundancy_after_deployment(seed, 200));
 }
