@@ -41,16 +41,17 @@ impl RestartedNode {
         node
     }
 
-    /// Restarts node `index` with `limit` as the soft and hard limit of `resource`. It reserves no
-    /// memory for a failover, so that input can reach a limit on memory.
+    /// Restarts node `index` with `limit` as the soft and hard limit of `resource`, and with
+    /// the command line `options`.
     pub fn start_with_limit(
         cluster: &Cluster,
         index: usize,
         resource: Resource,
         limit: u64,
+        options: &str,
     ) -> Self {
         Self::start(cluster, index, |command| {
-            command.args(crate::memory::NO_RESERVE_OPTION.split(' '));
+            command.args(options.split_whitespace());
             // SAFETY: `setrlimit` is a plain system call, and the closure does not allocate.
             unsafe { command.pre_exec(move || resource.set(limit, limit)) };
         })
@@ -69,7 +70,8 @@ fn subscribers_and_idle_connections_leave_descriptors_for_files_writes_and_probe
     const DESCRIPTOR_LIMIT: u64 = 240;
     _ = rlimit::increase_nofile_limit(u64::MAX);
     let cluster = Cluster::start("");
-    let _node = RestartedNode::start_with_limit(&cluster, 2, Resource::NOFILE, DESCRIPTOR_LIMIT);
+    let _node =
+        RestartedNode::start_with_limit(&cluster, 2, Resource::NOFILE, DESCRIPTOR_LIMIT, "");
     let (api, address) = (cluster.get_api(2), cluster.ports.get_address(2));
     api.wait_until_healthy(3);
 

@@ -8,7 +8,7 @@ use gyre_model::Event;
 use gyre_testing::{pause_process, send_signal, wait_until};
 use gyre_workload::HostileEpisode;
 
-use crate::memory::{LIMIT_BYTES, NO_RESERVE_OPTION, assert_within_limit};
+use crate::memory::{LIMIT_BYTES, assert_within_limit, test_with_and_without_reserve};
 use crate::support::{Api, Cluster, run_gyre};
 
 const EPISODE_SIZE: u64 = 40_000;
@@ -47,14 +47,12 @@ fn wait_for_completion(api: &Api) -> u64 {
     epoch
 }
 
-#[test]
-fn hostile_traffic_completes_within_the_memory_limit() {
+fn hostile_traffic_completes_within_the_memory_limit(reserve_option: &str) {
     let seeds = std::env::var("GYRE_HOSTILE_SEEDS").unwrap_or("0..4".to_owned());
     let (first_seed, end_seed) = seeds
         .split_once("..")
         .expect("GYRE_HOSTILE_SEEDS is a range");
-    let options =
-        format!("--job job.toml --set memory_limit_bytes={LIMIT_BYTES} {NO_RESERVE_OPTION}");
+    let options = format!("--job job.toml --set memory_limit_bytes={LIMIT_BYTES} {reserve_option}");
     let job = ("job.toml", "[trending]\nwindow_epochs = 40\n");
     let cluster = Cluster::start_with_files(3, &[job], &options);
     let (api, pids) = (
@@ -90,6 +88,7 @@ fn hostile_traffic_completes_within_the_memory_limit() {
         "{verify_output}"
     );
 }
+test_with_and_without_reserve!(hostile_traffic_completes_within_the_memory_limit);
 
 #[test]
 fn largest_summaries_are_committed_and_read_in_parts() {

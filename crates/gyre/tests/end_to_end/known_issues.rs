@@ -4,43 +4,22 @@ use gyre_storage::{FileSystem, OsFileSystem};
 use reqwest::Method;
 use serde_json::json;
 
-use crate::memory::{LIMIT_BYTES, NO_RESERVE_OPTION, read_process_bytes, send_batch};
+use crate::memory::{NO_RESERVE_OPTION, assert_load_completes_or_is_refused};
 use crate::support::*;
-
-fn start_single_node() -> Cluster {
-    Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], "--job job.toml")
-}
 
 /// Admission charges an initial load per event, but a graph without a dense part needs 20 times more.
 #[test]
 #[should_panic(expected = "the accepted load waits for memory")]
-fn accepted_initial_load_fits_in_memory() {
-    let options = format!("--set memory_limit_bytes={LIMIT_BYTES} {NO_RESERVE_OPTION}");
-    let cluster = Cluster::start_awaiting_load_with_options("", &options);
-    let api = cluster.get_api(0);
-    // One chain of 800,000 accounts. A refusal of the rest would be correct.
-    for index in 0..16 {
-        let format_edge = |source: u64| {
-            let target = source + 1;
-            format!("{{\"type\":\"follow\",\"source\":{source},\"target\":{target}}}\n")
-        };
-        let batch = String::from_iter((index * 50_000..(index + 1) * 50_000).map(format_edge));
-        wait_until("a saved batch, or a refusal for memory", || {
-            let request = api.create_request(Method::POST, "/v1/events?initial=true");
-            Reply::try_receive(request.body(batch.clone()))
-                .is_some_and(|reply| reply.status == 200 || reply.text.contains("memory"))
-        });
+fn initial_load_of_a_chain_completes_or_is_refused() {
+    assert_load_completes_or_is_refused(NO_RESERVE_OPTION, |index| (index, index + 1));
+}
+
+#[test]
+#[should_panic(expected = "the accepted load waits for memory")]
+fn initial_load_of_pairs_completes_or_is_refused() {
+    for options in ["", NO_RESERVE_OPTION] {
+        assert_load_completes_or_is_refused(options, |index| (2 * index, 2 * index + 1));
     }
-    api.seal_epoch(0);
-    wait_until("epoch 0 to complete", || {
-        let status = api.get_with_retries("/v1/status").expect_json();
-        let causes = status["blocked_on"].to_string();
-        assert!(
-            !causes.contains("memory limit"),
-            "the accepted load waits for memory: {causes}"
-        );
-        !status["complete_epoch"].is_null()
-    });
 }
 
 /// A read of an announced epoch by its number needs no quorum, so that it outlasts an outage.
@@ -115,22 +94,5 @@ fn prune_frees_a_disk_that_other_files_have_filled() {
 #[cfg(target_os = "linux")]
 #[should_panic(expected = "a small epoch can exceed the margin")]
 fn small_epoch_of_a_growing_chain_fits_in_the_margin_of_a_small_node() {
-    let cluster = start_single_node();
-    let (api, pid) = (cluster.get_api(0), cluster.get_pid(0));
-    let margin_bytes = LIMIT_BYTES / 100 * (93 - 85);
-    for index in 0..300 {
-        let format_edge = |source: u64| {
-            json!({"type": "follow", "source": source, "target": source + 1}).to_string() + "\n"
-        };
-        let batch = String::from_iter((index * 500..(index + 1) * 500).map(format_edge));
-        let previous_bytes = read_process_bytes(pid, "VmHWM:");
-        send_batch(&api, &batch).unwrap();
-        api.complete_epoch();
-        let growth_bytes = read_process_bytes(pid, "VmHWM:").saturating_sub(previous_bytes);
-        assert!(
-            growth_bytes < margin_bytes,
-            "a small epoch can exceed the margin: growth_bytes is {growth_bytes} in batch {index}"
-        );
-    }
-    panic!("a small epoch can exceed the margin, but in this run it reused free pages");
+    crate::memory::assert_small_epochs_fit_in_margin(|index| (index, index + 1));
 }

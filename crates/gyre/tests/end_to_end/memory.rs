@@ -20,8 +20,26 @@ const CLUSTER_SIZE: usize = 3;
 /// Lets the workers fill their nodes.
 pub const NO_RESERVE_OPTION: &str = "--set reserve_failover_memory=false";
 
-fn start_cluster() -> Cluster {
-    let options = format!("--set memory_limit_bytes={LIMIT_BYTES} {NO_RESERVE_OPTION}");
+/// Defines two tests that call `$function`, with no option and with [`NO_RESERVE_OPTION`].
+macro_rules! test_with_and_without_reserve {
+    ($function:ident) => {
+        mod $function {
+            #[test]
+            fn with_defaults() {
+                super::$function("");
+            }
+
+            #[test]
+            fn without_reserve() {
+                super::$function(crate::memory::NO_RESERVE_OPTION);
+            }
+        }
+    };
+}
+pub(crate) use test_with_and_without_reserve;
+
+fn start_cluster(reserve_option: &str) -> Cluster {
+    let options = format!("--set memory_limit_bytes={LIMIT_BYTES} {reserve_option}");
     Cluster::start_with_files(CLUSTER_SIZE, &[], &options)
 }
 
@@ -49,7 +67,7 @@ pub fn send_batch(api: &Api, batch: &str) -> Result<u64, String> {
 
 /// Sends follows from several threads until they are refused for good, and returns the indexes of
 /// the saved batches.
-fn fill_memory(api: &Api) -> Vec<u64> {
+fn fill_memory(api: &Api, reserve_option: &str) -> Vec<u64> {
     let next_index = AtomicU64::new(0);
     // Fast growth is refused early and briefly, so only repeated refusals mean that memory is full.
     let send_until_refused = || {
@@ -63,7 +81,9 @@ fn fill_memory(api: &Api) -> Vec<u64> {
                 }
                 Err(message) => {
                     assert!(message.contains("near its memory limit"), "{message}");
-                    assert!(!message.contains("for a failover"), "{message}");
+                    if reserve_option == NO_RESERVE_OPTION {
+                        assert!(!message.contains("for a failover"), "{message}");
+                    }
                     refusal_count += 1;
                     std::thread::sleep(Duration::from_millis(100));
                 }
@@ -112,24 +132,25 @@ fn select_future_epoch(api: &Api) -> u64 {
         + 5
 }
 
-#[test]
-fn overload_is_refused_while_queries_and_unfollows_continue() {
-    let cluster = start_cluster();
+fn overload_is_refused_while_queries_and_unfollows_continue(reserve_option: &str) {
+    let cluster = start_cluster(reserve_option);
     let pids: Vec<_> = (0..CLUSTER_SIZE)
         .map(|node| cluster.get_pid(node))
         .collect();
     let api = cluster.get_api(0);
-    let saved_indexes = fill_memory(&api);
+    let saved_indexes = fill_memory(&api, reserve_option);
     let epoch = select_future_epoch(&api);
     let edge_count = saved_indexes.len() as u64 * EDGES_PER_BATCH;
     assert_eq!(api.wait_for_summary(epoch)["edge_count"], edge_count);
     let account = mix(2 * saved_indexes[0] * EDGES_PER_BATCH);
     let account = api.get_with_retries(&format!("/v1/epochs/latest/accounts/{account}"));
     assert_eq!(account.expect_json()["community_size"], 2);
+    let expected_issue = match reserve_option {
+        NO_RESERVE_OPTION => "group base needs more memory",
+        _ => "the cluster needs more memory",
+    };
     wait_until("a capacity issue", || {
-        cluster
-            .run_client(0, "status")
-            .contains("group base needs more memory")
+        cluster.run_client(0, "status").contains(expected_issue)
     });
 
     let unfollows = build_batch("unfollow", saved_indexes[0]);
@@ -138,24 +159,23 @@ fn overload_is_refused_while_queries_and_unfollows_continue() {
     assert_eq!(api.wait_for_summary(epoch)["edge_count"], edge_count - 1);
     assert_within_limit(&pids);
 }
+test_with_and_without_reserve!(overload_is_refused_while_queries_and_unfollows_continue);
 
-#[test]
-fn failover_onto_full_nodes_stays_within_the_limit() {
-    let cluster = start_cluster();
+fn failover_onto_full_nodes_stays_within_the_limit(reserve_option: &str) {
+    let cluster = start_cluster(reserve_option);
     let pids = [0, 1].map(|node| cluster.get_pid(node));
     let api = cluster.get_api(0);
-    fill_memory(&api);
+    fill_memory(&api, reserve_option);
     let epoch = select_future_epoch(&api);
     let summary = api.wait_for_summary(epoch);
     cluster.kill_node(2);
 
     wait_until(
-        "a recovery, or a wait for memory that the status explains",
+        "a recovery, or without a reserve a wait for memory that the status explains",
         || {
             let status = api.get_with_retries("/v1/status").expect_json();
-            status["blocked_on"]
-                .to_string()
-                .contains("memory limit of 256 MiB")
+            let is_waiting = (status["blocked_on"].to_string()).contains("memory limit of 256 MiB");
+            (is_waiting && reserve_option == NO_RESERVE_OPTION)
                 || status["complete_epoch"].as_u64() > Some(epoch + 50)
         },
     );
@@ -163,33 +183,104 @@ fn failover_onto_full_nodes_stays_within_the_limit() {
     assert_eq!(api.wait_for_summary(epoch), summary);
     assert_within_limit(&pids);
 }
+test_with_and_without_reserve!(failover_onto_full_nodes_stays_within_the_limit);
 
 #[cfg(target_os = "linux")]
-fn overload_limited_node(resource: Resource, limit_bytes: u64) {
-    let cluster = Cluster::start_with_files(CLUSTER_SIZE, &[], NO_RESERVE_OPTION);
+fn overload_limited_node(resource: Resource, limit_bytes: u64, reserve_option: &str) {
+    let cluster = Cluster::start_with_files(CLUSTER_SIZE, &[], reserve_option);
     let api = cluster.get_api(2);
     // If a node had no limit, the workers would move there and end the refusal.
     let _nodes = [0, 1, 2].map(|node| {
         api.wait_until_healthy(CLUSTER_SIZE);
-        RestartedNode::start_with_limit(&cluster, node, resource, limit_bytes)
+        RestartedNode::start_with_limit(&cluster, node, resource, limit_bytes, reserve_option)
     });
     api.wait_until_healthy(CLUSTER_SIZE);
-    let edge_count = fill_memory(&api).len() as u64 * EDGES_PER_BATCH;
+    let edge_count = fill_memory(&api, reserve_option).len() as u64 * EDGES_PER_BATCH;
     assert!(edge_count > 0, "no input fits under {resource:?}");
     let summary = api.wait_for_summary(select_future_epoch(&api));
     assert_eq!(summary["edge_count"], edge_count);
 }
 
-#[test]
 #[cfg(target_os = "linux")]
-fn overload_is_refused_before_the_data_limit_aborts_the_node() {
-    overload_limited_node(Resource::DATA, 384 << 20);
+fn overload_is_refused_before_the_data_limit_aborts_the_node(reserve_option: &str) {
+    overload_limited_node(Resource::DATA, 384 << 20, reserve_option);
+}
+#[cfg(target_os = "linux")]
+test_with_and_without_reserve!(overload_is_refused_before_the_data_limit_aborts_the_node);
+
+#[cfg(target_os = "linux")]
+fn overload_is_refused_before_the_address_space_limit_aborts_the_node(reserve_option: &str) {
+    overload_limited_node(Resource::AS, 512 << 20, reserve_option);
+}
+#[cfg(target_os = "linux")]
+test_with_and_without_reserve!(overload_is_refused_before_the_address_space_limit_aborts_the_node);
+
+fn format_follows(edges: impl Iterator<Item = (u64, u64)>) -> String {
+    String::from_iter(edges.map(|(source, target)| {
+        format!("{{\"type\":\"follow\",\"source\":{source},\"target\":{target}}}\n")
+    }))
+}
+
+/// Loads 800,000 edges through all nodes, or fewer after a refusal, and asserts that the saved ones complete.
+pub fn assert_load_completes_or_is_refused(options: &str, create_edge: fn(u64) -> (u64, u64)) {
+    let options = format!("--set memory_limit_bytes={LIMIT_BYTES} {options}");
+    let cluster = Cluster::start_awaiting_load_with_options("", &options);
+    let apis = cluster.list_apis(CLUSTER_SIZE);
+    let is_saved = |&index: &u64| {
+        let indexes = index * EDGES_PER_BATCH..(index + 1) * EDGES_PER_BATCH;
+        let batch = format_follows(indexes.map(create_edge));
+        wait_for("a saved batch, or a refusal for memory", || {
+            let api = &apis[index as usize % CLUSTER_SIZE];
+            let path = format!("/v1/events?initial=true&producer={index}&sequence=0");
+            let request = api.create_request(Method::POST, &path);
+            let reply = Reply::try_receive(request.body(batch.clone()))?;
+            (reply.status == 200 || reply.text.contains("memory")).then_some(reply.status == 200)
+        })
+    };
+    let edge_count = (0..160).take_while(is_saved).count() as u64 * EDGES_PER_BATCH;
+    assert!(edge_count >= 50_000, "only {edge_count} edges are saved");
+    apis[0].seal_epoch(0);
+    wait_until("epoch 0 to complete", || {
+        let status = apis[0].get_with_retries("/v1/status").expect_json();
+        let causes = status["blocked_on"].to_string();
+        assert!(
+            !causes.contains("memory limit"),
+            "the accepted load waits for memory: {causes}"
+        );
+        !status["complete_epoch"].is_null()
+    });
+    assert_eq!(apis[0].wait_for_summary(0)["edge_count"], edge_count);
+}
+
+#[test]
+fn initial_load_of_a_dense_graph_completes_or_is_refused() {
+    assert_load_completes_or_is_refused("", |index| (index % 1000, 1000 + index / 1000));
+}
+
+/// Sends 300,000 edges in epochs of 500, and asserts that none raises the peak of a small node from the
+/// 85% of its limit that admission plans for to the 93% at which workers pause.
+#[cfg(target_os = "linux")]
+pub fn assert_small_epochs_fit_in_margin(create_edge: fn(u64) -> (u64, u64)) {
+    let cluster = Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], "--job job.toml");
+    let (api, pid) = (cluster.get_api(0), cluster.get_pid(0));
+    let margin_bytes = LIMIT_BYTES / 100 * (93 - 85);
+    for index in 0..600 {
+        let batch = format_follows((index * 500..(index + 1) * 500).map(create_edge));
+        let previous_bytes = read_process_bytes(pid, "VmHWM:");
+        send_batch(&api, &batch).unwrap();
+        api.complete_epoch();
+        let growth_bytes = read_process_bytes(pid, "VmHWM:").saturating_sub(previous_bytes);
+        assert!(
+            growth_bytes < margin_bytes,
+            "a small epoch can exceed the margin: growth_bytes is {growth_bytes} in batch {index}"
+        );
+    }
 }
 
 #[test]
 #[cfg(target_os = "linux")]
-fn overload_is_refused_before_the_address_space_limit_aborts_the_node() {
-    overload_limited_node(Resource::AS, 512 << 20);
+fn small_epoch_of_new_pairs_fits_in_the_margin_of_a_small_node() {
+    assert_small_epochs_fit_in_margin(|index| (2 * index, 2 * index + 1));
 }
 
 /// Sends `edges` as batch `sequence` of an initial load until it is saved, and returns its receipt.
@@ -199,9 +290,7 @@ fn save_initial_batch(
     edges: impl Iterator<Item = (u64, u64)>,
 ) -> serde_json::Value {
     let path = format!("/v1/events?initial=true&producer=test&sequence={sequence}");
-    let batch = String::from_iter(edges.map(|(source, target)| {
-        format!("{{\"type\":\"follow\",\"source\":{source},\"target\":{target}}}\n")
-    }));
+    let batch = format_follows(edges);
     let reply = wait_for(
         &format!("the receipt of sequence {sequence} from {}", api.url),
         || {
@@ -229,10 +318,9 @@ fn retry_of_a_saved_initial_batch_returns_its_receipt_after_a_failover() {
 }
 
 /// Chains around one hub have nearly the degrees of one long chain, but need far less memory.
-#[test]
-fn initial_load_of_short_chains_that_fits_is_accepted() {
+fn initial_load_of_short_chains_that_fits_is_accepted(reserve_option: &str) {
     let options = format!(
-        "--set memory_limit_bytes={} {NO_RESERVE_OPTION}",
+        "--set memory_limit_bytes={} {reserve_option}",
         2 * LIMIT_BYTES
     );
     let cluster = Cluster::start_awaiting_load_with_options("", &options);
@@ -248,6 +336,7 @@ fn initial_load_of_short_chains_that_fits_is_accepted() {
         batch_count * EDGES_PER_BATCH
     );
 }
+test_with_and_without_reserve!(initial_load_of_short_chains_that_fits_is_accepted);
 
 #[test]
 fn epoch_that_does_not_fit_completes_once_a_node_is_added() {
@@ -284,10 +373,9 @@ fn epoch_that_does_not_fit_completes_once_a_node_is_added() {
     assert_peaks_below(&pids, LIMIT_BYTES + LIMIT_BYTES / 10);
 }
 
-#[test]
 #[cfg(target_os = "linux")]
-fn deployment_that_does_not_fit_is_aborted_and_input_continues() {
-    let cluster = start_cluster();
+fn deployment_that_does_not_fit_is_aborted_and_input_continues(reserve_option: &str) {
+    let cluster = start_cluster(reserve_option);
     let (api, pids) = (
         cluster.get_api(0),
         [0, 1, 2].map(|node| cluster.get_pid(node)),
@@ -316,26 +404,36 @@ fn deployment_that_does_not_fit_is_aborted_and_input_continues() {
     api.wait_for_summary(send_batch(&api, &batch).unwrap());
     assert_within_limit(&pids);
 }
-
-#[test]
 #[cfg(target_os = "linux")]
-fn deployment_whose_threads_exceed_the_data_limit_is_aborted() {
-    assert_deployment_lacks_threads(2200 << 20);
+test_with_and_without_reserve!(deployment_that_does_not_fit_is_aborted_and_input_continues);
+
+#[cfg(target_os = "linux")]
+fn deployment_whose_threads_exceed_the_data_limit_is_aborted(reserve_option: &str) {
+    assert_deployment_lacks_threads(2200 << 20, reserve_option);
 }
-
-#[test]
 #[cfg(target_os = "linux")]
-fn deployment_whose_threads_exceed_a_small_data_limit_is_aborted() {
-    assert_deployment_lacks_threads(512 << 20);
+test_with_and_without_reserve!(deployment_whose_threads_exceed_the_data_limit_is_aborted);
+
+#[cfg(target_os = "linux")]
+fn deployment_whose_threads_exceed_a_small_data_limit_is_aborted(reserve_option: &str) {
+    assert_deployment_lacks_threads(512 << 20, reserve_option);
 }
+#[cfg(target_os = "linux")]
+test_with_and_without_reserve!(deployment_whose_threads_exceed_a_small_data_limit_is_aborted);
 
 #[cfg(target_os = "linux")]
-fn assert_deployment_lacks_threads(data_limit_bytes: u64) {
+fn assert_deployment_lacks_threads(data_limit_bytes: u64, reserve_option: &str) {
     let cluster = Cluster::start("");
     let api = cluster.get_api(0);
     let _nodes = [0, 1, 2].map(|node| {
         api.wait_until_healthy(CLUSTER_SIZE);
-        RestartedNode::start_with_limit(&cluster, node, Resource::DATA, data_limit_bytes)
+        RestartedNode::start_with_limit(
+            &cluster,
+            node,
+            Resource::DATA,
+            data_limit_bytes,
+            reserve_option,
+        )
     });
     api.wait_until_healthy(CLUSTER_SIZE);
     let arguments = format!("deploy --group base=8x8x12 --url {}", api.url);
@@ -403,7 +501,8 @@ fn accepted_stream_of_new_accounts_fits_in_memory() {
                 .ok()
         };
         let Some(epoch) = (0..100).find_map(try_send) else {
-            assert!(index > 0, "the first batch was refused");
+            // About 85 batches fit.
+            assert!(index >= 75, "batch {index} is refused although it fits");
             break;
         };
         api.seal_epoch(epoch);
