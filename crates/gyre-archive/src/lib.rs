@@ -10,6 +10,7 @@
 //! No method blocks: each starts a [`Task`] that a sans-I/O service can poll.
 
 mod error;
+mod listing;
 mod location;
 mod markers;
 mod object;
@@ -32,6 +33,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
 pub use self::error::ArchiveError;
+use self::listing::PageSource;
 pub use self::location::Location;
 pub use self::markers::DirectoryMarker;
 use self::markers::Markers;
@@ -61,6 +63,8 @@ impl<T> Task<T> {
 /// The archived objects of one cluster.
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
+    /// The same store.
+    pages: Arc<dyn PageSource>,
     root: Path,
     /// Only an archive in memory has none.
     markers: Option<Arc<Markers>>,
@@ -87,6 +91,7 @@ impl Archive {
         let (store, root) = (Arc::new(store), prefix.join(cluster_name));
         Ok(Self {
             markers: Some(Arc::new(Markers::new(store.clone(), root.clone(), None, 0))),
+            pages: store.clone(),
             store,
             root,
             partitions: Mutex::default(),
@@ -96,8 +101,10 @@ impl Archive {
 
     /// Returns an empty, deterministic archive in memory, for simulations.
     pub fn create_in_memory() -> Self {
+        let store = Arc::new(InMemory::new());
         Self {
-            store: Arc::new(InMemory::new()),
+            pages: store.clone(),
+            store,
             root: Path::default(),
             markers: None,
             partitions: Mutex::default(),
@@ -253,7 +260,11 @@ impl Archive {
                 .root
                 .clone()
                 .join(format!("{PARTITION_PREFIX}{partition}"));
-            Arc::new(PartitionArchive::new(Arc::clone(&self.store), directory))
+            Arc::new(PartitionArchive::new(
+                Arc::clone(&self.store),
+                Arc::clone(&self.pages),
+                directory,
+            ))
         };
         let mut partitions = self.partitions.lock();
         Arc::clone(partitions.entry(partition).or_insert_with(create_partition))

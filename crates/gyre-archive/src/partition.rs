@@ -5,46 +5,37 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 use gyre_log::Epoch;
 use gyre_log::partition::{ArchivePage, ObjectId, RecordPage, RecordRange};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
-use tokio::task::JoinHandle;
 
+use crate::listing::{Listing, PageSource};
 use crate::object::{
     Directory, MAX_ANCESTOR_COUNT, MAX_DIRECTORY_BYTES, decode_directory, encode_object,
     format_name, parse_name,
 };
 use crate::{ArchiveError, ArchiveId, detect_missing_object};
 
-type ListingResult = object_store::Result<Vec<ObjectId>>;
-
-/// A listing of all objects that runs in the background, because a long one outlasts a task's timeout.
-/// It could not resume after its last name, since a store may list names in any order.
-struct FullListing {
-    /// The newest committed object at its start.
-    head: ObjectId,
-    task: JoinHandle<ListingResult>,
-}
-
 pub(crate) struct PartitionArchive {
     store: Arc<dyn ObjectStore>,
+    pages: Arc<dyn PageSource>,
     prefix: Path,
     /// The known objects of the committed chain, oldest first. Concurrent readers share one listing.
     chain: futures::lock::Mutex<Vec<ObjectId>>,
     /// The directory of the object that was read last. Reads are mostly sequential.
     last_directory: Mutex<Option<(ObjectId, Arc<Directory>)>>,
-    /// The listing whose result no call has taken yet.
-    full_listing: futures::lock::Mutex<Option<FullListing>>,
+    /// An unfinished listing, with the newest committed object at its start.
+    full_listing: futures::lock::Mutex<Option<(ObjectId, Listing)>>,
 }
 
 impl PartitionArchive {
-    pub fn new(store: Arc<dyn ObjectStore>, prefix: Path) -> Self {
+    pub fn new(store: Arc<dyn ObjectStore>, pages: Arc<dyn PageSource>, prefix: Path) -> Self {
         Self {
             store,
+            pages,
             prefix,
             chain: Default::default(),
             last_directory: Mutex::default(),
@@ -148,7 +139,7 @@ impl PartitionArchive {
         if last_known.is_none_or(|id| !range.starts_before(id.end) && id.end.index < head.end.index)
         {
             let stored_ids = match last_known {
-                Some(_) => self.list_objects(last_known).await?,
+                Some(id) => self.list_objects(id).await?,
                 None => self.list_all_objects(head).await?,
             };
             chain.extend(self.follow_chain(head, stored_ids).await?.into_iter().rev());
@@ -210,38 +201,24 @@ impl PartitionArchive {
 
     /// Returns the stored objects whose names follow that of `after_id`, including those that were
     /// never committed.
-    fn list_objects(&self, after_id: Option<ObjectId>) -> BoxFuture<'static, ListingResult> {
-        let objects = match after_id {
-            Some(id) => (self.store).list_with_offset(Some(&self.prefix), &self.build_path(id)),
-            None => self.store.list(Some(&self.prefix)),
-        };
+    async fn list_objects(&self, after_id: ObjectId) -> object_store::Result<Vec<ObjectId>> {
+        let objects = (self.store).list_with_offset(Some(&self.prefix), &self.build_path(after_id));
         let ids = objects
             .try_filter_map(async |object| Ok(object.location.filename().and_then(parse_name)));
-        ids.try_collect().boxed()
+        ids.try_collect().await
     }
 
-    /// Returns at least the stored objects up to `head`. It takes over the listing of a dropped call.
+    /// Returns at least the stored objects up to `head`. It continues the listing of a failed or dropped call.
     async fn list_all_objects(&self, head: ObjectId) -> Result<Vec<ObjectId>, ArchiveError> {
         let mut full_listing = self.full_listing.lock().await;
-        let listing = match &mut *full_listing {
-            Some(listing) => listing,
-            None => {
-                let mut request = self.list_objects(None);
-                // An archive in memory answers at once, and has no runtime.
-                if let Some(result) = (&mut request).now_or_never() {
-                    return Ok(result?);
-                }
-                let task = tokio::spawn(request);
-                full_listing.insert(FullListing { head, task })
-            }
-        };
-        let (listed_head, result) = (listing.head, (&mut listing.task).await);
+        let (listed_head, listing) = full_listing.get_or_insert((head, Listing::default()));
+        let mut ids = listing.read_to_end(&*self.pages, &self.prefix).await?;
+        let listed_head = *listed_head;
         *full_listing = None;
-        let mut ids = result.map_err(std::io::Error::from)??;
         if listed_head.end.index < head.end.index {
             let last_name = format_name(listed_head);
             ids.retain(|&id| format_name(id) <= last_name);
-            ids.extend(self.list_objects(Some(listed_head)).await?);
+            ids.extend(self.list_objects(listed_head).await?);
         }
         Ok(ids)
     }

@@ -1,6 +1,7 @@
 use futures::executor::block_on;
 use gyre_log::partition::{LogPosition, SavedRecord};
 
+use super::listing::{MAX_FAILURE_COUNT, PageRequest};
 use super::*;
 
 const ARCHIVE_ID: ArchiveId = ArchiveId(0);
@@ -211,18 +212,54 @@ fn existing_archive_gets_its_id_only_where_its_objects_are() {
     store_id(&archive).unwrap();
 }
 
+/// Lists one object per page, in the order of the names' hashes, and eight pages per [`TASK_TIMEOUT`].
+struct UnsortedPages {
+    pages: Arc<dyn PageSource>,
+    request_count: Mutex<u32>,
+    /// Whether the request with this number and page token fails.
+    is_failing: fn(u32, Option<&str>) -> bool,
+}
+
+impl PageSource for UnsortedPages {
+    fn list_page<'a>(&'a self, prefix: &'a Path, page_token: Option<String>) -> PageRequest<'a> {
+        let compute_token = |object: &object_store::ObjectMeta| {
+            Some(xxhash_rust::xxh3::xxh3_64(object.location.as_ref().as_bytes()).to_string())
+        };
+        Box::pin(async move {
+            tokio::time::sleep(TASK_TIMEOUT / 8).await;
+            *self.request_count.lock() += 1;
+            if (self.is_failing)(*self.request_count.lock(), page_token.as_deref()) {
+                let (store, source) = ("S3", "the request has failed".into());
+                return Err(object_store::Error::Generic { store, source });
+            }
+            let mut page = self.pages.list_page(prefix, None).await?;
+            let objects = &mut page.result.objects;
+            objects.retain(|object| compute_token(object) > page_token);
+            objects.sort_by_key(compute_token);
+            objects.truncate(1);
+            page.page_token = objects.first().and_then(compute_token);
+            Ok(page)
+        })
+    }
+}
+
+fn open_unsorted_partition(
+    archive: &Archive,
+    is_failing: fn(u32, Option<&str>) -> bool,
+) -> PartitionArchive {
+    let pages = Arc::new(UnsortedPages {
+        pages: Arc::clone(&archive.pages),
+        request_count: Mutex::default(),
+        is_failing,
+    });
+    PartitionArchive::new(Arc::clone(&archive.store), pages, "partition-0".into())
+}
+
 #[tokio::test(start_paused = true)]
 async fn listing_that_outlasts_the_timeout_is_continued() {
-    use object_store::throttle::{ThrottleConfig, ThrottledStore};
-
     let archive = Archive::create_in_memory();
     let ids = upload_chain(&archive, 20, 1);
-    let config = ThrottleConfig {
-        wait_list_per_entry: TASK_TIMEOUT / 8,
-        ..ThrottleConfig::default()
-    };
-    let store = ThrottledStore::new(Arc::clone(&archive.store), config);
-    let partition = PartitionArchive::new(Arc::new(store), "partition-0".into());
+    let partition = open_unsorted_partition(&archive, |_, _| false);
     let list_objects =
         || tokio::time::timeout(TASK_TIMEOUT, partition.list_pruned_objects(ids[19], 100));
     assert!(list_objects().await.is_err() && list_objects().await.is_err());
@@ -230,44 +267,36 @@ async fn listing_that_outlasts_the_timeout_is_continued() {
 
     // The chain grows while a listing runs.
     assert!(list_objects().await.is_err());
-    let ids = upload_chain(&archive, 22, 1);
+    let ids = upload_chain(&archive, 50, 1);
     assert_eq!(
-        partition.list_pruned_objects(ids[21], 100).await.unwrap(),
+        partition.list_pruned_objects(ids[49], 200).await.unwrap(),
         ids
     );
 }
 
-#[tokio::test]
-async fn interrupted_listing_of_an_unsorted_store_is_complete() {
-    use object_store::local::LocalFileSystem;
-    use object_store::throttle::{ThrottleConfig, ThrottledStore};
-
-    // A file system lists names in an order of its own, which may be that of their creation.
-    let (archive, directory) = (Archive::create_in_memory(), tempfile::tempdir().unwrap());
-    let store = LocalFileSystem::new_with_prefix(directory.path()).unwrap();
+#[tokio::test(start_paused = true)]
+async fn listing_is_continued_after_each_failed_request() {
+    let archive = Archive::create_in_memory();
     let ids = upload_chain(&archive, 50, 1);
-    for index in 0..50 {
-        let id = ids[index * 17 % 50];
-        let path = archive.get_partition(0).build_path(id);
-        store
-            .put(&path, delete_object(&archive, id).into())
-            .await
-            .unwrap();
-    }
-    let config = ThrottleConfig {
-        wait_list_per_entry: Duration::from_millis(10),
-        ..ThrottleConfig::default()
-    };
-    // `ThrottledStore` needs contents as a stream.
-    let store = object_store::chunked::ChunkedStore::new(Arc::new(store), 4096);
-    let store = Arc::new(ThrottledStore::new(store, config));
-    let partition = PartitionArchive::new(store, "partition-0".into());
+    let partition = open_unsorted_partition(&archive, |number, _| number % 5 == 0);
     let list_objects = || partition.list_pruned_objects(ids[49], 200);
-    assert!(
-        tokio::time::timeout(Duration::from_millis(200), list_objects())
-            .await
-            .is_err()
-    );
+    for _ in 0..50 / 4 {
+        list_objects().await.unwrap_err();
+    }
+    assert_eq!(list_objects().await.unwrap(), ids);
+}
+
+#[tokio::test(start_paused = true)]
+async fn listing_starts_over_if_its_page_token_stays_refused() {
+    let archive = Archive::create_in_memory();
+    let ids = upload_chain(&archive, 3, 1);
+    let partition = open_unsorted_partition(&archive, |number, token| {
+        token.is_some() && number <= MAX_FAILURE_COUNT + 2
+    });
+    let list_objects = || partition.list_pruned_objects(ids[2], 200);
+    for _ in 0..MAX_FAILURE_COUNT {
+        list_objects().await.unwrap_err();
+    }
     assert_eq!(list_objects().await.unwrap(), ids);
 }
 
