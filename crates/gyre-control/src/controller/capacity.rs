@@ -13,7 +13,7 @@ use super::scores::compute_median;
 use super::{Controller, LeaderState};
 
 /// The percentage of the threshold for refusing input at which the status names a group.
-const WARNING_PERCENT: u64 = 85;
+pub(super) const WARNING_PERCENT: u64 = 85;
 
 /// Whether a worker fits in the memory of a node, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -10,7 +10,7 @@ use gyre_service::NodeId;
 use gyre_service::control::{MemoryUsage, NodeState, REPLICA_COUNT, RefusalReason, WaitCause};
 
 use super::LeaderState;
-use super::capacity::WorkerSizes;
+use super::capacity::{WARNING_PERCENT, WorkerSizes};
 use super::draft::Draft;
 use super::memory::RESUME_PERCENT;
 
@@ -21,6 +21,8 @@ const FIXED_NODE_BYTES: u64 = 50_000_000;
 pub(super) struct FailoverReserve {
     /// A node whose workers would not fit on the others.
     unprotected_node: Option<NodeId>,
+    /// A node for whose failover input is refused, or will be soon.
+    limiting_node: Option<NodeId>,
     /// The nodes that could take workers when every failover last fit.
     protected_hosts: Vec<NodeId>,
 }
@@ -31,6 +33,15 @@ impl FailoverReserve {
         let node = self.unprotected_node?;
         Some(format!(
             "the other nodes lack the memory for the workers of node {node}"
+        ))
+    }
+
+    /// Describes a reserve that is nearly used up.
+    pub fn describe_capacity_issue(&self) -> Option<String> {
+        let node = self.limiting_node?;
+        Some(format!(
+            "the cluster needs more memory: after a failure of node {node}, it would use over \
+             {WARNING_PERCENT}% of the amount at which input is refused; add a node or memory"
         ))
     }
 
@@ -54,6 +65,13 @@ impl FailoverReserve {
             // The node stays as first recorded, so that a refusal costs one view.
             reason =
                 (node.flatten()).map(|node| reason.unwrap_or(RefusalReason::FailoverReserve(node)));
+            let get_warning_bytes = |_, usage: MemoryUsage| {
+                let max_bytes = usage.get_max_threshold_bytes() / 100 * WARNING_PERCENT;
+                (usage.resident_bytes, max_bytes)
+            };
+            self.limiting_node = (may_refuse && draft.settings.reserve_failover_memory)
+                .then(|| find_unprotected_node(draft, &usages, get_warning_bytes))
+                .flatten();
         }
         if draft.settings.reserve_failover_memory && draft.view.refusal_reason.is_none() {
             draft.view.refusal_reason = reason;

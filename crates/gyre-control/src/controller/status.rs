@@ -43,6 +43,7 @@ impl Controller {
         status.metadata_leader = Some(state.leader);
         status.capacity_issues = Vec::from_iter(ZoneMap::new(view).describe_missing_zones());
         (status.capacity_issues).extend(self.list_capacity_issues(state, &layout.workers));
+        (status.capacity_issues).extend(self.failover_reserve.describe_capacity_issue());
         status.capacity_issues.truncate(MAX_LIST_LENGTH);
         status.candidate_epoch = self.find_candidate_epoch(state);
         let reported_nodes: BTreeSet<_> =

@@ -279,8 +279,8 @@ pub fn assert_small_epochs_fit_in_margin(create_edge: fn(u64) -> (u64, u64)) {
 
 #[test]
 #[cfg(target_os = "linux")]
-fn small_epoch_of_new_pairs_fits_in_the_margin_of_a_small_node() {
-    assert_small_epochs_fit_in_margin(|index| (2 * index, 2 * index + 1));
+fn small_epoch_of_a_growing_star_fits_in_the_margin_of_a_small_node() {
+    assert_small_epochs_fit_in_margin(|index| (index + 1, 0));
 }
 
 /// Sends `edges` as batch `sequence` of an initial load until it is saved, and returns its receipt.
