@@ -435,7 +435,9 @@ fn missing_id_between_spaces_is_refused() {
             select_columns("1", "2"),
         ] {
             let text = format!("source target weight\n{rows}");
-            assert!(read_edges(&text, &args).is_err(), "{text}");
+            let error = read_edges(&text, &args).unwrap_err();
+            let causes = ["fields instead of", "got \"\"", "as many fields"];
+            assert!(causes.iter().any(|cause| error.contains(cause)), "{error}");
         }
     }
 }
@@ -526,4 +528,38 @@ fn commented_header_of_another_length_is_checked() {
     }
     let edges = read_edges("# from 2019 to 2020\n1 2 a b c\n", &EdgeListArgs::default());
     assert_eq!(edges, Ok(vec![(1, 2)]));
+}
+
+#[test]
+fn rows_of_differing_lengths_are_read_exactly_or_refused() {
+    let directed_texts = [
+        "source,target,weight\n1,2\n3,4,1\n",
+        "source target note\n1 2 checked\n3 4 has mutual friends\n",
+        "source target note\n1 2 checked\n3 4 not undirected\n",
+        "Source Target Type\n1 2 Directed\n3 4 Directed # not undirected\n",
+        "source target label\n1 2 2019\n3 4 \n",
+        "source target label\n1   2   friend\n3   4\n",
+    ];
+    let undirected_text = "Source,Target,Type,Label\n1,2,Undirected,Lee, Bo\n3,4,Undirected,a\n";
+    let cases = directed_texts.map(|text| (text, vec![(1, 2), (3, 4)]));
+    let undirected_case = (undirected_text, vec![(1, 2), (2, 1), (3, 4), (4, 3)]);
+    for (text, expected_edges) in cases.into_iter().chain([undirected_case]) {
+        for args in [EdgeListArgs::default(), select_columns("1", "2")] {
+            if let Ok(edges) = read_edges(text, &args) {
+                assert_eq!(edges, expected_edges, "{text}");
+            }
+        }
+    }
+}
+
+#[test]
+fn edge_type_in_a_comment_or_an_unknown_column_is_refused() {
+    for text in [
+        "Source Target Label Type\n3 4 # undirected\n1 2 a Directed\n",
+        "source,target,tag\n1,2,undirected\n3,4,graphs\n",
+    ] {
+        for args in [EdgeListArgs::default(), select_columns("1", "2")] {
+            assert_edge_type_is_refused(text, &args);
+        }
+    }
 }
