@@ -43,7 +43,10 @@ after the learners, so older files are read unchanged. The model check of the re
 **A zone's loss looked like an overload.** Its nodes are marked down in different planning steps, and the third decision extends all timeouts eightfold. In a paused zone of four, the last node was marked
 down after 7.7 s, and no epoch completed for 7.8 s. Failures within one zone no longer count as a series, or as a mass failure.
 
-**The checker attributed that gap to the previous fault,** because the gap began with the last announcement before the pause. It now uses the gap's end.
+**`full` came before the witnesses.** With zones of 2, 2 and 1 nodes and one node down, three of four witnesses must store a change. Seed 5131 lost a zone 7 ms after that node's return,
+and the metadata group could not replace its replica. The status now waits until a returned node is a witness again. While the node is still down, the job survives that loss, but the repair waits for the zone's return or removal.
+
+**The checker attributed the gap of 7.8 s to the previous fault,** because the gap began with the last announcement before the pause. It now uses the gap's end.
 
 ## Results
 
@@ -56,3 +59,13 @@ All runs shared a 32-core machine with other work.
 
 A cluster that 0.3.0 had gathered in one zone was `degraded` for 12 s after the upgrade, and then kept its input through the deletion of that zone.
 Against 0.3.0, `gyre-checker run --faults kill --duration 70s` reports 339 violations in 558 checks of the zone rule.
+
+Two runs of five minutes had no violation, and `gyre verify` matched:
+
+| Nodes, copies | Edges, events/s | Faults | Freshness p99 | Longest gap |
+|---|---|---|---|---|
+| 12, one | 2 million, 5,000 | 14 | 1.7 s | 2.8 s |
+| 15, two | 5 million, 15,000 | 15 | 1.2 s | 1.2 s |
+
+With one copy, a silent zone still costs twice the gap of a silent node, because its nodes are marked down one after another: from 1.4 to 2.9 s after one cut, and from 0.9 to 2.1 s after another.
+The likely reason is that a node is suspected only once a neighbor waits for it. Probing the whole zone at the first suspicion was not tried.

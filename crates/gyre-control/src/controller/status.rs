@@ -277,6 +277,14 @@ impl Controller {
                 "{host_count} of at least 2 live nodes run the active job's binary"
             ));
         }
+        // The fewer witnesses of the time before a node's return may need every zone for a write.
+        let record = view.get_witness_record();
+        let oldest_witnesses = record.former_witnesses.unwrap_or(record.witnesses);
+        if zones.can_survive_zone_loss()
+            && oldest_witnesses.nodes.len() < view.choose_witnesses().nodes.len()
+        {
+            issues.push("the metadata group is adding witnesses".to_owned());
+        }
         issues.extend(self.failover_reserve.describe_issue());
         if view.is_state_recomputed() && view.committed_checkpoint.is_none() {
             issues.push("the recomputed state has no checkpoint yet".to_owned());

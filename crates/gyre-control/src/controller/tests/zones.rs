@@ -329,3 +329,18 @@ fn nodes_of_a_large_zone_are_marked_down_without_the_timeout_for_an_overload() {
         }
     }
 }
+
+#[test]
+fn redundancy_is_degraded_until_a_returned_node_is_a_witness_again() {
+    let mut model = start_model((&[2, 2, 1], 5, 1, 1));
+    let full_record = model.view.get_witness_record();
+    model.stopped_nodes.insert(NodeId(4));
+    model.run_until_healed();
+    model.view.witness_record = Some(model.view.get_witness_record());
+    model.stopped_nodes.clear();
+    model.run_for_seconds(30);
+    let issues = model.get_status().redundancy_issues;
+    assert_eq!(issues, ["the metadata group is adding witnesses"]);
+    model.view.witness_record = Some(full_record);
+    assert_eq!(model.get_status().redundancy, Redundancy::Full);
+}
