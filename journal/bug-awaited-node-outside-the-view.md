@@ -23,3 +23,5 @@ A join still does not end the wait. The awaited node may hold a newer replica, a
 A second removal, with `--accept-data-loss`, ends the wait. The likely cause is that only the logs hold the removal, beyond the stored commit index.
 No fix was attempted: without a quorum such an entry cannot be told from an uncommitted one, and exempting its node could skip a successor.
 The expected failure is `empty_disk_does_not_wait_for_a_node_whose_removal_is_only_in_the_log`.
+
+This describes release 0.3.0. [Witnesses](metadata-witnesses.md) have since replaced that rule.

@@ -48,3 +48,5 @@ The wait also caused [stalls without a clear remedy](bug-awaited-node-outside-th
 | The successors joined after every reachable `view` file and `growth` record was written | A cluster without those nodes that restarts with one empty disk | `old_disk_beside_an_empty_one_waits_for_successors_that_joined_later` |
 
 A rule that waits in the first case makes every restart of a cluster depend on all of its nodes. One that waits in the second never restarts a cluster with one empty disk.
+
+This describes release 0.3.0. [Witnesses](metadata-witnesses.md) have since replaced that rule.

@@ -1,6 +1,6 @@
 # A removal does not reach a metadata replica with an empty disk
 
-**Found by** the developers, on real processes. It is open.
+**Found by** the developers, on real processes.
 
 **Symptom.** One metadata replica is lost, and a second starts on an empty disk while the group has no leader. `gyre remove --accept-data-loss` through the third had not returned after 45 s.
 It returns if the same command runs against the emptied node at the same time. That node knows only the initial members, so it [needs the id](bug-awaited-node-outside-the-view.md) of a node that has joined.
@@ -11,3 +11,5 @@ It returns if the same command runs against the emptied node at the same time. T
 that has missed a revocation could use it to form a quorum for a revoked token.
 
 **Test.** The expected failure is `removal_through_the_intact_replica_reaches_an_empty_disk`.
+
+This describes release 0.3.0. [Witnesses](metadata-witnesses.md) have since replaced that rule.

@@ -23,7 +23,7 @@ stalls: a restart does not wait for a node that was down before. W never drops b
 ## The model
 
 `rejoin_model/moves.rs` runs the real `Rejoin` and `Witnesses`. Each write reaches any set of nodes, a disk returns to any earlier step or is emptied, and a
-replica hears from any set of nodes. It does not model `choose_witnesses`, removals, or the messages.
+replica hears from any set of nodes. It does not model `choose_witnesses`, removals, joint configurations or the messages.
 
 | Rule | Script | Bad disks | Result |
 |---|---|---|---|
@@ -60,4 +60,14 @@ The first version reported a loss for every rule, even without a bad disk. It le
 - A removed witness counts as having synced, or a removal could not end that wait. If it runs again, it counts as a bad disk.
 - If every reachable disk is from before a join, nothing waits for that node, and its id is reused.
 - Earlier releases waited for no witness. Their views imply witnesses, which have a move if they were connected at any time since. Beside an empty disk, all of those must answer.
-- A move within a zone has four voters, two of them in that zone, from one tick of the leader to a later one. Losing the zone just then stalls the group until one of the two returns. Joint consensus would end that; it was not attempted.
+
+## Tests that changed
+
+- `restart_or_empty_disk_alone_does_not_wait_for_nodes_without_a_replica` restarted three of five nodes right after the other two had failed. Those are the disks of the loss, so that
+  start must wait. `group_moves_and_restarts_while_nodes_fail_one_after_another` replaces that half, and the other keeps its assertions.
+- `removal_ends_the_wait_for_a_node_that_only_its_ping_has_shown` needed the wait for an unknown id. Its successor asserts that there is none.
+- Two expected failures remain: `two_bad_disks_of_three_nodes_wait_for_successors_that_joined_later`, and `removal_of_a_node_that_only_its_ping_has_shown_retires_its_id`.
+  W = 3 would refuse the first one's move, but three nodes could then not replace a lost zone's node without its removal.
+
+One mistake reached the main branch: to let a later view correct an address that an empty disk had taken from another history, views overrode all addresses. The stored clusters,
+whose configuration has other ports than their views, then never connected. Initial members now keep their configured addresses.

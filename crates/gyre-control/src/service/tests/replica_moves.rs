@@ -271,6 +271,18 @@ fn empty_disk_does_not_wait_for_a_node_that_all_replicas_have_forgotten() {
     wait_until_replicas_are_current(&mut restart_beside_unknown_node());
 }
 
+/// A known issue: the leader's view lacks the node, so it records no removal.
+#[test]
+#[should_panic(expected = "the next join reuses the id")]
+fn removal_of_a_node_that_only_its_ping_has_shown_retires_its_id() {
+    let mut cluster = restart_beside_unknown_node();
+    let request = ControlRequest::Administer(AdminCommand::ForceRemove(NodeId(3)));
+    cluster.send_request(NodeId(1), request);
+    cluster.run_for(OUTAGE);
+    let view = cluster.processes[&NodeId(1)].host.service.feed.view();
+    assert!(view.next_node_id > 3, "the next join reuses the id");
+}
+
 /// Release 0.2.0 confirmed a removal before it had stored the commit index or the view.
 #[test]
 fn empty_disk_does_not_wait_for_a_node_whose_removal_is_only_in_the_log() {
