@@ -13,7 +13,7 @@ A proxy delivered an unpin without a [fence](bug-delayed-commands.md) after the 
 `PastCommands` holds the last 1,024 epochs that were unpinned or pinned twice, and treats all earlier ones alike. It also records that a command has set `max_age`, because
 the first value of a cluster without one needs no fence.
 
-`record/deposed-leader-acknowledges-pin` unpins one epoch repeatedly, so its second unpin gets 428, and it needs a fence there. The control service's
+`record/deposed-leader-acknowledges-pin` unpins one epoch repeatedly, so its second unpin gets 428, and it passes with a fence. The control service's
 tests of a deposed leader, in `service/tests/commands.rs`, are unchanged.
 
 A late prune, removal or first unpin still runs without a fence. It does what its sender asked for, and undoes no later command.

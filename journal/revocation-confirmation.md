@@ -15,4 +15,5 @@ again, also before a 404.
 A member that later returns to an older disk image, or a removed node that still runs cut off, keeps its old tokens until it reaches the cluster.
 
 `known/j17-revoked-token-is-accepted` expects the command to succeed beside a cut-off node, and passes once it ignores the exit status.
-`node_that_missed_a_revocation_refuses_the_token` covers its paused variant. That test and `isolated_node_refuses_its_status_to_a_revoked_token` now require the error.
+`node_that_missed_a_revocation_refuses_the_token` covers its paused variant. That test, `isolated_node_refuses_its_status_to_a_revoked_token` and
+`node_with_an_old_or_empty_disk_adopts_the_retention_and_the_tokens` now require the error.

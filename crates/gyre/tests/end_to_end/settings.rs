@@ -49,7 +49,9 @@ fn node_with_an_old_or_empty_disk_adopts_the_retention_and_the_tokens() {
         .get_api(2)
         .with_token(&revoked_token)
         .subscribe("", None);
-    run(&format!("token revoke {revoked_token}"));
+    let revocation = format!("token revoke {revoked_token}");
+    let error = run_command(&deployment, &admin_token, &revocation).unwrap_err();
+    assert!(error.contains("nodes [0] have not confirmed"), "{error}");
     subscription.for_each(drop);
     fs::rename(&node_path, &copy_path).unwrap();
 
