@@ -52,3 +52,28 @@ pub fn deserialize<'de, T: DeserializeOwned, D: Deserializer<'de>>(
     let bytes: Cow<[u8]> = serde_bytes::deserialize(deserializer)?;
     decode(&bytes).map_err(D::Error::custom)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::control::{ClusterView, ViewDelta, build_initial_view};
+
+    #[test]
+    fn missing_field_gets_its_default_and_unknown_field_is_refused() {
+        let decode_view = |name| decode::<ClusterView>(&encode(&BTreeMap::from([(name, 7)])));
+        assert_eq!(decode_view("oldest_epoch").unwrap().oldest_epoch, 7);
+        let error = decode_view("later_field").unwrap_err().to_string();
+        assert!(error.contains("unknown field `later_field`"), "{error}");
+    }
+
+    #[test]
+    fn delta_of_a_large_cluster_omits_its_default_fields() {
+        let view = build_initial_view(&crate::testing::build_cluster(200, 0, 200));
+        let delta = ViewDelta::between(&view, &view);
+        let bytes = encode(&delta);
+        assert!(bytes.len() < 100, "the delta has {} bytes", bytes.len());
+        assert_eq!(decode::<ViewDelta>(&bytes).unwrap(), delta);
+    }
+}
