@@ -45,5 +45,5 @@ The first version counted intervals instead of completions. An independent model
 A limit on the whole catch-up was rejected, because a job without snapshots may replay its log for hours at many times the input's rate.
 
 In one schedule of seed 5200017, the candidate trailed by 550 epochs, gained 5 per second, and would have needed about 135 s instead of the simulator's 90.
-That is progress, and is not aborted. The seed is a strict test again, and passes because its schedule has changed.
+That is progress, and is not aborted. The seed has another schedule now, so `candidate_that_gains_slowly_takes_over_after_several_timeouts` and `candidate_that_barely_gains_is_aborted` script both outcomes.
 The simulator can still draw a layout that is too slow for its 90 s.

@@ -16,5 +16,5 @@ the status explains the wait, no answer is wrong, and the epoch completes once n
 **Tests,** in `memory`, for the first three rows: `retry_of_a_saved_initial_batch_returns_its_receipt_after_a_failover`,
 `epoch_that_does_not_fit_completes_once_a_node_is_added`, which loads under its limit again, and `initial_load_of_short_chains_that_fits_is_accepted`.
 
-**Cost.** An accepted load of pairs or chains can wait for memory again. `known_issues::accepted_initial_load_fits_in_memory` and
+**Cost.** An accepted load of pairs or chains can wait for memory again. `known_issues::initial_load_of_pairs_completes_or_is_refused` and
 `known/j19a-initial-load-of-pairs-never-completes` are expected failures. No stored format changes.

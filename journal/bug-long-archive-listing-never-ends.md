@@ -4,7 +4,7 @@ Found by a model's audit of the integrations ([audit-integrations.md](audit-inte
 
 **Symptom and cause.** A node's first read of a partition, and every prune, lists all of its objects. With about 1.2 million, that exceeds a task's 120 s, and each retry started over.
 
-**Fix.** The listed names survive the task, and the next one continues after them. Only names before the committed head are kept, since later ones can still gain predecessors.
+**Fix.** The listed names survive the task, and the next one continues at the [page token](bug-object-store-assumptions.md). Names after the former head are listed again, since they can still gain predecessors.
 
 **Test.** `listing_that_outlasts_the_timeout_is_continued`, on a throttled store in memory. No real store of that size was used.
 

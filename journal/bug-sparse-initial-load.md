@@ -27,4 +27,4 @@ A charge by sampled degrees (2db5aab2) covered pairs and chains, but not meshes 
 
 **What remains.** The workers could build the graph while epoch 0 is open, so that admission sees real memory. Most of the cost is in the contraction, though, which needs the whole epoch. That is a redesign.
 
-**Test:** `known_issues::accepted_initial_load_fits_in_memory`, an expected failure.
+**Test:** `known_issues::initial_load_of_pairs_completes_or_is_refused`, an expected failure.

@@ -9,9 +9,5 @@ Model testers saw these without writing scripts.
 
 ## Open
 
-**A query of a restoring worker waits ten seconds, not four.** The worker's thread loads the checkpoint in one call, so it cannot expire queries. A gateway timeout of four seconds was rejected, because it would
-also fail the queries of a worker in a long step. Applying it only if the status shows a restore was tried and undone: an independent model tester saw queries
-that had been answered after a restore of seven seconds get 503 instead, and no sooner. Loading on another thread was not tried. `query_of_a_restoring_worker_fails_within_four_seconds` is an expected failure.
-
 **A cut-off node answers for a pruned epoch,** with that epoch's true results. It cannot tell a prune from an outage, so the only fix is a quorum for every read of a numbered epoch. That was rejected,
 because no result could then be read during an outage. `cut_off_node_does_not_answer_for_a_pruned_epoch` is an expected failure.

@@ -366,7 +366,7 @@ pub(crate) mod tests {
         scenario.job.rank.iterations = 30;
         scenario.network_delay = network_delay;
         scenario.settings.max_epochs_in_flight = 2;
-        scenario.settings.catch_up_timeout = Duration::from_secs(40);
+        scenario.settings.catch_up_timeout = Duration::from_secs(80);
         run_scenario_script(scenario, None, async move |handle| {
             handle.sleep(Duration::from_secs(60)).await;
             let request = DeploymentRequest {
@@ -396,13 +396,13 @@ pub(crate) mod tests {
         deploy_trailing_candidate(Duration::from_micros(5500), |view, seconds| {
             let phase = &view.deployments.rollout.as_ref().unwrap().phase;
             assert!(matches!(phase, RolloutPhase::Active { .. }), "{phase:?}");
-            assert!(seconds > 120, "the candidate is too fast for this test");
+            assert!(seconds > 160, "the candidate is too fast for this test");
         });
     }
 
     #[test]
     fn candidate_that_barely_gains_is_aborted() {
-        deploy_trailing_candidate(Duration::from_micros(6800), |view, _| {
+        deploy_trailing_candidate(Duration::from_micros(6700), |view, _| {
             let rollout = &view.deployments.rollout;
             assert!(find_slow_request(view).is_some(), "{rollout:?}");
         });
