@@ -19,7 +19,7 @@ The simulator's `finish_deployments` again repeats a layout that was aborted as 
 ## Less strict, and kept
 
 - `slow_readers_of_large_rows_stay_within_the_reply_budget` has 5 rounds instead of 100, which were attempts to provoke an expected failure. With 100 it passed 4 of 4 runs, of over 3 minutes each.
-- The tests of memory limits and hostile traffic disable `reserve_failover_memory`. That preserves their load, but they no longer run with the defaults. The tests of resource limits limit every node instead of one.
+- The tests of resource limits limit every node instead of one.
 - `corrupt_only_copy_stops_the_node` corrupts offset 4,116 instead of 300, because frames now start at multiples of 4 KiB.
 - d8a819da deleted the witness of a replica's disk, and with it the assertion that a node resumes beside a down member. That is a known issue.
 
@@ -32,11 +32,38 @@ The simulator's `finish_deployments` again repeats a layout that was aborted as 
 
 ## Changes after 0710a8fc
 
-Independent model testers read every changed test through 002515f4. These are less strict than they appear, and are kept:
+Independent model testers read every changed test through 002515f4. This one is less strict than it appears, and is kept:
 
 | Test | Limit |
 |---|---|
 | `detects_early_completion` | It no longer covers a metadata election with all other nodes down, which [now waits](bug-old-disk-undoes-a-replica-move.md) |
-| `accepted_stream_of_new_accounts_fits_in_memory` | It requires only one accepted batch |
-| `small_epoch_of_a_growing_chain_fits_in_the_margin_of_a_small_node` | As the expected failure of a race, it cannot show a fix |
-| Seed 5200017 | It is strict again, but passes because its schedule has changed |
+
+## Restored after 0.3.0
+
+| Test | Change | Evidence that it can fail, or pass |
+|---|---|---|
+| `accepted_stream_of_new_accounts_fits_in_memory` | It requires 75 batches; 85 fit | Without shards, it peaks at 352 of 340 MiB |
+| `query_of_a_restoring_worker_fails_within_four_seconds` | [Fixed](bug-query-outlasts-a-restore.md) | Without the timer, the query takes 10.0 s |
+| Seed 5200017 | Two scripts, for a candidate that gains slowly and one that barely gains | The first fails if a catch-up may not outlast the timeout, and the second if any gain counts |
+| Nine tests with `NO_RESERVE_OPTION` | Each runs with the defaults too, where a failover must succeed | Without the reserve's refusal, that failover stalls |
+| `initial_load_of_pairs_completes_or_is_refused` | An expected failure | A dense graph passes the same check |
+| `small_epoch_of_a_growing_chain_fits_in_the_margin_of_a_small_node` | An expected failure without its final panic. The chain is twice as long, with steps of 37, 38, 65 and 109 MiB against a margin of 20. | A star passes the same check. Pairs do not, with 59 MiB. |
+| `redundancy_returns_after_a_deployment_on_very_slow_disks` | An expected failure without its final panic, over 16 seeds | 4 of 8 seeds passed |
+
+The defaults showed two faults. `capacity_issues` stayed empty while the reserve refused input; it now warns from 85%. And two of four hostile episodes took 120 s each,
+which ended once free pages were returned during a refusal.
+
+## Changes from 9e84a846 to 8330f00f
+
+A model reviewer that wrote none of these changes read the removed and altered lines.
+
+| Tests | Verdict |
+|---|---|
+| Archive and backups | No assertion was lost, but a failed listing started over, which no test covered. [Fixed](bug-object-store-assumptions.md). |
+| Kafka with `--assume` | As strict: the workloads and the expected records are the same, and each assumption has a test of its refusal. Nothing detects a running recreation without topic ids any more, and such brokers are refused instead. The fake broker now defaults to `LogAppendTime`, unlike Kafka. |
+| Edge lists | Stricter, and ragged rows are refused on purpose. One test had come to accept any error, and checks the cause again. Eight dropped files are back, as exact or refused. One refusal is gone: if every row has the label `#`, the type after it is a comment. |
+| Rank | Exactness and repeated batches are checked under both scales. The forecast's tests went with it, so a stepwise cluster recomputes each doubling in one epoch until it is switched. |
+| Activation, producers, fences, revocation | As strict or stricter. The deleted tests of activation files have counterparts without files. Two writers with equal bytes, an exact clone and a restart beside a down member are assumptions now. |
+| Snapshots of jobs | As strict. The tests that gained `--accept-snapshot` check the same rows. |
+| Metadata witnesses | Less available on purpose: five nodes no longer restart beside two that went down with them. The expected failure for a forgotten node's reused id was deleted without a fix, and is back. |
+| Simulator and checker | They only gained rules, and the former seeds draw the same scenarios. A gap is now reported under the fault in which it ends; no assertion reads it. |
