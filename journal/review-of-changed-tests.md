@@ -60,7 +60,7 @@ A model reviewer that wrote none of these changes read the removed and altered l
 | Tests | Verdict |
 |---|---|
 | Archive and backups | No assertion was lost, but a failed listing started over, which no test covered. [Fixed](bug-object-store-assumptions.md). |
-| Kafka with `--assume` | As strict: the workloads and the expected records are the same, and each assumption has a test of its refusal. Nothing detects a running recreation without topic ids any more, and such brokers are refused instead. The fake broker now defaults to `LogAppendTime`, unlike Kafka. |
+| Kafka with `--assume` | As strict: the workloads and the expected records are the same, and each assumption has a test of its refusal. Nothing detects a running recreation without topic ids any more, and such brokers are refused instead. The fake broker now defaults to `LogAppendTime`, unlike Kafka; outside `key_order`, the bridge's tests passed with `CreateTime` too. |
 | Edge lists | Stricter, and ragged rows are refused on purpose. One test had come to accept any error, and checks the cause again. Eight dropped files are back, as exact or refused. One refusal is gone: if every row has the label `#`, the type after it is a comment. |
 | Rank | Exactness and repeated batches are checked under both scales. The forecast's tests went with it, so a stepwise cluster recomputes each doubling in one epoch until it is switched. |
 | Activation, producers, fences, revocation | As strict or stricter. The deleted tests of activation files have counterparts without files. Two writers with equal bytes, an exact clone and a restart beside a down member are assumptions now. |
