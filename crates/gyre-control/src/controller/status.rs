@@ -69,7 +69,7 @@ impl Controller {
             }
             node.is_drained = node.state.is_live() && self.is_drained(state, &groups, node.id);
         }
-        status.redundancy_issues = self.list_redundancy_issues(state);
+        (status.redundancy_issues, status.are_logs_replicated) = self.list_redundancy_issues(state);
         let member_count = view
             .nodes
             .values()
@@ -121,7 +121,8 @@ impl Controller {
         status
     }
 
-    fn list_redundancy_issues(&self, state: &LeaderState<'_>) -> Vec<String> {
+    /// Returns the issues, and [`ClusterStatus::are_logs_replicated`].
+    fn list_redundancy_issues(&self, state: &LeaderState<'_>) -> (Vec<String>, bool) {
         let LeaderState { now, view, .. } = *state;
         let expected_count = self.layout.with_deployment(view).copy_count;
         let zones = ZoneMap::new(view);
@@ -164,24 +165,13 @@ impl Controller {
             }
         }
         let get_incarnation = |node| self.get_live_incarnation(state, node);
+        let mut are_logs_replicated = true;
         let mut check_group = |name: &dyn std::fmt::Display,
                                replicas: &[NodeId],
                                report: Option<&PartitionReport>| {
-            let Some(report) = report else {
-                return issues.push(format!("{name} has no known leader"));
-            };
-            let healthy_count = self.iterate_log_holders(state, report).count();
-            if report.has_lost_records {
-                issues.push(format!(
-                    "{name} has lost saved input on all of its replicas"
-                ));
-            } else if healthy_count < REPLICA_COUNT {
-                issues.push(format!(
-                    "{name} has {healthy_count} of {REPLICA_COUNT} healthy replicas"
-                ));
-            } else if !is_settled(replicas, report) {
-                issues.push(format!("{name} is changing its replicas"));
-            }
+            let issue = self.describe_log_issue(state, replicas, report);
+            are_logs_replicated &= issue.is_none();
+            issues.extend(issue.map(|predicate| format!("{name} {predicate}")));
             issues.extend(zones.describe_missing_spread(
                 format_args!("replicas of {name}"),
                 replicas,
@@ -289,7 +279,29 @@ impl Controller {
         if view.is_state_recomputed() && view.committed_checkpoint.is_none() {
             issues.push("the recomputed state has no checkpoint yet".to_owned());
         }
-        issues
+        (issues, are_logs_replicated)
+    }
+
+    /// Returns a predicate about the log with `replicas`, unless `report` shows all of them healthy.
+    fn describe_log_issue(
+        &self,
+        state: &LeaderState<'_>,
+        replicas: &[NodeId],
+        report: Option<&PartitionReport>,
+    ) -> Option<String> {
+        let Some(report) = report else {
+            return Some("has no known leader".to_owned());
+        };
+        let healthy_count = self.iterate_log_holders(state, report).count();
+        if report.has_lost_records {
+            Some("has lost saved input on all of its replicas".to_owned())
+        } else if healthy_count < REPLICA_COUNT {
+            Some(format!(
+                "has {healthy_count} of {REPLICA_COUNT} healthy replicas"
+            ))
+        } else {
+            (!is_settled(replicas, report)).then(|| "is changing its replicas".to_owned())
+        }
     }
 }
 
@@ -456,6 +468,7 @@ fn describe_nodes(
         capacity_issues: Vec::new(),
         redundancy: Redundancy::Unknown,
         redundancy_issues: Vec::new(),
+        are_logs_replicated: false,
         nodes: nodes.into_values().collect(),
         blocked_on: Vec::new(),
     }

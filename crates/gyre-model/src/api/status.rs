@@ -24,6 +24,9 @@ pub struct Status {
     pub redundancy: Redundancy,
     /// Why `redundancy` is not `full`. A large cluster lists a sample.
     pub redundancy_issues: Vec<String>,
+    /// Whether every partition and the metadata group have three healthy replicas, of which none moves.
+    #[serde(default)]
+    pub are_logs_replicated: bool,
     /// The worker groups that will soon need more memory.
     #[serde(default)]
     pub capacity_issues: Vec<String>,

@@ -109,6 +109,7 @@ pub(super) async fn get_status(
             control::Redundancy::Unknown => Redundancy::Unknown,
         },
         redundancy_issues: status.redundancy_issues,
+        are_logs_replicated: status.are_logs_replicated,
         capacity_issues: status.capacity_issues,
         snapshot_failure: server.history.get_snapshot_failure(),
         recommendations: list_recommendations(&server.jobs),

@@ -27,6 +27,8 @@ pub struct ClusterStatus {
     pub redundancy: Redundancy,
     /// Why `redundancy` is not full; a bounded sample in a large cluster.
     pub redundancy_issues: Vec<String>,
+    /// Whether every partition and the metadata group have three healthy replicas, of which none moves.
+    pub are_logs_replicated: bool,
     /// The worker groups that will soon need more memory.
     pub capacity_issues: Vec<String>,
     /// Every member, by ascending id.

@@ -183,10 +183,7 @@ fn is_live(node: &NodeStatus) -> bool {
 
 /// Returns whether the restart of one node would leave every log its quorum, if it ever can.
 fn are_logs_replicated(status: &Status) -> bool {
-    let concerns_log =
-        |issue: &String| issue.starts_with("partition") || issue.contains("metadata group");
-    status.redundancy == Redundancy::Insufficient
-        || !status.redundancy_issues.iter().any(concerns_log)
+    status.redundancy == Redundancy::Insufficient || status.are_logs_replicated
 }
 
 /// Sends SIGTERM to `pid`, which the cluster has reported for the node at `path`.

@@ -35,9 +35,11 @@ fn copies_of_a_previous_incarnation_do_not_count() {
     for report in [build_report_of_empty_disk(&mut model, node), delayed_report] {
         model.deliver_report(report);
         assert_eq!(model.get_status().redundancy_issues, MISSING_COPY_ISSUES);
+        assert!(!model.get_status().are_logs_replicated);
     }
     model.incarnations.insert(node, 1);
     model.run_until_healed();
+    assert!(model.get_status().are_logs_replicated);
 }
 
 #[test]
