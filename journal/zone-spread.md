@@ -48,6 +48,9 @@ and the metadata group could not replace its replica. The status now waits until
 
 **The checker attributed the gap of 7.8 s to the previous fault,** because the gap began with the last announcement before the pause. It now uses the gap's end.
 
+**The known crash beside a corrupt checkpoint** ended 2 of 400 seeds with zones and 2 of 250 without, after all other faults had healed, and one of the fixed seeds. Runs with zones and two copies now end
+with the other final fault, a crash while no disk can spill.
+
 ## Results
 
 All runs shared a 32-core machine with other work.
