@@ -1,12 +1,15 @@
 //! The options that select a synthetic load.
 
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
-use gyre_workload::{Mix, Scenario, WorkloadConfig};
+use gyre_workload::{Mix, Scenario, Shape, WorkloadConfig};
 
 /// The options besides the edge count, which each command names for itself.
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Workload")]
 pub(crate) struct WorkloadArgs {
+    /// Kind of graph
+    #[arg(long, value_name = "NAME", default_value_t, value_parser = build_shape_parser())]
+    shape: Shape,
     /// Seed of the generator
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -22,12 +25,12 @@ pub(crate) struct WorkloadArgs {
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Workload")]
 pub(crate) struct StreamArgs {
-    /// Events per second, over all shards [default: 3,750 per 5 million edges]
+    /// Events per second, over all shards [default: 3,750 per 5 million edges; for the sparse shape, 1 per 5,200]
     #[arg(long, value_parser = parse_count)]
     rate: Option<u64>,
-    /// Percentages of follows, unfollows and messages
-    #[arg(long, default_value_t = Mix::STANDARD)]
-    mix: Mix,
+    /// Percentages of follows, unfollows and messages [default: 15/5/80; for the sparse shape, 50/50/0]
+    #[arg(long)]
+    mix: Option<Mix>,
     /// Number of producers, over all shards [default: one per shard, and in bench at least one per worker]
     #[arg(long, value_name = "COUNT")]
     producers: Option<u64>,
@@ -42,7 +45,7 @@ impl WorkloadArgs {
             random_seed: self.seed,
             seed_count: self.seed_count,
             scenario: self.scenario,
-            ..WorkloadConfig::standard(edge_count)
+            ..WorkloadConfig::new(self.shape, edge_count)
         }
     }
 }
@@ -51,12 +54,18 @@ impl StreamArgs {
     pub fn apply_to(&self, config: WorkloadConfig, default_producer_count: u64) -> WorkloadConfig {
         WorkloadConfig {
             events_per_second: self.rate.unwrap_or(config.events_per_second),
-            mix: self.mix,
+            mix: self.mix.unwrap_or(config.mix),
             producer_count: self.producers.unwrap_or(default_producer_count),
             scenario_size_percent: self.scenario_size,
             ..config
         }
     }
+}
+
+fn build_shape_parser() -> impl TypedValueParser<Value = Shape> {
+    let values =
+        (Shape::DESCRIPTIONS.iter()).map(|&(name, help)| PossibleValue::new(name).help(help));
+    PossibleValuesParser::new(values).try_map(|name| name.parse::<Shape>())
 }
 
 fn build_scenario_parser() -> impl TypedValueParser<Value = Scenario> {

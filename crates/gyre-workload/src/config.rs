@@ -6,10 +6,15 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::scenario::Scenario;
+use crate::shape::Shape;
 
 /// Everything that the generated graph and stream depend on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkloadConfig {
+    /// The kind of graph. The standard one is not serialized, because the names of the producers
+    /// that resume a load contain a hash of this struct.
+    #[serde(default, skip_serializing_if = "Shape::is_standard")]
+    pub shape: Shape,
     /// The seed of all random choices.
     pub random_seed: u64,
     /// The exact number of edges in the initial graph, without those of the scenario.
@@ -31,12 +36,24 @@ pub struct WorkloadConfig {
 impl WorkloadConfig {
     /// Returns the standard load for `edge_count` edges, with one producer and no scenario.
     pub fn standard(edge_count: u64) -> Self {
+        Self::new(Shape::Standard, edge_count)
+    }
+
+    /// Returns the load of `shape` for `edge_count` edges, with its default rate and mix, one
+    /// producer and no scenario.
+    pub fn new(shape: Shape, edge_count: u64) -> Self {
+        let (events_per_second, mix) = match shape {
+            // 50,000 events per second at 200 million accounts.
+            Shape::Sparse => (edge_count / 5200, Mix::TURNOVER),
+            _ => (edge_count.saturating_mul(3750) / 5_000_000, Mix::STANDARD),
+        };
         Self {
+            shape,
             random_seed: 1,
             edge_count,
             seed_count: 100,
-            events_per_second: (edge_count.saturating_mul(3750) / 5_000_000).max(1),
-            mix: Mix::STANDARD,
+            events_per_second: events_per_second.max(1),
+            mix,
             producer_count: 1,
             scenario: None,
             scenario_size_percent: 100,
@@ -99,6 +116,14 @@ pub enum ConfigError {
     /// The text is not the name of a [`Scenario`].
     #[error("scenario must be one of {names}, got {0:?}", names = Scenario::list_names())]
     UnknownScenario(String),
+    /// A scenario was combined with a shape other than the standard one.
+    #[error("scenario {scenario} needs the shape standard, got {shape}")]
+    UnsupportedScenario {
+        /// The scenario.
+        scenario: Scenario,
+        /// The shape.
+        shape: Shape,
+    },
 }
 
 /// The shares of follows, unfollows and messages, written as percentages: `15/5/80`.
@@ -114,6 +139,11 @@ impl Mix {
     pub const STANDARD: Self = Self {
         follow_count: 1500,
         unfollow_count: 500,
+    };
+    /// As many unfollows as follows, and no messages.
+    const TURNOVER: Self = Self {
+        follow_count: 5000,
+        unfollow_count: 5000,
     };
     /// The counts are out of this many events.
     pub(crate) const PERIOD: u64 = 10_000;

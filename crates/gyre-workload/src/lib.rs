@@ -1,4 +1,4 @@
-//! The synthetic load: a power-law follower graph, its event stream and named scenarios.
+//! The synthetic load: a graph of one of several shapes, its event stream and named scenarios.
 //!
 //! Every edge and event is a pure function of the [`WorkloadConfig`] and an index, and is the
 //! same on every platform. Any part can be generated anywhere, in parallel and in constant memory.
@@ -20,6 +20,7 @@ mod graph;
 mod hostile;
 mod random;
 mod scenario;
+mod shape;
 mod standard;
 mod stream;
 mod topics;
@@ -30,6 +31,7 @@ pub use event::GeneratedEvent;
 pub use graph::Edge;
 pub use hostile::HostileEpisode;
 pub use scenario::Scenario;
+pub use shape::Shape;
 pub use stream::ProducerStream;
 pub use topics::{TOPIC_COUNT, Topic, Topics};
 pub use workload::Workload;

@@ -9,6 +9,7 @@ use crate::config::{Mix, WorkloadConfig};
 use crate::event::GeneratedEvent;
 use crate::graph::{Edge, Graph};
 use crate::random::{Interleaving, Random, Side};
+use crate::shape::EdgeSequence;
 use crate::topics::Topics;
 
 /// One in this many unfollows removes a bridge between communities.
@@ -16,7 +17,7 @@ const UNFOLLOWS_PER_BRIDGE: u64 = 25;
 const BRIDGE_LIFETIME_SECONDS: u64 = 10;
 
 pub(crate) struct StandardStream {
-    graph: Arc<Graph>,
+    graph: Arc<dyn EdgeSequence>,
     producer_index: u64,
     producer_count: u64,
     events_per_second: u64,
@@ -35,13 +36,13 @@ pub(crate) struct StandardStream {
 }
 
 impl StandardStream {
-    pub fn new(graph: Arc<Graph>, config: &WorkloadConfig, producer_index: u64) -> Self {
+    pub fn new(graph: Arc<dyn EdgeSequence>, config: &WorkloadConfig, producer_index: u64) -> Self {
         let Mix {
             follow_count,
             unfollow_count,
         } = config.mix;
         let count_owned = |total| count_congruent(total, producer_index, config.producer_count);
-        let island_count = count_owned(graph.island_count());
+        let island_count = count_owned(graph.get_bridged_graph().map_or(0, Graph::island_count));
         let bridge_count = if island_count == 0 {
             0
         } else {
@@ -60,7 +61,7 @@ impl StandardStream {
                 unfollow_count - bridge_count,
                 edge_event_count - 2 * bridge_count,
             ),
-            initial_edge_count: count_owned(graph.prefix_length),
+            initial_edge_count: count_owned(graph.prefix_length()),
             island_count,
             live_bridge_count: (events_per_lifetime * bridge_count / Mix::PERIOD)
                 .min(island_count / 2)
@@ -98,9 +99,11 @@ impl StandardStream {
 
     /// Adds `live_bridge_count` bridges, then alternately removes the oldest and adds one.
     fn get_bridge_event(&self, index: u64) -> GeneratedEvent {
+        let graph =
+            (self.graph.get_bridged_graph()).expect("only a graph with islands has bridges");
         let get_bridge = |ordinal: u64| {
             let island_index = self.to_global_index(ordinal % self.island_count);
-            self.graph.get_bridge(
+            graph.get_bridge(
                 island_index,
                 self.bridge_random
                     .derive_indexed(self.to_global_index(ordinal)),
@@ -120,7 +123,7 @@ impl StandardStream {
         let follow_count = edge_event_count - self.unfollows.count_selected(edge_event_count);
         let author = self
             .graph
-            .sample_author(self.graph.prefix_length + follow_count, random);
+            .sample_author(self.graph.prefix_length() + follow_count, random);
         let elapsed_ms = global_index * 1000 / self.events_per_second;
         GeneratedEvent::Message(
             author,

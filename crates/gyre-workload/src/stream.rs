@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use crate::config::WorkloadConfig;
 use crate::event::GeneratedEvent;
-use crate::graph::Graph;
 use crate::scenario::{Phase, Script};
+use crate::shape::EdgeSequence;
 use crate::standard::{StandardStream, count_congruent};
 
 /// The events of one producer, which must be sent in index order.
@@ -30,7 +30,11 @@ enum Source {
 }
 
 impl ProducerStream {
-    pub(crate) fn new_standard(graph: Arc<Graph>, config: &WorkloadConfig, residue: u64) -> Self {
+    pub(crate) fn new_standard(
+        graph: Arc<dyn EdgeSequence>,
+        config: &WorkloadConfig,
+        residue: u64,
+    ) -> Self {
         let stream = StandardStream::new(graph, config, residue);
         let source = Source::Standard {
             stream,

@@ -9,13 +9,14 @@ use gyre_model::Event;
 use crate::config::{ConfigError, WorkloadConfig};
 use crate::graph::{Edge, Graph, IdScheme};
 use crate::random::Random;
-use crate::scenario::{Scenario, Script};
+use crate::scenario::Script;
+use crate::shape::{EdgeSequence, Shape, SparseGraph};
 use crate::stream::ProducerStream;
 
 /// A generated graph and stream. It holds only tables of a few hundred kilobytes, at any scale.
 pub struct Workload {
     config: WorkloadConfig,
-    graph: Arc<Graph>,
+    graph: Arc<dyn EdgeSequence>,
     script: Option<Arc<Script>>,
 }
 
@@ -24,20 +25,24 @@ impl Workload {
     ///
     /// # Errors
     ///
-    /// Returns [`ConfigError::OutOfRange`] for an invalid parameter.
+    /// Returns an error for a parameter outside its range, and for a `scenario` with a `shape` other
+    /// than the standard one.
     pub fn new(config: WorkloadConfig) -> Result<Self, ConfigError> {
         config.validate()?;
-        let id_scheme = config
-            .scenario
-            .map_or(IdScheme::STANDARD, Scenario::id_scheme);
-        let graph = Arc::new(Graph::new(
-            config.edge_count,
-            id_scheme,
-            Random::new(config.random_seed),
-        ));
-        let script = config
-            .scenario
-            .map(|scenario| Arc::new(Script::new(scenario, &graph, &config)));
+        let (edge_count, random) = (config.edge_count, Random::new(config.random_seed));
+        let mut script = None;
+        let graph: Arc<dyn EdgeSequence> = match (config.shape, config.scenario) {
+            (Shape::Standard, None) => Arc::new(Graph::new(edge_count, IdScheme::STANDARD, random)),
+            (Shape::Sparse, None) => Arc::new(SparseGraph::new(edge_count, random)),
+            (Shape::Standard, Some(scenario)) => {
+                let graph = Arc::new(Graph::new(edge_count, scenario.id_scheme(), random));
+                script = Some(Arc::new(Script::new(scenario, &graph, &config)));
+                graph
+            }
+            (shape, Some(scenario)) => {
+                return Err(ConfigError::UnsupportedScenario { scenario, shape });
+            }
+        };
         Ok(Self {
             config,
             graph,
@@ -76,12 +81,9 @@ impl Workload {
         (0..self.initial_edge_count()).map(|index| self.get_initial_edge(index))
     }
 
-    /// Returns the rank seeds, evenly spaced among the most popular tenth of the accounts. A
-    /// small graph has at most half of its accounts as seeds.
+    /// Returns the rank seeds. A small graph has fewer than `seed_count`.
     pub fn seeds(&self) -> impl Iterator<Item = u64> {
-        let seed_count = self.config.seed_count.min(self.graph.core_count / 2);
-        let stride = (self.graph.core_count / 10 / seed_count.max(1)).max(1);
-        (0..seed_count).map(move |index| self.graph.get_core_id(index * stride + stride / 2))
+        self.graph.list_seeds(self.config.seed_count).into_iter()
     }
 
     /// Returns the events of epoch 0: the initial edges and the seeds.
@@ -97,7 +99,7 @@ impl Workload {
         let random = Random::new(self.config.random_seed)
             .derive("queries")
             .derive_indexed(index);
-        self.graph.sample_author(self.graph.prefix_length, random)
+        self.graph.sample_author(self.graph.prefix_length(), random)
     }
 
     /// Returns the number of producer streams: the standard ones, then as many for a scenario.

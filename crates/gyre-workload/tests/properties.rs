@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use gyre_model::Event;
-use gyre_workload::{Edge, GeneratedEvent, Mix, Scenario, Workload, WorkloadConfig};
+use gyre_workload::{Edge, GeneratedEvent, Mix, Scenario, Shape, Workload, WorkloadConfig};
 
 const EDGE_COUNT: u64 = 2_000_000;
 
@@ -387,4 +387,49 @@ fn edge_indexes_above_32_bits_give_distinct_edges() {
         .map(|index| workload.get_initial_edge(index))
         .collect();
     assert_eq!(edges.len(), 40_000);
+}
+
+/// Stored receipts name only the parameters, so their load must never change.
+#[test]
+fn standard_load_equals_that_of_release_0_3_0() {
+    let config_text = r#"{"random_seed":1,"edge_count":100000,"seed_count":100,"events_per_second":75,"mix":"15/5/80","producer_count":3,"scenario":null,"scenario_size_percent":100}"#;
+    let workload = Workload::new(serde_json::from_str(config_text).unwrap()).unwrap();
+    assert_eq!(
+        serde_json::to_string(workload.config()).unwrap(),
+        config_text
+    );
+    let edges = (workload.initial_edges()).map(|(source, target)| format!("{source} {target}\n"));
+    let seeds = workload.seeds().map(|seed| format!("{seed}\n"));
+    let mut text = String::from_iter(edges.chain(seeds)).into_bytes();
+    for stream in (0..3).map(|index| workload.build_stream(index)) {
+        (0..7500).for_each(|index| stream.get_event(index).write_json_line(&mut text));
+    }
+    assert_eq!(gyre_model::fnv1a_64(&text), 0xEBCC_0594_9AAE_3673);
+}
+
+#[test]
+fn edge_events_of_every_shape_are_effective_and_ordered() {
+    for (name, _) in Shape::DESCRIPTIONS {
+        for (edge_count, producer_count) in [(100, 1), (1001, 7), (50_000, 16)] {
+            let config = WorkloadConfig {
+                events_per_second: edge_count,
+                mix: "50/40/10".parse().unwrap(),
+                producer_count,
+                ..WorkloadConfig::new(name.parse().unwrap(), edge_count)
+            };
+            check_edge_events(&Workload::new(config).unwrap(), Duration::from_secs(10));
+        }
+    }
+}
+
+#[test]
+fn scenario_needs_the_standard_shape() {
+    let result = Workload::new(WorkloadConfig {
+        scenario: Some(Scenario::Chain),
+        ..WorkloadConfig::new(Shape::Sparse, 1000)
+    });
+    assert_eq!(
+        result.err().unwrap().to_string(),
+        "scenario chain needs the shape standard, got sparse"
+    );
 }

@@ -23,7 +23,7 @@ use gyre_dataflow::{Grid, InputBatch, Job, WorkerLayout};
 use gyre_model::{JobSettings, SummaryContent};
 use gyre_reference::Reference;
 use gyre_social::{SocialJob, communities, graph, rank};
-use gyre_workload::{Mix, Scenario, Workload, WorkloadConfig};
+use gyre_workload::{Mix, Scenario, Shape, Workload, WorkloadConfig};
 
 use self::balance::{ObservedJob, compute_imbalance, compute_mean, subtract_values};
 
@@ -32,6 +32,9 @@ struct Arguments {
     /// The number of edges in the initial graph.
     #[arg(long, default_value_t = 40_000_000)]
     edges: u64,
+    /// The kind of graph, as in `gyre generate --shape`.
+    #[arg(long, default_value_t)]
+    shape: Shape,
     /// The number of workers along each hop.
     #[arg(long, value_delimiter = ',', default_value = "8")]
     grid: Vec<usize>,
@@ -44,12 +47,12 @@ struct Arguments {
     /// The number of stream epochs.
     #[arg(long, default_value_t = 600)]
     epochs: u64,
-    /// The number of events in each epoch; by default, that of the standard load.
+    /// The number of events in each epoch; by default, that of the shape.
     #[arg(long)]
     events_per_epoch: Option<u64>,
-    /// The percentages of follows, unfollows and messages.
-    #[arg(long, default_value = "15/5/80")]
-    mix: Mix,
+    /// The percentages of follows, unfollows and messages; by default, those of the shape.
+    #[arg(long)]
+    mix: Option<Mix>,
     /// Traffic on top of the standard load, from epoch 101.
     #[arg(long)]
     scenario: Option<Scenario>,
@@ -111,14 +114,14 @@ impl Arguments {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments = Arguments::parse();
-    let standard = WorkloadConfig::standard(arguments.edges);
+    let defaults = WorkloadConfig::new(arguments.shape, arguments.edges);
     let workload = Workload::new(WorkloadConfig {
         events_per_second: arguments
             .events_per_epoch
-            .map_or(standard.events_per_second, |it| it * 10),
-        mix: arguments.mix,
+            .map_or(defaults.events_per_second, |it| it * 10),
+        mix: arguments.mix.unwrap_or(defaults.mix),
         scenario: arguments.scenario,
-        ..standard
+        ..defaults
     })?;
     let mut settings = JobSettings::default();
     settings.trending.window_epochs = arguments.window_epochs;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use gyre_client::{EventBatch, Producer};
 use gyre_model::{BatchWriter, Epoch};
-use gyre_workload::{ProducerStream, Workload};
+use gyre_workload::{ProducerStream, Shape, Workload};
 
 use crate::connection::ClusterClients;
 use crate::receipts::StreamReceipts;
@@ -70,7 +70,10 @@ impl StreamSender {
                 config.producer_count,
             );
             let hash = xxhash_rust::xxh3::xxh3_64(&serde_json::to_vec(&identity)?);
-            Some(format!("bench-{hash:016x}"))
+            Some(match config.shape {
+                Shape::Standard => format!("bench-{hash:016x}"),
+                shape => format!("bench-{shape}-{hash:016x}"),
+            })
         } else {
             None
         };

@@ -15,6 +15,7 @@ pub(crate) use self::ids::IdScheme;
 use self::islands::Islands;
 use self::links::LinkSequence;
 use crate::random::{Interleaving, Permutation, Random, Side};
+use crate::shape::EdgeSequence;
 
 /// A directed edge: the ids of the follower and of the followed account.
 pub type Edge = (u64, u64);
@@ -107,42 +108,6 @@ impl Graph {
         }
     }
 
-    /// Returns the edge `index` of the initial graph.
-    pub fn get_initial_edge(&self, index: u64) -> Edge {
-        let Some(island_edge) = index.checked_sub(self.prefix_length) else {
-            return self.get_sequence_edge(index);
-        };
-        let (source, target) = self.islands.get_edge(island_edge);
-        (self.get_member_id(source), self.get_member_id(target))
-    }
-
-    /// Returns the edge at `position` of the sequence.
-    pub fn get_sequence_edge(&self, position: u64) -> Edge {
-        // Of every six edges, the last two are the directions of one mutual link.
-        let (group, slot) = (position / 6, position % 6);
-        if slot >= 4 {
-            let (source, target) = self.get_link_edge(&self.mutual_links, group, 6 * group + 4);
-            return if slot == 4 {
-                (source, target)
-            } else {
-                (target, source)
-            };
-        }
-        match ARRIVAL_EDGES.split(4 * group + slot) {
-            Side::Remaining(index) => self.get_link_edge(&self.one_way_links, index, position),
-            Side::Selected(index) => {
-                // An account's two edges have consecutive indexes, so their targets differ.
-                let rank = self
-                    .popularity
-                    .sample(self.arrival_random.derive_indexed(index));
-                (
-                    self.get_arrival_id(index * 2 / 3),
-                    self.get_core_id(rank & !1 | index & 1),
-                )
-            }
-        }
-    }
-
     fn get_link_edge(&self, links: &LinkSequence, index: u64, position: u64) -> Edge {
         let link = links.get(index);
         let source = match link.source {
@@ -168,21 +133,6 @@ impl Graph {
             get_root_id(other_index)
         };
         (get_root_id(index), target)
-    }
-
-    /// Draws the author of a message posted when the sequence has `sequence_length` edges.
-    pub fn sample_author(&self, sequence_length: u64, random: Random) -> u64 {
-        let arrival_count = sequence_length / PERIOD * ARRIVALS_PER_PERIOD;
-        match random.get_below(2, 200) {
-            0 if self.islands.member_count > 0 => {
-                self.get_member_id(random.get_below(3, self.islands.member_count))
-            }
-            1..=4 if arrival_count > 0 => {
-                let recent_count = self.prefix_length / PERIOD * ARRIVALS_PER_PERIOD;
-                self.get_arrival_id(arrival_count - 1 - random.get_below(3, recent_count))
-            }
-            _ => self.get_core_id(self.activity.sample(random)),
-        }
     }
 
     /// Returns the id of the core account with popularity `rank`; rank 0 has the most followers.
@@ -224,6 +174,73 @@ impl Graph {
     fn get_late_id(&self, kind: LateAccount, index: u64) -> u64 {
         let ordinal = self.signup_order.size() + index * LATE_ACCOUNT_KIND_COUNT + kind as u64;
         self.id_scheme.build_id(ordinal, self.id_random)
+    }
+}
+
+impl EdgeSequence for Graph {
+    fn prefix_length(&self) -> u64 {
+        self.prefix_length
+    }
+
+    fn get_initial_edge(&self, index: u64) -> Edge {
+        let Some(island_edge) = index.checked_sub(self.prefix_length) else {
+            return self.get_sequence_edge(index);
+        };
+        let (source, target) = self.islands.get_edge(island_edge);
+        (self.get_member_id(source), self.get_member_id(target))
+    }
+
+    fn get_sequence_edge(&self, position: u64) -> Edge {
+        // Of every six edges, the last two are the directions of one mutual link.
+        let (group, slot) = (position / 6, position % 6);
+        if slot >= 4 {
+            let (source, target) = self.get_link_edge(&self.mutual_links, group, 6 * group + 4);
+            return if slot == 4 {
+                (source, target)
+            } else {
+                (target, source)
+            };
+        }
+        match ARRIVAL_EDGES.split(4 * group + slot) {
+            Side::Remaining(index) => self.get_link_edge(&self.one_way_links, index, position),
+            Side::Selected(index) => {
+                // An account's two edges have consecutive indexes, so their targets differ.
+                let rank = self
+                    .popularity
+                    .sample(self.arrival_random.derive_indexed(index));
+                (
+                    self.get_arrival_id(index * 2 / 3),
+                    self.get_core_id(rank & !1 | index & 1),
+                )
+            }
+        }
+    }
+
+    fn sample_author(&self, sequence_length: u64, random: Random) -> u64 {
+        let arrival_count = sequence_length / PERIOD * ARRIVALS_PER_PERIOD;
+        match random.get_below(2, 200) {
+            0 if self.islands.member_count > 0 => {
+                self.get_member_id(random.get_below(3, self.islands.member_count))
+            }
+            1..=4 if arrival_count > 0 => {
+                let recent_count = self.prefix_length / PERIOD * ARRIVALS_PER_PERIOD;
+                self.get_arrival_id(arrival_count - 1 - random.get_below(3, recent_count))
+            }
+            _ => self.get_core_id(self.activity.sample(random)),
+        }
+    }
+
+    /// Spaces the seeds evenly among the most popular tenth of the accounts.
+    fn list_seeds(&self, seed_count: u64) -> Vec<u64> {
+        let seed_count = seed_count.min(self.core_count / 2);
+        let stride = (self.core_count / 10 / seed_count.max(1)).max(1);
+        (0..seed_count)
+            .map(|index| self.get_core_id(index * stride + stride / 2))
+            .collect()
+    }
+
+    fn get_bridged_graph(&self) -> Option<&Graph> {
+        Some(self)
     }
 }
 

@@ -8,6 +8,7 @@ use crate::config::WorkloadConfig;
 use crate::event::GeneratedEvent::{self, AddSeed, Follow, Message, RemoveSeed, Unfollow};
 use crate::graph::{Edge, Graph, IdScheme};
 use crate::random::Random;
+use crate::shape::EdgeSequence;
 use crate::topics::{TOPIC_COUNT, Topic, Topics};
 
 const START_MS: u64 = 10_000;

@@ -205,6 +205,7 @@ fn apply_parts<T: Sync, Events: Iterator<Item = Event>>(
 fn check_coverage(files: &[Receipts]) -> Result<()> {
     let get_graph_identity = |file: &Receipts| {
         (
+            file.workload.shape,
             file.workload.random_seed,
             file.workload.edge_count,
             file.workload.seed_count,
