@@ -60,6 +60,14 @@ The first version reported a loss for every rule, even without a bad disk. It le
 - A removed witness counts as having synced, or a removal could not end that wait. If it runs again, it counts as a bad disk.
 - If every reachable disk is from before a join, nothing waits for that node, and its id is reused.
 - Earlier releases waited for no witness. Their views imply witnesses, which have a move if they were connected at any time since. Beside an empty disk, all of those must answer.
+- W stays three while nodes are down. With zones of 2, 2 and 1, a down node and then a lost zone block the move until a witness returns or is removed.
+
+## Checks
+
+Release 0.3.0 moved a group of five real processes, and then only the former replicas started, two of them on images from before the move. With 0.3.0 they had a quorum after 15 s. With the witnesses they had none,
+and redundancy became full once the other two started. Each ran once.
+
+Of 220 new simulator seeds, 40 of them with zones, one failed. In `--zones --seed 71531001` the metadata group left the lost zone, but the rule against crash loops kept a worker there.
 
 ## Tests that changed
 
