@@ -5,6 +5,7 @@
 //! community. See `journal/catching-up-in-passes.md`.
 
 use gyre_dataflow::{Epoch, EpochInput, EventFilters, InputBatch, SnapshotRule, Worker};
+use gyre_service::control::get_window_start;
 
 use super::segments::{MAX_SEGMENT_EPOCHS, SegmentPart, Segmenter};
 
@@ -25,7 +26,7 @@ impl Coalescer {
     pub fn new(rule: &SnapshotRule, last_epoch: Epoch) -> Option<Self> {
         Some(Self {
             filters: rule.filters?,
-            window_start: (last_epoch + 1).saturating_sub(rule.window_epochs),
+            window_start: get_window_start(last_epoch, rule.window_epochs),
             last_epoch,
             segmenter: Segmenter::new(last_epoch + 1),
             is_checkpoint_due: false,

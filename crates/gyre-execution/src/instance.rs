@@ -6,7 +6,7 @@ use bytes::Bytes;
 use gyre_checkpoint::StoreClient;
 use gyre_dataflow::prefetch::prefetch;
 use gyre_dataflow::{Batch, Epoch, QueryClass, Worker, WorkerError, WorkerEvent, WorkerStatistics};
-use gyre_service::control::{ClusterView, WorkerReport};
+use gyre_service::control::{ClusterView, InputSnapshot, WorkerReport};
 use gyre_service::execution::{ExchangeMessage, RoundPosition, WorkerReply};
 use gyre_service::input::{InputDelivery, LogError};
 use gyre_service::memory::MemoryLimit;
@@ -14,10 +14,10 @@ use gyre_service::{Address, Fatal, Instant, Notice, Outbox, ServiceContext, Work
 
 use super::activity::Activity;
 use super::batch_log::BatchLog;
-use super::coalescer::Coalescer;
 use super::failure::JobFailure;
 use super::feed::InputFeed;
 use super::flush::FlushScheduler;
+use super::input_rewriter::InputRewriter;
 use super::metrics::WorkerMetrics;
 use super::progress::ProgressMonitor;
 use super::publisher::{BatchPublisher, InstanceId};
@@ -27,7 +27,6 @@ use super::resume_point::ResumePointWriter;
 use super::retention::BatchRetention;
 use super::spill::SpillFiles;
 use super::subscriber::Subscriber;
-use super::window_filter::WindowFilter;
 
 /// The limit of a poll in steps, for a simulated clock that stands still during a poll.
 const MAX_STEP_COUNT: usize = 4096;
@@ -47,6 +46,18 @@ enum RunOutcome {
     Waiting { has_idle_work: bool },
 }
 
+/// Where an instance of a deployment starts. A rebuild supplies its own input, and uses the default.
+#[derive(Default)]
+pub struct InstanceStart {
+    /// The size of the checkpoint from which the worker was restored.
+    pub restored_byte_count: u64,
+    /// The input of the worker's first epoch.
+    pub snapshot: Option<InputSnapshot>,
+    pub input_rewriter: InputRewriter,
+    /// Marks the checkpoints of a resumed job.
+    pub resume_point_writer: Option<ResumePointWriter>,
+}
+
 /// One instance of a worker, from its restore until it is stopped or restored again.
 pub struct Instance {
     context: ServiceContext,
@@ -63,12 +74,8 @@ pub struct Instance {
     is_rebuild: bool,
     /// `None` outside the base group, and in a rebuild.
     feed: Option<InputFeed>,
-    /// Rewrites the input of `feed` for a resumed job.
-    pub coalescer: Option<Coalescer>,
-    /// Applies only without `coalescer`.
-    pub window_filter: Option<WindowFilter>,
-    /// Marks the checkpoints of a resumed job.
-    pub resume_point_writer: Option<ResumePointWriter>,
+    input_rewriter: InputRewriter,
+    resume_point_writer: Option<ResumePointWriter>,
     publisher: BatchPublisher,
     subscriber: Subscriber,
     received_digests: ReceivedDigests,
@@ -120,7 +127,7 @@ impl Instance {
         context: &ServiceContext,
         store: StoreClient,
         worker: Worker,
-        restored_byte_count: u64,
+        start: InstanceStart,
         view: &ClusterView,
         outbox: &mut Outbox,
     ) -> Result<Self, Fatal> {
@@ -156,20 +163,18 @@ impl Instance {
             is_rebuild: id.is_rebuild(),
             feed: (worker.group().is_base() && !id.is_rebuild()).then(|| {
                 let partitions = view.get_partition_assignment().get_partitions(index);
-                let snapshot = view.get_snapshot_start().map(|start| start.snapshot);
                 let epochs = first_epoch..=Epoch::MAX;
                 InputFeed::subscribe(
                     context,
                     partitions,
                     store.session(),
                     epochs,
-                    snapshot,
+                    start.snapshot,
                     outbox,
                 )
             }),
-            coalescer: None,
-            window_filter: None,
-            resume_point_writer: None,
+            input_rewriter: start.input_rewriter,
+            resume_point_writer: start.resume_point_writer,
             publisher: BatchPublisher::new(
                 (index, context.node_id),
                 view.generation,
@@ -187,7 +192,7 @@ impl Instance {
             unsaved_checkpoint_count: 0,
             spill_resume_time: Instant::ZERO,
             is_out_of_space: false,
-            restored_byte_count,
+            restored_byte_count: start.restored_byte_count,
             step_count: 0,
             activity: Activity::default(),
             reported_statistics: WorkerStatistics::default(),
@@ -198,6 +203,11 @@ impl Instance {
     /// Returns the last epoch that the instance has retired or restored.
     pub fn get_retired_epoch(&self) -> Option<Epoch> {
         self.worker.oldest_unretired_epoch().checked_sub(1)
+    }
+
+    /// Returns the first exact epoch of the instance's job, if that was resumed.
+    pub fn get_resume_epoch(&self) -> Option<Epoch> {
+        (self.resume_point_writer.as_ref()).map(ResumePointWriter::get_first_exact_epoch)
     }
 
     /// Releases the batches that `view` no longer needs, and follows its placement.
@@ -251,20 +261,12 @@ impl Instance {
 
     /// Passes a sealed epoch to the dataflow.
     pub fn handle_input(&mut self, delivery: InputDelivery) {
-        if let Some(mut input) = self
+        if let Some(input) = self
             .feed
             .as_mut()
             .and_then(|feed| feed.accept_delivery(delivery))
         {
-            match &mut self.coalescer {
-                Some(coalescer) => coalescer.segmenter.push_input(input),
-                None => {
-                    if let Some(filter) = &self.window_filter {
-                        filter.drop_expired_events(&mut input);
-                    }
-                    self.worker.push_input(input);
-                }
-            }
+            self.input_rewriter.push_input(input, &mut self.worker);
         }
     }
 
@@ -487,8 +489,7 @@ impl Instance {
         if self.unsaved_checkpoint_count < MAX_UNSAVED_CHECKPOINTS
             && let Some(feed) = &mut self.feed
         {
-            let awaited_epochs =
-                (self.coalescer.as_ref()).map(|it| it.segmenter.get_awaited_epochs(&self.worker));
+            let awaited_epochs = self.input_rewriter.get_awaited_epochs(&self.worker);
             feed.grant_credit(
                 awaited_epochs.unwrap_or(position.epoch..=position.epoch),
                 outbox,
@@ -612,9 +613,7 @@ impl Instance {
     }
 
     fn advance_epochs(&mut self) -> Result<bool, WorkerError> {
-        if let Some(coalescer) = &mut self.coalescer {
-            coalescer.forward_inputs(&mut self.worker);
-        }
+        self.input_rewriter.forward_inputs(&mut self.worker);
         self.worker.advance_epochs()
     }
 

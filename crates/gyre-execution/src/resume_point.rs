@@ -50,6 +50,10 @@ impl ResumePointWriter {
         Self { point, is_stored }
     }
 
+    pub fn get_first_exact_epoch(&self) -> Epoch {
+        self.point.first_exact_epoch
+    }
+
     /// Makes the instance's next `delta` add or remove the point, if that is due.
     pub fn update_delta(&mut self, delta: &mut StateDelta) {
         let is_needed = delta.epoch < self.point.first_exact_epoch;

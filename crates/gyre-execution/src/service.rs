@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use gyre_checkpoint::StoreClient;
 use gyre_dataflow::{
-    Epoch, Job, MAX_EPOCHS_IN_FLIGHT, QueryError, SnapshotCheckedJob, Worker, WorkerConfig,
-    WorkerError, catch_panic,
+    Epoch, Job, MAX_EPOCHS_IN_FLIGHT, QueryError, SnapshotCheckedJob, Worker, WorkerError,
+    catch_panic,
 };
 use gyre_service::checkpoint::{RunInfo, StoreEvent};
 use gyre_service::control::{
-    ClusterView, ControlMessage, DeploymentRole, MemoryUsage, WorkerReport, count_epochs,
+    ClusterView, ControlMessage, DeploymentRole, JobWindow, MemoryUsage, ReplayPlan, WorkerReport,
+    count_epochs,
 };
 use gyre_service::execution::{WorkerMessage, WorkerReply};
 use gyre_service::input::LogMessage;
@@ -23,12 +24,12 @@ use gyre_service::{
 
 use super::comparison_gate::ComparisonGate;
 use super::failure::{FailureState, JobFailure};
-use super::instance::Instance;
+use super::input_rewriter::InputRewriter;
+use super::instance::{Instance, InstanceStart};
 use super::metrics::WorkerMetrics;
 use super::queries::{Query, QueryQueue};
 use super::recomputation::Recomputation;
 use super::resume_point::{ResumePoint, ResumePointWriter};
-use super::window_filter::WindowFilter;
 
 /// The time between reports to the Control service, and between retries.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -45,6 +46,8 @@ pub struct WorkerService {
     job: Arc<dyn Job>,
     /// The projection for `generation`. The runtime delivers a view before anything else.
     view: Arc<ClusterView>,
+    /// The plan of `view` for `job`.
+    plan: ReplayPlan,
     /// The last epoch that this node has announced as complete.
     complete_epoch: Option<Epoch>,
     store: StoreClient,
@@ -74,6 +77,7 @@ impl WorkerService {
             index,
             job,
             view: Arc::default(),
+            plan: ReplayPlan::default(),
             complete_epoch: None,
             instance: None,
             comparison_gate: ComparisonGate::default(),
@@ -266,6 +270,7 @@ impl WorkerService {
             // an older checkpoint, so the neighbors need batches that the instance has released.
             self.discard_instance(outbox);
         }
+        self.plan = self.view.plan_replay(JobWindow::from_job(&*self.job));
         let end_epoch = self.get_end_epoch();
         match &mut self.instance {
             // The neighbors have released the batches that the instance still needs.
@@ -325,22 +330,13 @@ impl WorkerService {
     }
 
     /// Creates a worker of `job` that checks the input of `snapshot_epoch` as a snapshot.
-    fn create_worker(&self, job: Arc<dyn Job>, snapshot_epoch: Option<Epoch>) -> Worker {
-        let config = WorkerConfig {
-            index: self.index,
-            layout: self.view.get_worker_layout(&self.context.cluster),
-            seed: self.context.cluster.seed,
-            max_epochs_in_flight: self.context.settings.max_epochs_in_flight,
+    fn create_worker(&mut self, job: Arc<dyn Job>, snapshot_epoch: Option<Epoch>) -> Worker {
+        let job = SnapshotCheckedJob {
+            rule: job.get_snapshot_rule(),
+            job,
+            snapshot_epoch,
         };
-        let rule = job.get_snapshot_rule();
-        Worker::new(
-            config,
-            &SnapshotCheckedJob {
-                job,
-                rule,
-                snapshot_epoch,
-            },
-        )
+        (self.recomputation.replay).create_worker(&self.context, &self.view, self.index, &job)
     }
 
     /// Returns a worker of `job` restored from `runs`, or `None` if they are corrupt or rejected.
@@ -350,8 +346,8 @@ impl WorkerService {
         runs: &[RunInfo],
         outbox: &mut Outbox,
     ) -> Result<Option<Worker>, Fatal> {
-        let context = &self.context;
         let mut worker = self.create_worker(job, None);
+        let context = &self.context;
         let restore = || (self.store).restore_worker(context, runs, &mut worker, outbox);
         match self.memory_guard.run(self.memory_limit, restore)? {
             Ok(is_restored) => Ok(is_restored.then_some(worker)),
@@ -375,8 +371,8 @@ impl WorkerService {
             return Ok(None);
         }
         let start_time = self.context.clock.now();
-        let resume_epoch = self.view.get_resume_epoch();
-        if resume_epoch.is_some() && epoch != self.view.checkpoint_epoch() {
+        let must_resume = self.plan.resumed_epoch.is_some();
+        if must_resume && epoch != self.view.checkpoint_epoch() {
             // The store has a newer view than this service.
             return Ok(None);
         }
@@ -384,7 +380,7 @@ impl WorkerService {
             return Ok(None);
         };
         let resume_point = match ResumePoint::decode_record(&record) {
-            Ok(point) => point.or_else(|| self.recomputation.find_resume_point(&self.view)),
+            Ok(point) => point.or_else(|| self.recomputation.replay.find_resume_point(&self.plan)),
             Err(error) => {
                 let message = format!("cannot read the resume point of the checkpoint: {error}");
                 let failure = JobFailure::new(count_epochs(epoch), message);
@@ -392,25 +388,24 @@ impl WorkerService {
                 return Ok(None);
             }
         };
-        let (job, coalescer) = match &resume_point {
-            None if resume_epoch.is_some() => return Ok(None),
+        let job = match &resume_point {
+            None if must_resume => return Ok(None),
+            None => Arc::clone(&self.job),
             Some(point) => {
-                match self
-                    .recomputation
-                    .resume_job(point, &self.context.cluster, &self.view)
-                {
-                    Ok(resumed) => resumed,
-                    Err(failure) => {
+                let replay = &mut self.recomputation.replay;
+                match replay.resume_job(point, &self.context.cluster, &self.view) {
+                    Ok(job) => job,
+                    Err(error) => {
+                        let message = format!("cannot start from the input snapshot: {error}");
+                        let failure = JobFailure::from_divergence(point.first_exact_epoch, message);
                         self.record_failure(start_time, failure, outbox)?;
                         return Ok(None);
                     }
                 }
             }
-            None => (Arc::clone(&self.job), None),
         };
-        let worker = match self.view.get_snapshot_start() {
-            Some(start) => {
-                let epoch = start.snapshot.next_epoch - 1;
+        let worker = match self.plan.get_snapshot_epoch() {
+            Some(epoch) => {
                 // The active workers compare their results with the stored summaries instead.
                 let is_candidate = self.view.get_role() == DeploymentRole::Candidate;
                 let mut worker = self.create_worker(job, is_candidate.then_some(epoch));
@@ -423,7 +418,6 @@ impl WorkerService {
             return Ok(None);
         };
         worker.limit_checkpoints(self.failures.get_limits().checkpoint_end_epoch);
-        self.recomputation.stored_outputs = worker.get_stored_outputs();
         let end_epoch = self.get_end_epoch();
         let Self {
             context,
@@ -447,11 +441,14 @@ impl WorkerService {
                 .restore_microseconds
                 .add(duration.as_micros() as u64);
         }
-        let mut instance = Instance::start(context, *store, worker, byte_count, view, outbox)?;
-        instance.coalescer = coalescer;
-        instance.window_filter = WindowFilter::new(&*self.job, view);
-        instance.resume_point_writer =
-            resume_point.map(|point| ResumePointWriter::new(point, !record.is_empty()));
+        let start = InstanceStart {
+            restored_byte_count: byte_count,
+            snapshot: self.plan.snapshot,
+            input_rewriter: InputRewriter::new(&*self.job, &self.plan, resume_point.as_ref()),
+            resume_point_writer: resume_point
+                .map(|point| ResumePointWriter::new(point, !record.is_empty())),
+        };
+        let mut instance = Instance::start(context, *store, worker, start, view, outbox)?;
         instance.limit_epochs(end_epoch);
         instance.adopt_view(view)?;
         Ok(Some(Box::new(instance)))
@@ -485,7 +482,7 @@ impl WorkerService {
     /// Returns the first epoch that is not known to agree with its stored summary, if it has one.
     fn get_first_uncompared_epoch(&self) -> Epoch {
         match self.get_next_output_epoch() {
-            Some(epoch) => (self.recomputation).get_first_uncompared_epoch(epoch, &self.view),
+            Some(epoch) => (self.recomputation).get_first_uncompared_epoch(epoch, &self.plan),
             None => self.comparison_gate.get_first_uncompared_epoch(),
         }
     }
@@ -511,7 +508,7 @@ impl WorkerService {
         let layout = self.view.get_worker_layout(&self.context.cluster);
         report.base_bytes_per_event = self.job.estimate_base_bytes_per_event(&layout);
         report.first_uncompared_epoch = (self.get_next_output_epoch())
-            .and_then(|it| self.recomputation.get_first_unsettled_epoch(it, &self.view));
+            .and_then(|it| self.recomputation.get_first_unsettled_epoch(it, &self.plan));
         report.wait = self.failures.describe_wait(now).or(report.wait);
         outbox.send(
             Address::control(self.context.node_id),
@@ -544,10 +541,17 @@ impl WorkerService {
             (WorkerMessage::Exchange(message), Some(instance), ServiceId::Worker(neighbor)) => {
                 instance.handle_exchange((neighbor.index, from.node), message)?;
             }
-            (WorkerMessage::Input(delivery), Some(_), _)
+            (WorkerMessage::Input(mut delivery), Some(instance), _)
                 if delivery.subscription_id == self.store.session() =>
             {
-                self.recomputation.push_input(delivery, &self.view);
+                // A candidate's pass ends with this checkpoint, which is the first of the ordinary job. A
+                // candidate without a pass writes it too, because the active deployment's checkpoint may
+                // be such a one, and it must have one as recent before it takes over.
+                let deployment = self.view.deployments.current.as_ref();
+                let first_exact_epoch = (instance.get_resume_epoch())
+                    .or(deployment.map(|deployment| deployment.first_exact_epoch));
+                delivery.checkpoint |= first_exact_epoch == Some(delivery.epoch);
+                self.recomputation.push_input(delivery);
             }
             (WorkerMessage::GetUncomparedEpoch { session }, ..) => {
                 let epoch = self.get_first_uncompared_epoch();
@@ -609,13 +613,14 @@ impl WorkerService {
             self.queries.refuse_all(MOVED_WORKER_REASON, outbox);
             return Ok(None);
         }
-        if let Err(failure) = (self.recomputation).settle_outputs(&self.view, is_report_due, outbox)
+        if let Err(failure) =
+            (self.recomputation).settle_outputs(&self.view, &self.plan, is_report_due, outbox)
         {
             self.record_failure(now, failure, outbox)?;
         }
         let mut run_time = None;
         if let Some(instance) = &mut self.instance {
-            while let Some(delivery) = self.recomputation.pop_input(&self.view, outbox) {
+            while let Some(delivery) = self.recomputation.pop_input(&self.plan, outbox) {
                 instance.handle_input(delivery);
             }
             if is_report_due {
@@ -624,13 +629,14 @@ impl WorkerService {
                 instance.check_batch_space(self.memory_limit);
                 instance.repeat_start_announcement(now, &self.view, outbox);
                 let next_epoch = count_epochs(instance.get_retired_epoch());
-                (self.recomputation).fetch_remaining_summaries(next_epoch, &self.view, outbox);
+                (self.recomputation).fetch_remaining_summaries(next_epoch, &self.plan, outbox);
             }
             run_time = if self.memory_guard.must_pause(self.memory_limit) {
                 Some(now + memory::RETRY_INTERVAL)
             } else {
                 let handle_output = |epoch, output, outbox: &mut Outbox| {
-                    (self.recomputation).handle_output(epoch, output, &self.view, outbox)
+                    (self.recomputation)
+                        .handle_output(epoch, output, &self.view, &self.plan, outbox)
                 };
                 let run = || instance.run(&self.view, handle_output, outbox);
                 self.memory_guard
@@ -644,7 +650,7 @@ impl WorkerService {
         if self.instance.is_none()
             && is_report_due
             && self.failures.get_unrecoverable_failure().is_none()
-            && self.recomputation.fetch_resumed_summary(&self.view, outbox)
+            && self.recomputation.fetch_resumed_summary(&self.plan, outbox)
         {
             self.store.open_session(outbox);
         }

@@ -3,10 +3,10 @@
 //! The epochs before the job's window are only compacted, so the dataflow takes them in **steps** of
 //! many at a time. A step is a part of a segment, and has the number of its last epoch.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 
 use gyre_dataflow::{Epoch, EpochInput, Worker};
-use gyre_service::control::InputSnapshot;
+use gyre_service::control::ReplayPlan;
 use gyre_service::input::InputDelivery;
 use gyre_service::{Outbox, ServiceContext};
 
@@ -17,17 +17,10 @@ use crate::segments::{MAX_SEGMENT_EPOCHS, SegmentPart, Segmenter};
 /// until the next one.
 const CHECKPOINT_INTERVAL_EPOCHS: Epoch = 1024;
 
-/// The arguments of a rebuild's [`CompactedJob`](gyre_dataflow::CompactedJob).
-#[derive(Clone, Copy, Default)]
-pub(super) struct RebuildSchedule {
-    pub window_start: Epoch,
-    /// `None` if nothing is compacted.
-    pub compacted_epoch: Option<Epoch>,
-}
-
 /// One worker's input.
 pub(super) struct RebuildInput {
-    schedule: RebuildSchedule,
+    /// The last epoch that the [`CompactedJob`](gyre_dataflow::CompactedJob) compacts, if any.
+    compacted_epoch: Option<Epoch>,
     /// `None` if the worker has no partition. Its neighbors set its pace then.
     feed: Option<InputFeed>,
     /// The epochs that have been read completely.
@@ -38,29 +31,30 @@ pub(super) struct RebuildInput {
 }
 
 impl RebuildInput {
-    /// Subscribes to `log_epochs` of `partitions`. The first of them is replaced by `base`.
+    /// Subscribes to `partitions`, from the start of `plan` through `last_epoch`.
     pub fn subscribe(
         context: &ServiceContext,
-        schedule: RebuildSchedule,
+        plan: &ReplayPlan,
+        compacted_epoch: Option<Epoch>,
         partitions: Range<usize>,
-        log_epochs: RangeInclusive<Epoch>,
-        base: Option<InputSnapshot>,
+        last_epoch: Epoch,
         outbox: &mut Outbox,
     ) -> Self {
+        let next_epoch = plan.get_snapshot_epoch().unwrap_or(0);
         Self {
-            schedule,
-            next_epoch: *log_epochs.start(),
+            compacted_epoch,
+            next_epoch,
             feed: (!partitions.is_empty()).then(|| {
                 InputFeed::subscribe(
                     context,
                     partitions,
                     context.random_seed,
-                    log_epochs,
-                    base,
+                    next_epoch..=last_epoch,
+                    plan.snapshot,
                     outbox,
                 )
             }),
-            segmenter: Segmenter::new(schedule.window_start),
+            segmenter: Segmenter::new(plan.window_start),
             byte_count: 0,
         }
     }
@@ -72,7 +66,7 @@ impl RebuildInput {
         else {
             return;
         };
-        if Some(input.epoch) <= self.schedule.compacted_epoch {
+        if Some(input.epoch) <= self.compacted_epoch {
             for batch in &mut input.batches {
                 batch.offset = input.epoch;
             }
@@ -184,12 +178,18 @@ mod tests {
         let context = create_context(NodeId(0), &cluster, &Arc::default(), &disk);
         let (job, mut outbox, last_epoch) =
             (RecordingJob::default(), Outbox::default(), window_start - 1);
-        let schedule = RebuildSchedule {
+        let plan = ReplayPlan {
             window_start,
-            compacted_epoch: Some(last_epoch),
+            ..ReplayPlan::default()
         };
-        let mut input =
-            RebuildInput::subscribe(&context, schedule, 0..1, 0..=last_epoch, None, &mut outbox);
+        let mut input = RebuildInput::subscribe(
+            &context,
+            &plan,
+            Some(last_epoch),
+            0..1,
+            last_epoch,
+            &mut outbox,
+        );
         let config = WorkerConfig {
             index: 0,
             layout: Grid::new(&[1]).into(),

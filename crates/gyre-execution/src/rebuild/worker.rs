@@ -6,12 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use gyre_checkpoint::StoreClient;
 use gyre_dataflow::codec::{decode, encode};
-use gyre_dataflow::{
-    CompactedJob, Epoch, Job, QueryError, SnapshotCheckedJob, StoredOutputs, Worker, WorkerConfig,
-};
+use gyre_dataflow::{CompactedJob, Epoch, Job, QueryError, SnapshotCheckedJob};
 use gyre_service::control::{
-    AdvanceRequest, ClusterView, ControlError, RECENT_EPOCH_COUNT, RebuildAttempt, RebuildError,
-    RebuildGoal, RebuildReport, RebuildStage, WaitCause, count_epochs,
+    AdvanceRequest, ClusterView, ControlError, JobWindow, RECENT_EPOCH_COUNT, RebuildError,
+    RebuildGoal, RebuildReport, RebuildStage, ReplayPlan, WaitCause, count_epochs,
 };
 use gyre_service::execution::{WorkerMessage, WorkerReply};
 use gyre_service::input::LogError;
@@ -21,15 +19,13 @@ use gyre_service::{
 };
 
 use super::Failure;
-use super::input::{RebuildInput, RebuildSchedule};
+use super::input::RebuildInput;
 use super::memory::RebuildMemoryBudget;
 use super::part_writer::PartWriter;
 use crate::failure::JobFailure;
-use crate::instance::Instance;
+use crate::instance::{Instance, InstanceStart};
 use crate::queries::{Query, QueryTarget};
-use crate::summaries::{
-    SUMMARIES_PER_REQUEST, StoredSummaries, find_resumed_epoch, find_stored_identity,
-};
+use crate::replay::{Comparison, Replay, SUMMARIES_PER_REQUEST};
 
 /// How far a replay runs beyond the last requested epoch.
 const LOOKAHEAD_EPOCHS: Epoch = 48;
@@ -41,23 +37,18 @@ pub(super) struct RebuildWorker {
     context: ServiceContext,
     id: WorkerId,
     goal: RebuildGoal,
-    attempt: RebuildAttempt,
     /// The projection for `id`, as of the start. The placement never changes.
     view: Arc<ClusterView>,
     /// The attempt's version of the job.
     job: Arc<dyn Job>,
     /// The first epoch of the next version.
     job_end_epoch: Epoch,
-    schedule: RebuildSchedule,
+    plan: ReplayPlan,
     /// The epoch with which the worker is ready.
     target_epoch: Epoch,
     /// The last epoch that a reader of a replay has asked for.
     requested_epoch: Epoch,
-    /// The epoch whose summary the job resumes from.
-    resumed_epoch: Epoch,
-    summaries: StoredSummaries,
-    /// Passes the summaries of the epochs in flight to the operators.
-    stored_outputs: StoredOutputs,
+    replay: Replay,
     /// Cleared by a reply without summaries, until the next report.
     may_fetch: bool,
     /// `None` until the summary from which the job resumes has arrived.
@@ -99,21 +90,24 @@ impl RebuildWorker {
             None => Ok(Arc::clone(job)),
         };
         let job = job.map_err(Failure::permanent)?;
-        let (schedule, target_epoch) = plan_schedule(&*job, rebuild.goal, attempt)?;
+        let plan = (view.plan_rebuild(rebuild.goal, attempt, JobWindow::from_job(&*job)))
+            .map_err(Failure::permanent)?;
+        let target_epoch = match rebuild.goal {
+            RebuildGoal::WriteSnapshot { next_epoch, .. } => next_epoch - 1,
+            RebuildGoal::Replica { last_epoch, .. } => last_epoch,
+            RebuildGoal::Replay(_) | RebuildGoal::VerifySnapshot(_) => plan.first_exact_epoch,
+        };
         let sharing_count = attempt.hosts.len().div_ceil(view.partitions.len());
         Ok(Self {
             id,
             goal: rebuild.goal,
-            attempt: attempt.clone(),
-            resumed_epoch: find_resumed_epoch(&*job, view, attempt.first_epoch),
-            stored_outputs: StoredOutputs::default(),
+            replay: Replay::new(&job, node, context.random_seed),
             job,
             job_end_epoch: projection.get_job_epochs().end,
             view: projection,
-            schedule,
+            plan,
             target_epoch,
             requested_epoch: target_epoch,
-            summaries: StoredSummaries::new(node, context.random_seed),
             may_fetch: true,
             computation: None,
             part_writer: matches!(rebuild.goal, RebuildGoal::WriteSnapshot { .. }).then(|| {
@@ -153,7 +147,7 @@ impl RebuildWorker {
                 match (reply, &mut self.part_writer) {
                     (Reply::Log(reply), Some(writer)) => writer.handle_reply(now, reply)?,
                     (Reply::Control(result), _) => {
-                        match self.summaries.handle_reply(request_id, result) {
+                        match self.replay.handle_reply(request_id, result) {
                             Some(Err(error @ ControlError::Pruned { .. })) => {
                                 return Err(Failure::interrupted(error));
                             }
@@ -242,7 +236,7 @@ impl RebuildWorker {
         self.may_fetch |= is_report_due;
         self.memory.check_usage(now, self.is_ready, &self.context)?;
         if self.computation.is_none()
-            && (self.part_writer.is_some() || self.fetch_summary(self.resumed_epoch, outbox))
+            && (self.plan.resumed_epoch).is_none_or(|epoch| self.fetch_summary(epoch, outbox))
         {
             self.start_computation(outbox)?;
         }
@@ -312,38 +306,39 @@ impl RebuildWorker {
             RebuildGoal::Replay(_) => SUMMARIES_PER_REQUEST,
             _ => SUMMARIES_PER_REQUEST.min(self.target_epoch + 1 - epoch),
         };
-        self.summaries.outputs.contains_key(&epoch)
-            || self.may_fetch && self.summaries.fetch_summary(epoch, count, outbox)
+        self.replay.find_fetched_epoch(epoch) == Some(epoch)
+            || self.may_fetch && self.replay.fetch_summary(epoch, count, outbox)
     }
 
     fn start_computation(&mut self, outbox: &mut Outbox) -> Result<(), Failure> {
-        let (context, view, schedule) = (&self.context, &*self.view, self.schedule);
+        let (context, view, plan) = (&self.context, &*self.view, &self.plan);
+        let resumed_job = (self.replay.find_resume_point(plan))
+            .map(|point| self.replay.resume_job(&point, &context.cluster, view));
+        let resumed_job = resumed_job.transpose().map_err(Failure::permanent)?;
+        // A job that can coalesce also gets the lasting events of its window in compacted form.
+        let compacted_epoch = match resumed_job {
+            Some(_) if JobWindow::from_job(&*self.job).can_coalesce => Some(plan.first_exact_epoch),
+            _ => plan.window_start.checked_sub(1),
+        };
         let mut job = Arc::clone(&self.job);
-        if let Some((compacted_epoch, rule)) = schedule.compacted_epoch.zip(job.get_snapshot_rule())
-        {
-            let epoch = self.resumed_epoch;
-            let identity = find_stored_identity(&context.cluster, view, epoch);
-            let resumed_job = (self.summaries.outputs.get(&epoch)).map(|output| {
-                job.resume_from_snapshot(epoch, output, identity, self.attempt.first_epoch)
-            });
+        if let Some((compacted_epoch, rule)) = compacted_epoch.zip(job.get_snapshot_rule()) {
             job = Arc::new(CompactedJob {
-                job: resumed_job.transpose().map_err(Failure::permanent)?,
+                job: resumed_job,
                 rule,
-                window_start: schedule.window_start,
+                window_start: plan.window_start,
                 compacted_epoch,
             });
         }
-        let (index, base) = (self.id.index, self.attempt.base);
+        let (index, last_epoch) = (self.id.index, self.target_epoch);
         let partitions = view.get_partition_assignment().get_partitions(index);
-        let log_epochs = base.map_or(0, |it| it.next_epoch - 1)..=self.target_epoch;
-        let input =
-            RebuildInput::subscribe(context, schedule, partitions, log_epochs, base, outbox);
-        let config = WorkerConfig {
-            index,
-            layout: view.get_worker_layout(&context.cluster),
-            seed: context.cluster.seed,
-            max_epochs_in_flight: context.settings.max_epochs_in_flight,
-        };
+        let input = RebuildInput::subscribe(
+            context,
+            plan,
+            compacted_epoch,
+            partitions,
+            last_epoch,
+            outbox,
+        );
         // The new job's compaction would merge the events before its candidate could check them.
         if let RebuildGoal::WriteSnapshot {
             is_for_rollout: true,
@@ -353,20 +348,26 @@ impl RebuildWorker {
             job = Arc::new(SnapshotCheckedJob {
                 job,
                 rule: self.job.get_snapshot_rule(),
-                snapshot_epoch: base.map(|snapshot| snapshot.next_epoch - 1),
+                snapshot_epoch: plan.get_snapshot_epoch(),
             });
         }
-        let mut worker = Worker::new(config, &*job);
+        let mut worker = self.replay.create_worker(context, view, index, &*job);
         worker.skip_to_epoch(input.next_epoch);
-        worker.stay_dormant_until(schedule.window_start.saturating_sub(1));
-        self.stored_outputs = worker.get_stored_outputs();
+        worker.stay_dormant_until(plan.window_start.saturating_sub(1));
         let store = StoreClient::new(
             context.node_id,
             index,
             self.id.generation,
             context.random_seed,
         );
-        let mut instance = Instance::start(context, store, worker, 0, view, outbox)?;
+        let mut instance = Instance::start(
+            context,
+            store,
+            worker,
+            InstanceStart::default(),
+            view,
+            outbox,
+        )?;
         instance.adopt_view(view)?;
         self.computation = Some((instance, input));
         Ok(())
@@ -394,8 +395,8 @@ impl RebuildWorker {
         let Some((mut instance, mut input)) = self.computation.take() else {
             return Ok(false);
         };
-        let (last_epoch, first_epoch) = (self.get_last_epoch(), self.attempt.first_epoch);
-        let is_verifying = self.id.index == 0 && self.part_writer.is_none();
+        let (last_epoch, first_epoch) = (self.get_last_epoch(), self.plan.first_exact_epoch);
+        let is_verifying = self.id.index == 0;
         let retired_epoch = instance.get_retired_epoch();
         let max_epoch =
             count_epochs(retired_epoch) + self.context.settings.max_epochs_in_flight as Epoch;
@@ -405,11 +406,7 @@ impl RebuildWorker {
             && (!is_verifying || epoch < first_epoch || self.fetch_summary(epoch, outbox))
             && let Some(epoch_input) = input.pop_input(epoch != self.target_epoch)
         {
-            if let Some(output) = self.summaries.outputs.get(&epoch)
-                && epoch >= first_epoch
-            {
-                self.stored_outputs.insert_output(epoch, output.clone());
-            }
+            self.replay.provide_summary(epoch, &self.plan);
             instance.get_worker_mut().push_input(epoch_input);
         }
         input.grant_credit(instance.get_worker_mut(), last_epoch, outbox);
@@ -418,17 +415,13 @@ impl RebuildWorker {
             instance.check_convergence();
         }
         let mut difference = None;
-        let compare_output =
-            |epoch, output: Bytes, _: &mut Outbox| match self.summaries.outputs.remove(&epoch) {
-                Some(stored_output)
-                    if epoch >= first_epoch
-                        && !self.job.is_output_expected(&stored_output, &output) =>
-                {
-                    let error = difference.get_or_insert(RebuildError::SummaryDiffers(epoch));
-                    Err(JobFailure::from_divergence(epoch, error.to_string()))
-                }
-                _ => Ok(()),
-            };
+        let compare_output = |epoch, output: Bytes, _: &mut Outbox| {
+            if self.replay.compare_output(epoch, &output, &self.plan) != Comparison::Different {
+                return Ok(());
+            }
+            let error = difference.get_or_insert(RebuildError::SummaryDiffers(epoch));
+            Err(JobFailure::from_divergence(epoch, error.to_string()))
+        };
         let has_work = instance.run(&self.view, compare_output, outbox)?;
         if let Some(failure) = instance.take_failure() {
             return Err(difference.map_or(Failure::permanent(failure.message), Failure));
@@ -452,7 +445,7 @@ impl RebuildWorker {
             // The other workers of a replay wait for worker 0 whenever it has no reader.
             Some(WaitCause::Neighbors(workers)) if !self.is_ready || self.id.index == 0 => workers
                 .into_iter()
-                .map(|it| self.attempt.hosts[it])
+                .map(|it| self.view.workers[it].primary)
                 .collect(),
             _ => Vec::new(),
         };
@@ -467,56 +460,11 @@ impl RebuildWorker {
             .as_ref()
             .map_or(0, PartWriter::count_saved_parts);
         outcome.unwrap_or(RebuildReport::Running {
-            is_computing: count_epochs(report.retired_epoch) >= self.schedule.window_start,
+            is_computing: count_epochs(report.retired_epoch) >= self.plan.window_start,
             replayed_epoch: report.retired_epoch,
             replayed_bytes: input.byte_count,
-            window_start: Some(self.schedule.window_start),
+            window_start: Some(self.plan.window_start),
             step_count: report.step_count + input.byte_count + part_count,
         })
-    }
-}
-
-/// Returns how `attempt` compacts the input of `job`, and the epoch with which it has reached `goal`.
-fn plan_schedule(
-    job: &dyn Job,
-    goal: RebuildGoal,
-    attempt: &RebuildAttempt,
-) -> Result<(RebuildSchedule, Epoch), Failure> {
-    let first_epoch = attempt.first_epoch;
-    let (schedule, target_epoch) = match (job.get_snapshot_rule(), goal) {
-        (None, RebuildGoal::WriteSnapshot { .. }) => {
-            return Err(Failure::permanent("the job does not enable snapshots"));
-        }
-        (Some(_), RebuildGoal::WriteSnapshot { next_epoch, .. }) => {
-            let schedule = RebuildSchedule {
-                window_start: next_epoch,
-                compacted_epoch: Some(next_epoch - 1),
-            };
-            (schedule, next_epoch - 1)
-        }
-        (rule, _) => {
-            let schedule = rule.map_or_else(RebuildSchedule::default, |rule| {
-                let window_start = (first_epoch + 1).saturating_sub(rule.window_epochs);
-                let compacted_epoch = match rule.filters {
-                    Some(_) => Some(first_epoch),
-                    None => window_start.checked_sub(1),
-                };
-                RebuildSchedule {
-                    window_start,
-                    compacted_epoch,
-                }
-            });
-            match goal {
-                RebuildGoal::Replica { last_epoch, .. } => (schedule, last_epoch),
-                _ => (schedule, first_epoch),
-            }
-        }
-    };
-    match attempt.base {
-        Some(base) if base.next_epoch > schedule.window_start => Err(Failure::permanent(format!(
-            "the rebuild needs the input from epoch {} on, but a snapshot covers it before epoch {}",
-            schedule.window_start, base.next_epoch
-        ))),
-        _ => Ok((schedule, target_epoch)),
     }
 }

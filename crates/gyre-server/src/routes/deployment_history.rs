@@ -2,7 +2,7 @@
 
 use gyre_model::api::ErrorCode;
 use gyre_model::{Epoch, RankScale};
-use gyre_service::control::ClusterView;
+use gyre_service::control::{ClusterView, JobWindow};
 
 use crate::ApiError;
 use crate::job_catalog::{JobCatalog, JobDescription};
@@ -35,10 +35,11 @@ pub(super) fn check_automatic_units(
     if job.window_epochs == Epoch::MAX {
         return Ok(());
     }
-    let resumed_epoch = match job.can_coalesce {
-        true => complete_epoch,
-        false => view.find_epoch_before_window(complete_epoch, job.window_epochs),
+    let window = JobWindow {
+        epoch_count: job.window_epochs,
+        can_coalesce: job.can_coalesce,
     };
+    let resumed_epoch = view.find_resumed_epoch(complete_epoch, window);
     let current_version = view.get_current_job_version();
     let current_scale = jobs.get_settings(view, current_version)?.rank.scale;
     for version in (view.find_job_version(resumed_epoch)..=current_version).rev() {

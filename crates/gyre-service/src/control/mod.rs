@@ -12,6 +12,7 @@ mod protocol;
 mod query_routes;
 mod reasons;
 mod rebuild;
+mod replay_plan;
 mod report;
 mod required_history;
 mod retention;
@@ -48,6 +49,7 @@ pub use rebuild::{
     RECENT_EPOCH_COUNT, Rebuild, RebuildAttempt, RebuildError, RebuildGoal, RebuildReport,
     RebuildStage,
 };
+pub use replay_plan::{JobWindow, ReplayPlan, SummaryCheck, get_window_start};
 pub use report::{
     DiskFault, DiskSpeed, InstanceReport, LogReport, NeighborWait, NodeReport, PartitionReport,
     ReplicaReport, StoreReport, StoredCheckpoints, WaitCause, WatchdogReport, WorkerLoad,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{ClusterView, ControlError, DeploymentRole, count_epochs};
+use super::{ClusterView, ControlError, DeploymentRole, JobWindow, count_epochs, get_window_start};
 use crate::{ClusterId, Epoch};
 
 /// The most epochs that can be pinned at once.
@@ -116,17 +116,6 @@ impl ClusterView {
         self.generation > 0 || self.deployments.current.is_some()
     }
 
-    /// Returns the epoch whose summary a job resumes from if it runs the `window_epochs` up to
-    /// `first_exact_epoch` one by one: the epoch before that window, or else the first with a summary.
-    pub fn find_epoch_before_window(
-        &self,
-        first_exact_epoch: Epoch,
-        window_epochs: Epoch,
-    ) -> Epoch {
-        let epoch = first_exact_epoch.saturating_sub(window_epochs);
-        (epoch.max(self.get_first_summary_epoch())).min(first_exact_epoch)
-    }
-
     /// Returns the first epoch that the workers must compute exactly. It is complete unless it is 0.
     /// The earlier ones are pruned, or are left to rebuilds.
     pub fn get_first_exact_epoch(&self) -> Epoch {
@@ -138,7 +127,7 @@ impl ClusterView {
     /// without a checkpoint.
     pub fn check_snapshot_start(&self, next: &Self) -> Result<(), ControlError> {
         let start = self.get_snapshot_start();
-        // The first summary bounds `find_epoch_before_window`, even before `first_exact_epoch`.
+        // The first summary bounds `find_resumed_epoch`, even before `first_exact_epoch`.
         let are_summaries_pruned = next.get_first_summary_epoch() != self.get_first_summary_epoch();
         if start != next.get_snapshot_start() || start.is_some() && are_summaries_pruned {
             let message = "the workers are recomputing their state from the retained history, so \
@@ -146,12 +135,11 @@ impl ClusterView {
             return Err(ControlError::Postponed(message.to_owned()));
         }
         if let Some(rollout) = self.get_pending_rollout()
-            && let resumed_epoch = match rollout.request.window_epochs {
-                window_epochs if window_epochs < Epoch::MAX && !rollout.request.can_coalesce => {
-                    self.find_epoch_before_window(rollout.first_exact_epoch, window_epochs)
-                }
-                _ => rollout.first_exact_epoch,
-            }
+            && let window = (JobWindow {
+                epoch_count: rollout.request.window_epochs,
+                can_coalesce: rollout.request.can_coalesce,
+            })
+            && let resumed_epoch = self.find_resumed_epoch(rollout.first_exact_epoch, window)
             && (next.input_snapshot != self.input_snapshot
                 || next.get_first_stored_epoch() > rollout.first_exact_epoch
                 || next.get_first_summary_epoch() > resumed_epoch)
@@ -189,7 +177,7 @@ impl ClusterView {
             })
             .map(|(_, job)| job.window_epochs)
             .max();
-        (epoch + 1).saturating_sub(window_epochs.unwrap_or(1))
+        get_window_start(epoch, window_epochs.unwrap_or(1))
     }
 
     /// Returns whether job `version` is of the active binary, and that is a user's. `--accept-build`
@@ -388,7 +376,11 @@ mod tests {
                 ..view.clone()
             })
         };
-        assert_eq!(view.find_epoch_before_window(60, 20), 40);
+        let window = JobWindow {
+            epoch_count: 20,
+            can_coalesce: false,
+        };
+        assert_eq!(view.plan_replay(window).resumed_epoch, Some(40));
         let result = check_prune(&view);
         assert!(
             matches!(result, Err(ControlError::Postponed(_))),

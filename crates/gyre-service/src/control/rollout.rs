@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     AbortCause, AbortReason, ClusterView, Computation, ControlError, DeploymentRole, JobVersion,
-    RebuildGoal, RequiredHistory, SnapshotStart,
+    RebuildGoal, RequiredHistory, SnapshotStart, get_window_start,
 };
 use crate::{Epoch, NodeId};
 
@@ -237,7 +237,7 @@ impl ClusterView {
         }
         let first_exact_epoch =
             (request.get_max_first_exact_epoch(complete_epoch)).max(self.get_first_exact_epoch());
-        let next_epoch = (first_exact_epoch + 1).saturating_sub(request.window_epochs);
+        let next_epoch = get_window_start(first_exact_epoch, request.window_epochs);
         self.check_request(request, next_epoch)
             .map_err(ControlError::Invalid)?;
         required_history.check_available(self)?;
@@ -253,8 +253,7 @@ impl ClusterView {
             .job
             .as_ref()
             .and_then(|job| job.former_window_epochs);
-        let next_epoch = (first_exact_epoch + 1)
-            .saturating_sub(former_window_epochs.unwrap_or(0))
+        let next_epoch = get_window_start(first_exact_epoch, former_window_epochs.unwrap_or(0))
             .clamp(self.get_first_log_epoch(), next_epoch);
         // The parts of a snapshot can be read only after the next seal.
         let has_timer = self.has_seal_timer();
