@@ -53,7 +53,7 @@ Independent model testers read every changed test through 002515f4. This one is 
 The defaults showed two faults. `capacity_issues` stayed empty while the reserve refused input; it now warns from 85%. And two of four hostile episodes took 120 s each,
 which ended once free pages were returned during a refusal.
 
-## Changes from 9e84a846 to 8330f00f
+## Changes from 9e84a846 to ff948633
 
 A model reviewer that wrote none of these changes read the removed and altered lines.
 
@@ -66,4 +66,5 @@ A model reviewer that wrote none of these changes read the removed and altered l
 | Activation, producers, fences, revocation | As strict or stricter. The deleted tests of activation files have counterparts without files. Two writers with equal bytes, an exact clone and a restart beside a down member are assumptions now. |
 | Snapshots of jobs | As strict. The tests that gained `--accept-snapshot` check the same rows. |
 | Metadata witnesses | Less available on purpose: five nodes no longer restart beside two that went down with them. The expected failure for a forgotten node's reused id was deleted without a fix, and is back. |
-| Simulator and checker | They only gained rules, and the former seeds draw the same scenarios. A gap is now reported under the fault in which it ends; no assertion reads it. |
+| Simulator and checker | Without zones they only gained rules, and the former seeds draw the same scenarios. A gap is now reported under the fault in which it ends; no assertion reads it. |
+| Simulator with zones | a38fdde6 removed the final corruption from runs with two copies, after a fixed seed had failed on that known issue. The fault is back, and only its confinement is unchecked. Remove that exception with the issue. |

@@ -48,8 +48,8 @@ and the metadata group could not replace its replica. The status now waits until
 
 **The checker attributed the gap of 7.8 s to the previous fault,** because the gap began with the last announcement before the pause. It now uses the gap's end.
 
-**The known crash beside a corrupt checkpoint** ended 2 of 400 seeds with zones and 2 of 250 without, after all other faults had healed, and one of the fixed seeds. Runs with zones and two copies now end
-with the other final fault, a crash while no disk can spill.
+**The known crash beside a corrupt checkpoint** ended 2 of 400 seeds with zones and 2 of 250 without, after all other faults had healed, and one of the fixed seeds. Runs with zones and two copies keep
+that final fault, but do not require its recovery to be confined.
 
 ## Results
 

@@ -111,11 +111,15 @@ pub async fn inject_faults(handle: &WorldHandle) -> Result<(), Violation> {
     {
         handle.world().checker.faulty_nodes.clear();
         let can_damage_disk = !has_failing_disk(&handle.world());
-        // With two copies, a crash beside unscrubbed corruption is a known issue, which the runs
-        // without zones show. It would end runs with zones for a reason unrelated to them.
-        let may_corrupt = scenario.zone_pattern.is_empty() || scenario.copy_count == 1;
-        match can_damage_disk && handle.draw_bool(0.5) && may_corrupt {
-            true => run_restart_with_unscrubbed_corruption(handle).await?,
+        match can_damage_disk && handle.draw_bool(0.5) {
+            true => {
+                // With two copies, this can restart all workers, which runs without zones report as
+                // a known issue. Runs with zones check every other promise.
+                if !scenario.zone_pattern.is_empty() && scenario.copy_count > 1 {
+                    handle.world().checker.expects_confined_recovery = false;
+                }
+                run_restart_with_unscrubbed_corruption(handle).await?;
+            }
             false => run_restart_with_short_disks(handle).await?,
         }
     }

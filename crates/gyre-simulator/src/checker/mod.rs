@@ -60,7 +60,7 @@ pub struct Checker {
     /// The last report of each node's checkpoint store, unless its disk has been replaced since.
     pub store_reports: BTreeMap<NodeId, StoreReport>,
     /// Whether failures stay within the model under which recovery must be confined.
-    expects_confined_recovery: bool,
+    pub expects_confined_recovery: bool,
     batch_hashes: HashMap<BatchKey, u64>,
     /// The fragments so far of the batch that one instance is sending to another.
     partial_batches: BTreeMap<(Address, Address), Vec<u8>>,
