@@ -73,7 +73,6 @@ impl RunDirectory {
             generation,
             worker,
             history_id: context.history.get_id().unwrap_or_default(),
-            requires_history_id: context.cluster.requires_file_owners,
         };
         Self {
             owner,

@@ -8,10 +8,13 @@ use std::path::{Path, PathBuf};
 
 use gyre_dataflow::Epoch;
 use gyre_service::control::StoredCheckpoints;
-use gyre_service::{ServiceContext, is_format_key};
+use gyre_service::{ClusterId, ServiceContext, is_format_key};
+use gyre_storage::FileSystem;
+use gyre_storage::owner_label::FileLabeler;
 
 use super::catalog::Catalog;
 use super::directory::{RunDirectory, list_names};
+use super::run::RunOwner;
 
 const ROOT_DIRECTORY: &str = "checkpoints";
 
@@ -35,14 +38,51 @@ pub fn build_generation_path(context: &ServiceContext, generation: u64) -> PathB
 }
 
 /// Returns the workers that have a directory in the generation at `path`.
-fn list_workers(context: &ServiceContext, path: &Path) -> io::Result<Vec<usize>> {
-    let names = list_names(&*context.file_system, path)?;
+fn list_workers(file_system: &dyn FileSystem, path: &Path) -> io::Result<Vec<usize>> {
+    let names = list_names(file_system, path)?;
     Ok(names.iter().filter_map(|name| name.parse().ok()).collect())
 }
 
 /// Returns the workers that have a directory in `generation`.
 pub fn open_generation(context: &ServiceContext, generation: u64) -> io::Result<Vec<usize>> {
-    list_workers(context, &build_generation_path(context, generation))
+    list_workers(
+        &*context.file_system,
+        &build_generation_path(context, generation),
+    )
+}
+
+/// Returns the generation in the `name` of a directory, and what follows it.
+fn parse_generation_name(name: &str) -> Option<(u64, &str)> {
+    let (number, suffix) = name.split_at(name.find('.').unwrap_or(name.len()));
+    Some((number.parse().ok()?, suffix))
+}
+
+/// Makes the runs of releases 0.1.0 and 0.2.0 name `cluster_id` and `history_id`, once `labeler` is flushed.
+pub fn add_run_owners(
+    file_system: &dyn FileSystem,
+    labeler: &mut FileLabeler,
+    cluster_id: ClusterId,
+    history_id: u64,
+) -> io::Result<()> {
+    let root = Path::new(ROOT_DIRECTORY);
+    for name in list_names(file_system, root)? {
+        let Some((generation, _)) = parse_generation_name(&name) else {
+            continue;
+        };
+        for worker in list_workers(file_system, &root.join(&name))? {
+            let owner = RunOwner {
+                cluster_id: cluster_id.0,
+                generation,
+                worker,
+                history_id,
+            };
+            let path = root.join(&name).join(worker.to_string());
+            for file_name in list_names(file_system, &path)? {
+                owner.claim_ownerless_run(labeler, &path.join(file_name))?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Returns whether all runs behind `checkpoints` name this cluster and history as their owner.
@@ -71,16 +111,16 @@ impl FormerGenerations {
         let (root, suffix) = (Path::new(ROOT_DIRECTORY), format_suffix(context));
         let mut generations = Vec::new();
         for name in list_names(&*context.file_system, root)? {
-            let (number, name_suffix) = name.split_at(name.find('.').unwrap_or(name.len()));
-            let (Ok(generation), is_readable) = (number.parse(), name_suffix == suffix) else {
+            let Some((generation, name_suffix)) = parse_generation_name(&name) else {
                 continue;
             };
+            let is_readable = name_suffix == suffix;
             if is_readable && running_generations.contains(&generation) {
                 continue;
             }
             let path = root.join(&name);
             let mut checkpoints = Vec::new();
-            for worker in list_workers(context, &path)? {
+            for worker in list_workers(&*context.file_system, &path)? {
                 let worker_path = path.join(worker.to_string());
                 let directory =
                     RunDirectory::new(context.file_system.clone(), &context.settings, worker_path);

@@ -29,6 +29,7 @@ mod tests;
 mod worker_store;
 
 pub use client::{StoreClient, set_instance_record};
+pub use generations::add_run_owners;
 #[cfg(feature = "fuzzing")]
 pub use run::fuzzing::read_run;
 pub use service::StoreService;

@@ -34,6 +34,7 @@ use crate::config_file::{
     CHECKSUM_MISMATCH, compute_checksum, decode_json, encode_json, write_private_file,
 };
 use crate::outdated_data::move_outdated_data;
+use crate::owner_migration::add_file_owners;
 
 const CONFIG_FILE: &str = "node.json";
 const JOB_FILE: &str = "job.toml";
@@ -68,6 +69,9 @@ struct ConfigFile {
     /// The checksums of the files that cannot hold their own, by relative path. Version 1 has none.
     #[serde(default)]
     file_checksums: BTreeMap<PathBuf, String>,
+    /// Whether the files of releases 0.1.0 and 0.2.0, if any, have been given their owner.
+    #[serde(default)]
+    has_file_owners: bool,
 }
 
 /// A data directory that cannot be created or opened.
@@ -107,6 +111,7 @@ pub struct DataDirectory {
     job_file: String,
     credentials: Option<Credentials>,
     has_checksums: bool,
+    has_file_owners: bool,
     _lock: File,
 }
 
@@ -156,7 +161,7 @@ impl DataDirectory {
             save_view(&file_system, config.cluster.cluster_id, view).map_err(attach_path(path))?;
         }
         write_file(path, JOB_FILE, job_file)?;
-        write_config_file(path, config, credentials.is_some())
+        write_config_file(path, config, credentials.is_some(), true)
     }
 
     /// Reads the cluster's configuration from the directory at `path`, which may be in use.
@@ -175,7 +180,9 @@ impl DataDirectory {
             node,
             cluster,
             file_checksums,
+            has_file_owners,
         } = read_config_file(path)?;
+        let has_file_owners = has_file_owners || cluster.is_from_release_0_3_or_later;
         let next_path = path.join(NEXT_CREDENTIALS_FILE);
         let next_credentials = next_path
             .exists()
@@ -207,7 +214,7 @@ impl DataDirectory {
             postpone_if_disk_is_full(
                 write_credentials(path, credentials)
                     .and_then(|()| create_marker_file(path, !file_checksums.is_empty()))
-                    .and_then(|_| write_config_file(path, &config, true))
+                    .and_then(|_| write_config_file(path, &config, true, has_file_owners))
                     .and_then(|()| fs::remove_file(&next_path).map_err(attach_path(&next_path))),
             )?;
         }
@@ -215,6 +222,7 @@ impl DataDirectory {
             path: path.to_owned(),
             config,
             has_checksums: !file_checksums.is_empty(),
+            has_file_owners,
             job_file: read_file(&path.join(JOB_FILE))?,
             credentials: match next_credentials {
                 None => read_credentials(path)?,
@@ -299,7 +307,33 @@ impl DataDirectory {
     pub fn write_checksums(&self) -> Result<(), DirectoryError> {
         // The missing checksums are the only other sign that the directory predates its marker.
         create_marker_file(&self.path, self.has_checksums)?;
-        write_config_file(&self.path, &self.config, self.credentials.is_some())
+        write_config_file(
+            &self.path,
+            &self.config,
+            self.credentials.is_some(),
+            self.has_file_owners,
+        )
+    }
+
+    /// Returns whether a file without an owner is foreign. Until then, the node cannot start.
+    pub fn has_file_owners(&self) -> bool {
+        self.has_file_owners
+    }
+
+    /// Makes the files of releases 0.1.0 and 0.2.0 name this node, and records that. An interrupted
+    /// call can be repeated.
+    pub fn add_file_owners(&mut self) -> Result<(), DirectoryError> {
+        let (path, config) = (&self.path, &self.config);
+        OsFileSystem::new(path)
+            .and_then(|file_system| add_file_owners(&file_system, config.node.id, &config.cluster))
+            .map_err(attach_path(path))?;
+        let content = ConfigFile {
+            has_file_owners: true,
+            ..read_config_file(path)?
+        };
+        write_file(path, CONFIG_FILE, &encode_json(&content))?;
+        self.has_file_owners = true;
+        Ok(())
     }
 }
 
@@ -383,6 +417,7 @@ fn write_config_file(
     directory: &Path,
     config: &NodeConfig,
     has_credentials: bool,
+    has_file_owners: bool,
 ) -> Result<(), DirectoryError> {
     let tls_names = [AUTHORITY_FILE, CERTIFICATE_FILE, PRIVATE_KEY_FILE]
         .map(|name| Path::new(TLS_DIRECTORY).join(name));
@@ -396,6 +431,7 @@ fn write_config_file(
         node: config.node.clone(),
         cluster: config.cluster.clone(),
         file_checksums,
+        has_file_owners,
     };
     write_file(directory, CONFIG_FILE, &encode_json(&content))
 }

@@ -7,11 +7,13 @@ pub mod config_file;
 mod directory;
 mod factory;
 mod outdated_data;
+mod owner_migration;
 mod priority;
 mod runtime;
 
 pub use directory::{DataDirectory, DirectoryError, NodeConfig};
 pub use factory::{PERMANENT_SERVICES, create_service};
+pub use owner_migration::add_file_owners;
 pub use runtime::{
     IncomingCall, JoinPermission, JoinRequest, Node, NodeHandle, StartError, Workers,
 };

@@ -35,4 +35,4 @@ pub use history_file::{OUTDATED_MARKER, create_marker, load_history};
 pub use metadata::DIRECTORY as METADATA_DIRECTORY;
 pub use metadata::import::{NodeImporter, RetainedHistory, SummaryImporter};
 pub use service::ControlService;
-pub use view_file::{load_view, save_view};
+pub use view_file::{add_view_owner, load_view, save_view};

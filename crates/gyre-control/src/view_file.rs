@@ -80,6 +80,34 @@ pub(crate) fn load_view_file(
     file_system: &dyn FileSystem,
     cluster_id: ClusterId,
 ) -> io::Result<Option<ViewFile>> {
+    let Some(file) = read_view_file(file_system)? else {
+        return Ok(None);
+    };
+    let is_other_history = (load_history_id(file_system)?.zip(file.history_id))
+        .is_some_and(|(own_id, stored_id)| own_id != stored_id);
+    if file.cluster_id != Some(cluster_id) || is_other_history {
+        tracing::warn!("ignoring the stored view, which belongs to another cluster or history");
+        return Ok(None);
+    }
+    Ok(Some(file))
+}
+
+/// Adds `cluster_id` and `history_id` to a stored view of release 0.1.0.
+pub fn add_view_owner(
+    file_system: &dyn FileSystem,
+    cluster_id: ClusterId,
+    history_id: Option<u64>,
+) -> io::Result<()> {
+    match read_view_file(file_system)? {
+        Some(file) if file.cluster_id.is_none() => {
+            write_view_file(file_system, cluster_id, history_id, &file.view)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Reads the file whatever its owner is. A corrupt one counts as none.
+fn read_view_file(file_system: &dyn FileSystem) -> io::Result<Option<ViewFile>> {
     let read_version = |version| {
         let format = FileFormat { version, ..FORMAT };
         read_atomic_file(file_system, Path::new(FILE_NAME), format)
@@ -95,18 +123,7 @@ pub(crate) fn load_view_file(
             .find_map(|version| legacy::convert_view_file(version, &read_version(version).ok()??))
             .unwrap_or(Err(error))?,
     };
-    let file: ViewFile = tagged::decode(&bytes)?;
-    let is_other_history = (load_history_id(file_system)?.zip(file.history_id))
-        .is_some_and(|(own_id, stored_id)| own_id != stored_id);
-    if file
-        .cluster_id
-        .is_some_and(|stored_id| stored_id != cluster_id)
-        || is_other_history
-    {
-        tracing::warn!("ignoring the stored view, which belongs to another cluster or history");
-        return Ok(None);
-    }
-    Ok(Some(file))
+    Ok(Some(tagged::decode(&bytes)?))
 }
 
 /// Returns whether a node that knows `left` would look for the cluster where `right` has it, and

@@ -57,9 +57,9 @@ pub struct ClusterConfig {
     /// The number of log partitions of the backup from which the cluster was restored.
     #[serde(default)]
     pub restored_partition_count: Option<usize>,
-    /// Whether every file names its owner. Those that releases 0.1.0 and 0.2.0 wrote do not.
-    #[serde(default)]
-    pub requires_file_owners: bool,
+    /// Whether release 0.3.0 or a later one created the cluster. It determines how a backup is imported.
+    #[serde(default, rename = "requires_file_owners")]
+    pub is_from_release_0_3_or_later: bool,
     /// The job's name and the settings that determine its results.
     pub job_identity: Vec<(String, String)>,
     /// The initial members, in order of id from 0. They determine the first view.
@@ -109,7 +109,7 @@ impl ClusterConfig {
             regions: Vec::new(),
             copy_count: 1,
             restored_partition_count: None,
-            requires_file_owners: true,
+            is_from_release_0_3_or_later: true,
             job_identity,
             initial_members,
         }

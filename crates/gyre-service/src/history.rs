@@ -69,7 +69,6 @@ impl NodeHistory {
             cluster_id: cluster.cluster_id.0,
             node: node.0,
             history_id: Arc::clone(&self.id),
-            requires_file_owners: cluster.requires_file_owners,
             has_peers: self.has_peers,
         }
     }

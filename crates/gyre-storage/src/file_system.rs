@@ -5,6 +5,9 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 
+/// The largest unit that a device is assumed to rewrite for a shorter write. A power loss can destroy it.
+pub const SECTOR_BYTES: usize = 4096;
+
 /// The step of [`File::evict_passed_pages`], which is the length of the largest cached page.
 const EVICTION_LENGTH: u64 = 2 << 20;
 

@@ -20,9 +20,10 @@ mod atomic_file;
 mod file_system;
 pub mod frame;
 mod os;
+pub mod owner_label;
 mod simulated;
 
 pub use atomic_file::{FileFormat, read_atomic_file, write_atomic_file};
-pub use file_system::{DiskSpace, File, FileSystem, corruption_error, is_corruption};
+pub use file_system::{DiskSpace, File, FileSystem, SECTOR_BYTES, corruption_error, is_corruption};
 pub use os::OsFileSystem;
 pub use simulated::{DiskImage, DiskStatistics, SimulatedFileSystem};

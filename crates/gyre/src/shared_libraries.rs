@@ -114,7 +114,7 @@ mod tests {
         assert!(list_linked_libraries(&executable, "").is_err());
     }
 
-    /// A known issue: a library that the job opens looks like one that a profiler has preloaded.
+    /// A documented assumption: a library that the job opens looks like one that a profiler has preloaded.
     #[test]
     #[should_panic(expected = "the opened library is not identified")]
     fn library_that_is_opened_at_run_time_counts() {

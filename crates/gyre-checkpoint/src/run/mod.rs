@@ -2,7 +2,8 @@
 //!
 //! A file is a sequence of [checksummed frames](gyre_storage::frame), then 8 bytes:
 //!
-//! 1. a header with the magic, the format version and, from version 2 on, the [`RunOwner`];
+//! 1. a header with the magic, the format version and the [`RunOwner`], or before version 3
+//!    [a label](gyre_storage::owner_label) in its place;
 //! 2. for each table in order of id, blocks of [records](record) in order of key;
 //! 3. the [`Directory`], encoded with `postcard`;
 //! 4. the offset of the directory's frame, little-endian.
@@ -16,10 +17,14 @@ mod reader;
 mod record;
 mod writer;
 
+use std::io;
+use std::path::Path;
+
 use gyre_dataflow::TableId;
 use gyre_dataflow::codec::encode;
 use gyre_service::checkpoint::RunId;
 use gyre_storage::FileFormat;
+use gyre_storage::owner_label::{FileLabeler, OwnerLabel, parse_label};
 use serde::{Deserialize, Serialize};
 
 pub(super) use merge::TableMerger;
@@ -43,20 +48,34 @@ pub struct RunOwner {
     pub cluster_id: u64,
     pub generation: u64,
     pub worker: usize,
-    /// Absent before version 3.
     pub history_id: u64,
-    /// Whether a run of an earlier version belongs to another owner. It is not stored.
-    #[serde(skip)]
-    pub requires_history_id: bool,
 }
 
 impl RunOwner {
-    /// Returns whether `stored_owner`, the end of a run's header, names this owner.
-    fn matches_header(&self, stored_owner: &[u8]) -> bool {
-        let version_2_owner = (self.cluster_id, self.generation, self.worker);
-        stored_owner == encode(self)
-            || !self.requires_history_id
-                && (stored_owner.is_empty() || stored_owner == encode(&version_2_owner))
+    /// Returns whether the `header` of the run at `path` names this owner.
+    fn matches_header(&self, path: &Path, header: &[u8]) -> io::Result<bool> {
+        Ok(match parse_label(header) {
+            Some(label) => label == self.compute_label(),
+            None => FORMAT.strip_compatible_header(1, path, header)? == encode(self),
+        })
+    }
+
+    /// Makes the run at `path` name this owner, if its header is from before version 3 and fits it.
+    pub(crate) fn claim_ownerless_run(
+        &self,
+        labeler: &mut FileLabeler,
+        path: &Path,
+    ) -> io::Result<()> {
+        let version_2_owner = encode(&(self.cluster_id, self.generation, self.worker));
+        labeler.label_file(path, self.compute_label(), |header| {
+            (FORMAT.strip_compatible_header(1, path, header)).is_ok_and(|stored_owner| {
+                stored_owner.is_empty() || stored_owner == version_2_owner
+            })
+        })
+    }
+
+    fn compute_label(&self) -> OwnerLabel {
+        xxhash_rust::xxh3::xxh3_64(&encode(self)).to_le_bytes()
     }
 }
 
@@ -77,29 +96,39 @@ struct Extent {
 
 #[cfg(test)]
 mod tests {
+    use gyre_storage::frame::{append_frame, split_frame};
+    use gyre_storage::{FileSystem, SimulatedFileSystem};
+
     use super::*;
 
     #[test]
-    fn header_must_name_the_history_unless_the_cluster_was_upgraded() {
-        let create_owner = |history_id, requires_history_id| RunOwner {
+    fn header_without_a_history_matches_only_the_owner_that_has_claimed_it() {
+        let owners = [1, 2].map(|history_id| RunOwner {
             history_id,
-            requires_history_id,
             ..RunOwner::default()
-        };
-        let headers = [
-            encode(&create_owner(1, true)),
-            encode(&create_owner(2, true)),
-            vec![0; 3],
-            Vec::new(),
-        ];
-        let list_matches = |owner: RunOwner| headers.each_ref().map(|it| owner.matches_header(it));
-        assert_eq!(
-            list_matches(create_owner(1, true)),
-            [true, false, false, false]
-        );
-        assert_eq!(
-            list_matches(create_owner(1, false)),
-            [true, false, true, true]
-        );
+        });
+        for (version, stored_owner, expected_before, expected_after) in [
+            (3, encode(&owners[0]), [true, false], [true, false]),
+            (3, encode(&owners[1]), [false, true], [false, true]),
+            (2, vec![0; 3], [false; 2], [true, false]),
+            (2, vec![1, 0, 0], [false; 2], [false; 2]),
+            (1, Vec::new(), [false; 2], [true, false]),
+        ] {
+            let (disk, path) = (SimulatedFileSystem::new(0), Path::new("run"));
+            let (mut header, mut frame) = (Vec::new(), Vec::new());
+            FileFormat { version, ..FORMAT }.append_header(&mut header);
+            append_frame(&mut frame, &[header, stored_owner].concat());
+            (disk.create_file(path).unwrap().write_all_at(&frame, 0)).unwrap();
+            let list_matches = || {
+                let bytes = disk.read_file(path).unwrap();
+                let header = split_frame(&bytes).unwrap().0;
+                owners.map(|owner| owner.matches_header(path, header).unwrap())
+            };
+            assert_eq!(list_matches(), expected_before);
+            let mut labeler = FileLabeler::open(&disk).unwrap();
+            owners[0].claim_ownerless_run(&mut labeler, path).unwrap();
+            labeler.flush().unwrap();
+            assert_eq!(list_matches(), expected_after);
+        }
     }
 }

@@ -11,7 +11,7 @@ use gyre_storage::frame::{HEADER_LENGTH, read_frame};
 use gyre_storage::{File, FileSystem, corruption_error, is_corruption};
 
 use super::record::{BLOCK_PADDING, RecordLocation};
-use super::{Directory, Extent, FORMAT, RunOwner, RunRecord, TRAILER_LENGTH};
+use super::{Directory, Extent, RunOwner, RunRecord, TRAILER_LENGTH};
 
 /// The failure of an operation on runs.
 #[derive(Debug, thiserror::Error)]
@@ -131,8 +131,7 @@ fn read_directory(
 ) -> io::Result<Directory> {
     let trailer_offset = file.get_length()?.saturating_sub(TRAILER_LENGTH);
     let header = read_frame(file, path, 0, trailer_offset)?;
-    let stored_owner = FORMAT.strip_compatible_header(1, path, &header)?;
-    if !owner.matches_header(stored_owner) {
+    if !owner.matches_header(path, &header)? {
         return Err(corruption_error(
             path,
             "it belongs to another cluster, history, generation or worker",

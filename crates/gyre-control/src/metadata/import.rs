@@ -182,11 +182,11 @@ impl NodeImporter {
             node,
             view: Arc::new(history.build_view(cluster)),
             // All replicas must import the same state, and releases 0.1.0 and 0.2.0 import `cluster_id`.
-            history_id: match cluster.requires_file_owners {
+            history_id: match cluster.is_from_release_0_3_or_later {
                 true => 0,
                 false => cluster.cluster_id.0,
             },
-            allows_deltas: cluster.requires_file_owners,
+            allows_deltas: cluster.is_from_release_0_3_or_later,
             partitions: create_importer(input::DIRECTORY)?,
             metadata: create_importer(DIRECTORY)?,
         })

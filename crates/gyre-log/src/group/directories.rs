@@ -7,7 +7,9 @@ use std::sync::Arc;
 use gyre_storage::FileSystem;
 
 use crate::GroupId;
-use crate::storage::{Entry, EntryId, LogImage, LogOwner, ReplicaLog, SegmentOwner};
+use crate::storage::{
+    Entry, EntryId, LogImage, LogOwner, ReplicaLog, SegmentOwner, parse_directory_name,
+};
 
 /// Names each replica's directory `group-<group>-<number>`. A replica that starts over gets a new
 /// number, and the old directory stays until the new replica has caught up: if the other copies
@@ -43,11 +45,7 @@ impl Directories {
     }
 
     fn register_name(&mut self, name: String) {
-        let parse = || {
-            let (group, number) = name.strip_prefix("group-")?.split_once('-')?;
-            Some((group.parse().ok()?, number.parse::<u64>().ok()?))
-        };
-        if let Some((group, number)) = parse() {
+        if let Some((group, number)) = parse_directory_name(&name) {
             self.next_number = self.next_number.max(number + 1);
             if !self.names.iter().any(|(_, known_name)| *known_name == name) {
                 self.names.push((group, name));
@@ -60,10 +58,7 @@ impl Directories {
     }
 
     fn build_segment_owner(&self, group: GroupId) -> SegmentOwner {
-        SegmentOwner {
-            log: self.owner.clone(),
-            group_path: self.parent.join(format!("group-{group}")),
-        }
+        SegmentOwner::new(&self.owner, &self.parent, group)
     }
 
     pub fn has_directory(&self, group: GroupId) -> bool {

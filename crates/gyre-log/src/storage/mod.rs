@@ -7,6 +7,7 @@
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod membership;
+mod migration;
 mod owner;
 mod recovery;
 mod repair;
@@ -19,7 +20,7 @@ use std::io;
 use std::path::Path;
 
 use bytes::Bytes;
-use gyre_storage::{File, FileSystem};
+use gyre_storage::{File, FileSystem, SECTOR_BYTES};
 use serde::{Deserialize, Serialize};
 
 pub use membership::Membership;
@@ -32,8 +33,11 @@ pub(crate) use wal::Wal;
 
 use crate::GroupId;
 
-/// The largest unit that a device is assumed to rewrite for a shorter write. A power loss can destroy it.
-const SECTOR_BYTES: usize = 4096;
+/// Returns the group and the number in the name of a replica's directory.
+pub(crate) fn parse_directory_name(name: &str) -> Option<(GroupId, u64)> {
+    let (group, number) = name.strip_prefix("group-")?.split_once('-')?;
+    Some((group.parse().ok()?, number.parse().ok()?))
+}
 
 fn open_or_create_file(file_system: &dyn FileSystem, path: &Path) -> io::Result<Box<dyn File>> {
     match file_system.open_file(path) {

@@ -9,8 +9,8 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
 use crate::codec::encode;
+use crate::{GroupId, NodeId};
 
 /// The node, cluster and history whose logs a directory holds.
 #[derive(Clone, Debug, Default)]
@@ -21,8 +21,6 @@ pub struct LogOwner {
     pub node: NodeId,
     /// Empty until the node learns it. Opening a write-ahead log that names a history sets it.
     pub history_id: Arc<OnceLock<u64>>,
-    /// Whether a file of a format version without an owner is foreign.
-    pub requires_file_owners: bool,
     /// Whether the cluster has other members, from which a damaged log may be copied again.
     pub has_peers: bool,
 }
@@ -65,7 +63,6 @@ impl LogOwner {
     ) -> io::Result<()> {
         let mut expected = self.build_wal_owner(path.parent().unwrap_or(path));
         let description = match stored_owner {
-            None if !self.requires_file_owners => return Ok(()),
             None => "a cluster of an earlier release".to_owned(),
             Some(stored) => {
                 let own_id = std::mem::replace(&mut expected.history_id, stored.history_id);
@@ -94,6 +91,14 @@ pub(crate) struct SegmentOwner {
 }
 
 impl SegmentOwner {
+    /// Returns the owner of the segments of `group` below `parent`.
+    pub fn new(log: &LogOwner, parent: &Path, group: GroupId) -> Self {
+        Self {
+            log: log.clone(),
+            group_path: parent.join(format!("group-{group}")),
+        }
+    }
+
     /// Returns the bytes that name the owner in a new segment.
     pub(super) fn encode_label(&self) -> [u8; 8] {
         self.compute_label(self.log.history_id.get())
@@ -101,9 +106,7 @@ impl SegmentOwner {
 
     /// Returns whether a segment with `label` is this owner's. An imported one precedes the history id.
     pub(super) fn matches_label(&self, label: &[u8]) -> bool {
-        label == self.encode_label()
-            || label == self.compute_label(None)
-            || label.is_empty() && !self.log.requires_file_owners
+        label == self.encode_label() || label == self.compute_label(None)
     }
 
     fn compute_label(&self, history_id: Option<&u64>) -> [u8; 8] {

@@ -1,6 +1,7 @@
 //! The format of segment files.
 //!
-//! A segment is a header frame, which names its owner from version 3 on, and then blocks.
+//! A segment is a header frame, which names its owner, and then blocks. The headers of versions 1 and 2
+//! are [replaced by a label](gyre_storage::owner_label).
 //! A block is a fixed-size descriptor frame and a
 //! body frame with consecutive entries. A reader finds a block by following the descriptors, so a
 //! segment needs no index and is self-contained.
@@ -9,6 +10,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use gyre_storage::frame::{HEADER_LENGTH, append_frame, append_frame_with, read_frame};
+use gyre_storage::owner_label::parse_label;
 use gyre_storage::{File, FileFormat, FileSystem, corruption_error};
 use serde::{Deserialize, Serialize};
 
@@ -119,8 +121,17 @@ pub(super) fn prepare_rewrite(file: &dyn File, owner: &SegmentOwner) -> io::Resu
     Ok(buffer)
 }
 
+/// Returns whether release 0.1.0 or 0.2.0 has written `header`.
+pub(super) fn is_ownerless_header(header: &[u8]) -> bool {
+    (FORMAT.strip_compatible_header(1, Path::new(""), header)).is_ok_and(<[u8]>::is_empty)
+}
+
 fn check_header(path: &Path, header: &[u8], owner: &SegmentOwner) -> io::Result<()> {
-    if owner.matches_label(FORMAT.strip_compatible_header(1, path, header)?) {
+    let is_own = match parse_label(header) {
+        Some(label) => owner.matches_label(&label),
+        None => owner.matches_label(FORMAT.strip_compatible_header(1, path, header)?),
+    };
+    if is_own {
         return Ok(());
     }
     Err(corruption_error(

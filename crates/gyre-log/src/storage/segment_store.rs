@@ -34,6 +34,11 @@ pub(crate) struct SegmentManifest {
 }
 
 impl SegmentManifest {
+    /// Returns whether the last segment is shorter than a sector.
+    pub fn ends_in_first_sector(&self) -> bool {
+        (self.last_segment).is_some_and(|segment| segment.length < SECTOR_BYTES as u64)
+    }
+
     /// Describes a store without entries whose first entry will follow `last_index`.
     pub fn new(last_index: u64) -> Self {
         Self {

@@ -54,8 +54,7 @@ impl Backup {
         identity: &[(String, String)],
         job_file: &str,
     ) -> Option<Vec<(String, String)>> {
-        // Only clusters that release 0.1.0 or 0.2.0 has created lack this flag.
-        if self.manifest.cluster.requires_file_owners {
+        if self.manifest.cluster.is_from_release_0_3_or_later {
             return None;
         }
         let settings = JobSettings::from_stored_toml(job_file).ok()?;

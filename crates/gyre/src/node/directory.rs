@@ -197,7 +197,7 @@ fn read_server_file(directory: &DataDirectory) -> Result<ServerFile> {
     let server: ServerFile = read_json(&path)?;
     let stored_owner = match server.owner {
         Some(owner) if owner == (cluster_id, node_id) => return Ok(server),
-        None if !config.cluster.requires_file_owners => return Ok(server),
+        None if !directory.has_file_owners() => return Ok(server),
         Some((cluster_id, node_id)) => format!("node {node_id} of cluster {cluster_id}"),
         None => "a cluster of an earlier release".to_owned(),
     };
@@ -239,21 +239,20 @@ pub async fn complete_import(
     Ok(())
 }
 
-/// Rewrites the files that an earlier release stored without checksums or an owner. A full disk only
-/// postpones that.
-pub fn add_checksums(directory: &DataDirectory, server: &ServerFile) {
-    if directory.has_checksums() && server.owner.is_some() {
-        return;
+/// Makes the files of releases 0.1.0 and 0.2.0 name their owner, unless an earlier start has.
+pub fn add_file_owners(directory: &mut DataDirectory, server: &ServerFile) -> Result<()> {
+    if directory.has_file_owners() {
+        return Ok(());
     }
+    tracing::info!("writing the owner into the files of an earlier release");
     let config = directory.config();
     let server = ServerFile {
         owner: Some((config.cluster.cluster_id, config.node.id)),
         ..server.clone()
     };
-    let result = write_json(&directory.path().join(SERVER_FILE), &server);
-    if let Err(error) = result.and_then(|()| Ok(directory.write_checksums()?)) {
-        tracing::warn!("cannot add checksums to the configuration: {error:#}");
-    }
+    write_json(&directory.path().join(SERVER_FILE), &server)
+        .and_then(|()| Ok(directory.add_file_owners()?))
+        .context("cannot upgrade the files of an earlier release; the next start resumes that")
 }
 
 /// Returns whether a running node holds the lock of the data directory at `path`.

@@ -144,7 +144,7 @@ impl NodeCommand {
         } else if let Some(bundle) = self.bundle.as_deref().map(Bundle) {
             directory::check_restore_destination(&self.data_dir, &bundle)?;
         }
-        let (directory, mut server) = open_data_directory(&self.data_dir).await?;
+        let (mut directory, mut server) = open_data_directory(&self.data_dir).await?;
         complete_import(&directory, &mut server, self.backup.as_deref()).await?;
         if self.prepare {
             return Ok(());
@@ -179,19 +179,25 @@ impl NodeCommand {
             &self.runtime,
             token_path,
         )?;
-        if !is_unrecorded_upgrade {
-            directory::add_checksums(&directory, &server);
+        let has_one_initial_member = cluster.initial_members.len() == 1;
+        directory::add_file_owners(&mut directory, &server)?;
+        // A full disk only postpones this.
+        if !is_unrecorded_upgrade
+            && !directory.has_checksums()
+            && let Err(error) = directory.write_checksums()
+        {
+            tracing::warn!("cannot add checksums to the configuration: {error}");
         }
         let is_from_bundle = server.is_insecure || directory.credentials().is_some();
         let mut is_standalone =
-            is_from_bundle && cluster.initial_members.len() == 1 && !directory.allows_joins()?;
+            is_from_bundle && has_one_initial_member && !directory.allows_joins()?;
         if is_standalone && self.bootstrap {
             directory.allow_joins()?;
             is_standalone = false;
         }
         // Every node that has joined such a cluster has its directory beside this one.
         let is_current_local_node = !is_from_bundle
-            && cluster.initial_members.len() == 1
+            && has_one_initial_member
             && stored_view.settings.is_some()
             && find_cluster_directory(&self.data_dir).is_some_and(|path| !has_outdated_node(&path));
         let mut settings = Settings {

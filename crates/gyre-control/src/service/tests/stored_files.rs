@@ -43,7 +43,7 @@ fn start_import_of_release_0_2() -> (Cluster, RetainedHistory) {
     let history = RetainedHistory::from_view(cluster.get_view(NODES[0]));
     NODES.iter().for_each(|&node| cluster.cut_power(node));
     cluster.run_for(RECOVERY_DURATION);
-    Arc::make_mut(&mut cluster.config).requires_file_owners = false;
+    Arc::make_mut(&mut cluster.config).is_from_release_0_3_or_later = false;
     for node in NODES {
         restart_with_import(&mut cluster, node, &history, true);
     }

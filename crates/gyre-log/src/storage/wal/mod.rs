@@ -63,12 +63,28 @@ pub(crate) struct WalContents {
     pub records: Option<Vec<WalRecord>>,
     /// A file in which a synced frame is corrupt. `records` then describe an earlier state.
     pub corrupt_path: Option<PathBuf>,
+    /// A file of release 0.1.0 or 0.2.0, which names no owner.
+    pub(super) ownerless_path: Option<PathBuf>,
 }
 
 impl Wal {
     /// Reads the log in `directory`. The caller must [`Wal::rotate`] it before the first
     /// [`Wal::sync`], which discards a torn frame.
     pub fn open(
+        file_system: &dyn FileSystem,
+        directory: &Path,
+        owner: &LogOwner,
+        random_seed: u64,
+    ) -> io::Result<(Self, WalContents)> {
+        let (wal, contents) = Self::open_for_migration(file_system, directory, owner, random_seed)?;
+        if let Some(path) = &contents.ownerless_path {
+            owner.check_wal_owner(path, None)?;
+        }
+        Ok((wal, contents))
+    }
+
+    /// Like [`Self::open`], but also reads files that name no owner.
+    pub(super) fn open_for_migration(
         file_system: &dyn FileSystem,
         directory: &Path,
         owner: &LogOwner,
@@ -84,9 +100,13 @@ impl Wal {
             file_system.read_file(&paths[1])?,
         ];
         let scans = [scan_file(&contents[0]), scan_file(&contents[1])];
+        let mut ownerless_path = None;
         for (scan, path) in scans.iter().zip(&paths) {
             if let Some(payload) = scan.payloads.first() {
-                owner.check_wal_owner(path, split_header(path, payload)?.0)?;
+                match split_header(path, payload)?.0 {
+                    None => ownerless_path = Some(path.clone()),
+                    stored_owner => owner.check_wal_owner(path, stored_owner)?,
+                }
             }
         }
         let active_file = usize::from(scans[1].generation > scans[0].generation);
@@ -133,6 +153,7 @@ impl Wal {
         let contents = WalContents {
             records: (generation > 0).then_some(records),
             corrupt_path,
+            ownerless_path,
         };
         Ok((wal, contents))
     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use gyre_storage::owner_label::FileLabeler;
 use gyre_storage::{FileFormat, SimulatedFileSystem};
 
 use super::*;
@@ -11,7 +12,6 @@ fn create_owner(cluster_id: u64, node: u32, history_id: u64) -> LogOwner {
         cluster_id,
         node,
         history_id: Arc::new(history_id.into()),
-        requires_file_owners: true,
         has_peers: true,
     }
 }
@@ -69,26 +69,30 @@ fn create_version_3_wal() -> SimulatedFileSystem {
     disk
 }
 
-/// A known issue: such a cluster's own files name no owner either.
-#[test]
-#[should_panic(expected = "the foreign log was accepted")]
-fn upgraded_cluster_refuses_a_foreign_log_without_an_owner() {
-    let owner = LogOwner {
-        requires_file_owners: false,
-        ..create_owner(2, 1, 1)
-    };
-    assert!(
-        open_wal(&create_version_3_wal(), &owner).is_err(),
-        "the foreign log was accepted"
-    );
+fn migrate_wal(disk: &SimulatedFileSystem, owner: &LogOwner) -> io::Result<()> {
+    owner.claim_ownerless_files(disk, &mut FileLabeler::open(disk)?, Path::new(""))
 }
 
 #[test]
-fn log_without_an_owner_is_read_only_in_an_upgraded_cluster() {
-    let disk = create_version_3_wal();
-    let (_, contents) = open_wal(&disk, &LogOwner::default()).unwrap();
+fn log_without_an_owner_is_read_only_by_the_node_that_has_migrated_it() {
+    let (disk, owner) = (create_version_3_wal(), create_owner(1, 1, 1));
+    assert!(open_wal(&disk, &owner).is_err());
+    migrate_wal(&disk, &owner).unwrap();
+    let (_, contents) = open_wal(&disk, &owner).unwrap();
     assert_eq!(contents.records.unwrap().len(), 1);
-    assert!(open_wal(&disk, &create_owner(1, 1, 1)).is_err());
+    assert!(open_wal(&disk, &create_owner(2, 1, 1)).is_err());
+    assert!(migrate_wal(&disk, &create_owner(2, 1, 1)).is_err());
+}
+
+#[test]
+fn migration_does_not_hide_a_corrupt_frame() {
+    let (disk, path) = (create_version_3_wal(), Path::new("wal-0"));
+    let mut bytes = disk.read_file(path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    append_generation_frame(&mut bytes, 1, |_| {});
+    (disk.open_file(path).unwrap().write_all_at(&bytes, 0)).unwrap();
+    let error = migrate_wal(&disk, &create_owner(1, 1, 1)).unwrap_err();
+    assert!(gyre_storage::is_corruption(&error), "{error}");
 }
 
 #[test]

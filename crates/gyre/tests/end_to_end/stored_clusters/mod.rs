@@ -1,6 +1,7 @@
 //! The clusters of the social job that releases have stored. See `docs/internals/development.md`.
 
 mod batches;
+mod file_owners;
 mod tls_cluster;
 
 use std::path::Path;
