@@ -139,7 +139,8 @@ fn node_without_a_quorum_refuses_latest_but_stays_ready() {
 fn latest_epoch_stays_readable_after_many_seals_without_a_quorum() {
     // A cluster with tokens refuses seals without a quorum, and `gyre up` has no spares.
     let mut deployment = spawn_with_edited_bundle(6, "--spares 3", |config| {
-        config["job_file"] = json!(MANUAL_SEAL_JOB);
+        let settings = gyre_model::JobSettings::from_toml(MANUAL_SEAL_JOB).unwrap();
+        config["job_file"] = json!(settings.to_toml());
         config["server"]["access"]["tokens"] = json!([]);
     });
     let api = deployment.get_anonymous_api(0);
