@@ -30,7 +30,7 @@ pub enum ActivationPhase {
     New,
     /// The node has restarted as the only known member. An activation continues the cluster.
     SoleMember,
-    /// The node is reading its disk, or waits for other members of an existing cluster.
+    /// The node waits for other members of an existing cluster.
     Rejoining,
     /// The node has reached the running cluster.
     Active,

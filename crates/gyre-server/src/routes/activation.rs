@@ -39,8 +39,12 @@ pub(super) struct ActivationParameters {
     get, path = "/v1/activation", tag = "membership",
     responses((status = 200, description = "The state of this node's process.", body = ActivationStatus)),
 )]
-pub(super) async fn get_activation(State(server): State<Arc<Server>>) -> Json<ActivationStatus> {
-    Json(describe_activation(&server.node))
+pub(super) async fn get_activation(
+    State(server): State<Arc<Server>>,
+) -> Result<Json<ActivationStatus>, ApiError> {
+    // The Control service answers only once it has read the disk and set the phase.
+    server.node.get_latest(true).await?;
+    Ok(Json(describe_activation(&server.node)))
 }
 
 /// Let this node's process found the cluster, or continue it as its only member.
