@@ -75,9 +75,12 @@ export function renderCommunities(summary, isLatest) {
 }
 
 /** @param {Community & { epoch: number }} reply @param {ViewContext} context */
-function createCommunityDetails({ epoch, community, size, trending }, { signal }) {
+function createCommunityDetails({ epoch, community, size, trending }, { value, signal }) {
+  // The API takes any member's id, and the community `value` may be part of another one at `epoch`.
+  const notice = `This epoch has no community ${value}. Account ${value} is in community ${community}.`;
   return [
     createResultLabel({ epoch }),
+    BigInt(value) === BigInt(community) ? "" : createElement("p.alert.info", notice),
     createElement("h3", ["Trending in community ", createElement("span.id", community)]),
     createTopicList(trending),
     createElement("h3", `Members: ${formatCount(size)}`),

@@ -5,7 +5,7 @@ import { RequestSlot, pollJson, sleep } from "./api.js";
 import { COMMUNITY_LIST_VIEW, COMMUNITY_VIEW } from "./communities.js";
 import { createElement, createPlaceholder, getElement, setContent } from "./dom.js";
 import { formatError } from "./format.js";
-import { getEpochPath, readSelection, updateSelection } from "./selection.js";
+import { getEpochPath, readSelection, setDraftSubject, updateSelection } from "./selection.js";
 
 /** @typedef {import("./selection.js").Selection} Selection */
 /**
@@ -41,13 +41,17 @@ export function renderDetailsAge(latestEpoch) {
 }
 
 export function bindDetailsForms() {
-  getElement("account-form", HTMLFormElement).addEventListener("submit", (event) => {
+  bindForm("account-form", () => ({ kind: "account", value: accountInput.value.trim() }));
+  bindForm("sizes-form", () => ({ kind: "sizes", value: sizeInputs.map((input) => input.value.trim()).join("-") }));
+}
+
+/** @param {string} formId @param {() => Selection["subject"]} readSubject */
+function bindForm(formId, readSubject) {
+  const form = getElement(formId, HTMLFormElement);
+  form.addEventListener("input", () => setDraftSubject(readSubject()));
+  form.addEventListener("submit", (event) => {
     event.preventDefault();
-    updateSelection({ subject: { kind: "account", value: accountInput.value.trim() } });
-  });
-  getElement("sizes-form", HTMLFormElement).addEventListener("submit", (event) => {
-    event.preventDefault();
-    updateSelection({ subject: { kind: "sizes", value: sizeInputs.map((input) => input.value.trim()).join("-") } });
+    updateSelection({ subject: readSubject() });
   });
 }
 
@@ -93,8 +97,9 @@ export async function loadDetails(selection) {
   }
 }
 
-/** Replaces text that was typed but not submitted. @param {Selection["subject"]} subject */
+/** Shows `subject` in the forms, so that no values appear under another id. @param {Selection["subject"]} subject */
 function fillForms(subject) {
+  setDraftSubject(undefined);
   accountInput.value = subject?.kind === "account" ? subject.value : "";
   if (subject?.kind === "sizes")
     sizeInputs.forEach((input, index) => (input.value = subject.value.split("-")[index] ?? ""));

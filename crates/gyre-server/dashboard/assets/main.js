@@ -12,7 +12,7 @@ import { bindNodeControls, renderNodes } from "./nodes.js";
 import { renderCharts, renderGraph } from "./overview.js";
 import { renderRanks } from "./ranks.js";
 import { renderNamedResults } from "./results.js";
-import { readSelection } from "./selection.js";
+import { bindSubjectLinks, readSelection } from "./selection.js";
 import { Timeline } from "./timeline.js";
 import { bindTokenControls } from "./token.js";
 
@@ -134,6 +134,7 @@ function loadSelection() {
 
 bindTokenControls();
 bindDetailsForms();
+bindSubjectLinks();
 bindNodeControls(renderStatus);
 pauseButton.addEventListener("click", () => {
   isPaused = !isPaused;

@@ -10,6 +10,11 @@ const epochInput = getElement("epoch-input", HTMLInputElement);
 const timeInput = getElement("time-input", HTMLInputElement);
 const latestButton = getElement("follow-latest", HTMLButtonElement);
 
+function submitEpochInput() {
+  const epoch = epochInput.value.trim() || null;
+  if (epoch !== readSelection().epoch) updateSelection({ epoch });
+}
+
 export class Timeline {
   isFollowingLatest = true;
   /** The selected past epoch, or the epoch shown before while it loads. @type {Summary | undefined} */
@@ -30,7 +35,9 @@ export class Timeline {
     slider.addEventListener("change", () => updateSelection({ epoch: slider.value }));
     // A release at the starting position fires no `change`. Any other has fired it before the timeout.
     slider.addEventListener("pointerup", () => setTimeout(() => this.loadEpoch(readSelection().epoch)));
-    epochInput.addEventListener("change", () => updateSelection({ epoch: epochInput.value.trim() }));
+    epochInput.addEventListener("change", submitEpochInput);
+    // The field of a live page already has the latest epoch, so entering that epoch fires no `change`.
+    epochInput.addEventListener("keydown", ({ key }) => key === "Enter" && submitEpochInput());
     latestButton.addEventListener("click", () => updateSelection({ epoch: null }));
     timeInput.addEventListener("change", () => timeInput.value && this.#selectTime(timeInput.value));
   }
@@ -95,7 +102,7 @@ export class Timeline {
         slider.value = String(summary.epoch);
     }
     if (!summary) return;
-    if (document.activeElement !== epochInput) epochInput.value = String(summary.epoch);
+    if (this.isFollowingLatest && document.activeElement !== epochInput) epochInput.value = String(summary.epoch);
     if (document.activeElement !== timeInput) timeInput.value = formatLocalTime(summary.sealed_at);
   }
 }

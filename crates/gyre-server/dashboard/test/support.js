@@ -7,7 +7,7 @@ import { once } from "node:events";
 import { existsSync, mkdtempSync, rmSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
-import { delimiter, join } from "node:path";
+import { basename, delimiter, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { chromium } from "playwright-core";
@@ -16,6 +16,9 @@ const TIMEOUT_MS = 60_000;
 const PEER_PORT_OFFSET = 1000;
 
 export const GYRE_BINARY = process.env.GYRE_BINARY ?? join(import.meta.dirname, "../../../../target/debug/gyre");
+
+/** Replaces the files that are embedded in the binary, so that an edit needs no build. */
+const ASSET_DIRECTORY = process.env.GYRE_TEST_ASSET_DIRECTORY;
 
 const browserPath =
   process.env.GYRE_TEST_BROWSER ??
@@ -28,7 +31,8 @@ const browserPath =
 export const SKIP_REASON = browserPath ? false : "no browser: put chromium on PATH, or set GYRE_TEST_BROWSER";
 
 export function launchBrowser() {
-  return chromium.launch({ executablePath: browserPath, args: ["--disable-gpu"] });
+  const args = ["--disable-gpu", "--disable-background-networking", "--disable-component-update", "--disable-sync"];
+  return chromium.launch({ executablePath: browserPath, args });
 }
 
 /** Polls `check` until it stops throwing. @param {() => Promise<unknown>} check */
@@ -62,6 +66,15 @@ export async function createPage(test, browser, origin) {
     timezoneId: "Asia/Tokyo",
     ignoreHTTPSErrors: true,
   });
+  if (ASSET_DIRECTORY) {
+    await page.route(
+      ({ pathname }) => pathname === "/" || pathname.startsWith("/assets/"),
+      async (route) => {
+        const fileName = basename(new URL(route.request().url()).pathname) || "index.html";
+        await route.fulfill({ response: await route.fetch(), path: join(ASSET_DIRECTORY, fileName) });
+      },
+    );
+  }
   /** @type {string[]} */
   const violations = [];
   page.on("pageerror", (error) => violations.push(String(error)));
