@@ -1,24 +1,29 @@
 //! The dense numbering of accounts.
 
+use std::hint::black_box;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
 use gyre_model::{AccountId, mix};
 use rayon::prelude::*;
 
-const SHARD_COUNT: usize = 64;
 /// The number of lookups whose first slots are loaded together.
 const LOOKUP_GROUP_SIZE: usize = 256;
+/// The content of an empty slot. It is not a valid index into `ids`.
+const NO_VERTEX: u32 = u32::MAX;
 
 /// Numbers accounts in the order of their insertion. An account's number is its vertex.
-#[derive(Clone)]
 pub(crate) struct Accounts {
     ids: Vec<AccountId>,
-    shards: [AccountShard; SHARD_COUNT],
+    /// A hash table of vertices with linear probing, a third to a half of which is empty. Unlike in
+    /// `HashMap`, threads can insert concurrently, and a lookup's address is known beforehand.
+    slots: Vec<AtomicU32>,
 }
 
 impl Accounts {
     pub fn new() -> Self {
         Self {
             ids: Vec::new(),
-            shards: std::array::from_fn(|_| AccountShard::new(2)),
+            slots: vec![NO_VERTEX.into()],
         }
     }
 
@@ -29,25 +34,19 @@ impl Accounts {
 
     #[inline]
     pub fn find_vertex(&self, id: AccountId) -> Option<u32> {
-        let shard = &self.shards[choose_shard(id)];
-        shard.slots[shard.find_index(id)].get_vertex()
+        self.probe_slots(id)
+            .map(|slot| slot.load(Relaxed))
+            .take_while(|&vertex| vertex != NO_VERTEX)
+            .find(|&vertex| self.ids[vertex as usize] == id)
     }
 
     /// Does [`Self::find_vertex`] for each of `ids`, with overlapping cache misses.
     pub fn find_vertices(&self, ids: &[AccountId]) -> Vec<Option<u32>> {
         let mut vertices = Vec::with_capacity(ids.len());
-        let mut first_slots = Vec::<&Slot>::new();
         for group in ids.chunks(LOOKUP_GROUP_SIZE) {
-            first_slots.extend(group.iter().map(|&id| {
-                let shard = &self.shards[choose_shard(id)];
-                &shard.slots[shard.compute_first_index(id)]
-            }));
-            // This loop has no unpredictable branch, so the core loads many slots at once.
-            std::hint::black_box(
-                first_slots
-                    .drain(..)
-                    .fold(0, |bits, slot| bits ^ slot.id ^ u64::from(slot.vertex)),
-            );
+            let first_vertices = self.load_first_slots(group).into_iter();
+            let first_ids = first_vertices.filter_map(|vertex| self.ids.get(vertex as usize));
+            black_box(first_ids.fold(0, |bits, id| bits ^ id));
             vertices.extend(group.iter().map(|&id| self.find_vertex(id)));
         }
         vertices
@@ -57,85 +56,79 @@ impl Accounts {
     pub fn insert_ids(&mut self, mut new_ids: Vec<AccountId>) {
         new_ids.par_sort_unstable();
         new_ids.dedup();
-        let account_count = self.ids.len() + new_ids.len();
+        let indexed_count = self.ids.len();
+        let account_count = indexed_count + new_ids.len();
         assert!(
-            account_count <= u32::MAX as usize,
+            account_count <= NO_VERTEX as usize,
             "account_count {account_count} must be below 2^32"
         );
-        let mut new_slots = vec![Vec::new(); SHARD_COUNT];
-        for id in new_ids {
-            let vertex = self.ids.len() as u32;
-            new_slots[choose_shard(id)].push(Slot { id, vertex });
-            self.ids.push(id);
-        }
-        (self.shards.par_iter_mut().zip(new_slots))
-            .for_each(|(shard, slots)| slots.into_iter().for_each(|slot| shard.insert_slot(slot)));
-    }
-}
-
-fn choose_shard(id: AccountId) -> usize {
-    (mix(id) >> 40) as usize % SHARD_COUNT
-}
-
-#[derive(Clone, Copy)]
-#[repr(C, packed(4))]
-struct Slot {
-    id: AccountId,
-    vertex: u32,
-}
-
-impl Slot {
-    const EMPTY: Self = Self {
-        id: 0,
-        vertex: u32::MAX,
-    };
-
-    fn get_vertex(self) -> Option<u32> {
-        (self.vertex != Self::EMPTY.vertex).then_some(self.vertex)
-    }
-}
-
-/// A hash table with linear probing. Unlike in `HashMap`, a lookup usually reads one cache line,
-/// whose address is known beforehand.
-#[derive(Clone)]
-struct AccountShard {
-    /// The length is a power of two, and at least a quarter of the slots are empty.
-    slots: Vec<Slot>,
-    account_count: usize,
-}
-
-impl AccountShard {
-    fn new(slot_count: usize) -> Self {
-        Self {
-            slots: vec![Slot::EMPTY; slot_count],
-            account_count: 0,
+        if 3 * account_count <= 2 * self.slots.len() {
+            self.ids.extend(new_ids);
+            self.index_vertices(indexed_count);
+        } else {
+            // `ids` is copied only while the table is freed, which bounds the peak memory.
+            self.free_index();
+            self.ids
+                .reserve_exact(new_ids.len() + account_count / 3 + 1);
+            self.ids.extend(new_ids);
+            self.rebuild_index();
         }
     }
 
-    fn compute_first_index(&self, id: AccountId) -> usize {
-        mix(id) as usize & (self.slots.len() - 1)
+    /// Frees the hash table. No id is found until [`Self::rebuild_index`].
+    pub fn free_index(&mut self) {
+        self.slots = Vec::new();
     }
 
-    /// Returns the index of the slot that has `id`, or of the empty one that would get it.
+    /// Reverses [`Self::free_index`].
+    pub fn rebuild_index(&mut self) {
+        self.slots = (0..=2 * self.ids.len()).map(|_| NO_VERTEX.into()).collect();
+        self.index_vertices(0);
+    }
+
+    /// Adds all vertices but the first `indexed_count` to the hash table.
+    fn index_vertices(&self, indexed_count: usize) {
+        let groups = self.ids[indexed_count..].par_chunks(LOOKUP_GROUP_SIZE);
+        groups.enumerate().for_each(|(group_index, group)| {
+            black_box(self.load_first_slots(group));
+            for (vertex, &id) in (indexed_count + group_index * LOOKUP_GROUP_SIZE..).zip(group) {
+                self.probe_slots(id).find(|slot| {
+                    slot.compare_exchange(NO_VERTEX, vertex as u32, Relaxed, Relaxed)
+                        .is_ok()
+                });
+            }
+        });
+    }
+
+    /// This loop has no unpredictable branch, so the core loads many slots at once.
+    fn load_first_slots(&self, ids: &[AccountId]) -> Vec<u32> {
+        (ids.iter())
+            .map(|&id| self.slots[self.compute_first_index(id)].load(Relaxed))
+            .collect()
+    }
+
     #[inline]
-    fn find_index(&self, id: AccountId) -> usize {
-        let mut index = self.compute_first_index(id);
-        while self.slots[index].id != id && self.slots[index].get_vertex().is_some() {
-            index = (index + 1) & (self.slots.len() - 1);
-        }
-        index
+    fn compute_first_index(&self, id: AccountId) -> usize {
+        ((u128::from(mix(id)) * self.slots.len() as u128) >> 64) as usize
     }
 
-    fn insert_slot(&mut self, slot: Slot) {
-        if 4 * (self.account_count + 1) > 3 * self.slots.len() {
-            let old_slots = std::mem::replace(self, Self::new(2 * self.slots.len())).slots;
-            (old_slots
-                .into_iter()
-                .filter(|slot| slot.get_vertex().is_some()))
-            .for_each(|slot| self.insert_slot(slot));
+    /// Returns all slots, in the order in which `id` tries them.
+    #[inline]
+    fn probe_slots(&self, id: AccountId) -> impl Iterator<Item = &AtomicU32> {
+        let (earlier_slots, later_slots) = self.slots.split_at(self.compute_first_index(id));
+        later_slots.iter().chain(earlier_slots)
+    }
+}
+
+impl Clone for Accounts {
+    fn clone(&self) -> Self {
+        Self {
+            ids: self.ids.clone(),
+            slots: self
+                .slots
+                .iter()
+                .map(|slot| slot.load(Relaxed).into())
+                .collect(),
         }
-        let index = self.find_index(slot.id);
-        self.slots[index] = slot;
-        self.account_count += 1;
     }
 }

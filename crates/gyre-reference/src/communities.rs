@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
+use foldhash::HashMap;
 use gyre_model::AccountId;
 use rayon::prelude::*;
 
@@ -10,8 +11,8 @@ use crate::graph::Graph;
 pub(crate) struct Communities {
     /// The member with the smallest id in each vertex's community.
     roots: Vec<u32>,
-    /// The number of vertices whose root is this vertex.
-    pub member_counts: Vec<u32>,
+    /// The size of each community with an edge, by its root.
+    sizes: HashMap<u32, u32>,
 }
 
 impl Communities {
@@ -22,32 +23,39 @@ impl Communities {
             .par_vertices()
             .map(|vertex| AtomicU32::new(vertex as u32))
             .collect();
-        graph.par_vertices().for_each(|vertex| {
-            for &target in graph.get_targets(vertex) {
-                merge_sets(&parents, graph.ids(), vertex as u32, target);
-            }
+        graph.visit_edges(|edge| {
+            merge_sets(
+                &parents,
+                graph.ids(),
+                edge.source() as u32,
+                edge.target() as u32,
+            )
         });
         let roots: Vec<_> = graph
             .par_vertices()
             .map(|vertex| find_root(&parents, vertex as u32))
             .collect();
-        let mut member_counts = vec![0; roots.len()];
-        roots
-            .iter()
-            .for_each(|&root| member_counts[root as usize] += 1);
-        Self {
-            roots,
-            member_counts,
+        let mut sizes = HashMap::default();
+        for (vertex, &root) in roots.iter().enumerate() {
+            if vertex != root as usize {
+                *sizes.entry(root).or_insert(1) += 1;
+            }
         }
+        Self { roots, sizes }
     }
 
-    pub fn get_root(&self, vertex: usize) -> usize {
-        self.roots[vertex] as usize
+    /// Returns the name and the size of the community of `vertex`.
+    pub fn get_community(&self, graph: &Graph, vertex: usize) -> (AccountId, u64) {
+        let root = self.roots[vertex];
+        (
+            graph.ids()[root as usize],
+            self.sizes.get(&root).map_or(1, |&size| size.into()),
+        )
     }
 
     /// Returns the name of the community of each of `accounts`, which need not be in `graph`.
     pub fn list_names(&self, graph: &Graph, accounts: &[AccountId]) -> Vec<AccountId> {
-        let get_name = |vertex: u32| graph.ids()[self.get_root(vertex as usize)];
+        let get_name = |vertex: u32| graph.ids()[self.roots[vertex as usize] as usize];
         std::iter::zip(graph.find_vertices(accounts), accounts)
             .map(|(vertex, &account)| vertex.map_or(account, get_name))
             .collect()

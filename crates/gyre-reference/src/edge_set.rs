@@ -7,8 +7,11 @@ use rayon::prelude::*;
 
 use crate::adjacency::{AdjacencyBlock, BLOCK_SIZE, Edge};
 
-/// A block merges its additions when they exceed this number plus a quarter of its edges.
-const MIN_MERGED_ADDITIONS: usize = 1 << 16;
+/// A block merges its changes when they exceed this number plus a fraction of its edges.
+const MIN_MERGED_CHANGES: usize = 1 << 12;
+/// The fractions limit unmerged changes to about half a byte per edge.
+const EDGES_PER_ADDITION: usize = 16;
+const EDGES_PER_OVERRIDE: usize = 64;
 
 /// Edges, in blocks of consecutive sources.
 #[derive(Default)]
@@ -84,7 +87,7 @@ impl Block {
             self.additions.reserve_exact(self.additions.len() / 4 + 64);
         }
         self.additions.push(edge);
-        if self.additions.len() > MIN_MERGED_ADDITIONS + self.edge_count / 4 {
+        if self.additions.len() > MIN_MERGED_CHANGES + self.edge_count / EDGES_PER_ADDITION {
             self.merge_additions();
         }
     }
@@ -94,6 +97,9 @@ impl Block {
         let was_present =
             (self.overrides.insert(edge, is_present)).unwrap_or_else(|| self.lists.contains(edge));
         self.edge_count = self.edge_count + usize::from(is_present) - usize::from(was_present);
+        if self.overrides.len() > MIN_MERGED_CHANGES + self.edge_count / EDGES_PER_OVERRIDE {
+            self.merge_overrides();
+        }
     }
 
     fn merge_additions(&mut self) {

@@ -6,7 +6,7 @@ use gyre_model::AccountId;
 use rayon::prelude::*;
 
 use crate::accounts::Accounts;
-use crate::adjacency::{AdjacencyBlock, BLOCK_SIZE, Edge};
+use crate::adjacency::{AdjacencyBlock, Edge};
 use crate::edge_set::EdgeSet;
 
 /// The number of changes that are applied together, unless their epoch ends first.
@@ -58,6 +58,15 @@ impl GraphBuilder {
         }
     }
 
+    /// Calls `compute` with the current graph, in which no vertex can be found by its id. That frees
+    /// the memory of the index.
+    pub fn compute_without_index<T>(&mut self, compute: impl FnOnce(&Graph) -> T) -> T {
+        Arc::make_mut(&mut self.accounts).free_index();
+        let output = compute(&self.take_snapshot(&[]));
+        Arc::make_mut(&mut self.accounts).rebuild_index();
+        output
+    }
+
     fn insert_ids(&mut self, new_ids: Vec<AccountId>) {
         if !new_ids.is_empty() {
             Arc::make_mut(&mut self.accounts).insert_ids(new_ids);
@@ -104,7 +113,8 @@ impl GraphBuilder {
 /// The graph of one epoch. An account keeps its vertex when it loses its last edge.
 pub(crate) struct Graph {
     accounts: Arc<Accounts>,
-    blocks: Vec<Arc<AdjacencyBlock>>,
+    /// The edges, in blocks of consecutive sources that cover all vertices.
+    pub blocks: Vec<Arc<AdjacencyBlock>>,
 }
 
 impl Graph {
@@ -121,16 +131,13 @@ impl Graph {
         self.accounts.find_vertices(ids)
     }
 
-    /// Returns the vertices that `vertex` follows.
-    pub fn get_targets(&self, vertex: usize) -> &[u32] {
-        self.blocks[vertex / BLOCK_SIZE].get_targets(vertex)
+    /// Calls `visit_edge` for each edge, on all cores.
+    pub fn visit_edges(&self, visit_edge: impl Fn(Edge) + Sync) {
+        (self.blocks.par_iter().with_max_len(1)).for_each(|block| block.visit_edges(&visit_edge));
     }
 
-    /// Returns all vertices, in small tasks because the first ones have the most edges.
+    /// Returns all vertices, in tasks that are worth their overhead.
     pub fn par_vertices(&self) -> impl IndexedParallelIterator<Item = usize> + use<> {
-        (0..self.ids().len())
-            .into_par_iter()
-            .with_min_len(1 << 10)
-            .with_max_len(1 << 14)
+        (0..self.ids().len()).into_par_iter().with_min_len(1 << 12)
     }
 }

@@ -9,8 +9,8 @@ use crate::chunk::EventChunk;
 use crate::communities::Communities;
 use crate::graph::GraphBuilder;
 use crate::rank::{choose_scale_and_units, compute_rank_units};
-use crate::results::{Results, count_in_degrees};
-use crate::trending::{Mentions, Trending};
+use crate::results::Results;
+use crate::trending::{MentionSource, Trending};
 
 /// A single-machine run. Epoch 0 is open at first.
 ///
@@ -20,9 +20,9 @@ pub struct Reference {
     settings: JobSettings,
     graph: GraphBuilder,
     seeds: BTreeSet<AccountId>,
-    window: VecDeque<Vec<Mentions>>,
+    window: VecDeque<Vec<MentionSource>>,
     open_epoch: Epoch,
-    open_mentions: Vec<Mentions>,
+    open_mentions: Vec<MentionSource>,
     /// The latest events, which no other field reflects yet.
     open_chunk: EventChunk,
     open_event_count: u64,
@@ -75,9 +75,8 @@ impl Reference {
         }
         let mut chunk = std::mem::take(&mut self.open_chunk);
         self.open_event_count += chunk.event_count();
+        self.open_mentions.extend(chunk.take_mentions());
         self.graph.push_changes(chunk.edge_changes);
-        chunk.mentions.shrink_to_fit();
-        self.open_mentions.push(chunk.mentions);
         for (account, is_seed) in chunk.seed_changes {
             if is_seed {
                 self.seeds.insert(account);
@@ -139,18 +138,23 @@ impl Reference {
         let units_per_seed = self.finished_counts.units_per_seed;
         let seeds: Vec<_> = self.seeds.iter().copied().collect();
         let graph = self.graph.take_snapshot(&seeds);
-        let in_degrees = count_in_degrees(&graph);
-        let rank_units = compute_rank_units(&graph, &seeds, units_per_seed, &self.settings.rank);
         let communities = Communities::compute(&graph);
         let trending = Trending::compute(&self.window, top_k, |authors| {
             communities.list_names(&graph, authors)
+        });
+        let find_seed =
+            |&seed: &AccountId| graph.find_vertex(seed).expect("every seed is a vertex");
+        let seed_vertices: Vec<_> = seeds.iter().map(find_seed).collect();
+        drop(graph);
+        let rank_units = self.graph.compute_without_index(|graph| {
+            compute_rank_units(graph, &seed_vertices, units_per_seed, &self.settings.rank)
         });
         let summary = Summary::new(self.open_epoch - 1, self.finished_counts.clone());
         let mut results = Results {
             summary,
             seed_scale: self.seed_scale,
-            graph,
-            in_degrees,
+            graph: self.graph.take_snapshot(&seeds),
+            degrees: Default::default(),
             seeds,
             communities,
             rank_units,

@@ -7,10 +7,8 @@ use std::sync::OnceLock;
 use gyre_model::{
     AccountId, CommunityRow, RankRow, StateDigest, StateDigests, Summary, TopicCount, mix, weight,
 };
-use rayon::prelude::*;
 
 use crate::communities::Communities;
-use crate::follower_sums::FollowerSums;
 use crate::graph::Graph;
 use crate::trending::Trending;
 
@@ -19,7 +17,8 @@ pub struct Results {
     pub(crate) summary: Summary,
     pub(crate) seed_scale: u64,
     pub(crate) graph: Graph,
-    pub(crate) in_degrees: Vec<u32>,
+    /// The in-degree and out-degree of each vertex, which the summary does not need.
+    pub(crate) degrees: OnceLock<Vec<[u32; 2]>>,
     pub(crate) seeds: Vec<AccountId>,
     pub(crate) communities: Communities,
     pub(crate) rank_units: Vec<u64>,
@@ -99,10 +98,9 @@ impl Results {
     /// Returns the edges as `(source, target)`, in no particular order.
     pub fn edges(&self) -> impl Iterator<Item = (AccountId, AccountId)> {
         let ids = self.graph.ids();
-        (0..ids.len()).flat_map(move |vertex| {
-            let targets = self.graph.get_targets(vertex).iter();
-            targets.map(move |&target| (ids[vertex], ids[target as usize]))
-        })
+        (self.graph.blocks.iter())
+            .flat_map(|block| block.list_edges())
+            .map(|edge| (ids[edge.source()], ids[edge.target()]))
     }
 
     /// Returns the community that `member` belongs to.
@@ -131,14 +129,16 @@ impl Results {
     }
 
     fn get_vertex(&self, vertex: usize) -> AccountResult {
-        let root = self.communities.get_root(vertex);
+        let (community, community_size) = self.communities.get_community(&self.graph, vertex);
+        let degrees = self.degrees.get_or_init(|| count_degrees(&self.graph));
+        let [in_degree, out_degree] = degrees[vertex].map(u64::from);
         AccountResult {
             account: self.graph.ids()[vertex],
-            community: self.graph.ids()[root],
-            community_size: self.communities.member_counts[root].into(),
+            community,
+            community_size,
             rank_units: self.rank_units[vertex],
-            in_degree: self.in_degrees[vertex].into(),
-            out_degree: self.graph.get_targets(vertex).len() as u64,
+            in_degree,
+            out_degree,
         }
     }
 
@@ -148,18 +148,21 @@ impl Results {
             |sum: &mut u64, left: u64, right| *sum = sum.wrapping_add(left.wrapping_mul(right));
         let mut content = std::mem::take(&mut self.summary.content);
         let mut communities = Vec::new();
-        for row in self.accounts() {
-            content.total_rank_units = content.total_rank_units.wrapping_add(row.rank_units);
-            add_product(&mut content.digests.rank, mix(row.account), row.rank_units);
-            if row.has_edges() {
+        for (vertex, (&account, &units)) in
+            self.graph.ids().iter().zip(&self.rank_units).enumerate()
+        {
+            content.total_rank_units = content.total_rank_units.wrapping_add(units);
+            add_product(&mut content.digests.rank, mix(account), units);
+            let (community, size) = self.communities.get_community(&self.graph, vertex);
+            if size > 1 {
                 content.account_count += 1;
                 add_product(
                     &mut content.digests.communities,
-                    mix(row.account),
-                    weight(row.community),
+                    mix(account),
+                    weight(community),
                 );
-                if row.account == row.community {
-                    communities.push((row.community, row.community_size));
+                if account == community {
+                    communities.push((community, size));
                 }
             }
         }
@@ -181,14 +184,15 @@ impl Results {
     }
 }
 
-/// Returns the number of followers of each vertex.
-pub(crate) fn count_in_degrees(graph: &Graph) -> Vec<u32> {
-    let mut counts: Vec<u64> = graph.par_vertices().map(|_| 1).collect();
-    FollowerSums::new(graph).propagate_values(graph, &mut counts);
-    graph
-        .par_vertices()
-        .map(|vertex| counts[vertex] as u32)
-        .collect()
+/// Returns the in-degree and out-degree of each vertex. It uses one thread, because a Rayon task that
+/// initializes a `OnceLock` could steal another that waits for it.
+fn count_degrees(graph: &Graph) -> Vec<[u32; 2]> {
+    let mut degrees = vec![[0; 2]; graph.ids().len()];
+    for edge in graph.blocks.iter().flat_map(|block| block.list_edges()) {
+        degrees[edge.target()][0] += 1;
+        degrees[edge.source()][1] += 1;
+    }
+    degrees
 }
 
 /// Returns the `top_k` rows with the largest values, in descending order; ties go to the smaller id.

@@ -1,11 +1,15 @@
 //! Topic counts per community over the window.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::HashMap;
 use gyre_model::{AccountId, TopicCount, fnv1a_64, weight};
 use rayon::prelude::*;
+
+/// Limits memory, because each task counts nearly all topics in a table of its own.
+const MAX_TASK_COUNT: usize = 16;
 
 /// One mention for each distinct topic of each of several messages.
 #[derive(Clone, Default)]
@@ -29,11 +33,8 @@ impl Mentions {
         }
     }
 
-    pub fn shrink_to_fit(&mut self) {
-        // `Vec::shrink_to_fit` lets the allocator keep a block that is half empty.
-        if self.authors.len() < self.authors.capacity() {
-            *self = self.clone();
-        }
+    pub fn is_empty(&self) -> bool {
+        self.authors.is_empty()
     }
 
     fn iter_topics(&self) -> impl Iterator<Item = &str> {
@@ -41,6 +42,21 @@ impl Mentions {
             let start = std::mem::replace(end, *end + usize::from(length));
             Some(&self.topic_text[start..*end])
         })
+    }
+}
+
+/// The mentions of one chunk in the window.
+pub(crate) enum MentionSource {
+    Stored(Mentions),
+    Generated(Box<dyn Fn() -> Mentions + Send + Sync>),
+}
+
+impl MentionSource {
+    fn load_mentions(&self) -> Cow<'_, Mentions> {
+        match self {
+            Self::Stored(mentions) => Cow::Borrowed(mentions),
+            Self::Generated(generate_mentions) => Cow::Owned(generate_mentions()),
+        }
     }
 }
 
@@ -52,18 +68,26 @@ pub(crate) struct Trending {
 
 impl Trending {
     pub fn compute(
-        window: &VecDeque<Vec<Mentions>>,
+        window: &VecDeque<Vec<MentionSource>>,
         top_k: usize,
         list_communities: impl Fn(&[AccountId]) -> Vec<AccountId> + Sync,
     ) -> Self {
-        let epochs_per_task = window.len().div_ceil(rayon::current_num_threads()).max(1);
-        let mut rows: Vec<((AccountId, &str), u64)> = window
+        let task_count = rayon::current_num_threads().min(MAX_TASK_COUNT);
+        let epochs_per_task = window.len().div_ceil(task_count).max(1);
+        let mut rows: Vec<((AccountId, String), u64)> = window
             .par_iter()
             .fold_chunks(epochs_per_task, HashMap::default, |mut counts, epoch| {
-                for mentions in epoch {
+                let mut key = (0, String::new());
+                for mentions in epoch.iter().map(MentionSource::load_mentions) {
                     let communities = list_communities(&mentions.authors);
-                    for key in communities.into_iter().zip(mentions.iter_topics()) {
-                        *counts.entry(key).or_default() += 1;
+                    for (community, topic) in communities.into_iter().zip(mentions.iter_topics()) {
+                        key.0 = community;
+                        topic.clone_into(&mut key.1);
+                        if let Some(count) = counts.get_mut(&key) {
+                            *count += 1;
+                        } else {
+                            counts.insert(key.clone(), 1);
+                        }
                     }
                 }
                 counts
@@ -76,9 +100,8 @@ impl Trending {
             *kept_count += if is_duplicate { *count } else { 0 };
             is_duplicate
         });
-        rows.par_sort_unstable_by_key(|&((community, topic), count)| {
-            (community, Reverse(count), topic)
-        });
+        // The sort is stable, so topics with equal counts stay in ascending order.
+        rows.par_sort_by_key(|&((community, _), count)| (community, Reverse(count)));
 
         let mut trending = Self {
             lists: BTreeMap::new(),
@@ -91,10 +114,7 @@ impl Trending {
             trending.digest = trending.digest.wrapping_add(term);
             let list = trending.lists.entry(community).or_default();
             if list.len() < top_k {
-                list.push(TopicCount {
-                    topic: topic.to_owned(),
-                    count,
-                });
+                list.push(TopicCount { topic, count });
             }
         }
         trending

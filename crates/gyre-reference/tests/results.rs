@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use gyre_model::{Digests, Event, JobSettings, TopicCount, mix};
-use gyre_reference::Reference;
+use gyre_reference::{EventChunk, Reference};
 use gyre_testing::{GRAPHALYTICS_COMPONENT_CASES, read_rows};
 use proptest::prelude::*;
 
@@ -186,7 +186,13 @@ proptest! {
         let mut reference = Reference::new(&settings);
         let mut edges = BTreeSet::new();
         for (epoch, (events, is_computed)) in epochs.iter().enumerate() {
-            reference.apply_epoch(events);
+            if events.len() % 2 == 0 {
+                reference.apply_epoch(events);
+            } else {
+                let (indexes, events) = (0..events.len() as u64, events.clone());
+                reference.apply_chunk(EventChunk::from_generator(indexes, move |index| events[index as usize].clone()));
+                reference.finish_epoch();
+            }
             for event in events {
                 match *event {
                     Event::Follow { source, target } if source != target => edges.insert((source, target)),

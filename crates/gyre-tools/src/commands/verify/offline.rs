@@ -1,12 +1,14 @@
 //! Verification from the generator and bench's receipts, without the cluster.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use gyre_client::EpochSelector;
 use gyre_model::{BatchWriter, Epoch, Event, Summary};
 use gyre_reference::EventChunk;
-use gyre_workload::{ProducerStream, Workload};
+use gyre_workload::Workload;
 use rayon::prelude::*;
 
 use super::checker::EpochVerifier;
@@ -18,6 +20,9 @@ use crate::receipts::Receipts;
 const CHUNK_SIZE: u64 = EventChunk::PREFERRED_EVENT_COUNT;
 /// The number of chunks that are generated at once.
 const GROUP_SIZE: usize = 512;
+
+/// Returns the event with an index.
+type EventGenerator = Arc<dyn Fn(u64) -> Event + Send + Sync>;
 
 impl VerifyArgs {
     pub(super) fn verify_receipts(self, start_extension: Option<&ExtensionFactory>) -> Result<()> {
@@ -120,23 +125,26 @@ fn list_job_versions(files: &[Receipts]) -> JobVersions {
 
 fn apply_initial_graph(checker: &mut EpochVerifier, file: &Receipts) -> Result<()> {
     let workload = Workload::new(file.workload.clone())?;
-    let parts: Vec<_> = split_range(0..workload.initial_edge_count(), CHUNK_SIZE).collect();
-    apply_parts(checker, &parts, |indexes| {
-        let edges = indexes
-            .clone()
-            .map(|index| workload.get_initial_edge(index));
-        let follows = edges.map(|(source, target)| Event::Follow { source, target });
-        (0, follows)
-    })?;
-    apply_parts(checker, &[()], |()| {
-        (0, workload.seeds().map(|source| Event::AddSeed { source }))
-    })
+    let (edge_count, seeds) = (
+        workload.initial_edge_count(),
+        Vec::from_iter(workload.seeds()),
+    );
+    let seed_count = seeds.len() as u64;
+    let follows: EventGenerator = Arc::new(move |index| {
+        let (source, target) = workload.get_initial_edge(index);
+        Event::Follow { source, target }
+    });
+    let seeds: EventGenerator = Arc::new(move |index| Event::AddSeed {
+        source: seeds[index as usize],
+    });
+    let edge_parts = split_range(0..edge_count, CHUNK_SIZE).map(|indexes| (0, &follows, indexes));
+    apply_parts(checker, edge_parts.chain([(0, &seeds, 0..seed_count)]))
 }
 
 /// Applies the events that `files` record, up to the last epoch of `checker`.
 fn apply_streams(checker: &mut EpochVerifier, files: &[Receipts]) -> Result<()> {
     let last_epoch = checker.last_epoch();
-    let mut streams: Vec<ProducerStream> = Vec::new();
+    let mut streams: Vec<EventGenerator> = Vec::new();
     let mut parts = Vec::new();
     for file in files {
         let workload = Workload::new(file.workload.clone())?;
@@ -161,33 +169,33 @@ fn apply_streams(checker: &mut EpochVerifier, files: &[Receipts]) -> Result<()> 
                 let chunks = split_range(indexes, CHUNK_SIZE);
                 parts.extend(chunks.map(|chunk| (epoch, position, streams.len(), chunk)));
             }
-            streams.push(workload.build_stream(stream_index));
+            let stream = workload.build_stream(stream_index);
+            streams.push(Arc::new(move |index| stream.get_event(index).into()));
         }
     }
     parts.sort_by_key(|&(epoch, position, ..)| (epoch, position));
-    apply_parts(checker, &parts, |(epoch, _, stream_index, indexes)| {
-        let stream = &streams[*stream_index];
-        let events = indexes.clone().map(|index| stream.get_event(index));
-        (*epoch, events.map(Event::from))
-    })
+    let parts = (parts.into_iter())
+        .map(|(epoch, _, stream_index, indexes)| (epoch, &streams[stream_index], indexes));
+    apply_parts(checker, parts)
 }
 
-/// Generates the epoch and the events of each of `parts` on all cores, and applies them in order.
-fn apply_parts<T: Sync, Events: Iterator<Item = Event>>(
+/// Generates the events of `parts` on all cores, and applies them in order. A part is an epoch, a
+/// generator and the indexes of its events.
+fn apply_parts<'a>(
     checker: &mut EpochVerifier,
-    parts: &[T],
-    generate_events: impl Fn(&T) -> (Epoch, Events) + Sync,
+    parts: impl Iterator<Item = (Epoch, &'a EventGenerator, Range<u64>)>,
 ) -> Result<()> {
     let has_extension = checker.has_extension();
-    let generate_chunk = |part| {
-        let (epoch, events) = generate_events(part);
+    let generate_chunk = |(epoch, generator, indexes): &(Epoch, &EventGenerator, Range<u64>)| {
         let mut writer = BatchWriter::new();
         if has_extension {
-            (generate_events(part).1).try_for_each(|event| writer.push_event(&event))?;
+            (indexes.clone()).try_for_each(|index| writer.push_event(&generator(index)))?;
         }
-        anyhow::Ok((epoch, events.collect::<EventChunk>(), writer))
+        let generator = Arc::clone(generator);
+        let chunk = EventChunk::from_generator(indexes.clone(), move |index| generator(index));
+        anyhow::Ok((*epoch, chunk, writer))
     };
-    for group in parts.chunks(GROUP_SIZE) {
+    for group in Vec::from_iter(parts).chunks(GROUP_SIZE) {
         let chunks: Vec<_> = group
             .par_iter()
             .with_max_len(1)
