@@ -10,7 +10,7 @@ use crate::config::{ConfigError, WorkloadConfig};
 use crate::graph::{Edge, Graph, IdScheme};
 use crate::random::Random;
 use crate::scenario::Script;
-use crate::shape::{EdgeSequence, Shape, SparseGraph};
+use crate::shape::{ClusteredGraph, EdgeSequence, HotListGraph, Shape, SparseGraph};
 use crate::stream::ProducerStream;
 
 /// A generated graph and stream. It holds only tables of a few hundred kilobytes, at any scale.
@@ -34,6 +34,8 @@ impl Workload {
         let graph: Arc<dyn EdgeSequence> = match (config.shape, config.scenario) {
             (Shape::Standard, None) => Arc::new(Graph::new(edge_count, IdScheme::STANDARD, random)),
             (Shape::Sparse, None) => Arc::new(SparseGraph::new(edge_count, random)),
+            (Shape::Clustered, None) => Arc::new(ClusteredGraph::new(edge_count, random)),
+            (Shape::HotLists, None) => Arc::new(HotListGraph::new(edge_count, random)),
             (Shape::Standard, Some(scenario)) => {
                 let graph = Arc::new(Graph::new(edge_count, scenario.id_scheme(), random));
                 script = Some(Arc::new(Script::new(scenario, &graph, &config)));

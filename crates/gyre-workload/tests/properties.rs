@@ -408,14 +408,14 @@ fn standard_load_equals_that_of_release_0_3_0() {
 }
 
 #[test]
-fn edge_events_of_every_shape_are_effective_and_ordered() {
-    for (name, _) in Shape::DESCRIPTIONS {
+fn edge_events_of_sparse_and_clustered_shapes_are_effective_and_ordered() {
+    for shape in [Shape::Sparse, Shape::Clustered] {
         for (edge_count, producer_count) in [(100, 1), (1001, 7), (50_000, 16)] {
             let config = WorkloadConfig {
-                events_per_second: edge_count,
+                events_per_second: 2 * edge_count,
                 mix: "50/40/10".parse().unwrap(),
                 producer_count,
-                ..WorkloadConfig::new(name.parse().unwrap(), edge_count)
+                ..WorkloadConfig::new(shape, edge_count)
             };
             check_edge_events(&Workload::new(config).unwrap(), Duration::from_secs(10));
         }
@@ -431,5 +431,49 @@ fn scenario_needs_the_standard_shape() {
     assert_eq!(
         result.err().unwrap().to_string(),
         "scenario chain needs the shape standard, got sparse"
+    );
+}
+
+#[test]
+fn clustered_graph_has_consecutive_ids_and_mostly_local_edges() {
+    let workload = Workload::new(WorkloadConfig::new(Shape::Clustered, 256_000)).unwrap();
+    let degrees = count_occurrences(workload.initial_edges().map(|(source, _)| source));
+    assert!((1..=12_800).all(|account| degrees[&account] == 20));
+    let is_local = |(source, target): &Edge| (source - 1) / 128 == (target - 1) / 128;
+    assert_between(
+        workload.initial_edges().filter(is_local).count() as f64 / 256_000.0,
+        0.89,
+        0.91,
+    );
+}
+
+#[test]
+fn hot_lists_change_in_nearly_every_epoch() {
+    let workload = Workload::new(WorkloadConfig::new(Shape::HotLists, EDGE_COUNT)).unwrap();
+    assert!(
+        workload
+            .initial_events()
+            .eq(build_workload(EDGE_COUNT).initial_events())
+    );
+    let mut edges: HashSet<_> = workload.initial_edges().collect();
+    let mut changed_lists = HashSet::new();
+    for epoch in 1..=100 {
+        for event in workload.generate_epoch(epoch) {
+            let (source, target) = match event {
+                Event::Follow { source, target } if edges.insert((source, target)) => {
+                    (source, target)
+                }
+                Event::Unfollow { source, target } => edges.take(&(source, target)).unwrap(),
+                _ => continue,
+            };
+            changed_lists.extend([(epoch, (source, "out")), (epoch, (target, "in"))]);
+        }
+    }
+    let epoch_counts = count_occurrences(changed_lists.into_iter().map(|(_, list)| list));
+    let epoch_counts = sort_descending(epoch_counts.into_values());
+    assert!(
+        epoch_counts[19] >= 90 && epoch_counts[20] < 10,
+        "{:?}",
+        &epoch_counts[..21]
     );
 }

@@ -20,7 +20,7 @@ use crate::shape::EdgeSequence;
 /// A directed edge: the ids of the follower and of the followed account.
 pub type Edge = (u64, u64);
 
-const EDGES_PER_ACCOUNT: u64 = 20;
+pub(crate) const EDGES_PER_ACCOUNT: u64 = 20;
 /// The sequence repeats its pattern of edge kinds every `PERIOD` edges: 100 edges that form 50
 /// mutual links, 3 edges from 2 new accounts, and 197 one-way links.
 const PERIOD: u64 = 300;
@@ -145,7 +145,7 @@ impl Graph {
         self.get_core_id(self.core_count + member)
     }
 
-    /// Returns the id of the `index`-th account that only scenarios use.
+    /// Returns the id of the `index`-th account that only scenarios and hot lists use.
     pub fn get_scenario_id(&self, index: u64) -> u64 {
         self.get_late_id(LateAccount::Scenario, index)
     }

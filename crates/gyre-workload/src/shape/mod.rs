@@ -1,5 +1,7 @@
 //! The kinds of graphs, and what a stream needs from each.
 
+mod clustered;
+mod hot_lists;
 mod sparse;
 
 use std::collections::HashSet;
@@ -9,6 +11,8 @@ use std::str::FromStr;
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::clustered::ClusteredGraph;
+pub(crate) use self::hot_lists::HotListGraph;
 pub(crate) use self::sparse::SparseGraph;
 use crate::graph::{Edge, Graph};
 use crate::random::Random;
@@ -22,6 +26,10 @@ pub enum Shape {
     Standard,
     /// An identity graph whose links expire.
     Sparse,
+    /// Clusters of consecutive ids.
+    Clustered,
+    /// The standard graph, in which the same lists change in every epoch.
+    HotLists,
 }
 
 impl Shape {
@@ -34,6 +42,14 @@ impl Shape {
         (
             "sparse",
             "1.3 edges per account, hashed ids, no giant community, and links that expire",
+        ),
+        (
+            "clustered",
+            "20 edges per account, nine in ten of them within a cluster of 128 consecutive ids",
+        ),
+        (
+            "hot-lists",
+            "The standard graph, in which the most popular accounts' lists change in every epoch",
         ),
     ];
 

@@ -266,6 +266,25 @@ fn closed_loop_bench_fills_each_epoch_and_verify_detects_a_wrong_digest() {
 }
 
 #[test]
+fn other_shapes_load_continue_and_verify_offline() {
+    let outputs = ["sparse", "clustered", "hot-lists"].map(|shape| {
+        let cluster = Cluster::start_awaiting_load(MANUAL_SEAL_JOB);
+        cluster.run_client(0, &format!("load --generate 20k --shape {shape} --finish"));
+        for name in ["first", "second"] {
+            let options = "--edges 20k --mix 40/40/20 --events-per-epoch 2000 --epochs 3";
+            cluster.run_client(
+                0,
+                &format!("bench {options} --shape {shape} --receipts {name}"),
+            );
+        }
+        let output = run_gyre(cluster.path(), "verify --receipts first second").unwrap();
+        assert!(output.contains("epoch 6 matches"), "{output}");
+        output
+    });
+    assert_eq!(std::collections::BTreeSet::from(outputs).len(), 3);
+}
+
+#[test]
 fn initial_loads_with_an_equal_start_are_separate_and_each_resumes() {
     let cluster = Cluster::start_awaiting_load(MANUAL_SEAL_JOB);
     let load = |arguments: &str| {
