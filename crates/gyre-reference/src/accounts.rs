@@ -75,7 +75,7 @@ impl Accounts {
         }
     }
 
-    /// Frees the hash table. No id is found until [`Self::rebuild_index`].
+    /// Frees the hash table. No lookup is allowed until [`Self::rebuild_index`].
     pub fn free_index(&mut self) {
         self.slots = Vec::new();
     }

@@ -60,9 +60,9 @@ impl GraphBuilder {
 
     /// Calls `compute` with the current graph, in which no vertex can be found by its id. That frees
     /// the memory of the index.
-    pub fn compute_without_index<T>(&mut self, compute: impl FnOnce(&Graph) -> T) -> T {
+    pub fn compute_without_index<T>(&mut self, compute: impl FnOnce(Graph) -> T) -> T {
         Arc::make_mut(&mut self.accounts).free_index();
-        let output = compute(&self.take_snapshot(&[]));
+        let output = compute(self.take_snapshot(&[]));
         Arc::make_mut(&mut self.accounts).rebuild_index();
         output
     }

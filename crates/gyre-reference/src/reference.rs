@@ -127,6 +127,19 @@ impl Reference {
     ///
     /// Panics unless an epoch is finished and the open epoch has no events.
     pub fn compute_results(&mut self) -> Results {
+        let mut results = self.compute_without_index(|results| results);
+        results.graph = self.graph.take_snapshot(&[]);
+        results
+    }
+
+    /// Computes only the summary of [`Self::compute_results`], which takes less memory.
+    pub fn compute_summary(&mut self) -> Summary {
+        self.compute_without_index(|results| results.summary)
+    }
+
+    /// Computes results that cannot look up an account. What `select` drops of them is freed before the
+    /// index of accounts is rebuilt.
+    fn compute_without_index<T>(&mut self, select: impl FnOnce(Results) -> T) -> T {
         self.close_chunk();
         assert!(
             self.open_epoch > 0 && self.open_event_count == 0,
@@ -146,27 +159,42 @@ impl Reference {
             |&seed: &AccountId| graph.find_vertex(seed).expect("every seed is a vertex");
         let seed_vertices: Vec<_> = seeds.iter().map(find_seed).collect();
         drop(graph);
-        let rank_units = self.graph.compute_without_index(|graph| {
-            compute_rank_units(graph, &seed_vertices, units_per_seed, &self.settings.rank)
-        });
-        let summary = Summary::new(self.open_epoch - 1, self.finished_counts.clone());
-        let mut results = Results {
-            summary,
-            seed_scale: self.seed_scale,
-            graph: self.graph.take_snapshot(&seeds),
-            degrees: Default::default(),
-            seeds,
-            communities,
-            rank_units,
-            trending,
-            state_digests: Default::default(),
-        };
-        results.complete_summary(top_k);
-        results
+        self.graph.compute_without_index(|graph| {
+            let mut results = Results {
+                summary: Summary::new(self.open_epoch - 1, self.finished_counts.clone()),
+                seed_scale: self.seed_scale,
+                rank_units: compute_rank_units(
+                    &graph,
+                    &seed_vertices,
+                    units_per_seed,
+                    &self.settings.rank,
+                ),
+                graph,
+                degrees: Default::default(),
+                seeds,
+                communities,
+                trending,
+                state_digests: Default::default(),
+            };
+            results.complete_summary(top_k);
+            select(results)
+        })
     }
+}
 
-    /// Computes the summary of the last finished epoch; see [`Self::compute_results`].
-    pub fn compute_summary(&mut self) -> Summary {
-        self.compute_results().summary
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn summary_does_not_allocate_degrees() {
+        let mut reference = Reference::new(&JobSettings::default());
+        reference.apply_epoch([Event::Follow {
+            source: 2,
+            target: 1,
+        }]);
+        let results = reference.compute_results();
+        assert_eq!(results.summary().content.top_communities[0].size, 2);
+        assert!(results.degrees.get().is_none());
     }
 }

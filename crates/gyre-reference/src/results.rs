@@ -105,11 +105,11 @@ impl Results {
 
     /// Returns the community that `member` belongs to.
     pub fn get_community(&self, member: AccountId) -> CommunityRow {
-        let AccountResult {
-            community,
-            community_size: size,
-            ..
-        } = self.get_account(member);
+        let row = self.get_account(member);
+        self.build_community_row(row.community, row.community_size)
+    }
+
+    fn build_community_row(&self, community: AccountId, size: u64) -> CommunityRow {
         let trending = self
             .trending
             .lists
@@ -178,7 +178,7 @@ impl Results {
             .map(|(account, units)| RankRow::new(account, units, content.total_rank_units))
             .collect();
         content.top_communities = select_top(communities.into_iter(), top_k)
-            .map(|(name, _)| self.get_community(name))
+            .map(|(name, size)| self.build_community_row(name, size))
             .collect();
         self.summary.content = content;
     }
