@@ -30,8 +30,17 @@ of the version that computed the summary. If the rules differ, it chooses `P` as
 | Where the choice is made | Outcome |
 |---|---|
 | In the candidate's first exact epoch, without storing that | Failed. A cluster that had lost its checkpoints recomputed from epoch 0, kept the `P` of an earlier seed count, and stopped at the first summary of the new version. `gyre verify` also had to take `P` from the cluster. |
-| In the open epoch of the request, stored as `rank.scale_epoch` | Chosen. The workers, the reference and an extension's replay all get it with the settings. |
+| In the open epoch of the request, stored as `rank.scale_epoch` | Failed. The workers, the reference and an extension's replay all get it with the settings. But a candidate skips to its first exact epoch, and chose `P` there. Refusing seed events did not suffice: a batch in preparation had passed the check, and under the stepwise rule edges change `P` too. `gyre verify` then failed. |
+| In a distant epoch, with no hysteresis until then | Rejected. It is exact by construction, but changes the rule for hours, or forever with manual seals. |
+| In the epoch of the request, with the candidate computing every later epoch | Rejected. It forbids the second pass, without which a large graph may never catch up. |
+| In the epoch at which the candidate resumes, written into `rank.scale_epoch` | Chosen. |
 
-A candidate skips the epochs between that one and its first exact epoch, so it could miss a seed count that crosses a power of two. Seed events are therefore refused until the takeover.
-**One race remains:** a seed batch that passes this check before the node learns of the deployment, and is appended after `scale_epoch`. If it also crosses a power of two, a later
-recomputation from epoch 0 fails its comparison with the stored summaries. Pruning past the takeover ends that.
+The controller knows no setting of a job, so the request names the line of the job file to raise (`StateReset`). Every reader of that file, such as `GET /v1/job`, a backup or
+a later version, then has the final value. A separate field would have needed a change in each of them.
+
+Between that epoch and the takeover, the summaries are the predecessor's, so nothing records the new `P`. Workers that would resume there take the version's first summary instead.
+Until that exists, a prune and a deployment of another layout are postponed. The built-in job therefore accepts seed events during a switch.
+
+**An extension with snapshots** also needs `P` in the window before the takeover. It assumes the first summary's value, and fails with a message if the totals show that `P` may have
+differed. Seed events stay refused for it. A batch that races with the request, or edges that cross a boundary in a switch to the stepwise rule, can thus make the rebuilds of
+one window fail, and also a recomputation that starts there. They cannot make it answer wrongly.

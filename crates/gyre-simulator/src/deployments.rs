@@ -68,7 +68,7 @@ async fn start_deployment(handle: &WorldHandle) -> Result<(), Violation> {
     send_request(handle, || draw_request(handle)).await
 }
 
-async fn send_request(
+pub async fn send_request(
     handle: &WorldHandle,
     create_request: impl Fn() -> DeploymentRequest,
 ) -> Result<(), Violation> {
@@ -91,7 +91,7 @@ async fn wait_for_outcome(handle: &WorldHandle) -> Result<(), Violation> {
     wait_until(handle, "the end of a deployment", has_ended).await
 }
 
-async fn expect_takeover(handle: &WorldHandle) -> Result<(), Violation> {
+pub async fn expect_takeover(handle: &WorldHandle) -> Result<(), Violation> {
     wait_for_outcome(handle).await?;
     match get_view(handle)
         .deployments
@@ -117,12 +117,13 @@ fn check_deployment(handle: &WorldHandle) -> Result<bool, Violation> {
     Ok(view.get_pending_rollout().is_some())
 }
 
-fn describe_job(job: &JobSettings) -> NewJob {
+pub fn describe_job(job: &JobSettings) -> NewJob {
     NewJob {
         job_file: job.to_toml(),
         identity: SocialJob::new(job.clone()).identity(),
         build: None,
         former_window_epochs: None,
+        state_reset: None,
     }
 }
 

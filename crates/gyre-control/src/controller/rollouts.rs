@@ -182,6 +182,7 @@ impl RolloutPlanner {
         active.view.deployments = planned_view.deployments;
         if view.get_stop_epoch().is_some() {
             (active.view.get_rollout_mut()).finish_first_pass(state.complete_epoch);
+            active.view.raise_reset_epoch();
         }
         Ok(is_ready && has_compared)
     }
@@ -534,6 +535,7 @@ fn place_candidate(draft: &mut Draft, start: Option<SnapshotStart>) -> Option<Aw
     (rollout.phase, rollout.other) = (RolloutPhase::CatchingUp, Some(candidate));
     Arc::make_mut(&mut draft.view.deployments).memory_baseline = measure_memory_baseline(draft);
     *draft.view.get_rollout_mut() = rollout;
+    draft.view.raise_reset_epoch();
     None
 }
 

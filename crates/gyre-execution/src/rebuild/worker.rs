@@ -90,7 +90,7 @@ impl RebuildWorker {
             None => Ok(Arc::clone(job)),
         };
         let job = job.map_err(Failure::permanent)?;
-        let plan = (view.plan_rebuild(rebuild.goal, attempt, JobWindow::from_job(&*job)))
+        let plan = (projection.plan_rebuild(rebuild.goal, attempt, JobWindow::from_job(&*job)))
             .map_err(Failure::permanent)?;
         let target_epoch = match rebuild.goal {
             RebuildGoal::WriteSnapshot { next_epoch, .. } => next_epoch - 1,

@@ -118,6 +118,7 @@ fn job_version_that_cannot_be_configured_stops_the_worker() {
     let mut cluster = create_cluster(0);
     let deployments = Arc::make_mut(&mut cluster.view.deployments);
     deployments.job_versions.push(JobVersion {
+        state_reset: None,
         first_epoch: 0,
         job_file: String::new(),
         identity: Vec::new(),

@@ -7,10 +7,14 @@ use gyre_service::control::{ClusterView, JobWindow};
 use crate::ApiError;
 use crate::job_catalog::{JobCatalog, JobDescription};
 
-/// Fails while a deployment switches `rank.scale`. No summary has that candidate's seed scale before
-/// its takeover, so a recomputation could not follow a change of the seeds.
+/// Fails while a deployment switches `rank.scale` of an extension with snapshots. Its rebuilds need the
+/// seed scale of the window before the takeover, which no summary has.
 pub(super) fn check_seed_change(jobs: &JobCatalog) -> Result<(), ApiError> {
     let view = jobs.get_view();
+    let request = view.get_pending_rollout().map(|rollout| &rollout.request);
+    if request.is_none_or(|request| request.can_coalesce || request.window_epochs == Epoch::MAX) {
+        return Ok(());
+    }
     let versions = [
         view.get_current_job_version(),
         view.deployments.job_versions.len(),
@@ -39,7 +43,9 @@ pub(super) fn check_automatic_units(
         epoch_count: job.window_epochs,
         can_coalesce: job.can_coalesce,
     };
-    let resumed_epoch = view.find_resumed_epoch(complete_epoch, window);
+    let resumed_epoch = view
+        .find_resumed_epoch(complete_epoch, window)
+        .min(complete_epoch);
     let current_version = view.get_current_job_version();
     let current_scale = jobs.get_settings(view, current_version)?.rank.scale;
     for version in (view.find_job_version(resumed_epoch)..=current_version).rev() {

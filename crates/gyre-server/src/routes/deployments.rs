@@ -15,7 +15,7 @@ use gyre_model::api::{
 use gyre_model::{Epoch, EventFormat, JobSettings};
 use gyre_service::control::{
     AdminCommand, ClusterStatus, ClusterView, DeploymentRequest, NewJob, NodeState,
-    RequiredHistory, RolloutPhase,
+    RequiredHistory, RolloutPhase, StateReset,
 };
 
 use gyre_service::check_same_job;
@@ -301,6 +301,12 @@ async fn build_request(
             identity: job.identity,
             build,
             former_window_epochs,
+            state_reset: (settings.rank.scale_epoch)
+                .filter(|_| settings.rank.scale != current_settings.rank.scale)
+                .map(|epoch| {
+                    let key = "scale_epoch".to_owned();
+                    Box::new(StateReset { key, epoch })
+                }),
         }),
         window_epochs: job.window_epochs,
         can_coalesce: job.can_coalesce,

@@ -77,6 +77,9 @@ pub struct JobVersion {
     pub binary_index: usize,
     /// See [`DeploymentRequest::window_epochs`](super::DeploymentRequest::window_epochs).
     pub window_epochs: Epoch,
+    /// Set if the version cannot resume from the summaries of its predecessor.
+    #[serde(default)]
+    pub state_reset: Option<super::StateReset>,
 }
 
 /// The deployment that runs beside the one that a view describes. Its fields are those of a view.

@@ -18,6 +18,7 @@ mod required_history;
 mod retention;
 mod rollout;
 mod rollout_snapshot;
+mod state_reset;
 mod status;
 mod view;
 #[allow(missing_docs, reason = "the other fields are described by their names")]
@@ -58,6 +59,7 @@ pub use report::{
 pub use required_history::RequiredHistory;
 pub use retention::{InputSnapshot, MAX_PIN_COUNT, SnapshotStart};
 pub use rollout::{DeploymentRequest, NewJob, Rollout, RolloutPhase};
+pub use state_reset::StateReset;
 pub use status::{
     BlockReason, BlockedOn, ClusterStatus, NodeRole, NodeStatus, Redundancy, WorkerStatus,
 };

@@ -89,17 +89,19 @@ impl ClusterView {
     ///
     /// While the job resumes, [`Self::check_snapshot_start`] keeps a prune from changing the plan.
     pub fn plan_replay(&self, window: JobWindow) -> ReplayPlan {
-        let resume_epoch = self.get_resume_epoch();
+        let resumed_epoch =
+            (self.get_resume_epoch()).map(|epoch| self.find_resumed_epoch(epoch, window));
+        let exact_epoch = self.get_resume_epoch().max(resumed_epoch);
         // Unlike the first exact epoch, no prune moves this, so all instances drop the same events.
         let deployment = self.deployments.current.as_ref();
-        let window_end = resume_epoch.or(deployment.map(|deployment| deployment.first_exact_epoch));
+        let window_end = exact_epoch.or(deployment.map(|deployment| deployment.first_exact_epoch));
         let job_epochs = self.get_job_epochs();
         let rollout = self.deployments.rollout.as_ref();
         ReplayPlan {
             snapshot: self.get_snapshot_start().map(|start| start.snapshot),
             window_start: window_end.map_or(0, |epoch| get_window_start(epoch, window.epoch_count)),
-            resumed_epoch: resume_epoch.map(|epoch| self.find_resumed_epoch(epoch, window)),
-            first_exact_epoch: resume_epoch.unwrap_or(self.get_first_exact_epoch()),
+            resumed_epoch,
+            first_exact_epoch: exact_epoch.unwrap_or(self.get_first_exact_epoch()),
             first_offered_epoch: match (self.get_role(), rollout.map(|rollout| &rollout.phase)) {
                 (DeploymentRole::Candidate, _) => Epoch::MAX,
                 (DeploymentRole::Active, Some(&RolloutPhase::Active { first_epoch })) => {
@@ -112,7 +114,7 @@ impl ClusterView {
         }
     }
 
-    /// Returns the plan with which `attempt` reaches `goal`, if its job has `window`.
+    /// Returns the plan with which `attempt`, which this view describes, reaches `goal`. Its job has `window`.
     ///
     /// # Errors
     ///
@@ -156,13 +158,16 @@ impl ClusterView {
 
     /// Returns the epoch from whose summary a job with `window` resumes, to be exact from
     /// `first_exact_epoch` on. A job that runs its window epoch by epoch takes the epoch before that
-    /// window, or else the first with a summary.
+    /// window, or else the first with a summary. Only a [reset](super::StateReset) makes it a later epoch.
     pub fn find_resumed_epoch(&self, first_exact_epoch: Epoch, window: JobWindow) -> Epoch {
-        if window.can_coalesce || window.epoch_count == Epoch::MAX {
-            return first_exact_epoch;
+        let mut epoch = first_exact_epoch;
+        if !window.can_coalesce && window.epoch_count < Epoch::MAX {
+            let first_summary_epoch = self.get_first_summary_epoch().min(epoch);
+            epoch = epoch
+                .saturating_sub(window.epoch_count)
+                .max(first_summary_epoch);
         }
-        let epoch = first_exact_epoch.saturating_sub(window.epoch_count);
-        (epoch.max(self.get_first_summary_epoch())).min(first_exact_epoch)
+        self.skip_unresumable_epochs(epoch, first_exact_epoch)
     }
 }
 

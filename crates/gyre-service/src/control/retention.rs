@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{ClusterView, ControlError, DeploymentRole, JobWindow, count_epochs, get_window_start};
+use super::{ClusterView, ControlError, DeploymentRole, count_epochs, get_window_start};
 use crate::{ClusterId, Epoch};
 
 /// The most epochs that can be pinned at once.
@@ -135,11 +135,8 @@ impl ClusterView {
             return Err(ControlError::Postponed(message.to_owned()));
         }
         if let Some(rollout) = self.get_pending_rollout()
-            && let window = (JobWindow {
-                epoch_count: rollout.request.window_epochs,
-                can_coalesce: rollout.request.can_coalesce,
-            })
-            && let resumed_epoch = self.find_resumed_epoch(rollout.first_exact_epoch, window)
+            && let resumed_epoch =
+                self.find_resumed_epoch(rollout.first_exact_epoch, rollout.request.get_window())
             && (next.input_snapshot != self.input_snapshot
                 || next.get_first_stored_epoch() > rollout.first_exact_epoch
                 || next.get_first_summary_epoch() > resumed_epoch)
@@ -307,7 +304,7 @@ impl ClusterView {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::control::{CommittedCheckpoint, Deployment, JobVersion};
+    use crate::control::{CommittedCheckpoint, Deployment, JobVersion, JobWindow};
 
     #[test]
     fn snapshots_of_the_same_generation_differ_in_a_restored_cluster() {
@@ -336,6 +333,7 @@ mod tests {
         Arc::make_mut(&mut view.deployments)
             .job_versions
             .push(JobVersion {
+                state_reset: None,
                 first_epoch: Epoch::MAX,
                 job_file: String::new(),
                 identity: Vec::new(),

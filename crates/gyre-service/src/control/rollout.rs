@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     AbortCause, AbortReason, ClusterView, Computation, ControlError, DeploymentRole, JobVersion,
-    RebuildGoal, RequiredHistory, SnapshotStart, get_window_start,
+    JobWindow, RebuildGoal, RequiredHistory, SnapshotStart, get_window_start,
 };
 use crate::{Epoch, NodeId};
 
@@ -72,6 +72,9 @@ pub struct NewJob {
     /// candidate's snapshot. The snapshot must not cover that window either.
     #[serde(default)]
     pub former_window_epochs: Option<Epoch>,
+    /// Set if the version cannot resume from the summaries of its predecessor.
+    #[serde(default)]
+    pub state_reset: Option<Box<super::StateReset>>,
 }
 
 /// One attempt to replace the active deployment.
@@ -118,6 +121,13 @@ pub enum RolloutPhase {
 }
 
 impl DeploymentRequest {
+    pub(super) fn get_window(&self) -> JobWindow {
+        JobWindow {
+            epoch_count: self.window_epochs,
+            can_coalesce: self.can_coalesce,
+        }
+    }
+
     /// Returns the last epoch that can be the candidate's first exact one at `complete_epoch`.
     /// With the same job, the candidate takes over the queries of the recent epochs too.
     fn get_max_first_exact_epoch(&self, complete_epoch: Option<Epoch>) -> Epoch {
@@ -235,8 +245,12 @@ impl ClusterView {
             }
             _ => {}
         }
-        let first_exact_epoch =
+        let mut first_exact_epoch =
             (request.get_max_first_exact_epoch(complete_epoch)).max(self.get_first_exact_epoch());
+        if request.job.is_none() {
+            first_exact_epoch =
+                first_exact_epoch.max(self.find_first_resumable_epoch(complete_epoch)?);
+        }
         let next_epoch = get_window_start(first_exact_epoch, request.window_epochs);
         self.check_request(request, next_epoch)
             .map_err(ControlError::Invalid)?;
@@ -263,6 +277,7 @@ impl ClusterView {
             identity: job.identity.clone(),
             binary_index: self.add_binary(job.build.as_deref()),
             window_epochs: request.window_epochs,
+            state_reset: job.state_reset.as_deref().cloned(),
         });
         let deployments = Arc::make_mut(&mut self.deployments);
         deployments.job_versions.extend(version);

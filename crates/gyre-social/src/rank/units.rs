@@ -34,8 +34,8 @@ pub struct ResumedScale {
     /// The epoch after which the rule applies again.
     pub last_epoch: Epoch,
     /// The value that the stored summary of `last_epoch` implies. If that summary has another
-    /// `rank.scale`, it is `None`. The value is then selected as at epoch 0, because the seeds do not
-    /// change between `rank.scale_epoch` and the takeover.
+    /// `rank.scale`, it is `None`. The value is then selected as at epoch 0, and the cluster raises
+    /// `rank.scale_epoch` to `last_epoch`.
     pub seed_scale: Option<u64>,
 }
 

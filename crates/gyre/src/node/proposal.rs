@@ -221,6 +221,7 @@ mod tests {
         for (first_epoch, job_file) in [(5, ""), (9, "parameters.minimum = 7")] {
             let deployments = Arc::make_mut(&mut view.deployments);
             deployments.job_versions.push(JobVersion {
+                state_reset: None,
                 first_epoch,
                 job_file: job_file.to_owned(),
                 identity: job.configure_version(false, job_file).unwrap().identity(),

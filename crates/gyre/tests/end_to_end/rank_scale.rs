@@ -26,8 +26,8 @@ fn apply_event(api: &Api, event: Event) -> (u64, bool) {
     (units, rescale.is_some())
 }
 
-#[test]
-fn deployment_switches_to_the_proportional_scale() {
+/// Starts a cluster with the stepwise scale and one seed.
+fn start_stepwise_cluster() -> Cluster {
     let edges = String::from_iter(
         (0..EDGE_COUNT).map(|number| format!("{} {}\n", number % 1024, 1024 + number / 1024)),
     );
@@ -39,7 +39,29 @@ fn deployment_switches_to_the_proportional_scale() {
         ("seeds.txt", "1"),
     ];
     let options = "--job job.toml --edges edges.txt --seeds seeds.txt";
-    let mut cluster = Cluster::start_with_files(3, &files, options);
+    Cluster::start_with_files(3, &files, options)
+}
+
+/// Starts deployment `number` with the proportional scale. It must load the graph before it takes over.
+fn start_switch(api: &Api, number: u64) {
+    let mut job = api.get_with_retries("/v1/job").expect_json();
+    job["rank"]["scale"] = json!("proportional");
+    let layout = &api.get_with_retries("/v1/deployments").expect_json()["layout"];
+    let request = api.create_request(Method::PUT, &format!("/v1/deployments/{number}"));
+    Reply::receive(request.body(json!({"layout": layout, "job": job}).to_string())).expect_json();
+}
+
+fn restart_without_checkpoints(cluster: &mut Cluster) {
+    cluster.stop();
+    for path in list_checkpoint_directories(cluster.path()) {
+        std::fs::remove_dir_all(path).unwrap();
+    }
+    cluster.restart();
+}
+
+#[test]
+fn deployment_switches_to_the_proportional_scale() {
+    let mut cluster = start_stepwise_cluster();
     let api = cluster.get_api(0);
     let add_seed = |source| apply_event(&api, Event::AddSeed { source });
     let add_edge = |target| apply_event(&api, Event::Follow { source: 1, target });
@@ -52,22 +74,12 @@ fn deployment_switches_to_the_proportional_scale() {
     cluster.run_client(0, "deploy --job other.toml");
     api.complete_epochs(1);
     assert_eq!(add_edge(2), (1 << 23, false));
-    let mut job = api.get_with_retries("/v1/job").expect_json();
+    let job = api.get_with_retries("/v1/job").expect_json();
     assert_eq!(job["rank"]["scale"], json!("stepwise"));
     assert_eq!(count_recommendations(&api), 1);
 
     // A run from epoch 0 would have kept the seed scale 2^22 of one seed.
-    job["rank"]["scale"] = json!("proportional");
-    let layout = &api.get_with_retries("/v1/deployments").expect_json()["layout"];
-    let body = json!({"layout": layout, "job": job}).to_string();
-    Reply::receive(
-        api.create_request(Method::PUT, "/v1/deployments/2")
-            .body(body),
-    )
-    .expect_json();
-    // The candidate must load the graph before it takes over.
-    let reply = api.post("/v1/events", r#"{"type":"remove_seed","source":2}"#);
-    assert!(reply.expect_error(503, "refused").contains("rank.scale"));
+    start_switch(&api, 2);
     cluster.run_client(0, "deploy");
     api.complete_epochs(1);
     assert_eq!(count_recommendations(&api), 0);
@@ -76,11 +88,36 @@ fn deployment_switches_to_the_proportional_scale() {
     assert_eq!(apply_event(&api, removal), (4 * (EDGE_COUNT + 2), true));
     assert_eq!(add_seed(2), (4 * (EDGE_COUNT + 2), false));
 
-    cluster.stop();
-    for path in list_checkpoint_directories(cluster.path()) {
-        std::fs::remove_dir_all(path).unwrap();
-    }
-    cluster.restart();
+    restart_without_checkpoints(&mut cluster);
     assert_eq!(add_edge(4), (4 * (EDGE_COUNT + 3), false));
     cluster.run_client(0, "verify --epoch 1,3,4,5,6,latest");
+}
+
+#[test]
+fn seeds_that_change_during_a_switch_keep_their_effect_in_a_pruned_cluster() {
+    let mut cluster = start_stepwise_cluster();
+    let api = cluster.get_api(0);
+    start_switch(&api, 1);
+    // The second seed keeps the seed scale 2^22, which no summary before the takeover shows.
+    api.complete_epochs(1);
+    let epoch = api.send_epoch([Event::AddSeed { source: 2 }]);
+    cluster.run_client(0, "deploy");
+    let add_edge = |target| apply_event(&api, Event::Follow { source: 1, target }).0;
+    // A candidate that is placed only after `epoch` selects the scale for two seeds.
+    let job = api.get_with_retries("/v1/job").expect_json();
+    let units_per_edge = if job["rank"]["scale_epoch"] == epoch {
+        2
+    } else {
+        4
+    };
+    assert_eq!(add_edge(2), units_per_edge * (EDGE_COUNT + 1));
+
+    cluster.run_client(0, &format!("prune --before-epoch {epoch}"));
+    wait_until("a snapshot", || {
+        api.complete_epochs(1);
+        let progress = api.get_with_retries("/v1/pins").expect_json();
+        progress["first_log_epoch"] != 0
+    });
+    restart_without_checkpoints(&mut cluster);
+    assert_eq!(add_edge(3), units_per_edge * (EDGE_COUNT + 2));
 }
