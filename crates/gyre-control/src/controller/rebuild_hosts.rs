@@ -108,7 +108,11 @@ fn choose_hosts(mut candidates: Vec<Candidate>, avoids_critical: bool) -> Vec<No
     let (total_capacity, all_hosts) = select_prefix(&candidates);
     candidates.retain(|candidate| !candidate.is_critical);
     match select_prefix(&candidates) {
-        (capacity, hosts) if avoids_critical && 4 * capacity >= total_capacity => hosts,
+        (capacity, hosts)
+            if avoids_critical && !hosts.is_empty() && 4 * capacity >= total_capacity =>
+        {
+            hosts
+        }
         _ => all_hosts,
     }
 }
@@ -146,6 +150,11 @@ mod tests {
         assert_eq!(choose(&[8, 8, 10, 10], 2, false), [0, 1, 2, 3]);
         assert_eq!(choose(&[8, 8, 8, 8], 3, true), [3]);
         assert_eq!(choose(&[8, 8, 8, 5], 3, true), [0, 1, 2]);
+    }
+
+    #[test]
+    fn critical_nodes_without_a_budget_are_chosen_if_there_are_no_others() {
+        assert_eq!(choose(&[0, 0, 0], 3, true), [0, 1, 2]);
     }
 
     #[test]
