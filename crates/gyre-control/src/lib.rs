@@ -14,6 +14,7 @@
 //! | `tree`, `feed`, `reads`, `offers` | The fan-out tree and what travels along it |
 //! | `cluster_clock`, `seal_times` | The time on which the replicas agree, and `sealed_at` |
 //! | `peer_monitor`, `node_report` | What a node observes and tells the controller |
+//! | [`pruner`] | When a snapshot replaces pruned input |
 //! | `service` | [`ControlService`], which ties these together |
 
 mod cluster_clock;
@@ -24,6 +25,7 @@ mod metadata;
 mod node_report;
 mod offers;
 mod peer_monitor;
+pub mod pruner;
 mod reads;
 mod seal_times;
 mod service;

@@ -21,7 +21,9 @@ mod full_disks;
 mod handle;
 #[cfg(test)]
 mod layout_changes;
+mod memory_faults;
 mod operator;
+mod pruners;
 mod readers;
 mod rebuilds;
 #[cfg(test)]
@@ -224,6 +226,7 @@ async fn run_clients(handle: WorldHandle) -> Result<(), Violation> {
         handle.world().start_process(machine);
         handle.sleep_millis(0..100).await;
     }
+    let has_resource_limits = handle.world().scenario.has_resource_limits;
     let workload = async {
         writers::load_initial_graph(handle).await?;
         let clients = [
@@ -231,7 +234,10 @@ async fn run_clients(handle: WorldHandle) -> Result<(), Violation> {
             writers::run_producer(handle, "second").boxed_local(),
             writers::run_anonymous_producer(handle).boxed_local(),
             writers::run_sealer(handle).boxed_local(),
-            rebuilds::run_snapshot_writer(handle).boxed_local(),
+            match has_resource_limits {
+                true => pruners::keep_pruning(handle).boxed_local(),
+                false => rebuilds::run_snapshot_writer(handle).boxed_local(),
+            },
             rebuilds::run_history_reader(handle).boxed_local(),
             readers::run_latest_reader(handle).boxed_local(),
             readers::run_result_reader(handle).boxed_local(),
@@ -239,12 +245,18 @@ async fn run_clients(handle: WorldHandle) -> Result<(), Violation> {
         select_all(clients).await.0
     };
     let faults = async {
-        let faults = schedule::inject_faults(handle);
+        let faults = match has_resource_limits {
+            true => memory_faults::inject_faults_and_shortages(handle).boxed_local(),
+            false => schedule::inject_faults(handle).boxed_local(),
+        };
         if handle.world().scenario.has_deployments {
             run_alongside(deployments::run_deployer(handle), faults).await?;
             deployments::finish_deployments(handle).await?;
         } else {
             faults.await?;
+        }
+        if has_resource_limits {
+            pruners::audit_pruning(handle).await?;
         }
         audit_history(handle).await
     };

@@ -34,6 +34,9 @@ struct Arguments {
     /// Replaces the layout and the job's settings throughout each run.
     #[arg(long)]
     deploy: bool,
+    /// Prunes throughout each run, and fills the nodes' memory at times.
+    #[arg(long)]
+    limits: bool,
     /// Puts the machines in three or more zones, and fails whole zones too.
     #[arg(long)]
     zones: bool,
@@ -77,6 +80,7 @@ fn main() -> ExitCode {
     };
     let scenarios = seeds.map(|seed| Scenario {
         has_deployments: arguments.deploy,
+        has_resource_limits: arguments.limits,
         ..generate(seed, arguments.profile)
     });
     let thread_count = arguments

@@ -247,7 +247,15 @@ pub async fn prune_history(handle: &WorldHandle) -> Result<(), Violation> {
 
 /// Sends `command` through a random running machine.
 pub async fn administer(handle: &WorldHandle, command: AdminCommand) -> ControlResult {
-    let machine = draw_running_machine(handle);
+    administer_through(handle, draw_running_machine(handle), command).await
+}
+
+/// Sends `command` to the Control service of `machine`.
+pub async fn administer_through(
+    handle: &WorldHandle,
+    machine: MachineIndex,
+    command: AdminCommand,
+) -> ControlResult {
     let request = ControlRequest::Administer(command);
     let request = match handle.request_control(machine, request).await? {
         ControlReply::Ticket(ticket) => ControlRequest::RedeemTicket(ticket),

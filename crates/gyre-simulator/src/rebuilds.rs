@@ -1,4 +1,4 @@
-//! Clients of the rebuilds: a reader of old epochs, and the server's pruner.
+//! Clients of the rebuilds: a reader of old epochs, and a writer of snapshots.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -32,6 +32,8 @@ async fn run_rebuild(handle: &WorldHandle, goal: RebuildGoal) -> Option<Rebuild>
 }
 
 /// Commits a new snapshot whenever a pruned epoch has left the window of all retained ones.
+///
+/// Unlike a [pruner](crate::pruners), it checks nothing first, so the controller must refuse an unsafe one.
 pub async fn run_snapshot_writer(handle: &WorldHandle) -> Result<Infallible, Violation> {
     let window_epochs = handle.world().scenario.job.trending.window_epochs;
     loop {

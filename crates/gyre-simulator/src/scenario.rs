@@ -55,6 +55,8 @@ pub struct Scenario {
     pub has_large_batches: bool,
     /// Whether the layout and the job's settings are replaced again and again.
     pub has_deployments: bool,
+    /// Whether the nodes run their pruners, and have a limited memory that faults fill.
+    pub has_resource_limits: bool,
     /// Whether old input moves to an archive.
     pub has_archive: bool,
     /// The typical one-way network delay.
@@ -161,6 +163,7 @@ impl Scenario {
                 false => choose(random, &[8, 40, 200]),
             },
             has_deployments: false,
+            has_resource_limits: false,
             has_archive: seed % 3 == 1,
             has_large_batches: random.random_bool(0.1),
             network_delay: Duration::from_micros(choose(random, &[50, 300, 1000])),
@@ -213,6 +216,7 @@ impl Scenario {
             part_bytes: None,
             account_count: 200,
             has_deployments: false,
+            has_resource_limits: false,
             has_archive: false,
             has_large_batches: false,
             network_delay: Duration::from_micros(300),

@@ -46,6 +46,18 @@ fn fixed_seeds_with_zone_faults_keep_every_promise() {
 }
 
 #[test]
+fn fixed_seeds_with_pruners_and_memory_limits_keep_every_promise() {
+    let scenarios = (0..8).map(|seed| Scenario {
+        has_resource_limits: true,
+        has_deployments: seed >= 6,
+        ..Scenario::generate(seed, None)
+    });
+    run_simulations(scenarios, 4, |Scenario { seed, .. }, report| {
+        assert!(report.violation.is_none(), "seed {seed}: {report}");
+    });
+}
+
+#[test]
 fn seed_determines_the_whole_run() {
     for seed in [21, 22] {
         let scenario = Scenario {

@@ -32,7 +32,7 @@ impl From<RebuildError> for ApiError {
 impl HistoryAccess {
     /// Returns the rebuild numbered above `after_number` that serves `goal`, and queues it if there is
     /// none. The report of its workers comes with it while it runs.
-    pub(super) async fn request_rebuild(
+    async fn request_rebuild(
         &self,
         goal: RebuildGoal,
         after_number: u64,

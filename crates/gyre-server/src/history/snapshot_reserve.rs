@@ -4,11 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_model::{Epoch, EventFormat};
-use gyre_service::NodeId;
-use gyre_service::control::ClusterView;
 
 use super::HistoryAccess;
-use crate::ApiError;
 use crate::social::decode_summary;
 
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
@@ -25,21 +22,6 @@ impl HistoryAccess {
             }
             tokio::time::sleep(UPDATE_INTERVAL).await;
         }
-    }
-
-    /// Returns a live node that would need its reserve for its share of `snapshot_bytes`.
-    pub(super) async fn find_node_without_space(
-        &self,
-        view: &ClusterView,
-        snapshot_bytes: u64,
-    ) -> Result<Option<NodeId>, ApiError> {
-        let partition_bytes = snapshot_bytes / view.partitions.len() as u64;
-        let nodes = self.node.get_status().await?.nodes;
-        let full_node = nodes.iter().find(|node| {
-            let required_bytes = partition_bytes * node.partitions.len() as u64;
-            view.is_live(node.id) && node.disk.is_some_and(|it| it.usable_bytes < required_bytes)
-        });
-        Ok(full_node.map(|node| node.id))
     }
 
     /// Returns the size of a snapshot of the last complete epoch, or `None` while that is unknown.

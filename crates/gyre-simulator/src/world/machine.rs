@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use gyre_cluster::create_service;
+use gyre_control::pruner::Pruner;
 use gyre_dataflow::{Epoch, Job};
 use gyre_service::control::ClusterView;
 use gyre_service::{
@@ -58,6 +59,9 @@ pub struct Process {
     pub known_nodes: BTreeSet<NodeId>,
     pub view: Option<Arc<ClusterView>>,
     pub complete_epoch: Option<Epoch>,
+    pub pruner: Pruner,
+    /// The share of its memory that a fault makes the process use.
+    pub min_memory_percent: u64,
     pub pending_requests: BTreeMap<RequestId, (Address, oneshot::Sender<Reply>)>,
 }
 

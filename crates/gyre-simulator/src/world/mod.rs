@@ -1,6 +1,7 @@
 //! The machines, their disks and the network between them.
 
 mod machine;
+mod memory;
 mod network;
 mod routing;
 mod scheduler;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use gyre_archive::Archive;
 use gyre_cluster::PERMANENT_SERVICES;
+use gyre_control::pruner::Pruner;
 use gyre_dataflow::Job;
 use gyre_service::control::EncodedSummary;
 use gyre_service::{
@@ -208,7 +210,7 @@ impl World {
             clock: clock.clone(),
             archive: self.archive.clone(),
             directory_marker: None,
-            measure_memory: || None,
+            measure_memory: memory::measure_memory,
             process_id: self.process_count,
             metrics: Arc::default(),
         };
@@ -228,6 +230,8 @@ impl World {
                 .collect(),
             view: None,
             complete_epoch: None,
+            pruner: Pruner::default(),
+            min_memory_percent: 0,
             pending_requests: BTreeMap::new(),
         });
         self.set_paused(index, false);
@@ -378,6 +382,7 @@ impl World {
         let now = self.scheduler.now();
         let machine = &mut self.machines[index];
         let process = machine.process.as_mut().expect("the process is running");
+        memory::select_process(self.scenario.has_resource_limits.then_some(process));
         let thread = process.threads.get_mut(&id).expect("the thread exists");
         let address = gyre_service::Address::new(machine.node_id, id);
         let _span = tracing::error_span!("service", time = ?now, %address).entered();

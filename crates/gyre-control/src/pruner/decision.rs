@@ -1,0 +1,255 @@
+//! Whether a snapshot is due, and which epochs it covers.
+//!
+//! The decision is evaluated from its start after each reply, until it lacks none.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use gyre_service::control::{ClusterView, InputSnapshot, NodeStatus, get_window_start};
+use gyre_service::input::ReadRequest;
+use gyre_service::{Epoch, NodeId};
+
+use super::attempt::{SnapshotProgress, Stop};
+use super::{PruneAction, PruneOutcome, PruneReply};
+
+/// The snapshot with which an attempt continues.
+pub(super) enum SnapshotChoice {
+    New {
+        next_epoch: Epoch,
+    },
+    /// An earlier attempt has written it.
+    Written(InputSnapshot),
+    /// None yet, because workers without a checkpoint may be reading the current snapshot.
+    AwaitCheckpoint,
+}
+
+/// The view at the start of an attempt, and the replies so far.
+#[derive(Default)]
+pub(super) struct Decision {
+    pub view: Arc<ClusterView>,
+    /// The first epoch that no snapshot may cover, once a snapshot is chosen.
+    pub max_next_epoch: Epoch,
+    windows: BTreeMap<usize, Option<Epoch>>,
+    compatibilities: BTreeMap<usize, bool>,
+    estimated_snapshot_bytes: Option<u64>,
+    nodes: Option<Vec<NodeStatus>>,
+    /// The next page to count, and the bytes of the earlier ones.
+    input_count: Option<(ReadRequest, u64)>,
+}
+
+fn stop_idle<T>(reason: impl Into<String>) -> Result<T, Stop> {
+    Err(PruneOutcome::Idle(Some(reason.into())).into())
+}
+
+impl Decision {
+    pub fn new(view: Arc<ClusterView>) -> Self {
+        Self {
+            view,
+            ..Self::default()
+        }
+    }
+
+    pub fn handle_reply(&mut self, reply: PruneReply) {
+        match reply {
+            PruneReply::Window(version, epochs) => _ = self.windows.insert(version, epochs),
+            PruneReply::Compatibility(version, is_compatible) => {
+                self.compatibilities.insert(version, is_compatible);
+            }
+            PruneReply::SnapshotBytes(bytes) => self.estimated_snapshot_bytes = Some(bytes),
+            PruneReply::Nodes(nodes) => self.nodes = Some(nodes),
+            PruneReply::InputBytes(page_bytes, cursor) => {
+                let (request, byte_count) =
+                    self.input_count.as_mut().expect("a page was requested");
+                *byte_count += page_bytes;
+                request.cursor = cursor;
+                request.partition += usize::from(cursor.is_none());
+            }
+            PruneReply::Done | PruneReply::Rebuild(_) => {}
+        }
+    }
+
+    /// Returns the snapshot that replaces the input before the windows of all stored epochs, if there
+    /// is enough of that.
+    pub fn choose_snapshot(
+        &mut self,
+        progress: &mut SnapshotProgress,
+    ) -> Result<SnapshotChoice, Stop> {
+        let view = Arc::clone(&self.view);
+        let window_epochs = self.find_longest_window()?;
+        let next_epoch = get_window_start(view.get_first_stored_epoch(), window_epochs)
+            .min(view.get_first_window_epoch());
+        self.max_next_epoch = next_epoch;
+        let next_epochs = view.get_first_log_epoch() + 1..=next_epoch;
+        if next_epochs.is_empty() {
+            return Err(PruneOutcome::Idle(None).into());
+        }
+        self.check_job_versions()?;
+        if view.committed_checkpoint.is_none() {
+            let Some(node) = self.get_nodes()?.iter().find(|node| node.is_disk_full) else {
+                return Ok(SnapshotChoice::AwaitCheckpoint);
+            };
+            let reason = format!(
+                "the disk of node {} is nearly full; free space on it for a checkpoint",
+                node.id
+            );
+            return Err(PruneOutcome::Failed(reason).into());
+        }
+        progress.adopt_rebuilds(&view, &next_epochs);
+        if let Some(snapshot) = progress.uncommitted_snapshot
+            && next_epochs.contains(&snapshot.next_epoch)
+            && view.is_snapshot_of_current_job(&snapshot)
+        {
+            return Ok(SnapshotChoice::Written(snapshot));
+        }
+        let break_even_bytes = self.compute_break_even_bytes()?;
+        if !self.is_snapshot_due(break_even_bytes, progress)? {
+            return stop_idle("it is less than half the size of a new snapshot");
+        }
+        (progress.requested_epoch).take_if(|epoch| !next_epochs.contains(epoch));
+        // A requested snapshot continues, since its parts already take space.
+        if progress.requested_epoch.is_none()
+            && progress.expired_bytes < break_even_bytes
+            && let Some(node) = self.find_node_without_space(break_even_bytes)?
+        {
+            let last_part_epoch = view.input_snapshot.unwrap_or_default().last_part_epoch;
+            return stop_idle(format!(
+                "a new snapshot may be larger, and the disk of node {node} is nearly full; prune the epochs before {}",
+                last_part_epoch.saturating_add(window_epochs)
+            ));
+        }
+        let next_epoch = *progress.requested_epoch.get_or_insert(next_epoch);
+        Ok(SnapshotChoice::New { next_epoch })
+    }
+
+    fn get_nodes(&self) -> Result<&[NodeStatus], Stop> {
+        Ok(self.nodes.as_deref().ok_or(PruneAction::GetStatus)?)
+    }
+
+    /// Returns the longest `window_epochs` of the job versions from the first stored epoch's to the
+    /// active one.
+    fn find_longest_window(&self) -> Result<Epoch, Stop> {
+        let view = &self.view;
+        let first_version = view.find_job_version(view.get_first_stored_epoch());
+        let mut max_window_epochs = 0;
+        for version in first_version..=view.get_current_job_version().max(first_version) {
+            match self.windows.get(&version) {
+                None => return Err(PruneAction::FindWindow(Arc::clone(view), version).into()),
+                Some(None) => {
+                    return stop_idle(
+                        "the epochs of the job's first binary are not all pruned yet",
+                    );
+                }
+                Some(&Some(epochs)) => max_window_epochs = max_window_epochs.max(epochs),
+            }
+        }
+        match max_window_epochs {
+            Epoch::MAX => {
+                stop_idle("a job that does not enable snapshots needs its input from epoch 0")
+            }
+            _ => Ok(max_window_epochs),
+        }
+    }
+
+    /// Stops if another version of the job may need events that a snapshot of the active one drops.
+    fn check_job_versions(&self) -> Result<(), Stop> {
+        let view = &self.view;
+        if view.is_job_change_pending() {
+            let reason = "another version of the job is being deployed".to_owned();
+            return Err(PruneOutcome::Running(Some(reason)).into());
+        }
+        // The first retained epoch of each version whose binary some member runs.
+        let first_epochs = view
+            .deployments
+            .job_versions
+            .iter()
+            .map(|job| job.first_epoch);
+        let available_epochs = (first_epochs.chain([view.oldest_epoch])).filter(|&epoch| {
+            epoch >= view.oldest_epoch && view.is_job_available(view.find_job_version(epoch))
+        });
+        for epoch in view.pins.iter().copied().chain(available_epochs) {
+            let version = view.find_job_version(epoch);
+            let create_action = || PruneAction::CheckCompatibility(Arc::clone(view), version);
+            if !*self
+                .compatibilities
+                .get(&version)
+                .ok_or_else(create_action)?
+            {
+                return stop_idle(format!(
+                    "epoch {epoch} is retained, and its former version of the job may need events that the active one drops"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the input that a new snapshot must replace for the log not to grow.
+    ///
+    /// It is 0 if the current snapshot is deleted too, since the new one holds only deleted events.
+    fn compute_break_even_bytes(&self) -> Result<u64, Stop> {
+        match self.view.input_snapshot {
+            Some(snapshot) if snapshot.last_part_epoch >= self.max_next_epoch => {
+                let estimate = self
+                    .estimated_snapshot_bytes
+                    .ok_or(PruneAction::EstimateSnapshot)?;
+                Ok(estimate.max(snapshot.byte_count))
+            }
+            _ => Ok(0),
+        }
+    }
+
+    /// Returns whether the input before `max_next_epoch` amounts to half of the current snapshot, which
+    /// keeps the bytes written for snapshots proportional to the input.
+    ///
+    /// While a disk refuses input, any amount suffices if the current snapshot is deleted with it.
+    /// `expired_bytes` is measured far enough to compare it with `break_even_bytes`.
+    fn is_snapshot_due(
+        &mut self,
+        break_even_bytes: u64,
+        progress: &mut SnapshotProgress,
+    ) -> Result<bool, Stop> {
+        let (first_epoch, next_epoch) = (self.view.get_first_log_epoch(), self.max_next_epoch);
+        if progress.expired_epochs.start != first_epoch {
+            (progress.expired_epochs, progress.expired_bytes) = (first_epoch..first_epoch, 0);
+        }
+        let snapshot = self.view.input_snapshot.unwrap_or_default();
+        let required_bytes = snapshot.byte_count / 2;
+        if progress.expired_epochs.end < next_epoch {
+            let first_request = ReadRequest {
+                partition: 0,
+                from_epoch: progress.expired_epochs.end,
+                to_epoch: next_epoch - 1,
+                cursor: None,
+            };
+            let (request, byte_count) = *self
+                .input_count
+                .get_or_insert((first_request, progress.expired_bytes));
+            if request.partition < self.view.partitions.len()
+                && byte_count < required_bytes.max(break_even_bytes)
+            {
+                return Err(PruneAction::CountInput(request).into());
+            }
+            (progress.expired_epochs.end, progress.expired_bytes) = (next_epoch, byte_count);
+        }
+        if progress.expired_bytes >= required_bytes {
+            return Ok(true);
+        }
+        if progress.expired_bytes == 0 || snapshot.last_part_epoch >= next_epoch {
+            return Ok(false);
+        }
+        Ok((self.get_nodes()?.iter().filter_map(|node| node.disk))
+            .any(|disk| disk.usable_bytes == 0))
+    }
+
+    /// Returns a live node that would need its reserve for its share of `snapshot_bytes`.
+    fn find_node_without_space(&self, snapshot_bytes: u64) -> Result<Option<NodeId>, Stop> {
+        let partition_bytes = snapshot_bytes / self.view.partitions.len() as u64;
+        let full_node = self.get_nodes()?.iter().find(|node| {
+            let required_bytes = partition_bytes * node.partitions.len() as u64;
+            self.view.is_live(node.id)
+                && node
+                    .disk
+                    .is_some_and(|disk| disk.usable_bytes < required_bytes)
+        });
+        Ok(full_node.map(|node| node.id))
+    }
+}
