@@ -42,5 +42,6 @@ Between that epoch and the takeover, the summaries are the predecessor's, so not
 Until that exists, a prune and a deployment of another layout are postponed. The built-in job therefore accepts seed events during a switch.
 
 **An extension with snapshots** also needs `P` in the window before the takeover. It assumes the first summary's value, and fails with a message if the totals show that `P` may have
-differed. Seed events stay refused for it. A batch that races with the request, or edges that cross a boundary in a switch to the stepwise rule, can thus make the rebuilds of
-one window fail, and also a recomputation that starts there. They cannot make it answer wrongly.
+differed. So its seed events stay refused until that summary exists, they are checked again after their preparation, and it cannot switch to the stepwise rule.
+**One race remains:** a batch that passes the second check just before the request, is saved after `scale_epoch` and within one window of the takeover, and crosses a power of two.
+The rebuilds of that window then fail, and so does a recomputation that starts there. None answers wrongly.

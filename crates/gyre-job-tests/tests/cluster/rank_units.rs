@@ -209,3 +209,34 @@ fn pruned_window_without_ranks_is_deployed_with_accept_snapshot() {
 fn pruned_window_without_ranks_is_deployed_by_default() {
     assert_pruned_window_is_deployed("");
 }
+
+#[test]
+fn window_of_ranks_is_rebuilt_across_a_switch_of_the_scale() {
+    let format_job = |scale| format!("{}rank.scale = '{scale}'", JOB.replace("ms = 0", "ms = 20"));
+    let cluster = Cluster::start_program(RANK_GAINS, 1, &format_job("stepwise"));
+    let api = cluster.get_api(0);
+    api.send_events("/v1/events", [add_seed(1)]);
+    api.wait_for_summary(40);
+    let (directory, arguments) = (
+        cluster.path(),
+        format!("deploy --job next.toml --url {}", api.url),
+    );
+    let deploy_scale = |scale| {
+        std::fs::write(directory.join("next.toml"), format_job(scale)).unwrap();
+        run_program(RANK_GAINS.as_ref(), directory, &arguments)
+    };
+    let get_deployments = || api.get_with_retries("/v1/deployments").expect_json();
+    let receipt = std::thread::scope(|scope| {
+        scope.spawn(|| deploy_scale("proportional").unwrap());
+        wait_until("a deployment", || !get_deployments()["latest"].is_null());
+        // It is repeated until the refusal ends.
+        api.send_events("/v1/events", [3, 4, 5].map(add_seed))
+    });
+    let rescale_epoch = receipt["epoch"].as_u64().unwrap();
+    assert!(Some(rescale_epoch) >= get_deployments()["job_epochs"][1].as_u64());
+    api.wait_for_summary(rescale_epoch + EXPIRY_EPOCH_COUNT);
+    let reply = api.get_after_rebuild(&format!("/v1/epochs/{rescale_epoch}/results/gains/1"));
+    assert_eq!(reply.expect_json()["values"], json!([-3 << 20]));
+    let error = deploy_scale("stepwise").unwrap_err();
+    assert!(error.contains("cannot switch rank.scale"), "{error}");
+}

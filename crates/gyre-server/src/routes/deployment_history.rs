@@ -7,25 +7,26 @@ use gyre_service::control::{ClusterView, JobWindow};
 use crate::ApiError;
 use crate::job_catalog::{JobCatalog, JobDescription};
 
-/// Fails while a deployment switches `rank.scale` of an extension with snapshots. Its rebuilds need the
-/// seed scale of the window before the takeover, which no summary has.
-pub(super) fn check_seed_change(jobs: &JobCatalog) -> Result<(), ApiError> {
+/// Fails while an extension with snapshots switches `rank.scale`, until it has a summary. Its rebuilds
+/// need the seed scale of the window before the takeover, and take it from that summary.
+pub(super) fn check_seed_change(
+    jobs: &JobCatalog,
+    complete_epoch: Option<Epoch>,
+) -> Result<(), ApiError> {
     let view = jobs.get_view();
-    let request = view.get_pending_rollout().map(|rollout| &rollout.request);
-    if request.is_none_or(|request| request.can_coalesce || request.window_epochs == Epoch::MAX) {
-        return Ok(());
-    }
-    let versions = [
-        view.get_current_job_version(),
-        view.deployments.job_versions.len(),
-    ];
-    match versions.map(|version| RankScale::from_identity(jobs.get_identity(&view, version))) {
-        [Some(active), Some(newest)] if active != newest => Err(ApiError::new(
+    let versions = &view.deployments.job_versions;
+    if (versions.last())
+        .is_some_and(|job| job.state_reset.is_some() && job.window_epochs < Epoch::MAX)
+        && !jobs.is_built_in(&view, versions.len())
+        && (view.is_job_change_pending()
+            || view.find_first_resumable_epoch(complete_epoch).is_err())
+    {
+        return Err(ApiError::new(
             ErrorCode::Refused,
-            "seed events are refused while a deployment switches rank.scale; retry after its takeover",
-        )),
-        _ => Ok(()),
+            "seed events are refused while a deployment switches rank.scale; retry once its first epoch is complete",
+        ));
     }
+    Ok(())
 }
 
 /// Fails unless the stored summaries have the automatic `units_per_seed` that `job`, a social job
@@ -48,6 +49,13 @@ pub(super) fn check_automatic_units(
         .min(complete_epoch);
     let current_version = view.get_current_job_version();
     let current_scale = jobs.get_settings(view, current_version)?.rank.scale;
+    // The stepwise seed scale also follows the edges, which `check_seed_change` does not refuse.
+    let scale = RankScale::from_identity(&job.identity);
+    if !job.can_coalesce && scale == Some(RankScale::Stepwise) && scale != current_scale {
+        return Err(ApiError::invalid_request(
+            "an extension with snapshots cannot switch rank.scale to stepwise; keep it, or pin rank.units_per_seed",
+        ));
+    }
     for version in (view.find_job_version(resumed_epoch)..=current_version).rev() {
         let settings = jobs.get_settings(view, version)?.rank;
         let mut message = if settings.units_per_seed.is_some() {

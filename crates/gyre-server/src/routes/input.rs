@@ -17,6 +17,7 @@ use utoipa::IntoParams;
 use gyre_model::BATCH_CONTENT_TYPE;
 
 use super::Server;
+use super::deployment_history::check_seed_change;
 use crate::access::AccessGrant;
 use crate::extract::Query;
 use crate::job_catalog::JobRequest;
@@ -122,15 +123,16 @@ pub(super) async fn append_events(
     } = encode_batch(&server, media_type, body.bytes, Arc::clone(&reservation)).await?;
     scope.require(required_scope, "an event of this batch")?;
     // Only seed events require that scope.
+    let mut _guard = None;
     if required_scope == TokenScope::Admin {
-        super::deployment_history::check_seed_change(&server.jobs)?;
-    }
-    let _guard = match required_scope {
-        TokenScope::Admin if !is_initial && seal_epoch.is_none() => {
-            server.job.prepare_seeds(&payload).await
+        let get_complete_epoch = || *server.node.watch_complete().borrow();
+        check_seed_change(&server.jobs, get_complete_epoch())?;
+        if !is_initial && seal_epoch.is_none() {
+            _guard = server.job.prepare_seeds(&payload).await;
+            // A deployment may have started meanwhile.
+            check_seed_change(&server.jobs, get_complete_epoch())?;
         }
-        _ => None,
-    };
+    }
     let request = AppendRequest {
         kind: BatchKind::Events,
         producer,
