@@ -35,9 +35,7 @@ keys. That concerns the first backlog, and the 7 minutes after a topic is create
 
 ## Left
 
-`key_of_an_unreported_partition_keeps_its_order` still fails as expected. Its only broker hides a partition that producers use, so every reply equals
-one from a topic that has not grown. Stopping afterwards, at a record older than a saved one, would stop every growth of a busy topic, because the
-cursors are no cut in time. Neither that nor waiting for unresponsive brokers was built.
+A key could still be reordered by a partition that no responsive broker reports. [A later change](kafka-hidden-partitions.md) addresses that.
 
 ## Tests
 

@@ -18,6 +18,8 @@ pub(super) enum Assumption {
     NoRecreation,
     /// The timestamps that producers set are in the order of production
     OrderedTimestamps,
+    /// No key moves before a broker that answers the bridge reports the new partitions
+    NoHiddenPartitions,
 }
 
 impl Assumption {
@@ -28,6 +30,7 @@ impl Assumption {
             Self::NoTruncation => "no unclean leader election has truncated the partition",
             Self::NoRecreation => "the topic is never deleted and created again",
             Self::OrderedTimestamps => "producers set timestamps in the order of production",
+            Self::NoHiddenPartitions => "no key was affected or you have resent their last events",
         }
     }
 }
@@ -35,9 +38,10 @@ impl Assumption {
 impl KafkaArgs {
     /// Returns whether the options waive the proof of `assumption`.
     pub(super) fn has_assumption(&self, assumption: Assumption) -> bool {
-        use Assumption::{NoCompaction, NoTruncation};
+        use Assumption::{NoCompaction, NoHiddenPartitions, NoTruncation};
         self.assume.contains(&assumption)
             || self.skip_deleted && matches!(assumption, NoCompaction | NoTruncation)
+            || self.ignore_keys && assumption == NoHiddenPartitions
     }
 
     /// Fails with `problem` and its remedy, unless the options waive the proof of `assumption`.
@@ -54,7 +58,7 @@ impl KafkaArgs {
             Assumption::NoCompaction => {
                 "; to continue without deleted records, pass --skip-deleted"
             }
-            Assumption::OrderedTimestamps => {
+            Assumption::OrderedTimestamps | Assumption::NoHiddenPartitions => {
                 "; if keys do not determine partitions, pass --ignore-keys"
             }
             Assumption::NoTruncation | Assumption::NoRecreation => "",

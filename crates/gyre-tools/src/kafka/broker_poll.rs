@@ -3,7 +3,7 @@
 //! Metadata reaches brokers at different times, and a producer uses the partition count of any one
 //! of them. So only the replies of all brokers prove that no producer uses a higher count.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::CString;
 use std::time::Duration;
 
@@ -29,6 +29,9 @@ struct BrokerReply {
 pub(super) struct BrokerPoller {
     client: &'static BaseConsumer,
     topic: CString,
+    /// Each listed broker, and the start of its last successful request since the list changed.
+    confirmation_times: BTreeMap<i32, Option<Instant>>,
+    list_changed_at: Instant,
     requests: JoinSet<BrokerReply>,
     /// The brokers that have a request in `requests`.
     pending_ids: BTreeSet<i32>,
@@ -41,21 +44,35 @@ impl BrokerPoller {
         Ok(Self {
             client,
             topic: CString::new(topic)?,
+            confirmation_times: BTreeMap::new(),
+            list_changed_at: Instant::now(),
             requests: JoinSet::new(),
             pending_ids: BTreeSet::new(),
             unresponsive_ids: BTreeSet::new(),
         })
     }
 
-    /// Returns the descriptions of the responsive ones of `broker_ids`, and late replies to earlier
+    /// Sets the listed brokers. A change discards all confirmations: a removed broker may have
+    /// reported new partitions, which the others are only sure to know after its removal.
+    pub fn set_broker_ids(&mut self, broker_ids: BTreeSet<i32>) {
+        if !self.confirmation_times.keys().eq(&broker_ids) {
+            self.confirmation_times = broker_ids.into_iter().map(|id| (id, None)).collect();
+            self.list_changed_at = Instant::now();
+        }
+    }
+
+    pub fn get_confirmation_times(&self) -> &BTreeMap<i32, Option<Instant>> {
+        &self.confirmation_times
+    }
+
+    /// Returns the descriptions of the responsive brokers, and late replies to earlier
     /// calls, each with its broker. It fails unless a request of this call has succeeded.
-    pub async fn collect_descriptions(
-        &mut self,
-        broker_ids: &[i32],
-    ) -> Result<Vec<(i32, TopicDescription)>> {
+    pub async fn collect_descriptions(&mut self) -> Result<Vec<(i32, TopicDescription)>> {
         let (started_at, mut descriptions) = (Instant::now(), Vec::new());
         let mut awaited_ids = BTreeSet::new();
-        for &broker_id in broker_ids {
+        // A failed call discards its descriptions, so they must not count as confirmations.
+        let mut confirmation_times = self.confirmation_times.clone();
+        for &broker_id in confirmation_times.keys() {
             if self.send_request(broker_id) && !self.unresponsive_ids.contains(&broker_id) {
                 awaited_ids.insert(broker_id);
             }
@@ -70,6 +87,7 @@ impl BrokerPoller {
             };
             let Some(reply) = next_reply.transpose()? else {
                 result?;
+                self.confirmation_times = confirmation_times;
                 return Ok(descriptions);
             };
             let broker_id = reply.broker_id;
@@ -78,10 +96,16 @@ impl BrokerPoller {
                 true => self.unresponsive_ids.remove(&broker_id),
                 false => self.unresponsive_ids.insert(broker_id),
             };
+            if let Some(time) = confirmation_times.get_mut(&broker_id)
+                && reply.result.is_ok()
+                && reply.requested_at >= self.list_changed_at
+            {
+                *time = Some(reply.requested_at);
+            }
             if reply.requested_at >= started_at {
                 awaited_ids.remove(&broker_id);
                 result = result.or(reply.result.as_ref().map(drop).map_err(|&code| code));
-            } else if broker_ids.contains(&broker_id) {
+            } else if confirmation_times.contains_key(&broker_id) {
                 self.send_request(broker_id);
                 awaited_ids.extend(reply.is_timely.then_some(broker_id));
             }

@@ -406,9 +406,16 @@ async fn initialize_cursors(
         start_offsets = fetch_offsets(StartPosition::Latest).await?;
         start_offsets.extend(fetch_offsets(start).await?);
     }
+    // These records were saved for fewer partitions, because a copier first saves all its cursors.
+    let mut last_timestamp = None;
+    for writer in &*writers {
+        let timestamp = (writer.get_cursor()?).and_then(|cursor| cursor.last_record?.timestamp);
+        last_timestamp = last_timestamp.max(timestamp);
+    }
     let initialize_cursor = async |(index, writer): (i32, &mut PartitionWriter)| {
         let start_offset = *get_offset(&start_offsets, index)?;
-        anyhow::Ok((index, writer.initialize_cursor(start_offset).await?))
+        let cursor = writer.initialize_cursor(start_offset, last_timestamp);
+        anyhow::Ok((index, cursor.await?))
     };
     let later_writers = indexes.zip(&mut *writers).skip(1);
     let mut cursors =

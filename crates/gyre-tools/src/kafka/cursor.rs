@@ -18,6 +18,10 @@ pub(super) struct Cursor {
     /// Without `last_record`, an offset from which the partition had no record up to `next_offset`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub start_offset: Option<i64>,
+    /// The latest timestamp that was saved before the bridge knew this partition, until the
+    /// partition reaches it. An older record proves that producers knew the partition earlier.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_timestamp: Option<i64>,
 }
 
 /// Identifies a record of a partition.
@@ -79,6 +83,7 @@ mod tests {
             next_offset: 9,
             topic_id: None,
             start_offset: None,
+            min_timestamp: None,
             last_record: Some(Fingerprint::new(7, Some(5), b"key", b"value")),
         };
         assert_eq!(serde_json::to_string(&cursor).unwrap(), text);

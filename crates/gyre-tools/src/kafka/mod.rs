@@ -183,6 +183,7 @@ impl KafkaArgs {
             producer_group: format!("{}:{topic}", self.name),
             topic,
             monitor,
+            keys_need_all_brokers: !self.has_assumption(Assumption::NoHiddenPartitions),
             progress,
         });
         if !self.skip_deleted {

@@ -3,7 +3,7 @@
 //! If a topic is recreated, librdkafka fetches from the new one at the old offsets and reports
 //! nothing. So a record is saved only once a request made after its arrival has confirmed the id.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::CString;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -14,9 +14,9 @@ use futures::future::join_all;
 use rdkafka::ClientConfig;
 use rdkafka::consumer::{BaseConsumer, CommitMode, Consumer};
 use rdkafka::error::{KafkaResult, RDKafkaErrorCode};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Mutex, Notify, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::bootstrap::BootstrapBrokers;
 use super::broker_poll::BrokerPoller;
@@ -35,8 +35,13 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
 const MIN_RECORDS_PER_BROKER: usize = 10;
 const INTERVAL_PER_BROKER: Duration = Duration::from_millis(10);
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
-/// The time after which the list of brokers is requested again.
-const BROKER_LIST_INTERVAL: Duration = Duration::from_secs(1);
+/// A wait for all brokers is reported once in this time.
+const WAIT_REPORT_INTERVAL: Duration = Duration::from_secs(5);
+
+struct BrokerList {
+    requested_at: Instant,
+    ids: BTreeSet<i32>,
+}
 
 #[derive(Clone, Copy)]
 struct MetadataClient {
@@ -49,6 +54,11 @@ struct MetadataClient {
 /// The description of the topic by a broker that knows the most partitions.
 pub(super) struct Observation {
     pub requested_at: Instant,
+    /// The list of brokers, and a description from each of them, were requested after this time.
+    /// So no producer used more partitions before it.
+    pub confirmed_by_all_at: Option<Instant>,
+    /// The broker whose last description is the oldest.
+    slowest_broker_id: i32,
     pub broker_id: i32,
     description: TopicDescription,
 }
@@ -84,6 +94,7 @@ pub(super) struct TopicMonitor {
     refresh_request: Arc<Notify>,
     /// The records that have been queued since the last observation began.
     waiting_record_count: Arc<AtomicUsize>,
+    wait_reported_at: Arc<Mutex<Instant>>,
 }
 
 impl TopicMonitor {
@@ -106,6 +117,7 @@ impl TopicMonitor {
             state,
             refresh_request: Arc::clone(&refresh_request),
             waiting_record_count: Arc::clone(&waiting_record_count),
+            wait_reported_at: Arc::new(Mutex::new(Instant::now())),
         };
         tokio::spawn(async move {
             let error = loop {
@@ -155,6 +167,32 @@ impl TopicMonitor {
         }
     }
 
+    /// Like [`Self::confirm_topic`], but waits for every listed broker, unless one reports more
+    /// than `partition_count` partitions.
+    pub async fn confirm_partition_count(
+        &self,
+        time: Instant,
+        partition_count: i32,
+    ) -> Result<Arc<Observation>> {
+        let started_at = Instant::now();
+        let mut observation = self.confirm_topic(time).await?;
+        while observation.confirmed_by_all_at <= Some(time)
+            && observation.partition_count() <= partition_count
+        {
+            if let Ok(mut reported_at) = self.wait_reported_at.try_lock()
+                && started_at.max(*reported_at).elapsed() >= WAIT_REPORT_INTERVAL
+            {
+                *reported_at = Instant::now();
+                print_warning(format_args!(
+                    "records with keys wait until broker {} answers or is no longer listed, because it may know new partitions of {}; if no partitions are being added, pass --assume no-hidden-partitions",
+                    observation.slowest_broker_id, self.client.topic
+                ));
+            }
+            observation = self.confirm_topic(observation.requested_at).await?;
+        }
+        Ok(observation)
+    }
+
     /// Returns a responsive broker's reply for the topic's property `key`. It fails only if the
     /// topic was deleted or recreated.
     pub async fn fetch_property(
@@ -200,24 +238,34 @@ impl TopicMonitor {
 struct TopicObserver {
     client: MetadataClient,
     poller: BrokerPoller,
-    broker_ids: Vec<i32>,
-    /// At most one request for the next `broker_ids`. A hung broker can delay it.
-    broker_list_request: JoinSet<Result<Vec<i32>>>,
+    /// The start of the request for the brokers of `poller`.
+    listed_at: Instant,
+    /// At most one request. A hung broker can delay it.
+    broker_list_request: JoinSet<Result<BrokerList>>,
 }
 
 impl TopicObserver {
     async fn connect(client: MetadataClient) -> Result<Self> {
-        Ok(Self {
+        let mut observer = Self {
             client,
             poller: BrokerPoller::new(client.client, client.topic)?,
-            broker_ids: client.fetch_broker_ids().await?,
+            listed_at: Instant::now(),
             broker_list_request: JoinSet::new(),
-        })
+        };
+        observer.set_brokers(client.fetch_brokers().await?);
+        Ok(observer)
+    }
+
+    fn set_brokers(&mut self, brokers: BrokerList) {
+        if brokers.requested_at >= self.listed_at {
+            self.listed_at = brokers.requested_at;
+            self.poller.set_broker_ids(brokers.ids);
+        }
     }
 
     /// Waits until an observation may follow that of `last_requested_at`, and resets `waiting_record_count`.
     async fn limit_rate(&self, last_requested_at: Instant, waiting_record_count: &AtomicUsize) {
-        let broker_count = self.broker_ids.len();
+        let broker_count = self.poller.get_confirmation_times().len();
         let max_interval = MAX_REQUEST_INTERVAL.min(INTERVAL_PER_BROKER * broker_count as u32);
         for interval in (1..).map(|step_count| REQUEST_INTERVAL * step_count) {
             sleep_until(last_requested_at + interval).await;
@@ -243,14 +291,14 @@ impl TopicObserver {
                     if leader_ids.len() > known.leader_ids.len() {
                         // Requests for offsets are retried until librdkafka's cache has the new
                         // partitions. This request refreshes it.
-                        _ = self.client.fetch_broker_ids().await;
+                        _ = self.client.fetch_brokers().await;
                     }
                     return Ok(observation);
                 }
                 Err(error) => error,
             };
-            match self.client.fetch_broker_ids().await {
-                Ok(broker_ids) => self.broker_ids = broker_ids,
+            match self.client.fetch_brokers().await {
+                Ok(brokers) => self.set_brokers(brokers),
                 // A starting broker knows no topic, but it lists no brokers either.
                 Err(list_error) => error = list_error,
             }
@@ -272,25 +320,31 @@ impl TopicObserver {
         let client = self.client;
         // The consumer prints the same connection errors, but they must leave this client's queue.
         while client.client.poll(Duration::ZERO).is_some() {}
-        if let Some(Ok(Ok(broker_ids))) = self.broker_list_request.try_join_next() {
-            self.broker_ids = broker_ids;
+        if let Some(Ok(Ok(brokers))) = self.broker_list_request.try_join_next() {
+            self.set_brokers(brokers);
         }
         if self.broker_list_request.is_empty() {
-            self.broker_list_request.spawn(async move {
-                sleep(BROKER_LIST_INTERVAL).await;
-                client.fetch_broker_ids().await
-            });
+            self.broker_list_request.spawn(client.fetch_brokers());
         }
         let requested_at = Instant::now();
-        let descriptions = (self.poller.collect_descriptions(&self.broker_ids).await)
+        let descriptions = (self.poller.collect_descriptions().await)
             .with_context(|| format!("cannot open topic {}", client.topic))?;
         let selected = descriptions.into_iter().max_by_key(|(_, description)| {
             let id_check = check_topic_id(client.topic, expected_id, description.id.as_deref());
             (id_check.is_err(), description.leader_ids.len())
         });
         let (broker_id, description) = selected.expect("a request has succeeded");
+        let list_reply = timeout(REQUEST_INTERVAL, self.broker_list_request.join_next());
+        if let Ok(Some(Ok(Ok(brokers)))) = list_reply.await {
+            self.set_brokers(brokers);
+        }
+        let confirmations = self.poller.get_confirmation_times().iter();
+        let oldest_confirmation = confirmations.min_by_key(|&(_, time)| time);
+        let (&slowest_broker_id, &confirmed_at) = oldest_confirmation.expect("a broker is listed");
         Ok(Observation {
             requested_at,
+            confirmed_by_all_at: confirmed_at.min(Some(self.listed_at)),
+            slowest_broker_id,
             broker_id,
             description,
         })
@@ -298,13 +352,13 @@ impl TopicObserver {
 }
 
 impl MetadataClient {
-    async fn fetch_broker_ids(self) -> Result<Vec<i32>> {
+    async fn fetch_brokers(self) -> Result<BrokerList> {
         run_blocking(move || self.list_brokers()).await
     }
 
     /// Returns at least one broker id.
-    fn list_brokers(self) -> Result<Vec<i32>> {
-        let topic = self.topic;
+    fn list_brokers(self) -> Result<BrokerList> {
+        let (topic, requested_at) = (self.topic, Instant::now());
         let metadata = (self.client.fetch_metadata(Some(topic), REQUEST_TIMEOUT))
             .context("no Kafka broker answers; check --brokers and --config")?;
         let ([entry], brokers @ [_, ..]) = (metadata.topics(), metadata.brokers()) else {
@@ -313,6 +367,7 @@ impl MetadataClient {
         if let Some(code) = entry.error() {
             return Err(RDKafkaErrorCode::from(code)).context(format!("cannot open topic {topic}"));
         }
-        Ok(brokers.iter().map(|broker| broker.id()).collect())
+        let ids = brokers.iter().map(|broker| broker.id()).collect();
+        Ok(BrokerList { requested_at, ids })
     }
 }

@@ -15,7 +15,7 @@ use super::batch::{Record, RecordBatch, TARGET_BATCH_BYTES};
 use super::cursor::{Cursor, Fingerprint, check_topic_id};
 use super::dead_letters::{DeadLetter, DeadLetterFile};
 use super::messages::print_warning;
-use super::monitor::TopicMonitor;
+use super::monitor::{Observation, TopicMonitor};
 use super::progress::Progress;
 use crate::connection::ClusterClients;
 use crate::output::escape_text;
@@ -28,8 +28,17 @@ pub(super) struct RecordChunk {
     pub records: Vec<Record>,
     /// A time after the arrival of the last record.
     pub queued_at: Instant,
+    /// Whether every broker must confirm the partition count before the records are saved.
+    pub needs_all_brokers: bool,
     /// The chunk's share of the memory for records that are not saved yet.
     pub permit: OwnedSemaphorePermit,
+}
+
+impl RecordChunk {
+    fn is_confirmed_by(&self, observation: &Observation) -> bool {
+        self.queued_at < observation.requested_at
+            && (!self.needs_all_brokers || Some(self.queued_at) < observation.confirmed_by_all_at)
+    }
 }
 
 /// Where the records of a topic go.
@@ -42,6 +51,8 @@ pub(super) struct Destination {
     pub producer_group: String,
     pub topic: &'static str,
     pub monitor: TopicMonitor,
+    /// Whether a record with a key sets [`RecordChunk::needs_all_brokers`].
+    pub keys_need_all_brokers: bool,
     pub dead_letters: Option<DeadLetterFile>,
     pub progress: Arc<Progress>,
 }
@@ -109,12 +120,16 @@ impl PartitionWriter {
     }
 
     /// Saves a cursor at `start_offset` if there is none, and returns the cursor.
-    pub async fn initialize_cursor(&mut self, start_offset: i64) -> Result<Cursor> {
+    pub async fn initialize_cursor(
+        &mut self,
+        start_offset: i64,
+        min_timestamp: Option<i64>,
+    ) -> Result<Cursor> {
         loop {
             if let Some(cursor) = self.get_cursor()? {
                 return Ok(cursor);
             }
-            let batch = self.create_event_batch(Vec::new(), start_offset, None)?;
+            let batch = self.create_event_batch(Vec::new(), start_offset, None, min_timestamp)?;
             self.send_batch(&batch).await?;
             // Another bridge may have saved its own, equally empty batch.
             self.reload_producer().await?;
@@ -131,24 +146,28 @@ impl PartitionWriter {
             if self.chunks.is_empty() {
                 self.chunks.extend(queue.recv().await);
             }
-            let Some(&RecordChunk { queued_at, .. }) = self.chunks.front() else {
+            let Some(chunk) = self.chunks.front() else {
                 return Ok(());
             };
-            let observation = self.destination.monitor.confirm_topic(queued_at).await?;
+            let (monitor, time) = (&self.destination.monitor, chunk.queued_at);
+            let observation = match chunk.needs_all_brokers {
+                true => monitor.confirm_partition_count(time, partition_count).await,
+                false => monitor.confirm_topic(time).await,
+            }?;
             // A record that was read after the topic grew may have overtaken one with its key.
             if observation.partition_count() > partition_count {
                 return Ok(());
             }
             (self.chunks).extend(std::iter::from_fn(|| queue.try_recv().ok()));
-            self.save_chunks(observation.requested_at).await?;
+            self.save_chunks(&observation).await?;
         }
     }
 
-    /// Saves the first chunks that were queued before `confirmed_at`.
-    async fn save_chunks(&mut self, confirmed_at: Instant) -> Result<()> {
+    /// Saves the first chunks that `observation` confirms.
+    async fn save_chunks(&mut self, observation: &Observation) -> Result<()> {
         let (mut chunk_count, mut byte_count) = (0, 0);
         for chunk in &mut self.chunks {
-            if chunk.queued_at >= confirmed_at || byte_count >= MAX_UNRELEASED_BYTES {
+            if !chunk.is_confirmed_by(observation) || byte_count >= MAX_UNRELEASED_BYTES {
                 break;
             }
             self.pending.extend(std::mem::take(&mut chunk.records));
@@ -191,7 +210,11 @@ impl PartitionWriter {
         let mut batch = RecordBatch::new(&self.pending);
         let last = &self.pending[batch.record_count() - 1];
         let body = std::mem::take(&mut batch.body);
-        let events = self.create_event_batch(body, last.offset + 1, last.fingerprint)?;
+        let timestamp = last.fingerprint.and_then(|record| record.timestamp);
+        let min_timestamp = self.require_cursor()?.min_timestamp;
+        let min_timestamp = min_timestamp.filter(|_| timestamp < min_timestamp);
+        let events =
+            self.create_event_batch(body, last.offset + 1, last.fingerprint, min_timestamp)?;
         match self.send_batch(&events).await {
             Err(error) if is_rejection(&error) => {
                 let client = self.producer.client();
@@ -211,12 +234,14 @@ impl PartitionWriter {
         body: Vec<u8>,
         next_offset: i64,
         last_record: Option<Fingerprint>,
+        min_timestamp: Option<i64>,
     ) -> Result<EventBatch> {
         let previous = self.get_cursor()?.filter(|_| last_record.is_none());
         let cursor = Cursor {
             next_offset,
             topic_id: self.destination.monitor.topic_id().map(str::to_owned),
             last_record,
+            min_timestamp,
             start_offset: previous.map(|cursor| cursor.start_offset.unwrap_or(cursor.next_offset)),
         };
         let mut batch = EventBatch::from_json_lines(body);

@@ -59,6 +59,8 @@ struct Partition {
     stall_count: Option<u64>,
     /// See [`Cursor::start_offset`].
     start_offset: i64,
+    /// See [`Cursor::min_timestamp`].
+    min_timestamp: Option<i64>,
     /// The last record before `start_offset` in the current assignment.
     preceding_record: Option<Fingerprint>,
     /// Whether an unread record has followed `preceding_record`, which makes that unnecessary.
@@ -108,6 +110,7 @@ impl<'a> TopicReader<'a> {
                 next_offset: cursor.next_offset,
                 last_record: cursor.last_record,
                 start_offset: cursor.start_offset.unwrap_or(cursor.next_offset),
+                min_timestamp: cursor.min_timestamp,
                 ..Partition::default()
             };
             (index, partition)
@@ -233,6 +236,9 @@ impl<'a> TopicReader<'a> {
                     key: key.map(Vec::from),
                     value: value.into(),
                 };
+                if record.key.is_some() && !record.has_producer_timestamp {
+                    self.check_append_time(index, fingerprint)?;
+                }
                 self.get_partition(index)?.stall_count = None;
                 self.queue_record(index, record)?;
             }
@@ -328,6 +334,25 @@ impl<'a> TopicReader<'a> {
                 "offsets {next_offset} to {} of {} partition {index} hold no record, so compaction may have deleted unread records",
                 offset - 1,
                 self.args.topic
+            ),
+        )
+    }
+
+    /// Fails if the unread `record` proves that partition `index` was in use while the bridge saved
+    /// records without knowing it. The cursor cannot pass `record`, so every run fails.
+    fn check_append_time(&mut self, index: i32, record: Fingerprint) -> Result<()> {
+        let partition = self.get_partition(index)?;
+        if record.timestamp >= partition.min_timestamp || record.offset < partition.next_offset {
+            return Ok(());
+        }
+        let [start_time, end_time] = [record.timestamp, partition.min_timestamp].map(|timestamp| {
+            jiff::Timestamp::from_millisecond(timestamp.unwrap_or(0)).unwrap_or_default()
+        });
+        self.args.require_assumption(
+            Assumption::NoHiddenPartitions,
+            format_args!(
+                "offset {} of {} partition {index} is older than a record that was saved before any broker reported that partition, so the brokers' clocks differ, or keys with records from {start_time} to {end_time} may be reordered",
+                record.offset, self.args.topic
             ),
         )
     }

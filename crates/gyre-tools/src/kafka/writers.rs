@@ -89,6 +89,8 @@ impl Writers {
             // A writer that stops releases its memory, so this cannot wait forever.
             let permit = Arc::clone(&self.memory_budget).acquire_many_owned(byte_count);
             let chunk = RecordChunk {
+                needs_all_brokers: self.destination.keys_need_all_brokers
+                    && records.iter().any(|record| record.key.is_some()),
                 records,
                 queued_at: Instant::now(),
                 permit: permit.await?,

@@ -28,7 +28,7 @@ fn assert_keys_in_order(cluster: &Cluster, numbers: Range<u64>) {
     assert_eq!(ordered_key_count.count(), KEY_COUNT as usize);
 }
 
-fn wait_until_saved(broker: &FakeBroker, cluster: &Cluster) {
+pub fn wait_until_saved(broker: &FakeBroker, cluster: &Cluster) {
     let partition_count = broker.lock_state().partitions.len();
     for index in 0..partition_count {
         let end_offset = broker.lock_state().partitions[index].get_end_offset(false);
@@ -330,28 +330,6 @@ fn restarted_bridge_does_not_seal_for_unmoved_keys() {
         copy_unmoved_keys(2),
         1,
         "the second run has sealed an epoch"
-    );
-}
-
-/// A known issue: no broker that the bridge reaches reports the new partition in time.
-#[test]
-#[should_panic(expected = "the key is reordered")]
-fn key_of_an_unreported_partition_keeps_its_order() {
-    let (broker, cluster) = (FakeBroker::start(), Cluster::start(""));
-    {
-        let mut state = broker.lock_state();
-        state.partitions.resize_with(2, Default::default);
-        state.stale_partition_count = Some(1);
-        state.partitions[1].append_keyed_event(3, 0, 1000);
-        state.partitions[0].append_keyed_event(3, 1, 2000);
-    }
-    run_to_end(&cluster, &broker.format_options(), "").unwrap();
-    broker.lock_state().stale_partition_count = None;
-    run_to_end(&cluster, &broker.format_options(), "").unwrap();
-    assert_eq!(
-        read_saved_offsets(&cluster)[&3],
-        [0, 1],
-        "the key is reordered"
     );
 }
 

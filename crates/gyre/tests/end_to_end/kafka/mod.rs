@@ -4,6 +4,7 @@ mod bridge;
 mod broker;
 mod broker_failures;
 mod fake_broker;
+mod hidden_partitions;
 mod key_order;
 mod rediscovery;
 mod shards;

@@ -24,6 +24,10 @@ pub struct BrokerState {
     pub password: Option<&'static str>,
     /// Whether the broker closes every connection instead of answering.
     pub is_down: bool,
+    /// Like `is_down`, for the broker with the highest id.
+    pub is_last_broker_down: bool,
+    /// Whether `Metadata` omits the broker with the highest id.
+    pub is_last_broker_unlisted: bool,
     /// Whether `ListOffsets` fails, as it does during a leader election.
     pub lacks_offsets: bool,
     /// The high watermark of partition 0 in the next `ListOffsets` reply, as if its leader had

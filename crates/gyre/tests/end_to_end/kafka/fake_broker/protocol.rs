@@ -70,7 +70,8 @@ fn answer_request(
     session: &mut SaslSession,
     mut request: Bytes,
 ) -> Result<BytesMut> {
-    ensure!(!state.is_down, "the broker is down");
+    let is_down = state.is_last_broker_down && state.addresses.last() == Some(&address);
+    ensure!(!(is_down || state.is_down), "the broker is down");
     let header = decode_request_header_from_buffer(&mut request)?;
     let api_key = ApiKey::try_from(header.request_api_key).ok();
     let (api_key, version) = (api_key.context("unknown API")?, header.request_api_version);
@@ -162,6 +163,7 @@ fn describe_topic(state: &mut BrokerState, address: SocketAddr) -> MetadataRespo
             .with_host(address.ip().to_string().into())
             .with_port(address.port().into())
     });
+    let brokers = brokers.take(state.addresses.len() - usize::from(state.is_last_broker_unlisted));
     let stale_count = (state.stale_partition_count).filter(|_| address == state.addresses[0]);
     let partitions = (0..stale_count.unwrap_or(state.partitions.len()) as i32).map(|index| {
         MetadataResponsePartition::default()
