@@ -57,6 +57,7 @@ interface NodeStatus {
   http_address: string;
   zone: string | null;
   state: string;
+  is_drain_requested: boolean;
   role: "mixed" | "spare" | "compute" | "storage";
   version: string | null;
   workers: number[];
@@ -64,6 +65,7 @@ interface NodeStatus {
   partitions: number[];
   is_metadata_replica: boolean;
   restored_bytes: number;
+  disk_usable_bytes: number | null;
 }
 
 interface WorkerGroup {
@@ -92,6 +94,9 @@ interface Status {
   oldest_epoch: number;
   redundancy: string;
   redundancy_issues: string[];
+  capacity_issues: string[];
+  snapshot_failure: string | null;
+  recommendations: string[];
   worker_groups: WorkerGroup[];
   deployment: { number: number; phase: string; replayed_epoch: number | null } | null;
   nodes: NodeStatus[];

@@ -404,6 +404,7 @@ fn describe_nodes(
                 is_disk_full: report.is_some_and(|report| report.is_disk_full),
                 state: info.state,
                 is_drained: false,
+                is_drain_requested: info.drained_incarnation.is_some(),
                 role: match (layout.has_dedicated_roles, hosts.contains(&id)) {
                     (true, true) => NodeRole::Compute,
                     (true, false) => NodeRole::Storage,

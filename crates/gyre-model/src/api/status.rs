@@ -76,6 +76,9 @@ pub struct NodeStatus {
     pub pid: Option<u32>,
     /// One of `up`, `slow`, `draining`, `drained`, `down` and `removed`.
     pub state: String,
+    /// Whether a drain was requested and has not ended. It stays true while the node is `down`.
+    #[serde(default)]
+    pub is_drain_requested: bool,
     /// `compute` or `storage` in a cluster with dedicated roles, and otherwise `mixed` or `spare`.
     pub role: String,
     /// The version of its binary, or null if it has never started.

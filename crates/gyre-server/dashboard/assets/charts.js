@@ -21,14 +21,15 @@ export function createTimeChart({ tone, reading, unit, points, now, formatValue 
   const visiblePoints = points.filter((point) => point.time >= startTime);
   const peak = Math.max(0, ...visiblePoints.map((point) => point.value));
   const scale = roundUpScale(peak);
-  const xs = visiblePoints.map((point) => ((100 * (point.time - startTime)) / CHART_DURATION_MS).toFixed(2));
-  const line = visiblePoints.map((point, index) => `${xs[index]},${100 - (100 * point.value) / scale}`).join(" ");
-  const shapes = line
-    ? [
-        createElement("polygon", [], { points: `${xs[0]},100 ${line} ${xs.at(-1)},100` }),
-        createElement("polyline", [], { points: line }),
-      ]
-    : [];
+  const shapes = [...Map.groupBy(visiblePoints, (point) => point.segmentIndex).values()].flatMap((segment) => {
+    const xs = segment.map((point) => ((100 * (point.time - startTime)) / CHART_DURATION_MS).toFixed(2));
+    const vertices = segment.map((point, index) => `${xs[index]},${100 - (100 * point.value) / scale}`);
+    return [
+      createElement("polygon", [], { points: `${xs[0]},100 ${vertices.join(" ")} ${xs.at(-1)},100` }),
+      // The repeated vertex makes a segment of one point visible.
+      createElement("polyline", [], { points: [vertices[0], ...vertices].join(" ") }),
+    ];
+  });
   const readingText = createElement("span.reading", reading === undefined ? "–" : formatValue(reading));
   return [
     createElement("div.reading-row", [
@@ -45,22 +46,23 @@ export function createTimeChart({ tone, reading, unit, points, now, formatValue 
 
 /**
  * Creates a line through `values`, scaled to their range, with a dot in the color of each status.
- * @param {{ value: number, status: string }[]} values
+ * An undefined value interrupts the line.
+ * @param {{ value: number | undefined, status: string | undefined }[]} values
  */
 export function createSparkline(values) {
-  const minimum = Math.min(...values.map(({ value }) => value));
-  const range = Math.max(...values.map(({ value }) => value)) - minimum;
-  const points = values.map(({ value }, index) => {
+  const numbers = values.flatMap(({ value }) => value ?? []);
+  const minimum = Math.min(...numbers);
+  const range = Math.max(...numbers) - minimum;
+  const points = values.flatMap(({ value, status }, index) => {
+    if (value === undefined) return [];
     const y = range === 0 ? 50 : 100 - (100 * (value - minimum)) / range;
-    return `${((98 * (index + 1)) / values.length).toFixed(1)},${y.toFixed(1)}`;
+    const vertex = `${((98 * (index + 1)) / values.length).toFixed(1)},${y.toFixed(1)}`;
+    return { status, vertex, isConnected: values[index - 1]?.value !== undefined };
   });
+  const line = points.map(({ vertex, isConnected }) => (isConnected ? "L" : "M") + vertex).join("");
   const dots = ["provisional", "complete"].map((status) => {
-    const statusPoints = points.filter((_, index) => values[index].status === status);
-    return createElement(`path.${status}`, [], { d: statusPoints.map((point) => `M${point}h0`).join("") });
+    const statusPoints = points.filter((point) => point.status === status);
+    return createElement(`path.${status}`, [], { d: statusPoints.map(({ vertex }) => `M${vertex}h0`).join("") });
   });
-  return createElement(
-    "svg.sparkline",
-    [createElement("polyline", [], { points: points.join(" ") }), ...dots],
-    VIEW_BOX,
-  );
+  return createElement("svg.sparkline", [createElement("path.line", [], { d: line }), ...dots], VIEW_BOX);
 }

@@ -120,6 +120,12 @@ export function createTable(headings, rows) {
   ]);
 }
 
+/** Returns whether the pointer is over an element that matches `selector`. @param {string} selector */
+export function isHovered(selector) {
+  // On a touch screen, `:hover` persists after a tap.
+  return !isTouchInput && document.querySelector(`${selector}:hover`) !== null;
+}
+
 /**
  * Returns the ids in the rows of the table in `containerId` while it has the pointer or the keyboard focus.
  * The caller must then keep these rows in this order, so that the user activates the intended link.
@@ -127,8 +133,7 @@ export function createTable(headings, rows) {
  */
 export function getLockedRowIds(containerId) {
   const container = getElement(containerId, HTMLElement);
-  // On a touch screen, `:hover` persists after a tap.
-  const isLocked = container.querySelector(isTouchInput ? "a:focus-visible" : "a:focus-visible, tbody:hover") !== null;
+  const isLocked = container.querySelector("a:focus-visible") !== null || isHovered(`#${containerId} tbody`);
   return isLocked ? [...container.querySelectorAll("a")].map((link) => link.text) : undefined;
 }
 

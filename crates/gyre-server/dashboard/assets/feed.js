@@ -1,6 +1,11 @@
 // The recent results of the subscription, in bounded memory.
 
-/** @typedef {{ time: number, value: number }} Point */
+/**
+ * @typedef {object} Point
+ * @property {number} time
+ * @property {number} value
+ * @property {number} segmentIndex Data is missing between two points that differ in it.
+ */
 /** @typedef {{ iteration: number, time: number }} Sample */
 /** @typedef {{ rank: Sample[], communities: Sample[], sealTime?: number, completionTime?: number }} EpochProgress */
 
@@ -17,13 +22,14 @@ export class Feed {
   throughput = [];
   /** @type {Map<number, EpochProgress>} */
   progress = new Map();
-  /** The most recent lists of top ranks, oldest first. @type {(Summary | RankEstimate)[]} */
+  /** The most recent lists of top ranks, oldest first. Undefined stands for missed epochs. @type {(Summary | RankEstimate | undefined)[]} */
   rankHistory = [];
 
   /** The newest estimate of each epoch after `latest`. @type {Map<number, RankEstimate>} */
   #rankEstimates = new Map();
   /** Whether `latest` came from the current subscription. */
   #isCurrent = false;
+  #segmentIndex = 0;
   #windowStart = 0;
   #windowEventCount = 0;
 
@@ -39,6 +45,7 @@ export class Feed {
   /** Notes that a subscription begins, so that the time without one is not taken for a delay. */
   markGap() {
     this.#isCurrent = false;
+    this.#segmentIndex++;
   }
 
   /** Returns the newest estimate of the oldest epoch in flight. */
@@ -63,8 +70,9 @@ export class Feed {
     const value = this.getFreshness(now);
     if (value === undefined) return;
     const last = this.freshness.at(-1);
-    if (last && now - last.time < 1000) last.value = Math.max(last.value, value);
-    else appendPoint(this.freshness, { time: now, value });
+    const segmentIndex = this.#segmentIndex;
+    if (last?.segmentIndex === segmentIndex && now - last.time < 1000) last.value = Math.max(last.value, value);
+    else appendPoint(this.freshness, { time: now, value, segmentIndex });
   }
 
   /** @param {Summary} summary @param {number} now */
@@ -77,11 +85,16 @@ export class Feed {
       this.#windowEventCount += summary.event_count;
       const duration = sealTime - this.#windowStart;
       if (duration >= 1000) {
-        appendPoint(this.throughput, { time: sealTime, value: (1000 * this.#windowEventCount) / duration });
+        const value = (1000 * this.#windowEventCount) / duration;
+        appendPoint(this.throughput, { time: sealTime, value, segmentIndex: this.#segmentIndex });
         this.#startWindow(sealTime);
       }
     } else this.#startWindow(sealTime);
 
+    if (this.latest && summary.epoch > this.latest.epoch + 1) {
+      this.#segmentIndex++;
+      this.#addRanks(undefined);
+    }
     this.latest = summary;
     this.#addRanks(summary);
     for (const epoch of this.#rankEstimates.keys()) {
@@ -104,7 +117,7 @@ export class Feed {
     if (estimate === this.getRankEstimate()) this.#addRanks(estimate);
   }
 
-  /** @param {Summary | RankEstimate} result */
+  /** @param {Summary | RankEstimate | undefined} result */
   #addRanks(result) {
     if (this.rankHistory.push(result) > RANK_HISTORY_LENGTH) this.rankHistory.shift();
   }

@@ -1,7 +1,9 @@
-// The top of the page: the connection, and the failures or stragglers that delay completion.
+// The top of the page: the connection and the alerts.
 
-import { createBadge, createElement, setContent } from "./dom.js";
-import { formatCount, formatDuration, formatIds } from "./format.js";
+import { getNodeTime } from "./api.js";
+import { describeCurrentDelay, describeEndedDelay, findActivationWait, listCauses } from "./delays.js";
+import { createBadge, createElement, getElement, isHovered, setContent } from "./dom.js";
+import { formatCount, formatIds } from "./format.js";
 
 const MAX_ALERTS = 4;
 const MAX_NODE_LINKS = 3;
@@ -25,16 +27,9 @@ export function invalidateStatus(status, isUnreachable) {
   return { ...status, nodes, redundancy: "unknown", redundancy_issues: [], blocked_on: [] };
 }
 
-/** @param {BlockedOn} cause */
-function describeCause({ node, worker, operator, epoch, iteration, reason, explanation, duration_ms }) {
-  const location = [
-    `node ${node}`,
-    ...(worker === null ? [] : [`worker ${worker}`]),
-    ...(operator === null ? [] : [operator]),
-    ...(iteration === null ? [] : [`iteration ${iteration}`]),
-  ];
-  const text = `Epoch ${epoch} has waited ${formatDuration(duration_ms)} for ${location.join(", ")}: ${reason.replaceAll("_", " ")}`;
-  return explanation ? `${text} (${explanation})` : text;
+/** Returns whether `node` is down after a drain request, and delays no epoch. @param {NodeStatus} node @param {BlockedOn[]} causes */
+export function isStoppedAfterDrain({ id, state, is_drain_requested }, causes) {
+  return state === "down" && is_drain_requested && !causes.some((cause) => cause.node === id);
 }
 
 /** @param {string} tone @param {string[]} messages */
@@ -56,7 +51,8 @@ function createNodeLinks(status) {
 /** Returns why the page is out of date, if it is. @param {Status | undefined} status @param {Connection} connection */
 function describeStaleness(status, { isUnreachable, error }) {
   const node = status ? `Node ${status.node}` : "The node";
-  if (isUnreachable) return `${node} is unreachable`;
+  const isDrainRequested = status?.nodes.find(({ id }) => id === status.node)?.is_drain_requested;
+  if (isUnreachable) return `${node} is unreachable${isDrainRequested ? " after a drain request" : ""}`;
   if (error) return `${node} failed a request: ${error}`;
   return status?.has_quorum === false ? `${node} cannot reach a quorum` : undefined;
 }
@@ -68,36 +64,66 @@ function describeDeployment({ deployment }) {
   return [`Deployment ${deployment.number} is ${deployment.phase.replace("_", " ")}${position}.`];
 }
 
+/** Returns one message unless `nodes` is empty. @param {NodeStatus[]} nodes @param {string} condition */
+function describeNodes(nodes, condition) {
+  const ids = formatIds(nodes.map((node) => node.id));
+  if (nodes.length === 0) return [];
+  return [nodes.length === 1 ? `Node ${ids} is ${condition}.` : `Nodes ${ids} are ${condition}.`];
+}
+
 /** @param {Status} status */
 function createClusterAlerts(status) {
-  const downIds = status.nodes.filter((node) => node.state === "down").map((node) => node.id);
-  const downMessage = downIds.length === 1 ? `Node ${downIds[0]} is down.` : `Nodes ${formatIds(downIds)} are down.`;
-  const causes = status.blocked_on.toSorted((first, second) => second.duration_ms - first.duration_ms);
-  const isLoading = status.complete_epoch === null && status.open_epoch === 0;
+  const { nodes, blocked_on, snapshot_failure } = status;
+  const stoppedNodes = nodes.filter((node) => isStoppedAfterDrain(node, blocked_on));
+  const failedNodes = nodes.filter((node) => node.state === "down" && !isStoppedAfterDrain(node, blocked_on));
+  const isLoading = status.has_quorum && status.complete_epoch === null && status.open_epoch === 0;
+  const snapshotMessage = `The last snapshot failed, so pruning frees no input: ${snapshot_failure}`;
+  const capacityMessages = status.capacity_issues.map((issue) => `Capacity: ${issue}`);
   return [
-    ...createAlerts("down", downIds.length > 0 ? [downMessage] : []),
+    ...createAlerts("down", describeNodes(failedNodes, "down")),
+    ...createAlerts("info", describeNodes(stoppedNodes, "stopped after a drain request")),
     ...createAlerts(
       "info",
       isLoading ? ["Epoch 0 is open for the initial load. Results appear once it is sealed."] : [],
     ),
     ...createAlerts("info", describeDeployment(status)),
-    ...createAlerts("blocking", causes.map(describeCause)),
+    ...createAlerts("blocking", listCauses(status).map(describeCurrentDelay)),
+    ...createAlerts("ended", describeEndedDelay(getNodeTime())),
+    ...createAlerts("degraded", snapshot_failure ? [snapshotMessage] : []),
+    ...createAlerts("degraded", capacityMessages),
+    ...createAlerts(
+      "info",
+      status.recommendations.map((recommendation) => `Recommendation: ${recommendation}`),
+    ),
   ];
+}
+
+/** @param {Element[]} alerts */
+function renderAlerts(alerts) {
+  // A change of height would move another link under the pointer, so additional alerts overlap the charts instead.
+  const container = getElement("alerts", HTMLElement);
+  container.style.height = isHovered(".scroll") ? `${container.getBoundingClientRect().height}px` : "";
+  setContent("alerts", alerts);
 }
 
 /** @param {Status | undefined} status @param {Connection} connection */
 export function renderHealth(status, connection) {
+  const activation = status && findActivationWait(status);
   if (connection.isPaused) setContent("connection", createBadge("info", "paused"));
+  else if (activation) setContent("connection", createBadge("blocking", "awaiting activation"));
   else if (connection.error) setContent("connection", createBadge("down", "disconnected"));
   else setContent("connection", status ? createBadge("up", `connected to node ${status.node}`) : []);
   setContent("redundancy", status ? createBadge(status.redundancy, `redundancy: ${status.redundancy}`) : []);
 
   const staleness = describeStaleness(status, connection);
   document.body.classList.toggle("stale", staleness !== undefined);
+  // The missing quorum and the failed requests are consequences of this wait.
+  if (activation)
+    return renderAlerts(createAlerts("blocking", [`Node ${activation.node}: ${activation.explanation}.`]));
   const alerts = status ? createClusterAlerts(status) : [];
   if (staleness) {
     const links = status ? createNodeLinks(status) : [];
     alerts.unshift(createElement("p.alert.down", [`${staleness}. The data on this page is stale.`, ...links]));
   }
-  setContent("alerts", alerts);
+  renderAlerts(alerts);
 }

@@ -2,6 +2,7 @@
 
 import { ApiError, RETRY_DELAY_MS, RequestSlot, fetchJson, getNodeTime, sleep, subscribe } from "./api.js";
 import { renderCommunities } from "./communities.js";
+import { recordDelays, renderDelays } from "./delays.js";
 import { bindDetailsForms, loadDetails, renderDetailsAge } from "./details.js";
 import { getElement, setContent } from "./dom.js";
 import { Feed } from "./feed.js";
@@ -32,6 +33,8 @@ const connection = new RequestSlot();
 let status;
 /** @type {Job | undefined} */
 let job;
+/** The JSON of `status.deployment` when `job` was requested. */
+let jobDeployment = "";
 /** The last failure of each activity that has not succeeded since. @type {Map<Function, string>} */
 const errors = new Map();
 /** The latest summary as of the last frame, which a pause retains. @type {Summary | undefined} */
@@ -75,15 +78,27 @@ function clearFailure(activity) {
 async function pollStatus(signal) {
   /** @type {Status} */
   const reply = await fetchJson("status", signal);
-  // A deployment may replace the job's settings.
-  if (!job || JSON.stringify(reply.deployment) !== JSON.stringify(status?.deployment))
-    job = await fetchJson("job", signal);
-  document.body.classList.toggle("own-events", !job?.rank);
   status = reply;
+  recordDelays(reply, getNodeTime());
+  renderDelays();
   isFrontierStale = true;
   clearFailure(pollStatus);
   renderStatus();
   await sleep(Math.max(MIN_STATUS_INTERVAL_MS, STATUS_INTERVAL_PER_NODE_MS * reply.nodes.length));
+}
+
+/**
+ * Loads the job at the start and after each change of the deployment. Unlike the status, it may need a quorum.
+ * @param {AbortSignal} signal
+ */
+async function pollJob(signal) {
+  const deployment = JSON.stringify(status?.deployment ?? null);
+  if (deployment === jobDeployment) return sleep(RESULTS_INTERVAL_MS);
+  job = await fetchJson("job", signal);
+  jobDeployment = deployment;
+  document.body.classList.toggle("own-events", !job?.rank);
+  isFrontierStale = true;
+  if (clearFailure(pollJob)) renderStatus();
 }
 
 /** @param {AbortSignal} signal */
@@ -121,8 +136,7 @@ function reconnect() {
   pauseButton.textContent = isPaused ? "Resume" : "Pause";
   renderStatus();
   if (!isActive()) return;
-  void repeatUntilAborted(pollStatus, signal);
-  void repeatUntilAborted(receiveResults, signal);
+  for (const activity of [pollStatus, pollJob, receiveResults]) void repeatUntilAborted(activity, signal);
 }
 
 function loadSelection() {

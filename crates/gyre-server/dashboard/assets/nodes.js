@@ -2,7 +2,7 @@
 
 import { createBadge, createElement, createTable, getElement, setContent } from "./dom.js";
 import { formatCount, formatIds } from "./format.js";
-import { createAlerts } from "./health.js";
+import { createAlerts, isStoppedAfterDrain } from "./health.js";
 
 const MAX_TABLE_ROWS = 12;
 const RECOVERY_REASONS = new Set(["restoring", "replaying"]);
@@ -17,6 +17,7 @@ const CONDITIONS = [
   "blocking",
   "draining",
   "drained",
+  "stopped",
   "removed",
   "up",
   "compute",
@@ -37,6 +38,7 @@ export function bindNodeControls(onFilterChange) {
 
 /** Refines the state of a node that is up. @param {NodeStatus} node @param {BlockedOn[]} causes */
 function getCondition(node, causes) {
+  if (isStoppedAfterDrain(node, causes)) return "stopped";
   if (node.state !== "up") return node.state;
   if (causes.some(({ reason }) => RECOVERY_REASONS.has(reason))) return "recovering";
   if (causes.length > 0) return "blocking";
@@ -124,6 +126,7 @@ export function renderNodes(status) {
       formatIds(node.worker_copies),
       formatIds(node.partitions) + (node.is_metadata_replica ? " + metadata" : ""),
       node.restored_bytes === 0 ? "–" : `${(node.restored_bytes / 2 ** 20).toFixed(1)} MiB`,
+      node.disk_usable_bytes === null ? "–" : `${(node.disk_usable_bytes / 2 ** 30).toFixed(1)} GiB`,
       formatReasons(causes),
       node.version ?? "–",
     ]);
@@ -136,6 +139,7 @@ export function renderNodes(status) {
     "Copies",
     "Log replicas",
     "Restored",
+    "Usable disk",
     "Delay",
     "Version",
   ];

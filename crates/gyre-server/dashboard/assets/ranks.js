@@ -40,14 +40,11 @@ export function renderRanks(summary, feed) {
       createPlaceholder(summary ? "No account has a rank. Add a seed with an add_seed event." : "No results."),
     );
   }
-  const history = (feed?.rankHistory ?? []).map((result) => ({ status: result.status, ranks: indexRanks(result) }));
+  const history = (feed?.rankHistory ?? []).map((result) => ({ status: result?.status, ranks: indexRanks(result) }));
   const maxRank = Math.max(...ranks.values());
   const rows = accounts.map((account) => {
     const [rank, estimatedRank] = [ranks.get(account), estimatedRanks.get(account)];
-    const values = history.flatMap(({ status, ranks }) => {
-      const value = ranks.get(account);
-      return value === undefined ? [] : [{ status, value }];
-    });
+    const values = history.map(({ status, ranks }) => ({ status, value: ranks.get(account) }));
     return [
       createElement("span.hint", rank === undefined ? "" : String(rankedAccounts.indexOf(account) + 1)),
       createAccountLink(account),

@@ -110,8 +110,6 @@ describe("browsing", { skip: SKIP_REASON }, () => {
     for (const [tableIndex, table] of ["#communities", "#ranks"].entries()) {
       it(`keeps the rows of ${table} in position during ${action}`, async (test) => {
         const page = await openDashboard(test);
-        // On a busy machine, alerts about the delay would push the whole table away from the pointer.
-        await page.locator("#alerts").evaluate((alerts) => (alerts.style.display = "none"));
         const link = page.locator(`${table} a`).nth(1);
         await link[action]();
         const getState = async () => [

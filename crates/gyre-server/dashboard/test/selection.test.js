@@ -14,8 +14,6 @@ const RENDER_DELAY_MS = 800;
 /** Opens the page at `fragment`, and waits for the details. @param {import("node:test").TestContext} test @param {string} fragment */
 async function openSelection(test, fragment) {
   const page = await openDashboard(test);
-  // On a busy machine, an alert would move the link away from the pointer.
-  await page.locator("#alerts").evaluate((alerts) => (alerts.style.display = "none"));
   await waitForText(page, "#graph-label", /epoch 1$/);
   await page.goto(`/#${fragment}`);
   await waitForText(page, "#details", /^complete/);

@@ -146,6 +146,7 @@ fn convert_node_status(node: control::NodeStatus) -> NodeStatus {
     let convert_indexes = |indexes: &[usize]| indexes.iter().map(|&index| index as u32).collect();
     NodeStatus {
         id: node.id.0,
+        is_drain_requested: node.is_drain_requested,
         state: if node.is_drained {
             "drained".to_owned()
         } else {

@@ -74,6 +74,9 @@ pub struct NodeStatus {
     pub state: NodeState,
     /// Whether the node is draining and can be stopped, because other nodes hold its work and data.
     pub is_drained: bool,
+    /// Whether a drain was requested and has not ended. It stays true while the node is down.
+    #[serde(default)]
+    pub is_drain_requested: bool,
     /// What the node is used for.
     pub role: NodeRole,
     /// Whether the node holds a replica of the metadata group.
