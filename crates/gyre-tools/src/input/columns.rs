@@ -131,6 +131,8 @@ impl Column {
 
     fn is_mentioned_in(&self, name: &str) -> bool {
         self.known_names.iter().any(|&known_name| match known_name {
+            // Neo4j's APOC names its columns `_start` and `_end`.
+            "startid" | "endid" if known_name.strip_suffix("id") == Some(name) => true,
             // These are also parts of `actor` and `friend_id`.
             "to" | "endid" => name.starts_with(known_name),
             _ => name.contains(known_name),

@@ -93,6 +93,12 @@ fn uncertain_columns_are_refused_until_options_select_them() {
             "2",
         ),
         ("user_to,user_from\n80,70\n60,90\n", "by its name", "2", "1"),
+        (
+            "_end,_start,_type\n80,70,F\n60,90,F\n",
+            "by its name",
+            "2",
+            "1",
+        ),
         ("id,user_id\n70,80\n90,60\n", "by its name", "1", "2"),
         ("Ada,70,80\nBo,90,60\n", "column 3", "2", "3"),
     ] {
