@@ -3,7 +3,8 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use gyre_testing::{
-    Api, Cluster, EXPIRY_EPOCH_COUNT, MANUAL_SEAL_JOB, Process, run_program, wait_until,
+    Api, Cluster, EXPIRY_EPOCH_COUNT, MANUAL_SEAL_JOB, Process, pause_process, run_program,
+    send_signal, wait_until,
 };
 use serde_json::{Value, json};
 
@@ -416,6 +417,23 @@ fn up_takes_over_the_nodes_of_a_running_up() {
     let error =
         run_program(CORRECTED_JOB.as_ref(), cluster.path(), "up --data-dir data").unwrap_err();
     assert!(error.contains("another `gyre up` is using"), "{error}");
+}
+
+#[test]
+fn up_continues_if_a_later_deployment_replaces_the_outcome_of_its_upgrade() {
+    let mut cluster = Cluster::start_program(FAULTY_JOB, 3, MANUAL_SEAL_JOB);
+    let api = cluster.get_api(0);
+    api.wait_for_summary(api.send_epoch([set_value("key", 7)]));
+    cluster.stop();
+    let arguments = format!("{} --upgrade --yes", cluster.up_arguments);
+    cluster.up = Process::spawn_program(CORRECTED_JOB.as_ref(), cluster.path(), &arguments);
+    cluster.up.wait_for_output("deployment 1 ");
+    pause_process(cluster.up.pid());
+    let outcomes = ["deploy", "deploy --workers-per-node 1"]
+        .map(|arguments| run_client(&cluster, CORRECTED_JOB, arguments));
+    send_signal(cluster.up.pid(), libc::SIGCONT);
+    assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
+    cluster.up.wait_for_output("Ready");
 }
 
 #[test]

@@ -136,9 +136,22 @@ impl Upgrade<'_> {
         Ok(self.client.request(Method::GET, "/v1/deployments").await?)
     }
 
+    /// Makes this executable's build active.
+    async fn deploy_build(&self) -> Result<()> {
+        let outcome = self.run_build_deployment().await;
+        // A later deployment can replace this one's outcome before it is read.
+        let is_active = |deployments: Deployments| {
+            (deployments.job_builds.iter()).any(|build| build == self.build.name())
+        };
+        match outcome {
+            Err(_) if self.get_deployments().await.is_ok_and(is_active) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
     /// Deploys this executable's job with the given job file, or else the active one. It does
     /// nothing if that build is active, and cancels only a deployment that conflicts with it.
-    async fn deploy_build(&self) -> Result<()> {
+    async fn run_build_deployment(&self) -> Result<()> {
         let mut deployments = self.get_deployments().await?;
         let last_number = deployments.latest.as_ref().map_or(0, |it| it.number);
         let includes_build = |builds: &[String]| builds.iter().any(|it| it == self.build.name());
