@@ -1,16 +1,19 @@
 //! `gyre load`.
 
+mod plan;
+
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use gyre_model::{BatchWriter, GraphEvent};
 use gyre_workload::{Workload, WorkloadConfig};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
+use self::plan::LoadPlan;
 use crate::activation::activate_new_cluster;
 use crate::connection::{ClusterClients, ConnectionArgs};
-use crate::input::{EdgeListArgs, InputSource, Table, is_standard_input};
+use crate::input::{EdgeListArgs, OpenTable, PartList, Table, is_standard_input};
 use crate::output::{format_counts, ignore_closed_pipe, print_report};
 use crate::parallel::{map_in_parallel, run_blocking, split_range};
 use crate::shard::Shard;
@@ -24,21 +27,23 @@ const MIN_PRODUCERS_PER_SHARD: u64 = 4;
 /// The arguments of `gyre load`.
 #[derive(clap::Args)]
 #[command(
-    group = clap::ArgGroup::new("action").args(["file", "seeds", "generate", "finish"]).multiple(true).required(true),
+    group = clap::ArgGroup::new("action").args(["files", "seeds", "generate", "finish"]).multiple(true).required(true),
     after_help = "Examples:
   gyre load follows.csv                                  # into a running cluster
+  gyre load follows/ more.parquet                        # part files and Parquet
   gyre load --initial edges.txt.gz --seeds seeds.txt --finish
   gyre load --initial --generate 2B --shard 3/400        # on each of 400 machines
   gyre load --finish                                     # once, afterwards"
 )]
 pub struct LoadArgs {
-    /// Edge list, or - for standard input
-    file: Option<PathBuf>,
-    /// File with one seed id per row
+    /// Edge lists: text, Parquet, directories of part files, or - for standard input
+    #[arg(value_name = "FILE")]
+    files: Vec<PathBuf>,
+    /// File or directory with one seed id per row
     #[arg(long, value_name = "FILE")]
     seeds: Option<PathBuf>,
     /// Load the synthetic graph with this many edges, and its seeds, without a file
-    #[arg(long, value_name = "EDGES", value_parser = parse_count, conflicts_with_all = ["file", "seeds"])]
+    #[arg(long, value_name = "EDGES", value_parser = parse_count, conflicts_with_all = ["files", "seeds"])]
     generate: Option<u64>,
     /// Add to epoch 0, which must be open; the same command resumes an interrupted load
     #[arg(long)]
@@ -80,7 +85,7 @@ impl LoadArgs {
         if is_initial {
             activate_new_cluster(&self.connection, &loader.cluster.client).await?;
         }
-        if self.generate.is_some() || self.file.is_some() || self.seeds.is_some() {
+        if self.generate.is_some() || !self.files.is_empty() || self.seeds.is_some() {
             let totals = match self.generate {
                 Some(edge_count) => {
                     loader
@@ -89,7 +94,7 @@ impl LoadArgs {
                 }
                 None => {
                     loader
-                        .load_files(self.file.as_deref(), self.seeds.as_deref(), self.edge_list)
+                        .load_files(&self.files, self.seeds.as_deref(), self.edge_list)
                         .await?
                 }
             };
@@ -112,7 +117,7 @@ impl LoadArgs {
 /// Returns an error if a file is invalid or the cluster at `urls` does not save it.
 pub async fn load_initial(
     urls: &[String],
-    edges: Option<&Path>,
+    edges: &[PathBuf],
     seeds: Option<&Path>,
     args: EdgeListArgs,
 ) -> Result<()> {
@@ -129,15 +134,6 @@ pub(crate) struct Loader {
     is_initial: bool,
     shard: Shard,
     prints_columns: bool,
-}
-
-/// A validated input file.
-struct InputFile<const N: usize> {
-    table: Table<N>,
-    /// The number of this shard's events.
-    event_count: u64,
-    /// A hash of all batches of all shards. Only a load of the same batches resumes this one.
-    fingerprint: u64,
 }
 
 impl Loader {
@@ -184,78 +180,60 @@ impl Loader {
 
     async fn load_files(
         &self,
-        edges: Option<&Path>,
+        edges: &[PathBuf],
         seeds: Option<&Path>,
         args: EdgeListArgs,
     ) -> Result<UploadTotals> {
+        let seeds = Vec::from_iter(seeds.map(Path::to_owned));
+        let paths = edges.iter().chain(&seeds);
         ensure!(
-            !(edges.is_some_and(is_standard_input) && seeds.is_some_and(is_standard_input)),
-            "only one of the edge list and --seeds can be standard input",
+            paths.filter(|path| is_standard_input(path)).count() <= 1,
+            "only one of the edge lists and --seeds can be standard input",
         );
-        let seed_args = args.clone();
-        let open_seeds = move |source| Table::open_seeds(source, &seed_args);
-        let seeds = self.open_file(seeds, open_seeds).await?;
-        let edges = self
-            .open_file(edges, move |source| Table::open_edges(source, &args))
+        let seeds = self
+            .plan_load(seeds, Table::open_seeds, args.clone())
             .await?;
-        let mut totals = self.upload_file("edges", edges).await?;
-        totals.add(self.upload_file("seeds", seeds).await?);
+        let edges = self
+            .plan_load(edges.to_vec(), Table::open_edges, args)
+            .await?;
+        let mut totals = self.upload_files("edges", edges).await?;
+        totals.add(self.upload_files("seeds", seeds).await?);
         Ok(totals)
     }
 
-    /// Opens `path`, after a first pass that finds invalid rows before anything is saved.
-    async fn open_file<const N: usize>(
+    /// Makes a first pass over `paths`, which finds invalid rows before anything is saved.
+    async fn plan_load<const N: usize>(
         &self,
-        path: Option<&Path>,
-        open_table: impl Fn(InputSource) -> Result<Table<N>> + Send + 'static,
-    ) -> Result<Option<InputFile<N>>> {
-        let Some(path) = path.map(Path::to_owned) else {
-            return Ok(None);
-        };
-        let is_selected = self.build_batch_filter();
+        paths: Vec<PathBuf>,
+        open_table: OpenTable<N>,
+        args: EdgeListArgs,
+    ) -> Result<LoadPlan<N>> {
+        let prints_columns = self.prints_columns;
         run_blocking(move || {
-            let mut source = InputSource::open_seekable(&path)?;
-            let blocks = open_table(source.rewind()?)?.read_events();
-            let batches = map_in_parallel(blocks, |events| events.map(encode_graph_events));
-            let (mut event_count, mut fingerprint) = (0, 0);
-            for (index, batch) in (0..).zip(batches) {
-                let batch = batch?;
-                if is_selected(index) {
-                    event_count += u64::from(batch.event_count());
-                }
-                fingerprint = xxh3_64_with_seed(&batch.finish(), fingerprint);
+            let mut list = PartList::open(&paths, open_table, &args)?;
+            let plan = LoadPlan::new(std::mem::take(&mut list.parts))?;
+            if prints_columns {
+                list.print_columns();
             }
-            Ok(Some(InputFile {
-                table: open_table(source.rewind()?)?,
-                event_count,
-                fingerprint,
-            }))
+            list.print_warnings();
+            Ok(plan)
         })
         .await
     }
 
-    async fn upload_file<const N: usize>(
+    async fn upload_files<const N: usize>(
         &self,
         kind: &str,
-        file: Option<InputFile<N>>,
+        plan: LoadPlan<N>,
     ) -> Result<UploadTotals> {
-        let Some(InputFile {
-            table,
-            event_count,
-            fingerprint,
-        }) = file
-        else {
+        let Some(fingerprint) = plan.compute_fingerprint() else {
             return Ok(UploadTotals::default());
         };
-        if self.prints_columns {
-            table.print_columns();
-        }
-        table.print_warnings();
         let name = format!("{kind}-{fingerprint:016x}");
-        let blocks = table.read_selected_blocks(self.build_batch_filter());
-        let batches =
-            blocks.map(|block| block.map(|block| (block.index, encode_graph_events(block.events))));
-        self.upload(&name, event_count, batches).await
+        let is_selected = self.build_batch_filter();
+        let event_count = plan.count_events(is_selected);
+        self.upload(&name, event_count, plan.read_batches(is_selected))
+            .await
     }
 
     /// Sends this shard's `batches`, each with its index in the whole input.

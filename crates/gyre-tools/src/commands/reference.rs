@@ -7,7 +7,7 @@ use gyre_model::{Epoch, EventBatch};
 use gyre_reference::Reference;
 
 use crate::input::{
-    EdgeListArgs, InputSource, Table, is_standard_input, read_event_batches, read_job_settings,
+    EdgeListArgs, Table, is_standard_input, read_event_batches, read_job_settings, visit_parts,
 };
 use crate::output::print_json;
 
@@ -20,7 +20,7 @@ pub struct ReferenceArgs {
     /// Events of epoch 1, 2 and so on, as JSON Lines; - is standard input
     #[arg(value_name = "EPOCH_FILE")]
     epoch_files: Vec<PathBuf>,
-    /// Edge list of epoch 0; may be repeated
+    /// Edge list of epoch 0: text, Parquet or a directory of part files; may be repeated
     #[arg(long, value_name = "FILE")]
     edges: Vec<PathBuf>,
     /// Seeds of epoch 0
@@ -57,16 +57,14 @@ impl ReferenceArgs {
         let settings = read_job_settings(self.job.as_deref())?;
         let mut reference = Reference::new(&settings);
         for path in &self.edges {
-            apply_table(
-                &mut reference,
-                Table::open_edges(InputSource::open(path)?, &self.edge_list)?,
-            )?;
+            visit_parts(path, Table::open_edges, &self.edge_list, |table| {
+                apply_table(&mut reference, table)
+            })?;
         }
         if let Some(path) = &self.seeds {
-            apply_table(
-                &mut reference,
-                Table::open_seeds(InputSource::open(path)?, &self.edge_list)?,
-            )?;
+            visit_parts(path, Table::open_seeds, &self.edge_list, |table| {
+                apply_table(&mut reference, table)
+            })?;
         }
         self.finish_epoch(&mut reference)?;
         for path in &self.epoch_files[..last_epoch as usize] {
@@ -90,7 +88,6 @@ impl ReferenceArgs {
 }
 
 fn apply_table<const N: usize>(reference: &mut Reference, table: Table<N>) -> Result<()> {
-    table.print_warnings();
     for events in table.read_events() {
         events?
             .into_iter()

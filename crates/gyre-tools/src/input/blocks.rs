@@ -6,13 +6,10 @@ use anyhow::{Context, Result, bail, ensure};
 use gyre_model::MAX_BATCH_BYTES;
 
 use super::delimited::split_rows;
-use super::source::InputSource;
+use super::source::{InputSource, is_binary};
 
 /// Small enough that a block's events fit in one batch, even as two directions of `1 2`.
 const BLOCK_BYTES: usize = 512 << 10;
-
-/// The length of the prefix that shows whether a file is binary.
-const SIGNATURE_BYTES: usize = 1024;
 
 /// Whole rows of UTF-8 text.
 pub(super) struct Block {
@@ -98,12 +95,11 @@ impl BlockReader {
 
     /// Refuses a file whose start is in `buffer` if it has the signature of a binary format.
     fn check_file_type(&self) -> Result<()> {
-        // Text can start with a short signature by chance.
-        let is_binary = (self.buffer.iter().take(SIGNATURE_BYTES))
-            .any(|byte| byte.is_ascii_control() && !byte.is_ascii_whitespace());
-        if is_binary && let Some(file_type) = infer::get(&self.buffer) {
+        if is_binary(&self.buffer)
+            && let Some(file_type) = infer::get(&self.buffer)
+        {
             bail!(
-                "{}: the file has the format {}; decompress it, or export it as text, which may be gzipped",
+                "{}: the file has the format {}; decompress it, or export it as text, which may be compressed with gzip or zstd",
                 self.name,
                 file_type.extension()
             );

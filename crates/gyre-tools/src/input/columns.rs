@@ -26,6 +26,9 @@ const KEY_NAMES: &[&str] = &["id", "index", "idx", "key", "pk", "row", "unnamed0
 const NOUN_SUFFIXES: [&str; 6] = ["", "node", "vertex", "user", "account", "person"];
 const ID_SUFFIXES: [&str; 6] = ["", "id", "uid", "nid", "idx", "index"];
 
+/// The number of rows that show whether a column could hold ids.
+pub(super) const SAMPLE_ROW_COUNT: usize = 1000;
+
 /// The selected values of a row.
 #[derive(Clone, Copy)]
 pub(super) struct IdRow<const N: usize> {
@@ -34,7 +37,7 @@ pub(super) struct IdRow<const N: usize> {
 }
 
 /// What a file says about its columns.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Schema {
     /// The result of [`normalize_name`] for each column, or empty without a header.
     pub names: Vec<String>,
@@ -51,6 +54,13 @@ impl Schema {
             None => format!("column {}", index + 1),
         }
     }
+}
+
+/// Returns whether the `numbers` of a column's sample include an integer and no fraction. Text and
+/// empty fields do not count against a column, because they may stand for missing ids.
+pub(super) fn could_be_ids(numbers: impl Iterator<Item = f64>) -> bool {
+    let mut numbers = numbers.peekable();
+    numbers.peek().is_some() && numbers.all(|number| number.fract() == 0.0)
 }
 
 /// Returns `name` without letter case, spaces and punctuation.
@@ -88,6 +98,7 @@ impl FromStr for ColumnSelector {
 }
 
 /// A column that a reader needs.
+#[derive(Clone)]
 pub(super) struct Column {
     /// Its name in messages and in the option `--ROLE-column`.
     pub role: &'static str,
@@ -147,6 +158,7 @@ impl Column {
 }
 
 /// The columns that a reader needs, in their default order.
+#[derive(Clone)]
 pub(super) struct Columns<const N: usize>(pub [Column; N]);
 
 impl Columns<2> {
@@ -282,6 +294,55 @@ impl<const N: usize> Columns<N> {
         (first.get_selected_index().and(second.get_selected_index())).is_none()
             && (words.clone().zip(words.skip(1)))
                 .any(|(left, right)| second.has_name(left) && first.has_name(right))
+    }
+
+    /// Refuses a file if the partition column `key`, whose integer is in a directory's name, may hold
+    /// the ids. `selection` has the file's own schema and id columns, if it has any.
+    pub fn check_partition_key(
+        &self,
+        key: &str,
+        selection: Option<(&Schema, [usize; N])>,
+    ) -> Result<(), String> {
+        let name = normalize_name(key.as_bytes());
+        let may_hold_ids = match selection {
+            Some((schema, _)) if schema.names.contains(&name) => false,
+            Some((schema, indexes)) => {
+                let mut schema = schema.clone();
+                schema.could_hold_ids.push(true);
+                if !schema.names.is_empty() {
+                    schema.names.push(name);
+                }
+                self.select_indexes(&schema) != Ok(indexes)
+            }
+            None => self.0.iter().any(|column| column.has_name(&name)),
+        };
+        if may_hold_ids {
+            return Err(format!(
+                "the partition column {} could hold ids, which are not read from directory names; \
+                 if it does, write it into the files",
+                quote_excerpt(key.as_bytes())
+            ));
+        }
+        Ok(())
+    }
+
+    /// Describes the id columns at `indexes`, and the direction or the edge type at `type_index`.
+    pub fn describe_selection(
+        &self,
+        schema: &Schema,
+        indexes: [usize; N],
+        is_undirected: bool,
+        type_index: Option<usize>,
+    ) -> String {
+        let mut parts = Vec::from_iter((self.0.iter().zip(indexes)).map(|(column, index)| {
+            format!("{} is {}", column.role, schema.describe_column(index))
+        }));
+        if N > 1 && is_undirected {
+            parts.push("each row adds both directions".to_owned());
+        } else if let Some(index) = type_index.filter(|_| N > 1) {
+            parts.push(format!("edge type is {}", schema.describe_column(index)));
+        }
+        parts.join(", ")
     }
 
     /// Appends the options that select the columns to the `cause` of a refusal.

@@ -1,15 +1,22 @@
 //! Opening files and standard input as text.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::os::fd::AsFd;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::bufread::MultiGzDecoder;
 
-const GZIP_MAGIC: &[u8] = &[0x1F, 0x8B];
+/// The length of the prefix that shows whether a file is binary.
+const SIGNATURE_BYTES: usize = 1024;
+
+/// Returns whether a file that starts with `prefix` is binary. Text can start with a signature by chance.
+pub(super) fn is_binary(prefix: &[u8]) -> bool {
+    (prefix.iter().take(SIGNATURE_BYTES))
+        .any(|byte| byte.is_ascii_control() && !byte.is_ascii_whitespace())
+}
 
 pub(crate) fn is_standard_input(path: &Path) -> bool {
     path == Path::new("-")
@@ -20,14 +27,28 @@ pub(crate) fn can_read_twice(path: &Path) -> bool {
     !is_standard_input(path) && path.is_file()
 }
 
+pub(super) fn is_directory(path: &Path) -> bool {
+    !is_standard_input(path) && path.is_dir()
+}
+
 /// An open file or pipe.
 pub(crate) struct InputSource {
     /// Its name in messages.
     pub(super) name: String,
-    file: File,
+    /// The integer columns that the names of its directories hold.
+    pub(super) partition_keys: Vec<String>,
+    reader: BufReader<File>,
 }
 
 impl InputSource {
+    pub(super) fn new(name: String, file: File) -> Self {
+        Self {
+            name,
+            partition_keys: Vec::new(),
+            reader: BufReader::new(file),
+        }
+    }
+
     /// Opens `path`, or standard input for `-`.
     pub fn open(path: &Path) -> Result<Self> {
         let (name, file) = if is_standard_input(path) {
@@ -37,43 +58,53 @@ impl InputSource {
             (path.display().to_string(), File::open(path))
         };
         let file = file.with_context(|| format!("cannot read {name}"))?;
-        Ok(Self { name, file })
+        Ok(Self::new(name, file))
     }
 
-    /// Opens `path` for use with [`Self::rewind`]. A pipe is copied to a temporary file.
-    pub fn open_seekable(path: &Path) -> Result<Self> {
-        let mut source = Self::open(path)?;
-        if !can_read_twice(path) {
-            let copy_to = |mut file| io::copy(&mut source.file, &mut file).map(|_| file);
-            source.file = tempfile::tempfile().and_then(copy_to).with_context(|| {
-                let directory = std::env::temp_dir();
-                format!(
-                    "cannot copy {} to TMPDIR {}",
-                    source.name,
-                    directory.display()
-                )
-            })?;
+    pub(super) fn read_metadata(&self) -> Result<Metadata> {
+        (self.reader.get_ref().metadata()).with_context(|| format!("cannot read {}", self.name))
+    }
+
+    /// Returns the unread content as a file, at any position. A pipe is copied to a temporary file.
+    pub(super) fn into_seekable_file(mut self) -> Result<File> {
+        if self.read_metadata()?.is_file() && self.reader.stream_position()? == 0 {
+            return Ok(self.reader.into_inner());
         }
-        Ok(source)
-    }
-
-    /// Returns a source that reads from the start. It shares its position with the earlier ones.
-    pub fn rewind(&mut self) -> Result<Self> {
-        self.file.rewind()?;
-        Ok(Self {
-            name: self.name.clone(),
-            file: self.file.try_clone()?,
+        let copy_to = |mut file| io::copy(&mut self.reader, &mut file).map(|_| file);
+        tempfile::tempfile().and_then(copy_to).with_context(|| {
+            let directory = std::env::temp_dir();
+            format!(
+                "cannot copy {} to TMPDIR {}",
+                self.name,
+                directory.display()
+            )
         })
     }
 
-    /// Returns the content as UTF-8. Gzip and a byte order mark are decoded.
-    pub(super) fn decode_text(self) -> Result<Box<dyn Read + Send>> {
-        let mut reader = BufReader::new(self.file);
-        let prefix = (reader.fill_buf()).with_context(|| format!("cannot read {}", self.name))?;
-        let bytes: Box<dyn Read + Send> = if prefix.starts_with(GZIP_MAGIC) {
-            Box::new(MultiGzDecoder::new(reader))
-        } else {
-            Box::new(reader)
+    fn peek_prefix(&mut self) -> Result<&[u8]> {
+        (self.reader.fill_buf()).with_context(|| format!("cannot read {}", self.name))
+    }
+
+    pub(super) fn is_parquet(&mut self) -> Result<bool> {
+        let prefix = self.peek_prefix()?;
+        // `PARE` marks an encrypted footer.
+        Ok(matches!(prefix, [b'P', b'A', b'R', b'1' | b'E', ..]) && is_binary(prefix))
+    }
+
+    /// Returns the content as UTF-8. Gzip, zstd and a byte order mark are decoded.
+    pub(super) fn decode_text(mut self) -> Result<Box<dyn Read + Send>> {
+        ensure!(
+            !self.is_parquet()?,
+            "{}: expected text, got Parquet, which is accepted only for edges and seeds",
+            self.name
+        );
+        let bytes: Box<dyn Read + Send> = match self.peek_prefix()? {
+            [0x1F, 0x8B, ..] => Box::new(MultiGzDecoder::new(self.reader)),
+            // The second pattern is a skippable frame, with which `pzstd` starts.
+            [0x28, 0xB5, 0x2F, 0xFD, ..] | [0x50..=0x5F, 0x2A, 0x4D, 0x18, ..] => {
+                Box::new(zstd::Decoder::with_buffer(self.reader)?)
+            }
+            _ => Box::new(self.reader),
         };
         Ok(Box::new(
             DecodeReaderBytesBuilder::new()

@@ -64,9 +64,9 @@ pub struct UpCommand {
     /// Node i serves HTTP on PORT + i and accepts other nodes on PORT + 1000 + i [default: 7400]
     #[arg(long)]
     port: Option<u16>,
-    /// The edge list of epoch 0. A restart ignores it
+    /// An edge list of epoch 0: text, Parquet or a directory; may be repeated. A restart ignores it
     #[arg(long, value_name = "FILE")]
-    edges: Option<PathBuf>,
+    edges: Vec<PathBuf>,
     /// The seeds of epoch 0, one id per row. A restart ignores it
     #[arg(long, value_name = "FILE")]
     seeds: Option<PathBuf>,
@@ -101,7 +101,7 @@ impl UpCommand {
         start_logging(LogFormat::Text, tracing::Level::WARN)?;
         let stop_signal = listen_for_stop_signal()?;
         let loads_graph =
-            self.demo || self.await_load || self.edges.is_some() || self.seeds.is_some();
+            self.demo || self.await_load || !self.edges.is_empty() || self.seeds.is_some();
         check_load_options(application, loads_graph)?;
         let job = configure_job(application, self.runtime.job.as_deref())?;
         let directory = ClusterDirectory::lock(&self.data_dir, self.runtime.upgrade)?;
@@ -259,7 +259,7 @@ impl UpCommand {
         let mut startup = pin!(async {
             if is_new {
                 // A restart discards an unmarked cluster, which other loaders may already use.
-                if !self.await_load || self.edges.is_some() || self.seeds.is_some() {
+                if !self.await_load || !self.edges.is_empty() || self.seeds.is_some() {
                     self.load_initial_epoch(&urls).await?;
                 }
                 directory.mark_loaded(layout)?;
@@ -331,7 +331,7 @@ impl UpCommand {
         if self.demo {
             gyre_tools::load_demo_graph(urls).await
         } else {
-            let (edges, seeds) = (self.edges.as_deref(), self.seeds.as_deref());
+            let (edges, seeds) = (&self.edges, self.seeds.as_deref());
             gyre_tools::load_initial(urls, edges, seeds, self.edge_list.clone()).await
         }
     }

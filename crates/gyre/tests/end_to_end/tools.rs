@@ -315,6 +315,52 @@ fn initial_loads_with_an_equal_start_are_separate_and_each_resumes() {
 }
 
 #[test]
+fn part_files_load_in_shards_and_resume_in_any_order() {
+    let cluster = Cluster::start_awaiting_load(MANUAL_SEAL_JOB);
+    let write_file = |name: &str, text: &str| fs::write(cluster.path().join(name), text).unwrap();
+    let load = |arguments: &str| {
+        let output = cluster.run_client(0, &format!("load --initial --json {arguments}"));
+        parse_json_lines(&output)[0]["saved_event_count"]
+            .as_u64()
+            .unwrap()
+    };
+    let rows = String::from_iter((0..100_000).map(|id| format!("{id} {}\n", id + 1)));
+    fs::create_dir(cluster.path().join("parts")).unwrap();
+    write_file("parts/a", &format!("source target\n{rows}"));
+    write_file("parts/b", &format!("target source\n{rows}"));
+    write_file("parts/c", "source target\n7 70\n8 -80\n");
+    let arguments = format!(
+        "load --initial parts --url {}",
+        cluster.ports.get_address(0)
+    );
+    let error = run_gyre(cluster.path(), &arguments).unwrap_err();
+    assert!(error.contains("parts/c:3: target"), "{error}");
+
+    write_file("parts/c", "source target\n");
+    let shards = [
+        "parts --shard 0/3",
+        "parts/b parts/a --shard 1/3",
+        "parts/a parts/b --shard 2/3",
+    ];
+    let saved_counts = shards.map(load);
+    assert!(!saved_counts.contains(&0), "{saved_counts:?}");
+    assert_eq!(load("parts/b parts/a --shard 0/3"), 0);
+
+    // Release 0.3.0 gives this load the same name, so either release resumes it.
+    write_file("single", &rows);
+    assert_eq!(load("single"), 100_000);
+    let producers = cluster.run_client(0, "producers list --json");
+    assert!(
+        producers.contains("initial-edges-48322dab3145e15c-"),
+        "{producers}"
+    );
+    let output = cluster.run_client(0, "load --finish");
+    assert!(output.contains("300,000 events, 200,000 edges"), "{output}");
+    let reference = run_gyre(cluster.path(), "reference --edges parts").unwrap();
+    assert_eq!(parse_json_lines(&reference)[0]["edge_count"], 200_000);
+}
+
+#[test]
 fn truncated_edge_list_saves_nothing_and_leaves_epoch_0_open() {
     let cluster = Cluster::start_awaiting_load(MANUAL_SEAL_JOB);
     let write_edges = |declared_count: usize, rows: &str| {

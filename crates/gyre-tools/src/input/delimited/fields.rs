@@ -177,7 +177,7 @@ pub(in crate::input) fn split_rows(
 }
 
 /// Parses an id. The suffix `.0`, which pandas adds, is accepted where a float is exact.
-pub(super) fn parse_id(field: &[u8]) -> Option<AccountId> {
+pub(in crate::input) fn parse_id(field: &[u8]) -> Option<AccountId> {
     let parse_digits = |digits: &[u8]| {
         let append_digit = |id: u64, byte: &u8| {
             id.checked_mul(10)?
@@ -195,7 +195,7 @@ pub(super) fn parse_id(field: &[u8]) -> Option<AccountId> {
 }
 
 /// Parses a number, which may have a sign, a decimal point or comma, and an exponent.
-pub(super) fn parse_number(field: &[u8]) -> Option<f64> {
+pub(in crate::input) fn parse_number(field: &[u8]) -> Option<f64> {
     field.last().filter(|byte| byte.is_ascii_digit())?;
     str::from_utf8(field).ok()?.replace(',', ".").parse().ok()
 }
@@ -217,7 +217,7 @@ pub(super) fn is_number(field: &[u8]) -> bool {
 }
 
 /// Explains why `field` of the column `column_name` is not an id.
-pub(super) fn describe_invalid_id(column_name: &str, field: &[u8]) -> String {
+pub(in crate::input) fn describe_invalid_id(column_name: &str, field: &[u8]) -> String {
     let excerpt = quote_excerpt(field);
     let is_rounded = is_number(field) && (excerpt.contains(['e', 'E']) || field.ends_with(b".0"));
     let remedy = if is_rounded {

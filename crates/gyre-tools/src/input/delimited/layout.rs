@@ -1,16 +1,13 @@
 //! The layout that the start of a file fixes, and the check of every line against it.
 
 use super::declaration::{Declarations, Format};
-use super::edge_type::TypeColumns;
 use super::fields::{
     Row, RowError, Separator, describe_invalid_id, is_number, parse_id, parse_number, split_rows,
 };
 use super::preamble::{Preamble, split_names};
-use crate::input::columns::{Columns, IdRow, Schema};
+use crate::input::columns::{Columns, IdRow, SAMPLE_ROW_COUNT, Schema, could_be_ids};
+use crate::input::edge_type::TypeColumns;
 use crate::input::{EdgeListArgs, quote_excerpt};
-
-/// The number of rows that show whether a column could hold ids.
-const SAMPLE_ROW_COUNT: usize = 1000;
 
 /// Where the `N` ids of each row are.
 pub(super) struct Layout<const N: usize> {
@@ -22,8 +19,8 @@ pub(super) struct Layout<const N: usize> {
     /// The positions of the rows that were taken for titles or for a header with unknown names.
     pub skipped_offsets: Vec<usize>,
     separator: Separator,
-    schema: Schema,
-    indexes: [usize; N],
+    pub schema: Schema,
+    pub indexes: [usize; N],
     type_columns: TypeColumns,
     /// The columns that must hold numbers, because text with spaces could make up for a missing id.
     number_indexes: Vec<usize>,
@@ -146,20 +143,14 @@ impl<const N: usize> Layout<N> {
     }
 
     pub fn describe_columns(&self) -> String {
-        let mut parts = Vec::from_iter((self.columns.0.iter().zip(self.indexes)).map(
-            |(column, index)| format!("{} is {}", column.role, self.schema.describe_column(index)),
-        ));
-        if N > 1 && !self.args.directed {
-            if self.args.undirected || self.declarations.is_undirected {
-                parts.push("each row adds both directions".to_owned());
-            } else if let Some(&index) = self.type_columns.indexes.first() {
-                parts.push(format!(
-                    "edge type is {}",
-                    self.schema.describe_column(index)
-                ));
-            }
-        }
-        parts.join(", ")
+        let is_undirected = self.args.undirected || self.declarations.is_undirected;
+        let type_index = self.type_columns.indexes.first().copied();
+        self.columns.describe_selection(
+            &self.schema,
+            self.indexes,
+            is_undirected && !self.args.directed,
+            type_index.filter(|_| !self.args.directed),
+        )
     }
 
     /// Returns the rows of the block `text`.
@@ -300,12 +291,6 @@ fn is_padded_title(names: &[String]) -> bool {
     names.len() > 1 && names[1..].iter().all(String::is_empty)
 }
 
-/// Returns whether the column at `index` has an integer and no fraction. Text and empty fields do not
-/// count against it, because they may stand for missing ids.
 fn could_hold_ids(sample: &[Vec<&[u8]>], index: usize) -> bool {
-    let mut numbers = (sample
-        .iter()
-        .filter_map(|fields| parse_number(fields[index])))
-    .peekable();
-    numbers.peek().is_some() && numbers.all(|number| number.fract() == 0.0)
+    could_be_ids((sample.iter()).filter_map(|fields| parse_number(fields[index])))
 }

@@ -1,7 +1,6 @@
 //! Tables as delimited text.
 
 mod declaration;
-mod edge_type;
 mod fields;
 mod layout;
 mod preamble;
@@ -11,11 +10,11 @@ use std::iter::Peekable;
 use anyhow::{Result, anyhow};
 
 use self::fields::RowError;
-pub(super) use self::fields::split_rows;
+pub(super) use self::fields::{describe_invalid_id, parse_id, parse_number, split_rows};
 use self::layout::Layout;
 use self::preamble::Preamble;
 use super::blocks::{Block, BlockReader, Framing};
-use super::columns::{Columns, IdRow};
+use super::columns::{Columns, IdRow, Schema};
 use super::{EdgeListArgs, InputSource, quote_excerpt};
 use crate::parallel::map_in_parallel;
 
@@ -62,17 +61,19 @@ impl<const N: usize> DelimitedFile<N> {
         self.layout.describe_columns()
     }
 
-    /// Returns messages about skipped rows and a lack of data.
+    /// Returns the schema and the indexes of the id columns, unless the file has no rows.
+    pub fn get_selection(&self) -> Option<(&Schema, [usize; N])> {
+        (self.layout.data_offset < self.first_block.text.len())
+            .then_some((&self.layout.schema, self.layout.indexes))
+    }
+
+    /// Returns messages about skipped rows.
     pub fn list_warnings(&self) -> Vec<String> {
         let name = &self.context.file_name;
-        let mut warnings = Vec::from_iter(self.layout.skipped_offsets.iter().map(|&offset| {
+        Vec::from_iter(self.layout.skipped_offsets.iter().map(|&offset| {
             let line_number = find_line_number(&self.first_block, offset);
             format!("{name}:{line_number}: skipped as a title or header")
-        }));
-        if self.layout.data_offset == self.first_block.text.len() {
-            warnings.push(format!("{name}: no row of ids was found"));
-        }
-        warnings
+        }))
     }
 
     /// Returns the number of rows that the file declares, and the number of the line that does.

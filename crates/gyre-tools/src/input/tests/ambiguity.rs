@@ -265,7 +265,7 @@ fn other_formats_are_refused_by_name() {
         (&b"[[1,2],[3,4]]"[..], "JSON"),
         (b"{\n \"edges\": []\n}", "JSON"),
         (b"BZh91AY&SY\x00\x01", "bz2"),
-        (b"\x28\xB5\x2F\xFD\x00\x01", "zst"),
+        (b"\xFD7zXZ\x00\x00\x01", "xz"),
         (b"PK\x03\x04\x00\x00", "zip"),
         (b"<graphml></graphml>", "got \"<graphml>"),
         (b"alice,bob\n", "got \"alice"),

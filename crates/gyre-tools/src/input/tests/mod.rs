@@ -1,6 +1,8 @@
 mod ambiguity;
 mod declarations;
 mod misreadings;
+mod parquet_files;
+mod part_files;
 
 use std::io::Write;
 
@@ -258,7 +260,6 @@ fn unrecognized_rows_and_empty_files_cause_warnings() {
                 &EdgeListArgs::default()
             )
             .unwrap()
-            .file
             .list_warnings(),
             expected_warnings
         );

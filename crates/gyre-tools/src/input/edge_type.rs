@@ -18,6 +18,10 @@ fn parse_direction(field: &[u8]) -> Option<bool> {
     }
 }
 
+pub(super) fn is_type_name(name: &str) -> bool {
+    TYPE_NAMES.contains(&name)
+}
+
 fn is_direction(field: &[u8]) -> bool {
     parse_direction(field).is_some()
 }
@@ -41,13 +45,17 @@ pub(super) struct TypeColumns {
 
 impl TypeColumns {
     pub fn new(names: &[String], sample: &[Vec<&[u8]>]) -> Self {
-        let mut indexes = (0..names.len()).filter(|&index| TYPE_NAMES.contains(&&*names[index]));
-        let has_direction =
-            |index: usize| (sample.iter()).any(|fields| is_direction(fields[index]));
-        Self {
-            indexes: indexes.clone().collect(),
-            has_directions: indexes.any(has_direction),
+        let mut columns = Self::default();
+        for index in (0..names.len()).filter(|&index| is_type_name(&names[index])) {
+            columns.add_column(index, sample.iter().map(|fields| fields[index]));
         }
+        columns
+    }
+
+    /// Adds the column at `index`, whose first values are `sample`.
+    pub fn add_column<'a>(&mut self, index: usize, mut sample: impl Iterator<Item = &'a [u8]>) {
+        self.indexes.push(index);
+        self.has_directions |= sample.any(is_direction);
     }
 
     /// Returns whether the row with `fields` is undirected, if it declares a direction.

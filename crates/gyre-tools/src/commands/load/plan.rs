@@ -1,0 +1,90 @@
+//! The order and the identity of the batches of a load from files.
+
+use anyhow::Result;
+use gyre_model::BatchWriter;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::input::Part;
+use crate::parallel::map_in_parallel;
+use crate::upload::encode_graph_events;
+
+struct ValidatedPart<const N: usize> {
+    part: Part<N>,
+    /// The number of events in each batch.
+    event_counts: Vec<u32>,
+    /// A hash of all its batches.
+    fingerprint: u64,
+}
+
+impl<const N: usize> ValidatedPart<N> {
+    fn new(part: Part<N>) -> Result<Self> {
+        let blocks = part.open()?.read_events();
+        let (mut event_counts, mut fingerprint) = (Vec::new(), 0);
+        for batch in map_in_parallel(blocks, |events| events.map(encode_graph_events)) {
+            let batch = batch?;
+            event_counts.push(batch.event_count());
+            fingerprint = xxh3_64_with_seed(&batch.finish(), fingerprint);
+        }
+        Ok(Self {
+            part,
+            event_counts,
+            fingerprint,
+        })
+    }
+}
+
+/// The parts that have rows, whose batches are numbered consecutively.
+///
+/// They are ordered by fingerprint, so shards agree on each batch's index whatever the files' names
+/// and the order in which a shell lists them.
+pub(super) struct LoadPlan<const N: usize>(Vec<ValidatedPart<N>>);
+
+impl<const N: usize> LoadPlan<N> {
+    /// Reads and validates all rows of `parts`.
+    pub fn new(parts: Vec<Part<N>>) -> Result<Self> {
+        let mut parts = (parts.into_iter().map(ValidatedPart::new)).collect::<Result<Vec<_>>>()?;
+        parts.retain(|part| part.event_counts.iter().any(|&count| count > 0));
+        parts.sort_by_key(|part| part.fingerprint);
+        Ok(Self(parts))
+    }
+
+    /// Returns a hash of all batches of all shards, if there are any. Only a load of the same batches
+    /// resumes this one. Stored producer names contain it, so it must not change between releases.
+    pub fn compute_fingerprint(&self) -> Option<u64> {
+        (self.0.iter().map(|part| part.fingerprint))
+            .reduce(|hash, fingerprint| xxh3_64_with_seed(&fingerprint.to_le_bytes(), hash))
+    }
+
+    /// Returns the number of events in the batches for whose index `is_selected` holds.
+    pub fn count_events(&self, is_selected: impl Fn(u64) -> bool) -> u64 {
+        (0..)
+            .zip(self.0.iter().flat_map(|part| &part.event_counts))
+            .filter(|&(index, _)| is_selected(index))
+            .map(|(_, &event_count)| u64::from(event_count))
+            .sum()
+    }
+
+    /// Returns each batch for whose index `is_selected` holds, with that index.
+    pub fn read_batches(
+        self,
+        is_selected: impl Fn(u64) -> bool + Copy + Send + 'static,
+    ) -> impl Iterator<Item = Result<(u64, BatchWriter)>> + Send {
+        let mut end = 0;
+        let selected_parts = self.0.into_iter().filter_map(move |validated| {
+            let start = end;
+            end += validated.event_counts.len() as u64;
+            (start..end)
+                .any(is_selected)
+                .then_some((start, validated.part))
+        });
+        selected_parts.flat_map(move |(start, part)| {
+            let blocks = match part.open() {
+                Ok(table) => table.read_selected_blocks(move |index| is_selected(start + index)),
+                Err(error) => Box::new(std::iter::once(Err(error))),
+            };
+            blocks.map(move |block| {
+                block.map(|block| (start + block.index, encode_graph_events(block.events)))
+            })
+        })
+    }
+}

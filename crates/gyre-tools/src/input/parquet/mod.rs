@@ -1,0 +1,257 @@
+//! Tables as Parquet files.
+
+mod batches;
+mod values;
+
+use std::fs::File;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::schema::types::ColumnDescPtr;
+
+use self::batches::{RowBatch, RowCursor};
+use self::values::{ColumnValues, Value, ValueType, describe_type};
+use super::columns::{Columns, IdRow, SAMPLE_ROW_COUNT, Schema, could_be_ids, normalize_name};
+use super::edge_type::{TypeColumns, is_type_name};
+use super::{EdgeListArgs, InputSource, quote_excerpt};
+use crate::parallel::map_in_parallel;
+
+/// The blocks identify a load, so another value makes a later release load a file again.
+const BLOCK_ROW_COUNT: usize = 1 << 15;
+/// The number of column names that a refusal shows.
+const PREVIEW_COLUMN_COUNT: usize = 20;
+/// The start of the name under which pandas stores an unnamed row index.
+const PANDAS_INDEX_PREFIX: &str = "__index_level_";
+
+/// An open Parquet file with `N` account ids per row.
+pub(super) struct ParquetFile<const N: usize> {
+    name: String,
+    reader: SerializedFileReader<File>,
+    columns: Columns<N>,
+    schema: Schema,
+    indexes: [usize; N],
+    type_columns: TypeColumns,
+    is_undirected: bool,
+}
+
+impl<const N: usize> ParquetFile<N> {
+    pub fn open(source: InputSource, columns: Columns<N>, args: &EdgeListArgs) -> Result<Self> {
+        let name = source.name.clone();
+        let reader = open_reader(source.into_seekable_file()?).with_context(|| {
+            format!("{name}: the Parquet file is truncated, corrupt or encrypted")
+        })?;
+        let mut file = Self {
+            name,
+            reader,
+            indexes: columns.get_default_indexes(&[]),
+            columns,
+            schema: Schema::default(),
+            type_columns: TypeColumns::default(),
+            is_undirected: args.undirected,
+        };
+        if file.has_rows() {
+            file.select_id_columns()?;
+            if N > 1 && !args.undirected && !args.directed {
+                file.select_type_columns()?;
+            }
+            // A column of long text is refused before many blocks of it are in memory.
+            file.parse_block(&file.read_rows(&mut file.create_cursor(), 1)?)?;
+        }
+        Ok(file)
+    }
+
+    fn has_rows(&self) -> bool {
+        self.reader.metadata().file_metadata().num_rows() != 0
+    }
+
+    fn get_descriptors(&self) -> &[ColumnDescPtr] {
+        self.reader
+            .metadata()
+            .file_metadata()
+            .schema_descr()
+            .columns()
+    }
+
+    fn select_id_columns(&mut self) -> Result<()> {
+        let paths = Vec::from_iter(
+            self.get_descriptors()
+                .iter()
+                .map(|column| column.path().string()),
+        );
+        let is_row_index = |index: usize| paths[index].starts_with(PANDAS_INDEX_PREFIX);
+        self.schema.names =
+            Vec::from_iter((0..paths.len()).map(|index| match is_row_index(index) {
+                true => String::new(),
+                false => normalize_name(paths[index].as_bytes()),
+            }));
+        // The other columns are decoded only if the result depends on their values.
+        self.schema.could_hold_ids = vec![true; paths.len()];
+        if self.columns.select_indexes(&self.schema).is_err() {
+            for index in 0..paths.len() {
+                let sample = self.read_sample(index)?;
+                let values = sample.iter().flat_map(ColumnValues::iter);
+                self.schema.could_hold_ids[index] =
+                    !is_row_index(index) && could_be_ids(values.filter_map(Value::to_number));
+            }
+        }
+        let refuse = |cause: String| {
+            let excerpts = (paths.iter().take(PREVIEW_COLUMN_COUNT))
+                .map(|path| quote_excerpt(path.as_bytes()));
+            let (reason, preview) = (
+                self.columns.suggest_options(&cause),
+                Vec::from_iter(excerpts).join(", "),
+            );
+            anyhow!("{}: {reason}; the columns are [{preview}]", self.name)
+        };
+        self.indexes = self.columns.select_indexes(&self.schema).map_err(refuse)?;
+        for (column, index) in self.columns.0.iter().zip(self.indexes) {
+            let descriptor = &self.get_descriptors()[index];
+            if ValueType::from_column(descriptor).is_none() {
+                return Err(refuse(format!(
+                    "{} is {}, whose type {} cannot hold ids",
+                    column.role,
+                    self.schema.describe_column(index),
+                    describe_type(descriptor)
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    fn select_type_columns(&mut self) -> Result<()> {
+        for (index, name) in self.schema.names.iter().enumerate() {
+            if is_type_name(name)
+                && ValueType::from_column(&self.get_descriptors()[index]) == Some(ValueType::Text)
+            {
+                let sample = self.read_sample(index)?;
+                let values = sample.iter().flat_map(ColumnValues::iter);
+                self.type_columns.add_column(index, values.map(get_text));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the first values of the column at `index`, or none if its type cannot hold ids.
+    fn read_sample(&self, index: usize) -> Result<Vec<ColumnValues>> {
+        if ValueType::from_column(&self.get_descriptors()[index]).is_none() {
+            return Ok(Vec::new());
+        }
+        let batches = self.read_rows(&mut RowCursor::new(vec![index]), SAMPLE_ROW_COUNT)?;
+        Ok(batches
+            .into_iter()
+            .flat_map(|batch| batch.columns)
+            .collect())
+    }
+
+    /// Returns a cursor over the id columns, followed by the edge type columns.
+    fn create_cursor(&self) -> RowCursor {
+        RowCursor::new([&self.indexes[..], &self.type_columns.indexes].concat())
+    }
+
+    fn read_rows(&self, cursor: &mut RowCursor, row_count: usize) -> Result<Vec<RowBatch>> {
+        (cursor.read_rows(&self.reader, row_count))
+            .with_context(|| format!("cannot read {}", self.name))
+    }
+
+    /// Returns the schema and the indexes of the id columns, unless the file has no rows.
+    pub fn get_selection(&self) -> Option<(&Schema, [usize; N])> {
+        self.has_rows().then_some((&self.schema, self.indexes))
+    }
+
+    pub fn describe_columns(&self) -> String {
+        let type_index = self.type_columns.indexes.first().copied();
+        (self.columns).describe_selection(
+            &self.schema,
+            self.indexes,
+            self.is_undirected,
+            type_index,
+        )
+    }
+
+    /// Calls `map` in parallel with the index and the rows of each block that `is_selected`.
+    pub fn map_blocks<T: Send>(
+        self,
+        is_selected: impl Fn(u64) -> bool + Send,
+        map: impl Fn(u64, &[IdRow<N>]) -> Result<T> + Send + Sync,
+    ) -> impl Iterator<Item = Result<T>> + Send {
+        let mut cursor = self.has_rows().then(|| self.create_cursor());
+        let file = Arc::new(self);
+        let parser = Arc::clone(&file);
+        let read_block = move || match file.read_rows(cursor.as_mut()?, BLOCK_ROW_COUNT) {
+            Ok(batches) if batches.is_empty() => None,
+            block => Some(block.inspect_err(|_| cursor = None)),
+        };
+        let blocks = (0..)
+            .zip(std::iter::from_fn(read_block))
+            .filter(move |(index, block)| block.is_err() || is_selected(*index));
+        map_in_parallel(blocks, move |(index, block)| {
+            map(index, &parser.parse_block(&block?)?)
+        })
+    }
+
+    fn parse_block(&self, batches: &[RowBatch]) -> Result<Vec<IdRow<N>>> {
+        let empty_row = IdRow {
+            ids: [0; N],
+            is_undirected: self.is_undirected,
+        };
+        let mut rows = Vec::new();
+        for batch in batches {
+            let start = rows.len();
+            rows.resize(start + batch.row_count, empty_row);
+            self.parse_batch(batch, &mut rows[start..])
+                .map_err(|(offset, reason)| {
+                    anyhow!(
+                        "{}: row {}: {reason}",
+                        self.name,
+                        batch.first_row_number + offset
+                    )
+                })?;
+        }
+        Ok(rows)
+    }
+
+    /// Fills `rows` from `batch`, or returns the offset of an invalid row and the reason.
+    fn parse_batch(&self, batch: &RowBatch, rows: &mut [IdRow<N>]) -> Result<(), (usize, String)> {
+        let (id_columns, type_columns) = batch.columns.split_at(N);
+        for (position, values) in id_columns.iter().enumerate() {
+            let role = self.columns.0[position].role;
+            for (offset, (row, value)) in rows.iter_mut().zip(values.iter()).enumerate() {
+                row.ids[position] =
+                    (value.to_id()).ok_or_else(|| (offset, value.describe_invalid_id(role)))?;
+            }
+        }
+        if type_columns.is_empty() {
+            return Ok(());
+        }
+        let mut type_values = Vec::from_iter(type_columns.iter().map(ColumnValues::iter));
+        let mut fields = vec![&[][..]; self.schema.names.len()];
+        for (offset, row) in rows.iter_mut().enumerate() {
+            for (values, &index) in type_values.iter_mut().zip(&self.type_columns.indexes) {
+                fields[index] = values.next().map(get_text).unwrap_or_default();
+            }
+            let direction = self.type_columns.read_direction(&fields);
+            row.is_undirected = direction.map_err(|reason| (offset, reason))? == Some(true);
+        }
+        Ok(())
+    }
+}
+
+fn open_reader(file: File) -> Result<SerializedFileReader<File>> {
+    let reader = SerializedFileReader::new(file)?;
+    let declared_count = reader.metadata().file_metadata().num_rows();
+    let groups = reader.metadata().row_groups().iter();
+    let row_count: i128 = groups.map(|group| i128::from(group.num_rows())).sum();
+    ensure!(
+        row_count == i128::from(declared_count),
+        "it declares {declared_count} rows, but its row groups have {row_count}"
+    );
+    Ok(reader)
+}
+
+fn get_text(value: Value<'_>) -> &[u8] {
+    match value {
+        Value::Text(text) => text,
+        _ => &[],
+    }
+}
