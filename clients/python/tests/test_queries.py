@@ -65,6 +65,12 @@ def test_exports_keep_ids_and_topics_exact(client: gyre.Client) -> None:
     ]
 
 
+def test_export_adds_degrees_on_request(client: gyre.Client) -> None:
+    accounts = client.get_snapshot().export_accounts(degrees=True)
+    rows = accounts[["account", "in_degree", "out_degree"]].to_numpy().tolist()
+    assert rows[-1] == [MAX_ID, len(FOLLOWERS), 0]
+
+
 def test_empty_exports_keep_their_columns(client: gyre.Client) -> None:
     snapshot = client.get_snapshot(0)
     frames = [snapshot.export_accounts(), snapshot.export_trending(), snapshot.export_edges()]

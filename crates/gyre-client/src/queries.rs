@@ -70,6 +70,8 @@ impl fmt::Display for EpochSelector {
 pub enum ExportFormat {
     /// One [`ExportLine`](gyre_model::api::ExportLine) of JSON per line.
     Results,
+    /// Like `Results`, with the degrees of each account.
+    ResultsWithDegrees,
     /// The graph as an edge list.
     Edges,
 }
@@ -223,10 +225,10 @@ impl Client {
         epoch: EpochSelector,
         format: ExportFormat,
     ) -> Result<impl AsyncBufRead + Send + Unpin + use<>, ClientError> {
-        let query = if format == ExportFormat::Edges {
-            "?format=edges&end_line=true"
-        } else {
-            ""
+        let query = match format {
+            ExportFormat::Results => "",
+            ExportFormat::ResultsWithDegrees => "?degrees=true",
+            ExportFormat::Edges => "?format=edges&end_line=true",
         };
         let open = async |epoch: EpochSelector| {
             let path = format!("/v1/epochs/{epoch}/export{query}");

@@ -239,6 +239,8 @@ impl<T: QueryTransport> Reader<T> {
                     account: row.account,
                     community: row.community,
                     rank_units: row.rank_units,
+                    in_degree: Some(row.in_degree),
+                    out_degree: Some(row.out_degree),
                 });
                 let next_cursor = match next_index {
                     Some(start_index) => ResultCursor::Accounts { start_index },

@@ -20,6 +20,8 @@ class _Row(msgspec.Struct):
     account: int | None = None
     community: int = 0
     rank_units: int = 0
+    in_degree: int | None = None
+    out_degree: int | None = None
     trending: list[Topic] = []
     end: bool = False
 
@@ -38,12 +40,17 @@ def _create_frame(values: "array[int]", columns: list[str]) -> pd.DataFrame:
     return pd.DataFrame(rows, columns=columns)
 
 
-def read_accounts(response: httpx.Response, total_rank_units: int) -> pd.DataFrame:
+def read_accounts(response: httpx.Response, total_rank_units: int, degrees: bool) -> pd.DataFrame:
     values = array("Q")
     for row in _iter_rows(response):
         if row.account is not None:
             values.extend((row.account, row.community, row.rank_units))
-    frame = _create_frame(values, ["account", "community", "rank_units"])
+            if degrees:
+                if row.in_degree is None or row.out_degree is None:
+                    raise ValueError("degrees=True needs a cluster of a release after 0.3.0")
+                values.extend((row.in_degree, row.out_degree))
+    degree_columns = ["in_degree", "out_degree"] if degrees else []
+    frame = _create_frame(values, ["account", "community", "rank_units", *degree_columns])
     frame["rank"] = frame["rank_units"] / max(total_rank_units, 1)
     return frame.sort_values("account", ignore_index=True)
 

@@ -78,13 +78,17 @@ class Snapshot:
         for row in self._iter_rows(self._path, "communities", bounds):
             yield msgspec.convert(row, CommunitySize, strict=False)
 
-    def export_accounts(self) -> "pd.DataFrame":
-        """Returns `account`, `community`, `rank_units` and `rank`, sorted by account."""
+    def export_accounts(self, *, degrees: bool = False) -> "pd.DataFrame":
+        """Returns `account`, `community`, `rank_units` and `rank`, sorted by account.
+
+        `degrees` adds `in_degree` and `out_degree`.
+        """
         from gyre._export import read_accounts
 
         return self._transport.download(
             f"{self._path}/export",
-            lambda response: read_accounts(response, self.summary.total_rank_units),
+            lambda response: read_accounts(response, self.summary.total_rank_units, degrees),
+            {"degrees": "true"} if degrees else None,
         )
 
     def export_trending(self) -> "pd.DataFrame":

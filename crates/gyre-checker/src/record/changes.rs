@@ -27,6 +27,7 @@ impl Mirror {
                 account,
                 community,
                 rank_units,
+                ..
             } = parse_json(line)?
             {
                 mirror.0.insert(account, (community, rank_units));

@@ -44,7 +44,7 @@ impl Client {
 /// proxy can end a truncated body regularly. The end line of an edge list is removed.
 pub(crate) fn check_export_end(chunks: Chunks, format: ExportFormat) -> Chunks {
     let end_line = match format {
-        ExportFormat::Results => JSON_END_LINE,
+        ExportFormat::Results | ExportFormat::ResultsWithDegrees => JSON_END_LINE,
         ExportFormat::Edges => EDGE_LIST_END_LINE,
     };
     let read_chunk = move |(mut chunks, mut tail): (Chunks, Vec<u8>)| async move {

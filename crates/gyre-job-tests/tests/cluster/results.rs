@@ -137,6 +137,10 @@ fn routes_and_commands_serve_a_job_with_its_own_events() {
         cluster.run_client(0, "query values"),
         "\"12\"\t-10\n\"a/b c\"\t40\n"
     );
+    assert_eq!(
+        Vec::from_iter(cluster.run_client(0, "export --table values").lines()),
+        ["key,value", r#""""12""","-10""#, r#""""a/b c""","40""#]
+    );
     assert!(cluster.run_client(0, "query").contains("process_ids"));
     let output = cluster.run_client(0, "watch --from-epoch 1 --count 1 --key values/12");
     assert!(
@@ -223,6 +227,8 @@ fn assert_mutual_follows_are_served(options: &str) {
         cluster.run_client(0, "query result mutual 2 --epoch 1"),
         "1\n3\n"
     );
+    let output = cluster.run_client(0, "export --table mutual --epoch 1");
+    assert!(output.contains("\"2\",\"1\"\n\"2\",\"3\"\n"), "{output}");
     let output = cluster.run_client(0, "verify --epoch 2");
     assert!(output.starts_with("epoch 2 matches"), "{output}");
 }

@@ -212,6 +212,12 @@ pub enum ExportLine {
         community: AccountId,
         /// The exact integer rank.
         rank_units: u64,
+        /// The number of its followers. Present only with `degrees=true`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        in_degree: Option<u32>,
+        /// The number of accounts that it follows. Present only with `degrees=true`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        out_degree: Option<u32>,
     },
     /// A community with a topic.
     Community {

@@ -45,6 +45,17 @@ fn format_edges(edges: Vec<(AccountId, AccountId)>) -> Vec<u8> {
     chunk
 }
 
+fn remove_degrees(line: &mut ExportLine) {
+    if let ExportLine::Account {
+        in_degree,
+        out_degree,
+        ..
+    } = line
+    {
+        (*in_degree, *out_degree) = (None, None);
+    }
+}
+
 #[derive(Clone, Copy, Default, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum ExportFormat {
@@ -63,6 +74,9 @@ pub(super) struct ExportParameters {
     /// End `edges` with the line `# end`. `results` always ends with `{"end":true}`.
     #[serde(default)]
     end_line: bool,
+    /// Add `in_degree` and `out_degree` to each account of `results`.
+    #[serde(default)]
+    degrees: bool,
 }
 
 /// Export all results or all edges of an epoch.
@@ -92,7 +106,10 @@ pub(super) async fn export_epoch(
         ExportFormat::Results => (
             content.account_count * NANOSECONDS_PER_ACCOUNT,
             CopyContent::Results,
-            "",
+            match parameters.degrees {
+                true => "?degrees=true",
+                false => "",
+            },
             JSON_LINES_CONTENT_TYPE,
         ),
         ExportFormat::Edges => (
@@ -156,7 +173,14 @@ fn format_export(
         ExportFormat::Results => {
             let end = stream::iter([Ok(vec![ExportLine::End { end: true }])]);
             let lines = reader.export_results(epoch).chain(end);
-            lines.map_ok(format_json_lines).err_into().boxed()
+            let has_degrees = parameters.degrees;
+            let format_lines = move |mut lines: Vec<ExportLine>| {
+                if !has_degrees {
+                    lines.iter_mut().for_each(remove_degrees);
+                }
+                format_json_lines(lines)
+            };
+            lines.map_ok(format_lines).err_into().boxed()
         }
         ExportFormat::Edges => {
             let end = stream::iter(parameters.end_line.then(|| Ok(EDGE_LIST_END_LINE.to_vec())));

@@ -183,6 +183,8 @@ pub(super) fn export_accounts(
                 account,
                 community,
                 rank_units,
+                in_degree: graph.degree(Direction::In, index, epoch),
+                out_degree: graph.degree(Direction::Out, index, epoch),
             }
         });
     (rows.collect(), has_more.then_some(end_index))

@@ -29,6 +29,8 @@ pub struct ExportedAccount {
     pub account: AccountId,
     pub community: AccountId,
     pub rank_units: u64,
+    pub in_degree: u32,
+    pub out_degree: u32,
 }
 
 /// The position of an edge among one worker's out-neighbor lists.

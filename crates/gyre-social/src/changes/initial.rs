@@ -38,6 +38,7 @@ fn describe_lines(
                 account,
                 community,
                 rank_units,
+                ..
             } => {
                 if cursor.moves.is_some() && isolated_seeds.binary_search(&account).is_err() {
                     rows.push(Change::Added { account });

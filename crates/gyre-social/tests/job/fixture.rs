@@ -159,7 +159,14 @@ impl Fixture {
                     account,
                     community,
                     rank_units,
-                } => accounts.insert(account, (community, rank_units)).is_none(),
+                    in_degree,
+                    out_degree,
+                } => {
+                    let degrees = [in_degree, out_degree].map(|degree| degree.unwrap().into());
+                    accounts
+                        .insert(account, (community, rank_units, degrees))
+                        .is_none()
+                }
                 ExportLine::Community {
                     community,
                     trending: topics,
@@ -168,9 +175,10 @@ impl Fixture {
             };
             assert!(is_new, "the export of epoch {epoch} repeats a line");
         }
-        let expected_accounts = expected
-            .accounts()
-            .map(|row| (row.account, (row.community, row.rank_units)));
+        let expected_accounts = expected.accounts().map(|row| {
+            let degrees = [row.in_degree, row.out_degree];
+            (row.account, (row.community, row.rank_units, degrees))
+        });
         assert_eq!(accounts, expected_accounts.collect(), "epoch {epoch}");
         assert_eq!(&trending, expected.trending(), "epoch {epoch}");
         assert_eq!(

@@ -43,7 +43,7 @@ pub enum SocialCommand {
     Watch(watch::WatchArgs),
     /// Look up a summary, accounts, a community or provisional results
     Query(query::QueryArgs),
-    /// Write all results or all edges of an epoch
+    /// Write a table, all results or all edges of an epoch
     Export(export::ExportArgs),
     /// Write the synthetic graph and stream to files
     Generate(generate::GenerateArgs),
@@ -103,6 +103,8 @@ pub enum JobCommand {
     Watch(results::JobWatchArgs),
     /// Print the summary, a whole result, or the values of one key
     Query(results::JobQueryArgs),
+    /// Write a result of one epoch as Parquet or CSV
+    Export(export::JobExportArgs),
 }
 
 impl JobCommand {
@@ -118,6 +120,7 @@ impl JobCommand {
             Self::Status(args) => args.run().await,
             Self::Watch(args) => args.run().await,
             Self::Query(args) => args.run().await,
+            Self::Export(args) => args.run().await,
         };
         result.or_else(ignore_closed_output)
     }

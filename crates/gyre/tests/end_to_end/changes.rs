@@ -41,6 +41,7 @@ impl Mirror {
                     account,
                     community,
                     rank_units,
+                    ..
                 } => {
                     mirror.accounts.insert(account, (community, rank_units));
                 }

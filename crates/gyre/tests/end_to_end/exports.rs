@@ -217,3 +217,65 @@ fn export_to_a_descriptor_keeps_the_content_of_its_file() {
     assert!(status.unwrap().success());
     assert_eq!(std::fs::read_to_string(path).unwrap().lines().count(), 6);
 }
+
+#[test]
+fn tables_have_the_rows_of_one_epoch() {
+    let cluster = Cluster::start_worked_example();
+    let api = cluster.get_api(0);
+    let max_id = u64::MAX.to_string();
+    let follow = json!({"type": "follow", "source": max_id, "target": "5"});
+    let message = json!({"type": "message", "source": max_id, "topics": ["=A", "b,c"]});
+    (api.post("/v1/events", &format!("{follow}\n{message}\n"))).expect_json();
+    api.complete_epochs(1);
+    let accounts = ["1", &max_id, "2", "3", "4", "5"].map(|account| {
+        let row = (api.get(&format!("/v1/epochs/1/accounts/{account}"))).expect_json();
+        let columns = [
+            "account",
+            "community",
+            "rank_units",
+            "in_degree",
+            "out_degree",
+        ];
+        (columns.map(|column| row[column].to_string().replace('"', ""))).join(",")
+    });
+    let accounts = format!(
+        "account,community,rank_units,in_degree,out_degree {}",
+        accounts.join(" ")
+    );
+    for (options, expected) in [
+        ("accounts", accounts.as_str()),
+        ("edges --epoch 0", "source,target 1,2 1,3 2,3 3,1 4,5"),
+        ("trending", r#"community,topic,count 4,"'=A",1 4,"b,c",1"#),
+        ("trending --epoch 0", "community,topic,count"),
+    ] {
+        let output = cluster.run_client(0, &format!("export --format csv --table {options}"));
+        let mut lines = Vec::from_iter(output.lines());
+        lines[1..].sort_unstable();
+        assert_eq!(lines.join(" "), expected);
+        cluster.run_client(0, &format!("export -o table.parquet --table {options}"));
+        let file = std::fs::read(cluster.path().join("table.parquet")).unwrap();
+        assert!(file.ends_with(b"PAR1"), "{options}");
+    }
+}
+
+#[test]
+fn failed_export_of_a_table_leaves_no_file() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = (runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0"))).unwrap();
+    let address = listener.local_addr().unwrap();
+    let truncated_export = axum::routing::get(async || "1 2\n3 4");
+    let router = axum::Router::new().route("/v1/epochs/7/export", truncated_export);
+    runtime.spawn(axum::serve(listener, router).into_future());
+    let directory = tempfile::tempdir().unwrap();
+    for (options, expected) in [
+        ("--table edges --format csv", "truncated"),
+        ("--table edges --format parquet", "truncated"),
+        ("--table edges --format results", "--format parquet"),
+        ("--format parquet", "--table"),
+    ] {
+        let arguments = format!("export --epoch 7 -o table {options} --url {address}");
+        let error = run_gyre(directory.path(), &arguments).unwrap_err();
+        assert!(error.contains(expected), "{error}");
+        assert!(!directory.path().join("table").exists());
+    }
+}
