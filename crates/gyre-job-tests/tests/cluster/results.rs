@@ -303,3 +303,15 @@ fn extension_with_a_snapshot_function_of_its_own_is_refused() {
     .unwrap_err();
     assert!(error.contains("social.enable_snapshots"), "{error}");
 }
+
+#[test]
+fn export_of_a_result_has_all_pages() {
+    let cluster = Cluster::start_program(FAULTY_JOB, 1, MANUAL_SEAL_JOB);
+    let values = 10_000..35_000_i64;
+    let events = (values.clone()).map(|value| set_value(&value.to_string(), Some(value)));
+    let api = cluster.get_api(0);
+    api.wait_for_summary(api.send_epoch(Vec::from_iter(events)));
+    let output = cluster.run_client(0, "export --table values");
+    let expected = values.map(|value| format!(r#""""{value}""","{value}""#));
+    assert!(output.lines().skip(1).eq(expected));
+}
