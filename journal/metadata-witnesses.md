@@ -67,7 +67,7 @@ The first version reported a loss for every rule, even without a bad disk. It le
 Release 0.3.0 moved a group of five real processes, and then only the former replicas started, two of them on images from before the move. With 0.3.0 they had a quorum after 15 s. With the witnesses they had none,
 and redundancy became full once the other two started. Each ran once.
 
-Of 220 new simulator seeds, 40 of them with zones, one failed. In `--zones --seed 71531001` the metadata group left the lost zone, but the rule against crash loops kept a worker there.
+Of 220 new simulator seeds, 40 of them with zones, one failed. In `--zones --seed 71531001` the metadata group left the lost zone, but the rule against crash loops [kept a worker there](bug-zone-loss-looks-like-a-crash-loop.md).
 
 ## Tests that changed
 

@@ -38,6 +38,8 @@ pub(super) struct PeerMonitor {
     connected_nodes: BTreeSet<NodeId>,
     /// When each node last answered, kept only while that suppresses a new probe.
     answered_at: BTreeMap<NodeId, Instant>,
+    /// When each member last answered, even if its connection has closed since.
+    last_pong_at: BTreeMap<NodeId, Instant>,
     /// The start and the duration of the latest probe that has been answered.
     reference_probe: (Instant, Duration),
 }
@@ -51,6 +53,7 @@ impl PeerMonitor {
             probes: BTreeMap::new(),
             connected_nodes: BTreeSet::new(),
             answered_at: BTreeMap::new(),
+            last_pong_at: BTreeMap::new(),
             reference_probe: Default::default(),
         }
     }
@@ -89,6 +92,12 @@ impl PeerMonitor {
             self.reference_probe = (probe.started_at, now - probe.started_at);
         }
         self.answered_at.insert(node, now);
+        self.last_pong_at.insert(node, now);
+    }
+
+    /// Returns whether `node` has answered after `time`, or so shortly before that no probe started.
+    pub fn has_answered_since(&self, time: Instant, node: NodeId) -> bool {
+        (self.last_pong_at.get(&node)).is_some_and(|&at| at + self.failure_timeout / 2 > time)
     }
 
     pub fn record_connect(&mut self, now: Instant, node: NodeId) {
@@ -191,6 +200,7 @@ impl PeerMonitor {
     ) {
         self.answered_at
             .retain(|_, &mut at| now - at < self.failure_timeout);
+        (self.last_pong_at).retain(|node, _| view.nodes.contains_key(node));
         self.probes.retain(|node, _| {
             view.nodes
                 .get(node)

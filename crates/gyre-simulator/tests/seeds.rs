@@ -35,7 +35,8 @@ fn seeds_with_formerly_stalled_deployments_keep_every_promise() {
 
 #[test]
 fn fixed_seeds_with_zone_faults_keep_every_promise() {
-    let scenarios = [1, 2, 3, 4, 9, 19].map(|seed| Scenario::generate_with_zones(seed, None));
+    let scenarios =
+        [1, 2, 3, 4, 9, 19, 71531001].map(|seed| Scenario::generate_with_zones(seed, None));
     run_simulations(scenarios.into_iter(), 4, |Scenario { seed, .. }, report| {
         let has_zone_fault = (report.faults.iter()).any(|fault| fault.name.starts_with("Zone"));
         assert!(

@@ -3,18 +3,61 @@
 //! A worker is deterministic, so input that makes it panic or exhaust the memory does so on every
 //! node. The sign is that its nodes keep failing while a sealed epoch does not complete.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use gyre_service::NodeId;
 use gyre_service::control::{ClusterView, HostFailures, count_epochs};
+use gyre_service::{Instant, NodeId};
 
 use super::draft::Draft;
 
 /// After this many nodes, a worker is started only on them. Two may fail by coincidence.
 pub(super) const MAX_FAILED_HOST_COUNT: usize = 3;
 
+/// The targets of failovers that have neither reported nor answered a probe since.
+///
+/// An idle node's failure is noticed late, so after the loss of a zone or a rack a worker may be
+/// placed on several nodes that had already failed. It has not crashed those.
+#[derive(Default)]
+pub(super) struct UnconfirmedHosts {
+    /// The target and the time of the failover, by worker.
+    failovers: BTreeMap<usize, (NodeId, Instant)>,
+}
+
+impl UnconfirmedHosts {
+    /// Records that `worker` has a new primary. A copy that has reported needs no confirmation.
+    pub fn record_failover(&mut self, draft: &Draft, worker: usize) {
+        let target = draft.view.workers[worker].primary;
+        match draft.get_instance(target, worker) {
+            Some(_) => self.failovers.remove(&worker),
+            None => self.failovers.insert(worker, (target, draft.state.now)),
+        };
+    }
+
+    /// Forgets the targets that have run after their failover, or are no longer members.
+    pub fn confirm_hosts(&mut self, draft: &Draft) {
+        let now = draft.state.now;
+        self.failovers.retain(|_, &mut (node, placed_at)| {
+            draft.view.nodes.contains_key(&node)
+                && draft.observations.get_silence(now, node) >= now - placed_at
+                && !draft.state.monitor.has_answered_since(placed_at, node)
+        });
+    }
+
+    /// Iterates over the nodes to probe, because a worker may crash one before its next report.
+    pub fn iterate_probe_targets(&self, view: &ClusterView) -> impl Iterator<Item = NodeId> {
+        (self.failovers.values().map(|&(node, _)| node)).filter(|&node| view.is_live(node))
+    }
+
+    /// Returns the primary of `worker` if it is down, and may have run the worker.
+    pub fn find_failed_host(&self, view: &ClusterView, worker: usize) -> Option<NodeId> {
+        let primary = view.workers[worker].primary;
+        let is_confirmed = (self.failovers.get(&worker)).is_none_or(|&(node, _)| node != primary);
+        (is_confirmed && !view.is_live(primary)).then_some(primary)
+    }
+}
+
 /// Records the failed primaries, and forgets all of them once an epoch completes.
-pub(super) fn record_host_failures(draft: &mut Draft) {
+pub(super) fn record_host_failures(draft: &mut Draft, unconfirmed_hosts: &UnconfirmedHosts) {
     let epoch = count_epochs(draft.state.complete_epoch);
     let record = draft
         .view
@@ -22,9 +65,10 @@ pub(super) fn record_host_failures(draft: &mut Draft) {
         .take()
         .filter(|record| record.epoch == epoch);
     let mut nodes = record.map(|record| record.nodes).unwrap_or_default();
-    for (worker, placement) in draft.view.workers.iter().enumerate() {
-        let primary = placement.primary;
-        if draft.backlog_epoch_count > 0 && !draft.view.is_live(primary) && !draft.is_gone(primary)
+    for worker in 0..draft.view.workers.len() {
+        if let Some(primary) = unconfirmed_hosts.find_failed_host(&draft.view, worker)
+            && draft.backlog_epoch_count > 0
+            && !draft.is_gone(primary)
         {
             let hosts = nodes.entry(worker).or_default();
             if hosts.insert(primary) && hosts.len() == MAX_FAILED_HOST_COUNT {

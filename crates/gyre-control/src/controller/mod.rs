@@ -215,9 +215,12 @@ impl Controller {
         draft.record_job_builds();
         let liveness_plan = self.liveness.plan_node_states(&mut draft);
         self.settling.update_draft(&mut draft);
+        for planner in [&mut self.workers, &mut self.rollouts.workers] {
+            planner.unconfirmed_hosts.confirm_hosts(&draft);
+        }
         if self.liveness.has_started() {
             self.stragglers.plan_quarantines(&mut draft);
-            crash_loops::record_host_failures(&mut draft);
+            crash_loops::record_host_failures(&mut draft, &self.workers.unconfirmed_hosts);
             self.workers.plan_placements(&mut draft, &self.liveness);
             self.memory_rebalancer.plan_moves(&mut draft);
             speeds::choose_compute_nodes(&mut draft);
@@ -251,10 +254,14 @@ impl Controller {
         let next_leader = must_resign
             .then(|| replicas::choose_metadata_leader(&draft))
             .flatten();
+        let mut probe_targets = liveness_plan.probe_targets;
+        for planner in [&self.workers, &self.rollouts.workers] {
+            probe_targets.extend(planner.unconfirmed_hosts.iterate_probe_targets(&draft.view));
+        }
         let next_view = (draft.view != *state.view).then_some(draft.view);
         Plan {
             next_view,
-            probe_targets: liveness_plan.probe_targets,
+            probe_targets,
             next_leader,
         }
     }

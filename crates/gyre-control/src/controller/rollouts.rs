@@ -14,7 +14,7 @@ use gyre_service::{Epoch, Instant, NodeId};
 use super::catch_up::{AwaitedStep, EpochThrottle, Progress, ProgressMonitor, StallMonitor};
 use super::checkpoints::CheckpointPlanner;
 use super::copies::COPY_CATCH_UP_TIMEOUT;
-use super::crash_loops::MAX_FAILED_HOST_COUNT;
+use super::crash_loops::{MAX_FAILED_HOST_COUNT, UnconfirmedHosts};
 use super::draft::Draft;
 use super::failover_reserve::{measure_memory_baseline, predict_refusal};
 use super::liveness::LivenessPlanner;
@@ -43,7 +43,7 @@ const JOB_RETIREMENT_DELAY: Duration = Duration::from_secs(30);
 /// The timers of one rollout.
 pub(super) struct RolloutPlanner {
     number: u64,
-    workers: WorkerPlanner,
+    pub workers: WorkerPlanner,
     checkpoints: CheckpointPlanner,
     /// The complete epoch and the active checkpoint at the moment that the candidate first caught up.
     target_epochs: Option<(Option<Epoch>, Option<Epoch>)>,
@@ -154,7 +154,7 @@ impl RolloutPlanner {
             ..*active.state
         };
         let mut draft = Draft::new(&state, &layout, active.settings, active.observations);
-        check_hosts(&mut draft)?;
+        check_hosts(&mut draft, &self.workers.unconfirmed_hosts)?;
         check_job(&draft)?;
         self.workers.plan_placements(&mut draft, liveness);
         self.checkpoints.plan_checkpoints(&mut draft);
@@ -607,10 +607,9 @@ fn is_overcommitted(view: &ClusterView, node: NodeId, usage: MemoryUsage) -> boo
 }
 
 /// Records the failed primaries, and fails if a worker seems to crash its nodes.
-fn check_hosts(draft: &mut Draft) -> Result<(), AbortReason> {
+fn check_hosts(draft: &mut Draft, unconfirmed_hosts: &UnconfirmedHosts) -> Result<(), AbortReason> {
     for worker in 0..draft.view.workers.len() {
-        let primary = draft.view.workers[worker].primary;
-        if !draft.view.is_live(primary) {
+        if let Some(primary) = unconfirmed_hosts.find_failed_host(&draft.view, worker) {
             let hosts = &mut draft.view.get_rollout_mut().failed_hosts;
             hosts.insert((worker, primary));
             if hosts.iter().filter(|it| it.0 == worker).count() >= MAX_FAILED_HOST_COUNT {

@@ -12,7 +12,7 @@ use gyre_service::{Instant, NodeId};
 
 use super::capacity::{MemoryFit, can_fit_workers_of, estimate_memory_fit};
 use super::copies::CopyPlanner;
-use super::crash_loops::find_crashed_hosts;
+use super::crash_loops::{UnconfirmedHosts, find_crashed_hosts};
 use super::draft::Draft;
 use super::liveness::LivenessPlanner;
 use super::returns::ReturnPlanner;
@@ -59,6 +59,7 @@ pub(super) struct WorkerPlanner {
     copy_moves: Vec<WorkerMove>,
     copies: CopyPlanner,
     returns: ReturnPlanner,
+    pub unconfirmed_hosts: UnconfirmedHosts,
 }
 
 impl WorkerPlanner {
@@ -70,6 +71,7 @@ impl WorkerPlanner {
             copy_moves: Vec::new(),
             copies: CopyPlanner::default(),
             returns: ReturnPlanner::default(),
+            unconfirmed_hosts: UnconfirmedHosts::default(),
         }
     }
 
@@ -89,7 +91,11 @@ impl WorkerPlanner {
                 confine_worker(draft, worker, live_host);
                 continue;
             }
+            let former_primary = draft.view.workers[worker].primary;
             replace_failed_primary(draft, worker);
+            if draft.view.workers[worker].primary != former_primary {
+                self.unconfirmed_hosts.record_failover(draft, worker);
+            }
             if draft.has_permanent_copies() {
                 self.copies.plan_copies(draft, worker);
                 continue;

@@ -173,6 +173,36 @@ fn worker_that_crashes_its_nodes_takes_down_only_three() {
     assert_eq!(model.view.host_failures, None);
 }
 
+/// Stops the primary of worker 4, and runs until the step that marks it as down.
+fn stop_primary(model: &mut Model) {
+    let node = model.view.workers[4].primary;
+    model.stopped_nodes.insert(node);
+    model.run_until(|model| !model.view.is_live(node));
+}
+
+#[test]
+fn failovers_to_nodes_that_have_already_failed_are_no_crash_loop() {
+    let mut model = Model::start(9, 20, 9);
+    // No target runs for a single step after its failover.
+    (0..3).for_each(|_| stop_primary(&mut model));
+    assert_eq!(model.stopped_nodes.len(), 3);
+    let epoch = model.complete_epoch;
+    model.run_until(|model| model.complete_epoch > epoch);
+}
+
+#[test]
+fn worker_that_crashes_its_nodes_before_they_report_takes_down_only_three() {
+    let mut model = Model::start(9, 20, 9);
+    for _ in 0..6 {
+        stop_primary(&mut model);
+        model.silent_node = Some(model.view.workers[4].primary);
+        model.run_step();
+    }
+    assert_eq!(model.stopped_nodes.len(), 3);
+    let cause = model.get_status().blocked_on.remove(0);
+    assert_eq!(cause.reason, BlockReason::CrashLoop);
+}
+
 #[test]
 fn only_copy_of_a_checkpoint_is_awaited_before_the_log_is_replayed() {
     for does_holder_return in [true, false] {
