@@ -68,3 +68,20 @@ A model reviewer that wrote none of these changes read the removed and altered l
 | Metadata witnesses | Less available on purpose: five nodes no longer restart beside two that went down with them. The expected failure for a forgotten node's reused id was deleted without a fix, and is back. |
 | Simulator and checker | Without zones they only gained rules, and the former seeds draw the same scenarios. A gap is now reported under the fault in which it ends; no assertion reads it. |
 | Simulator with zones | a38fdde6 removed the final corruption from runs with two copies, after a fixed seed had failed on that known issue. The fault is back, and only its confinement is unchecked. Remove that exception with the issue. |
+
+## Changes from 5d871382 to b30c79ac
+
+Another model reviewer read these, and three earlier changes of the previous reviewer. It ran none of them.
+
+| Tests | Verdict |
+|---|---|
+| File owners | Stricter, with a power loss at each step. A foreign file that is present before the migration is an assumption now. |
+| Witnesses, joint configuration | As strict, apart from the restart above. The new trace follows the rule that a joint configuration ends with its removal. |
+| `rank_scale.rs` | The built-in job accepts seed events during a switch on purpose, and a new test checks their effect. For an extension, the event's epoch is checked, but no longer status 503. |
+| Kafka | A silent broker is now covered. The deleted expected failure's own case, a partition that every broker hides, still reorders the key; the bridge then stops. It is an assumption now. |
+| Workload shapes | `check_edge_events` no longer runs for every shape, so it misses `hot-lists`. |
+| `listing_that_outlasts_the_timeout_is_continued` | Stricter: the same timing, with unsorted pages and more growth. |
+| `initial_load_of_a_chain_completes_or_is_refused` | Stricter: it requires 50,000 saved edges and their exact count. It still does not run with the defaults. |
+| The limit on descriptors | As strict, and now with the default settings. |
+
+New seeds found one stall that is not diagnosed: `--limits --seed 73400185` never ends the drain of one of four nodes with two copies.
