@@ -25,3 +25,8 @@ The stored flag `requires_file_owners` remains as the record of which release cr
 
 `open/03-foreign-log` restarts all three nodes, and expects the other two to answer while the refused one stays down. That is a
 [restart beside a down member](raft-restart.md), so they wait until its `log` directory has been emptied. `migrated_node_refuses_files_without_an_owner` tests the refusal.
+
+## Full disks
+
+The first version exited if the migration found the disk full, which `outside/release-upgrade-fails-on-full-disk` showed. The node now waits, and repeats the
+migration every 2 s. Unlike 0.3.0, it serves nothing meanwhile: running on the old files would need the readers without an owner check again.

@@ -1,6 +1,6 @@
 //! Creating and opening a node's data directory, together with the server's file in it.
 
-use std::io::Write;
+use std::io::{self, Write};
 use std::net::UdpSocket;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -22,6 +22,8 @@ const SERVER_FILE: &str = "server.json";
 /// The space that a new data directory needs for its configuration and its empty logs, with a margin.
 const NEW_DIRECTORY_BYTES: usize = 1 << 20;
 const NEW_DIRECTORY_INODE_COUNT: usize = 16;
+
+const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// How long to wait for the lock, which a killed predecessor holds until its memory is freed.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -240,7 +242,9 @@ pub async fn complete_import(
 }
 
 /// Makes the files of releases 0.1.0 and 0.2.0 name their owner, unless an earlier start has.
-pub fn add_file_owners(directory: &mut DataDirectory, server: &ServerFile) -> Result<()> {
+///
+/// The node cannot read those files before that, so it waits while its disk is full.
+pub async fn add_file_owners(directory: &mut DataDirectory, server: &ServerFile) -> Result<()> {
     if directory.has_file_owners() {
         return Ok(());
     }
@@ -250,9 +254,34 @@ pub fn add_file_owners(directory: &mut DataDirectory, server: &ServerFile) -> Re
         owner: Some((config.cluster.cluster_id, config.node.id)),
         ..server.clone()
     };
-    write_json(&directory.path().join(SERVER_FILE), &server)
-        .and_then(|()| Ok(directory.add_file_owners()?))
-        .context("cannot upgrade the files of an earlier release; the next start resumes that")
+    let mut has_warned = false;
+    loop {
+        let result = write_json(&directory.path().join(SERVER_FILE), &server)
+            .and_then(|()| Ok(directory.add_file_owners()?));
+        match result {
+            Err(error) if is_disk_full(&error) => {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!("the upgrade waits for free disk space: {error:#}");
+                }
+                tokio::time::sleep(FULL_DISK_RETRY_DELAY).await;
+            }
+            result => {
+                return result.context(
+                    "cannot upgrade the files of an earlier release; the next start resumes that",
+                );
+            }
+        }
+    }
+}
+
+fn is_disk_full(error: &anyhow::Error) -> bool {
+    use io::ErrorKind::{QuotaExceeded, StorageFull};
+
+    let cause = match error.downcast_ref() {
+        Some(DirectoryError::Io { error, .. }) => Some(error),
+        _ => error.downcast_ref::<io::Error>(),
+    };
+    cause.is_some_and(|cause| matches!(cause.kind(), StorageFull | QuotaExceeded))
 }
 
 /// Returns whether a running node holds the lock of the data directory at `path`.

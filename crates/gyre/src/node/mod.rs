@@ -180,7 +180,7 @@ impl NodeCommand {
             token_path,
         )?;
         let has_one_initial_member = cluster.initial_members.len() == 1;
-        directory::add_file_owners(&mut directory, &server)?;
+        directory::add_file_owners(&mut directory, &server).await?;
         // A full disk only postpones this.
         if !is_unrecorded_upgrade
             && !directory.has_checksums()

@@ -363,3 +363,27 @@ fn first_start_on_an_unwritable_disk_can_be_repeated() {
         cluster.deployment.get_api(0).wait_for_summary(1);
     }
 }
+
+#[test]
+fn upgrade_on_a_full_disk_continues_once_space_is_free() {
+    let (stored, bucket) = crate::settings::extract_first_release();
+    let [node_path, original_path] =
+        ["data/node-0", "original"].map(|name| stored.path().join(name));
+    fs::rename(&node_path, &original_path).unwrap();
+    let Some(disk) = SmallDisk::mount_tmpfs(&node_path, 256 << 20) else {
+        return;
+    };
+    let mut copy_command = std::process::Command::new("cp");
+    copy_command.arg("-aT").args([&original_path, &node_path]);
+    assert!(copy_command.status().unwrap().success());
+    disk.fill_space(0);
+    let options = format!("--set min_free_disk_bytes=16777216 {}", bucket.up_options);
+    let mut cluster = stored.spawn(env!("CARGO_BIN_EXE_gyre"), &options);
+    cluster.up.wait_for_output("waits for free disk space");
+    disk.remove_filler();
+    cluster.up.wait_for_output("Ready");
+    cluster.assert_stored_replies();
+    cluster.stop();
+    // The disk is unmounted before the cluster deletes its mount point.
+    drop(disk);
+}

@@ -229,7 +229,7 @@ fn restore_keeps_the_settings_that_were_unset() {
 }
 
 /// Returns the stored cluster of release 0.1.0, whose files have no checksums, and its archive.
-fn extract_first_release() -> (StoredCluster, Bucket) {
+pub fn extract_first_release() -> (StoredCluster, Bucket) {
     let mut clusters = StoredCluster::extract_all().into_iter();
     let stored = clusters.find(StoredCluster::is_first_release).unwrap();
     let bucket = Bucket::serve(stored.path().join(crate::stored_clusters::BUCKET_DIRECTORY));
