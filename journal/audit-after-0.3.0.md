@@ -34,3 +34,30 @@ So did 1,166 replayed late requests of producers. Release 0.2.0, TLS and power l
 | A header `_end,_start` loaded reversed edges | Refused |
 | pandas' header `0,1`, float ids printed with `%.0f`, and weighted LGL load as edges | Their bytes are valid edge lists, so the manual lists an assumption |
 | SNAP's `as20000102.txt` declares 13,233 edges in 13,895 rows, and is refused | Left: a declared count must match |
+
+## Reproductions
+
+At `119f9d93`, 182 of the 216 scripts passed unchanged, in one run. The other 34:
+
+| Scripts | Reason |
+|---|---|
+| Eleven | They did not pass on 0.3.0 either |
+| Ten for the Kafka bridge | Their brokers have no topic ids; see [the replacing tests](kafka-proofs.md#tests) |
+| Two `deposed-leader-acknowledges-*`, two for HTTP/1.0, and `j17` | They need a generation, a fence, an end marker or a complete revocation; see [producer generations](producer-generations.md) |
+| `open/01`, `j01` | See [cluster formation](cluster-formation.md) |
+| The two for zones | They do not activate their cluster, and pass with `GYRE_BOOTSTRAP=true` |
+| `open/03` | The foreign log is refused, and the others then wait as in any restart beside a down member; see [file owners](file-owners.md) |
+| `loop-stalls-with-rank-group`, `absent-binary-rebuilds-forever` | They expect numeric ids, and 409 for a replaced extension's accounts |
+| `rebuild-buffers-192-epochs` | Its set-up got 429 on a busy machine, as it also did with 0.3.0. A second run passed. |
+| `release-upgrade-fails-on-full-disk` | A [regression](file-owners.md#full-disks), since fixed |
+
+## Cost
+
+These runs have [the manual's method](../docs/performance.md#cost-on-one-machine), with `--seed 73019` and `units_per_seed` pinned to 2^23. All equal the reference.
+
+| Version | CPU per event, µs | Resident bytes per edge | Disk bytes per event | Network bytes per event | Freshness p99, ms | Load, s |
+|---|---|---|---|---|---|---|
+| Release 0.3.0 | 18.1 (14.8–18.2) | 124 (121–124) | 596 (589–638) | 338 | 403 (199–432) | 39 (35–42) |
+| `119f9d93` | 17.4 (16.3–21.0) | 124 (124–128) | 602 (545–608) | 342 (296–349) | 356 (340–**16,384**) | 35 (33–38) |
+
+In the worst run, nodes reported a clock skew of 125 s on one machine, and the run took 150 s longer than the others. The machine was probably paused; that was not confirmed.
