@@ -42,7 +42,7 @@ At `119f9d93`, 182 of the 216 scripts passed unchanged, in one run. The other 34
 | Scripts | Reason |
 |---|---|
 | Eleven | They did not pass on 0.3.0 either |
-| Ten for the Kafka bridge | Their brokers have no topic ids; see [the replacing tests](kafka-proofs.md#tests) |
+| Nine for the Kafka bridge | Their brokers have no topic ids; see [the replacing tests](kafka-proofs.md#tests) |
 | Two `deposed-leader-acknowledges-*`, two for HTTP/1.0, and `j17` | They need a generation, a fence, an end marker or a complete revocation; see [producer generations](producer-generations.md) |
 | `open/01`, `j01` | See [cluster formation](cluster-formation.md) |
 | The two for zones | They do not activate their cluster, and pass with `GYRE_BOOTSTRAP=true` |
@@ -50,6 +50,11 @@ At `119f9d93`, 182 of the 216 scripts passed unchanged, in one run. The other 34
 | `loop-stalls-with-rank-group`, `absent-binary-rebuilds-forever` | They expect numeric ids, and 409 for a replaced extension's accounts |
 | `rebuild-buffers-192-epochs` | Its set-up got 429 on a busy machine, as it also did with 0.3.0. A second run passed. |
 | `release-upgrade-fails-on-full-disk` | A [regression](file-owners.md#full-disks), since fixed |
+
+## Simulator
+
+Of 1,520 new seeds, two failed. `--deploy --seed 72300015` is the known crash beside a corrupt checkpoint. In `--limits --seed 73400185`, a drain never ends, because
+no worker gets a running second copy; that is undiagnosed and has no test.
 
 ## Cost
 
