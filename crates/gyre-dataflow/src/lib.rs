@@ -44,10 +44,12 @@ mod graph;
 mod grid;
 pub mod growth;
 mod job;
+mod large_array;
 mod layout;
 mod operator;
 mod partition;
 pub mod prefetch;
+pub mod profiling;
 mod progress;
 mod snapshot_check;
 mod sorted_map;
@@ -74,6 +76,7 @@ pub use job::{
     DEFAULT_BYTES_PER_EVENT, EpochInput, InputBatch, InputKind, Job, QueryClass, QueryError,
     QueryHandler, QueryTransport,
 };
+pub use large_array::{LargeArray, MappingEvent, set_mapping_hook};
 pub use layout::{LayoutRequest, RegionLayout, WorkerGroup, WorkerLayout};
 pub use operator::{Context, Operator};
 pub use partition::Partitioner;

@@ -32,7 +32,7 @@ pub use config::{
 };
 pub use disk_forecast::{DiskForecast, DiskForecaster};
 pub use history::NodeHistory;
-pub use memory::{GuardedAllocator, MemoryReading, set_release_hook};
+pub use memory::{GuardedAllocator, MemoryReading, guard_mapping, set_release_hook};
 pub use message::{Message, Notice, Reply, RequestId};
 pub use rate_limiter::RateLimiter;
 pub use service::{Delivery, Envelope, Fatal, Lane, Outbox, Output, Service, ServiceContext};

@@ -186,6 +186,7 @@ pub async fn manage_pages(node: NodeHandle) {
         mi_option_purge_delay,
         ALLOCATOR_PURGE_DELAY.as_millis() as _,
     );
+    gyre_dataflow::set_mapping_hook(gyre_service::guard_mapping);
     if get_mapping_limit().is_none() {
         set_reallocation_hook(remap_array);
         gyre_service::set_release_hook(|| mimalloc::collect(true));

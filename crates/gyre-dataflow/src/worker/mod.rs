@@ -26,6 +26,7 @@ pub use status::{EpochProgress, FrontierElement, Waiting, WorkerStatistics};
 
 use crate::batch::HopWriter;
 use crate::graph::{Channel, Link, Schedule, Validator, Vertex};
+use crate::profiling::observe_call;
 use crate::progress::{Edge, Location, Pointstamp, Reachability};
 use crate::{
     Batch, CheckpointReader, Dataflow, Epoch, EpochInput, GraphError, HISTORY_EPOCHS, InputBatch,
@@ -481,7 +482,9 @@ impl Worker {
         if epoch >= self.first_active_epoch {
             for vertex in &mut self.vertices {
                 JobPhase::Epoch(epoch)
-                    .catch_panic(|| vertex.operator.retire_epoch(epoch))
+                    .catch_panic(|| {
+                        observe_call(&vertex.name, || vertex.operator.retire_epoch(epoch))
+                    })
                     .map_err(|message| WorkerError::Panicked {
                         operator: vertex.name.clone(),
                         epoch,

@@ -63,7 +63,7 @@ impl Worker {
                 .filter_map(|source| source.iteration.counters().first().copied())
                 .min();
         }
-        vertex.operator.run(&mut context);
+        crate::profiling::observe_call(&vertex.name, || vertex.operator.run(&mut context));
         assert!(
             context.resumes
                 || !vertex

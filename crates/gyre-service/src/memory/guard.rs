@@ -13,6 +13,8 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use gyre_dataflow::MappingEvent;
+
 use super::MemoryLimit;
 use crate::control::MemoryUsage;
 use crate::job_crash::WorkerScope;
@@ -120,6 +122,15 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for GuardedAllocator<A> {
         charge_bytes(new_size);
         // SAFETY: The caller upholds the contract of `realloc`.
         check_allocation(unsafe { self.0.realloc(pointer, layout, new_size) })
+    }
+}
+
+/// Treats the mapping of a [`LargeArray`](gyre_dataflow::LargeArray) like an allocation of a
+/// [`GuardedAllocator`].
+pub fn guard_mapping(event: MappingEvent) {
+    match event {
+        MappingEvent::Resize(difference) => charge_bytes(difference.max(0) as usize),
+        MappingEvent::Failure => WorkerScope::exit_current(),
     }
 }
 

@@ -4,7 +4,7 @@ mod guard;
 #[cfg(target_os = "linux")]
 mod linux;
 
-pub use guard::{GuardedAllocator, release_free_pages, set_release_hook};
+pub use guard::{GuardedAllocator, guard_mapping, release_free_pages, set_release_hook};
 pub use guard::{MemoryGuard, RETRY_INTERVAL, is_any_thread_blocked, set_block_handler};
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 

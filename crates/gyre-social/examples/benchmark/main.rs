@@ -7,6 +7,7 @@
 mod balance;
 mod input;
 mod lockstep;
+mod operators;
 mod peaks;
 mod restore;
 mod usage;
@@ -80,6 +81,12 @@ struct Arguments {
     /// Like `--lockstep` with one epoch in flight, and prints each region's worst epochs.
     #[arg(long)]
     peaks: bool,
+    /// Prints the processor time and the memory of each operator after each row.
+    #[arg(long)]
+    operators: bool,
+    /// Builds only the graph store.
+    #[arg(long, conflicts_with_all = ["only_rank", "verify"])]
+    only_graph: bool,
     /// Builds only the graph store and rank.
     #[arg(long)]
     only_rank: bool,
@@ -114,6 +121,10 @@ impl Arguments {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments = Arguments::parse();
+    gyre_dataflow::set_mapping_hook(usage::count_mapping);
+    if arguments.operators {
+        gyre_dataflow::profiling::set_operator_hook(operators::measure_call);
+    }
     let defaults = WorkloadConfig::new(arguments.shape, arguments.edges);
     let workload = Workload::new(WorkloadConfig {
         events_per_second: arguments
@@ -125,7 +136,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     })?;
     let mut settings = JobSettings::default();
     settings.trending.window_epochs = arguments.window_epochs;
-    let job = if arguments.only_rank {
+    let job = if arguments.only_graph {
+        job_from_fn(|dataflow| {
+            let totals = graph::build(dataflow, &dataflow.input()).totals;
+            dataflow.output(&totals.map(|_| SummaryContent::default().encode()));
+        })
+    } else if arguments.only_rank {
         create_rank_job(arguments.part_bytes)
     } else {
         Arc::new(SocialJob::new(settings.clone()).with_part_bytes(arguments.part_bytes))
@@ -292,5 +308,8 @@ fn run_epochs(
         compute_imbalance(&cpu_seconds),
         compute_imbalance(&wire_bytes),
     );
+    if arguments.operators {
+        operators::print_operator_usage(event_count, arguments.edges);
+    }
     Ok(SummaryContent::decode(&payload)?)
 }

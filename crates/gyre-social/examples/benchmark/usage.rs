@@ -5,7 +5,10 @@ use std::io;
 use std::sync::atomic::{AtomicIsize, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use gyre_dataflow::MappingEvent;
 use mimalloc::MiMalloc;
+
+use crate::operators::{count_operator_bytes, get_current_tag};
 
 /// A counter on its own cache line.
 #[repr(align(128))]
@@ -19,7 +22,8 @@ thread_local! {
     static COUNTER: &'static Counter = &COUNTERS[THREAD_COUNT.fetch_add(1, Relaxed) % COUNTERS.len()];
 }
 
-fn count_bytes(difference: isize) {
+fn count_bytes(tag: u8, difference: isize) {
+    count_operator_bytes(tag, difference);
     COUNTER.with(|counter| counter.0.fetch_add(difference, Relaxed));
 }
 
@@ -30,24 +34,54 @@ struct CountingAllocator;
 #[global_allocator]
 static ALLOCATOR: CountingAllocator = CountingAllocator;
 
-// SAFETY: Every method passes its arguments to `MiMalloc`, and returns its result.
+/// Returns `layout` with one more byte, which holds the tag of the allocating operator.
+fn add_tag_byte(layout: Layout) -> Layout {
+    Layout::from_size_align(layout.size() + 1, layout.align()).expect("the size exceeds isize")
+}
+
+/// Counts `block`, and stores the current tag after its first `size` bytes.
+///
+/// # Safety
+///
+/// `block` must be null, or writable for `size + 1` bytes.
+unsafe fn register_block(block: *mut u8, size: usize) -> *mut u8 {
+    if !block.is_null() {
+        count_bytes(get_current_tag(), size as isize);
+        // SAFETY: The caller provides the byte.
+        unsafe { block.add(size).write(get_current_tag()) };
+    }
+    block
+}
+
+// SAFETY: Every method calls that of `MiMalloc`, and each block has one more byte than its user sees.
 unsafe impl GlobalAlloc for CountingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        count_bytes(layout.size() as isize);
         // SAFETY: The caller upholds the contract of `alloc`.
-        unsafe { MiMalloc.alloc(layout) }
+        unsafe { register_block(MiMalloc.alloc(add_tag_byte(layout)), layout.size()) }
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        count_bytes(-(layout.size() as isize));
         // SAFETY: The caller upholds the contract of `dealloc`.
-        unsafe { MiMalloc.dealloc(pointer, layout) }
+        unsafe {
+            count_bytes(*pointer.add(layout.size()), -(layout.size() as isize));
+            MiMalloc.dealloc(pointer, add_tag_byte(layout));
+        }
     }
 
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        count_bytes(new_size as isize - layout.size() as isize);
         // SAFETY: The caller upholds the contract of `realloc`.
-        unsafe { MiMalloc.realloc(pointer, layout, new_size) }
+        unsafe {
+            count_bytes(*pointer.add(layout.size()), -(layout.size() as isize));
+            let block = MiMalloc.realloc(pointer, add_tag_byte(layout), new_size + 1);
+            register_block(block, new_size)
+        }
+    }
+}
+
+/// Counts the memory of a large array, for the operator that changes its size.
+pub fn count_mapping(event: MappingEvent) {
+    if let MappingEvent::Resize(difference) = event {
+        count_bytes(get_current_tag(), difference);
     }
 }
 

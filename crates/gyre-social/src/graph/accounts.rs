@@ -7,7 +7,7 @@ use std::num::NonZeroU32;
 use foldhash::quality::RandomState;
 
 use super::account_order::AccountOrder;
-use crate::state::{Lookahead, PREFETCH_DISTANCE, ProbeTable, grow_to, prefetch};
+use crate::state::{LargeArray, Lookahead, PREFETCH_DISTANCE, ProbeTable, prefetch};
 
 /// The order of ids is rebuilt by a sort if more than one in this many accounts is new.
 const MAX_ACCOUNTS_PER_REBUILT_ACCOUNT: usize = 8;
@@ -36,7 +36,7 @@ fn get_tag(hash: u64) -> NonZeroU32 {
 /// the calls and can be restored from the (index, id) pairs alone.
 #[derive(Debug, Default)]
 pub(super) struct AccountDirectory {
-    ids: Vec<u64>,
+    ids: LargeArray<u64>,
     entries: ProbeTable<Entry>,
     /// Keyed per process, so that chosen ids cannot collide. Table order is never observed.
     hasher: RandomState,
@@ -53,7 +53,7 @@ impl AccountDirectory {
             entries: ProbeTable::with_capacity(ids.len()),
             ..Self::default()
         };
-        grow_to(&mut directory.ids, ids.len());
+        directory.ids.grow_to(ids.len());
         for (index, id) in (0..).zip(ids) {
             match *id {
                 Some(id) => directory.insert(index, id),
@@ -133,7 +133,7 @@ impl AccountDirectory {
             .free_indexes
             .pop_first()
             .unwrap_or(self.ids.len() as u32);
-        grow_to(&mut self.ids, index as usize + 1);
+        self.ids.grow_to(index as usize + 1);
         self.insert(index, id);
         self.unordered_indexes.push(index);
         index

@@ -5,7 +5,7 @@ use std::ops::Range;
 use gyre_dataflow::Epoch;
 
 use super::adjacency::Adjacency;
-use super::{Direction, Vertex};
+use super::{Direction, Graph, Vertex};
 
 /// The effective changes of one epoch to the accounts of one worker.
 ///
@@ -40,13 +40,28 @@ pub struct ListChange<'a> {
     pub index: u32,
     /// Length of the list at the end of the previous epoch.
     pub previous_degree: u32,
-    /// Neighbors that the epoch added, in ascending order.
-    pub added: &'a [Vertex],
+    pub(super) added: &'a [Vertex],
     /// Neighbors that the epoch removed, in ascending order.
     pub removed: &'a [Vertex],
 }
 
-impl ListChange<'_> {
+impl<'a> ListChange<'a> {
+    /// Returns the neighbors that the epoch added, in ascending order. A load keeps no copy of its
+    /// edges, so its lists are read from `graph` into `buffer`.
+    #[inline]
+    pub fn get_added<'b>(&self, _graph: &Graph, _buffer: &'b mut Vec<Vertex>) -> &'b [Vertex]
+    where
+        'a: 'b,
+    {
+        self.added
+    }
+
+    /// Returns the number of neighbors that the epoch added.
+    #[inline]
+    pub fn added_count(&self) -> usize {
+        self.added.len()
+    }
+
     /// Returns the length of the list at the end of the epoch.
     #[inline]
     pub fn degree(&self) -> u32 {

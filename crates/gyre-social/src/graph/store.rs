@@ -87,6 +87,12 @@ impl Graph {
         self.accounts.ids()[index as usize]
     }
 
+    /// Prefetches what [`Self::account_id`] reads.
+    #[inline]
+    pub fn prefetch_account_id(&self, index: u32) {
+        self.accounts.prefetch_id(index);
+    }
+
     /// Iterates over the local indexes of the ids from `start_id`, in ascending order of id.
     pub fn iterate_by_id(&self, start_id: u64) -> impl Iterator<Item = u32> {
         self.accounts.iterate_by_id(start_id)
@@ -113,18 +119,43 @@ impl Graph {
             .any(|&direction| self.degree(direction, index, epoch) > 0)
     }
 
-    /// Returns the neighbors of the account at `index` at the end of `epoch`, in ascending order.
-    ///
-    /// The list is copied only if a later epoch changed it or it is very long.
+    /// Passes the neighbors of the account at `index` at the end of `epoch` to `visit`, in ascending order.
     #[inline]
-    pub fn neighbors(&self, direction: Direction, index: u32, epoch: Epoch) -> Cow<'_, [Vertex]> {
+    pub fn for_each_neighbor(
+        &self,
+        direction: Direction,
+        index: u32,
+        epoch: Epoch,
+        visit: impl FnMut(Vertex),
+    ) {
         let adjacency = &self.adjacency[direction as usize];
-        match self.widen_epoch_after(adjacency.header(index).newest_change.epoch, epoch) {
-            None => adjacency.neighbors(index),
-            Some(_) => {
-                Cow::Owned(self.list_neighbors(direction, index, epoch, Vertex(0), usize::MAX))
-            }
-        }
+        let neighbors =
+            match self.widen_epoch_after(adjacency.header(index).newest_change.epoch, epoch) {
+                None => adjacency.neighbors(index),
+                Some(_) => {
+                    Cow::Owned(self.list_neighbors(direction, index, epoch, Vertex(0), usize::MAX))
+                }
+            };
+        neighbors.iter().copied().for_each(visit);
+    }
+
+    /// Appends the vertices of [`Self::for_each_neighbor`] to `neighbors`.
+    #[inline]
+    pub fn append_neighbors(
+        &self,
+        direction: Direction,
+        index: u32,
+        epoch: Epoch,
+        neighbors: &mut Vec<Vertex>,
+    ) {
+        self.for_each_neighbor(direction, index, epoch, |neighbor| neighbors.push(neighbor));
+    }
+
+    /// Returns the vertices of [`Self::for_each_neighbor`].
+    pub fn neighbors(&self, direction: Direction, index: u32, epoch: Epoch) -> Vec<Vertex> {
+        let mut neighbors = Vec::new();
+        self.append_neighbors(direction, index, epoch, &mut neighbors);
+        neighbors
     }
 
     /// Returns the first `limit` elements of [`Self::neighbors`] that are at least `start`,

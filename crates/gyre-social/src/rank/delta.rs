@@ -220,7 +220,7 @@ impl Encoder<'_> {
                 return write_varint(bytes, self.graph.account_id(change.index));
             }
         }
-        write_list(change.added, bytes);
+        write_list(change.get_added(self.graph, &mut Vec::new()), bytes);
         write_list(change.removed, bytes);
     }
 }

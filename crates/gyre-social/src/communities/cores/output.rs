@@ -80,7 +80,7 @@ impl Transition {
                             .changes
                             .and_then(|it| it.edges(direction).get(position as usize));
                         let change = change.expect("the position is that of a changed list");
-                        visit(change.added, 1);
+                        visit(change.get_added(graph, &mut Vec::new()), 1);
                         visit(change.removed, -1);
                     }
                 }
