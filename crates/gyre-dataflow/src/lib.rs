@@ -84,8 +84,8 @@ pub use progress::insert_minimal;
 pub use snapshot_check::{KeyReader, SnapshotCheckedJob};
 pub use sorted_map::SortedMap;
 pub use state::{
-    CheckpointReader, EpochMap, HISTORY_EPOCHS, History, RecordVisitor, StateDelta, StateMap,
-    StateWriter, TableDelta, TableId,
+    CheckpointMode, CheckpointPolicy, CheckpointReader, EpochMap, HISTORY_EPOCHS, History,
+    RecordVisitor, StateDelta, StateMap, StateWriter, TableDelta, TableId,
 };
 pub use stored_outputs::StoredOutputs;
 pub use timestamp::{Epoch, Iteration, MAX_LOOP_DEPTH, Timestamp};

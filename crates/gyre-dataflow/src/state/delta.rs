@@ -8,7 +8,7 @@ use bytes::Buf;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::encode_into;
-use crate::{Epoch, Iteration};
+use crate::{CheckpointMode, Epoch, Iteration};
 
 /// The name of a table of checkpointed records.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -36,6 +36,10 @@ impl fmt::Debug for DeferredChanges {
 pub struct TableDelta {
     /// The changed table.
     pub id: TableId,
+    epoch: Epoch,
+    mode: CheckpointMode,
+    is_complete: bool,
+    first_live_epoch: Option<Epoch>,
     /// For each change: the key's length, the value's length plus 1 or 0 for a deletion, the key
     /// and the value.
     bytes: Vec<u8>,
@@ -48,15 +52,67 @@ pub struct TableDelta {
 const LONG_LENGTH_MARKER: u8 = u8::MAX;
 
 impl TableDelta {
-    /// Creates a delta without changes.
+    /// Creates a delta without changes, for a complete checkpoint of epoch 0.
     pub fn new(id: TableId) -> Self {
+        Self::for_checkpoint(id, 0, CheckpointMode::Complete)
+    }
+
+    /// Creates a delta without changes, for the checkpoint of `epoch`.
+    pub fn for_checkpoint(id: TableId, epoch: Epoch, mode: CheckpointMode) -> Self {
         Self {
             id,
+            epoch,
+            mode,
+            is_complete: true,
+            first_live_epoch: None,
             bytes: Vec::new(),
             entry_count: 0,
             deferred_changes: VecDeque::new(),
             scratch: Vec::new(),
         }
+    }
+
+    /// Returns the epoch of the checkpoint.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Returns whether a large write may be spread over the next few checkpoints.
+    pub fn may_spread(&self) -> bool {
+        self.mode >= CheckpointMode::Gradual
+    }
+
+    /// Returns whether changes may be left to a later checkpoint, for up to a few minutes.
+    pub fn may_skip(&self) -> bool {
+        self.mode == CheckpointMode::Skippable
+    }
+
+    /// Declares that the table lacks changes. The checkpoint is then never restored, and the
+    /// operator takes part in the next one even if it has not run.
+    ///
+    /// # Panics
+    ///
+    /// Panics unless [`Self::may_spread`] or [`Self::may_skip`] returns `true`.
+    pub fn mark_incomplete(&mut self) {
+        let epoch = self.epoch;
+        assert!(self.may_spread(), "checkpoint {epoch} must be complete");
+        self.is_complete = false;
+    }
+
+    /// Returns whether [`Self::mark_incomplete`] has not been called.
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
+    }
+
+    /// Declares that every record that a checkpoint before `epoch` has put is now overwritten or
+    /// deleted. The store drops those records without reading them.
+    pub fn expire_before(&mut self, epoch: Epoch) {
+        self.first_live_epoch = self.first_live_epoch.max(Some(epoch.min(self.epoch)));
+    }
+
+    /// Returns the greatest argument of [`Self::expire_before`], up to the checkpoint's epoch.
+    pub fn first_live_epoch(&self) -> Option<Epoch> {
+        self.first_live_epoch
     }
 
     /// Sets the record at `key` to `value`.
@@ -194,10 +250,18 @@ pub struct StateDelta {
     pub tables: Vec<TableDelta>,
 }
 
+impl StateDelta {
+    /// Returns whether the resulting checkpoint can be restored.
+    pub fn is_complete(&self) -> bool {
+        self.tables.iter().all(TableDelta::is_complete)
+    }
+}
+
 /// Receives the changes to one iteration of one operator's state.
 pub struct StateWriter<'a> {
     pub(crate) operator: &'a str,
     pub(crate) epoch: Epoch,
+    pub(crate) mode: CheckpointMode,
     pub(crate) iteration: Iteration,
     pub(crate) tables: Vec<TableDelta>,
 }
@@ -212,12 +276,12 @@ impl StateWriter<'_> {
     pub fn table(&mut self, table: u8) -> &mut TableDelta {
         let index = self.tables.iter().position(|delta| delta.id.table == table);
         let index = index.unwrap_or_else(|| {
-            let operator = self.operator.to_owned();
-            self.tables.push(TableDelta::new(TableId {
-                operator,
+            let id = TableId {
+                operator: self.operator.to_owned(),
                 iteration: self.iteration,
                 table,
-            }));
+            };
+            (self.tables).push(TableDelta::for_checkpoint(id, self.epoch, self.mode));
             self.tables.len() - 1
         });
         &mut self.tables[index]

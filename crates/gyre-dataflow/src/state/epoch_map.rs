@@ -92,6 +92,12 @@ impl<T> EpochMap<T> {
         }
     }
 
+    /// Lets the store drop the removed values from `table` without a merge. Call it with each
+    /// checkpoint, but only if no value is ever inserted for an epoch that has not started.
+    pub fn declare_expiry(&self, table: &mut TableDelta) {
+        table.expire_before(self.values.keys().next().copied().unwrap_or(Epoch::MAX));
+    }
+
     /// Loads one record that [`Self::checkpoint`] wrote.
     pub fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError>
     where

@@ -65,6 +65,7 @@ impl<K: Record + Ord, V: Record> History<K, V> {
     /// Writes the epochs that were recorded or expired since the last call.
     pub fn checkpoint(&mut self, table: &mut TableDelta) {
         self.epochs.checkpoint(table);
+        self.epochs.declare_expiry(table);
     }
 
     /// Loads one record that [`Self::checkpoint`] wrote.

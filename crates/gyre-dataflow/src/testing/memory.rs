@@ -10,6 +10,17 @@ use crate::{CheckpointReader, Epoch, RecordVisitor, StateDelta, TableId};
 pub struct MemoryCheckpoint {
     epoch: Option<Epoch>,
     tables: BTreeMap<TableId, BTreeMap<Vec<u8>, Vec<u8>>>,
+    put_epochs: PutEpochs,
+}
+
+/// The checkpoint that has put each record. It is not part of the state, so all values are equal.
+#[derive(Clone, Debug, Default, Eq)]
+struct PutEpochs(BTreeMap<TableId, BTreeMap<Vec<u8>, Epoch>>);
+
+impl PartialEq for PutEpochs {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 impl MemoryCheckpoint {
@@ -28,6 +39,10 @@ impl MemoryCheckpoint {
     }
 
     /// Applies the `delta` that follows this checkpoint.
+    ///
+    /// # Panics
+    ///
+    /// Panics if `delta` [expires](crate::TableDelta::expire_before) a live record.
     pub fn apply(&mut self, delta: &StateDelta) {
         assert_eq!(
             delta.previous_epoch, self.epoch,
@@ -38,11 +53,24 @@ impl MemoryCheckpoint {
         for mut table in delta.tables.iter().cloned() {
             table.write_all_deferred();
             let records = self.tables.entry(table.id.clone()).or_default();
+            let put_epochs = self.put_epochs.0.entry(table.id.clone()).or_default();
             for (key, value) in table.entries() {
-                match value {
-                    Some(value) => records.insert(key.to_vec(), value.to_vec()),
-                    None => records.remove(key),
-                };
+                if let Some(value) = value {
+                    records.insert(key.to_vec(), value.to_vec());
+                    put_epochs.insert(key.to_vec(), delta.epoch);
+                } else {
+                    records.remove(key);
+                    put_epochs.remove(key);
+                }
+            }
+            if let Some(first_live_epoch) = table.first_live_epoch()
+                && let Some(&put_epoch) = put_epochs.values().min()
+            {
+                assert!(
+                    put_epoch >= first_live_epoch,
+                    "{:?} expires the epochs before {first_live_epoch}, but has a record of {put_epoch}",
+                    table.id
+                );
             }
         }
     }

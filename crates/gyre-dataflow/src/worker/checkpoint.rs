@@ -11,7 +11,10 @@ use super::{JobPhase, WorkerError, catch_panic};
 use crate::graph::Vertex;
 use crate::growth::limit_restored_arrays;
 use crate::progress::{Location, Pointstamp};
-use crate::{CheckpointReader, Epoch, Iteration, StateDelta, StateWriter, Timestamp};
+use crate::{
+    CheckpointMode, CheckpointPolicy, CheckpointReader, Epoch, Iteration, StateDelta, StateWriter,
+    TableDelta, Timestamp,
+};
 
 struct Stage {
     last_epoch: Epoch,
@@ -19,17 +22,24 @@ struct Stage {
     is_finished: bool,
 }
 
+struct OpenCheckpoint {
+    delta: StateDelta,
+    mode: CheckpointMode,
+}
+
 /// The run history of every stage, and the checkpoints being written.
 pub(super) struct Stages {
     /// Indexed by location.
     stages: Vec<BTreeMap<Iteration, Stage>>,
-    /// The stages that ran since they were last written, with the epoch of their last run.
+    /// The stages that ran since they were last written, with the epoch of their last run. A stage
+    /// that has left a checkpoint incomplete counts as having run in the epoch after it.
     dirty_stages: BTreeMap<(Location, Iteration), Epoch>,
     /// Oldest first.
-    open_checkpoints: VecDeque<StateDelta>,
+    open_checkpoints: VecDeque<OpenCheckpoint>,
     newest_checkpoint: Option<Epoch>,
     /// The first epoch whose checkpoint is not opened.
     pub(super) end_epoch: Epoch,
+    pub(super) policy: CheckpointPolicy,
 }
 
 impl Stages {
@@ -40,6 +50,7 @@ impl Stages {
             open_checkpoints: VecDeque::new(),
             newest_checkpoint: None,
             end_epoch: Epoch::MAX,
+            policy: CheckpointPolicy::default(),
         }
     }
 
@@ -51,17 +62,18 @@ impl Stages {
         // Rounds of different epochs can end in either order.
         let index = self
             .open_checkpoints
-            .partition_point(|delta| delta.epoch < epoch);
+            .partition_point(|open| open.delta.epoch < epoch);
         let delta = StateDelta {
             epoch,
             previous_epoch: None,
             tables: Vec::new(),
         };
-        self.open_checkpoints.insert(index, delta);
+        let mode = self.policy.select_mode(epoch);
+        (self.open_checkpoints).insert(index, OpenCheckpoint { delta, mode });
     }
 
     pub(super) fn oldest_open_checkpoint(&self) -> Option<Epoch> {
-        self.open_checkpoints.front().map(|delta| delta.epoch)
+        self.open_checkpoints.front().map(|open| open.delta.epoch)
     }
 
     /// Writes a stage's state if its run at `timestamp` would move it past a checkpoint.
@@ -74,10 +86,14 @@ impl Stages {
         let key = (location, vertex.select_stage(timestamp.iteration));
         if !self.open_checkpoints.is_empty()
             && let Some(&last_epoch) = self.dirty_stages.get(&key)
-            && let Some(delta) = (self.open_checkpoints.iter_mut())
-                .find(|delta| (last_epoch..timestamp.epoch).contains(&delta.epoch))
         {
-            write_stage(vertex, key.1, delta)?;
+            for open in &mut self.open_checkpoints {
+                if (last_epoch..timestamp.epoch).contains(&open.delta.epoch)
+                    && write_stage(vertex, key.1, open)?
+                {
+                    break;
+                }
+            }
         }
         Ok(())
     }
@@ -140,19 +156,19 @@ impl Stages {
         stage: Pointstamp,
         vertices: &mut [Vertex],
     ) -> Result<(), WorkerError> {
-        let delta = self.open_checkpoints.front_mut();
-        self.dirty_stages.remove(&(stage.location, stage.iteration));
-        let vertex = &mut vertices[stage.location];
-        write_stage(
-            vertex,
-            stage.iteration,
-            delta.expect("a checkpoint is open"),
-        )
+        let open = (self.open_checkpoints.front_mut()).expect("a checkpoint is open");
+        let key = (stage.location, stage.iteration);
+        self.dirty_stages.remove(&key);
+        if !write_stage(&mut vertices[stage.location], stage.iteration, open)? {
+            self.dirty_stages.insert(key, open.delta.epoch + 1);
+        }
+        Ok(())
     }
 
     /// Returns the oldest open checkpoint, whose stages must all be written.
     pub(super) fn close_checkpoint(&mut self) -> StateDelta {
-        let mut delta = (self.open_checkpoints.pop_front()).expect("a checkpoint is open");
+        let open = (self.open_checkpoints.pop_front()).expect("a checkpoint is open");
+        let mut delta = open.delta;
         delta.previous_epoch = self.newest_checkpoint.replace(delta.epoch);
         delta
     }
@@ -197,14 +213,16 @@ impl Stages {
     }
 }
 
+/// Returns whether the stage's tables are complete.
 fn write_stage(
     vertex: &mut Vertex,
     iteration: Iteration,
-    delta: &mut StateDelta,
-) -> Result<(), WorkerError> {
+    OpenCheckpoint { delta, mode }: &mut OpenCheckpoint,
+) -> Result<bool, WorkerError> {
     let mut writer = StateWriter {
         operator: &vertex.name,
         epoch: delta.epoch,
+        mode: *mode,
         iteration,
         tables: Vec::new(),
     };
@@ -216,8 +234,8 @@ fn write_stage(
             message,
         }
     })?;
-    delta
-        .tables
-        .extend(writer.tables.into_iter().filter(|table| !table.is_empty()));
-    Ok(())
+    let is_complete = writer.tables.iter().all(TableDelta::is_complete);
+    (writer.tables).retain(|table| !table.is_empty() || !table.is_complete());
+    delta.tables.append(&mut writer.tables);
+    Ok(is_complete)
 }

@@ -273,6 +273,11 @@ impl Worker {
         self.stages.end_epoch = end_epoch;
     }
 
+    /// Applies `policy` to the checkpoints that have not started. The batches stay the same.
+    pub fn set_checkpoint_policy(&mut self, policy: crate::CheckpointPolicy) {
+        self.stages.policy = policy;
+    }
+
     /// Returns the oldest epoch that takes part in the group's rounds now, and does not wait for a link.
     pub fn find_exchanging_epoch(&self) -> Option<Epoch> {
         let is_exchanging = |state: &&EpochState| match state.phase {

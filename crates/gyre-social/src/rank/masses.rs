@@ -119,7 +119,7 @@ impl Default for MassColumn {
         Self {
             cells: Cells::default(),
             log: Vec::new(),
-            snapshot: RollingSnapshot::new(1),
+            snapshot: RollingSnapshot::new(1).allow_skipping(),
             cleared_snapshot: None,
         }
     }

@@ -2,13 +2,32 @@
 
 use std::collections::VecDeque;
 
-use gyre_dataflow::{DecodeError, TableDelta, codec};
+use gyre_dataflow::{DecodeError, Epoch, TableDelta, codec};
 use serde::{Deserialize, Serialize};
 
 // Restoring visits keys in byte order, and therefore in the order of these prefixes.
 const PROGRESS: u8 = 0;
 const BLOCK: u8 = 1;
 const LOG: u8 = 2;
+
+/// How a rewrite of all blocks is spread over several checkpoints.
+#[derive(Clone, Copy)]
+struct RewritePace {
+    checkpoint_count: usize,
+    min_bytes_per_checkpoint: i64,
+}
+
+/// The pace after a load, which bounds the memory of the unsaved blocks.
+const LOAD_PACE: RewritePace = RewritePace {
+    checkpoint_count: 8,
+    min_bytes_per_checkpoint: 16 << 20,
+};
+
+/// The pace of an array that skips checkpoints. Its log is expensive, and is needed until the end.
+const SKIPPING_PACE: RewritePace = RewritePace {
+    checkpoint_count: 3,
+    min_bytes_per_checkpoint: 512 << 10,
+};
 
 /// The kind of a record of a [`RollingSnapshot`], in the order that a restore encounters them.
 #[derive(Debug)]
@@ -26,6 +45,12 @@ pub enum SnapshotRecord {
 struct Cursor {
     cycle: u64,
     next_block: usize,
+}
+
+impl Cursor {
+    fn start_cycle(&mut self) {
+        (self.cycle, self.next_block) = (self.cycle + 1, 0);
+    }
 }
 
 /// The blocks that lack the changes of one log, because they were not rewritten since.
@@ -55,12 +80,14 @@ impl LogScope {
 struct LogId {
     number: u64,
     start: Cursor,
+    /// The epoch of the checkpoint that has written the log.
+    epoch: Epoch,
 }
 
 impl LogId {
     fn encode_key(self) -> Vec<u8> {
         let mut key = encode_key(LOG, self.number).to_vec();
-        codec::encode_into(&self.start, &mut key);
+        codec::encode_into(&(self.start, self.epoch), &mut key);
         key
     }
 }
@@ -71,6 +98,8 @@ struct Progress {
     /// The cost of the blocks that may still be written; negative after a large block.
     credit: i64,
     next_log: u64,
+    /// The epoch in which an unfinished rewrite of all blocks has started.
+    full_rewrite_epoch: Option<Epoch>,
 }
 
 /// Checkpoints an array in one table, at a cost proportional to its changes.
@@ -89,6 +118,9 @@ pub struct RollingSnapshot {
     log: Vec<u8>,
     change_count: usize,
     is_log_abandoned: bool,
+    allows_skipping: bool,
+    /// Whether the previous checkpoint was skipped.
+    has_skipped: bool,
 }
 
 impl RollingSnapshot {
@@ -102,7 +134,16 @@ impl RollingSnapshot {
             log: Vec::new(),
             change_count: 0,
             is_log_abandoned: false,
+            allows_skipping: false,
+            has_skipped: false,
         }
+    }
+
+    /// Writes nothing while a checkpoint [may be skipped](TableDelta::may_skip), and all blocks
+    /// afterwards. That is cheaper if the logs of a minute are as large as the array.
+    pub fn allow_skipping(mut self) -> Self {
+        self.allows_skipping = true;
+        self
     }
 
     /// Counts `change_count` changes to an array that now has `element_count` elements, and returns
@@ -167,7 +208,7 @@ impl RollingSnapshot {
 
     /// Like [`Self::write_deferred`], for an owner that keeps the log itself.
     ///
-    /// `put_log` and `put_block` set the record at the given key, and return its cost in any unit.
+    /// `put_log` and `put_block` set the record at the given key, and return its estimated length.
     pub fn write_records(
         &mut self,
         table: &mut TableDelta,
@@ -175,47 +216,76 @@ impl RollingSnapshot {
         put_log: impl FnOnce(&mut TableDelta, Vec<u8>) -> usize,
         mut put_block: impl FnMut(&mut TableDelta, [u8; 9], usize) -> usize,
     ) {
-        if std::mem::take(&mut self.change_count) == 0 {
+        if self.change_count == 0 && self.progress.full_rewrite_epoch.is_none() {
             return;
         }
-        let Progress {
-            cursor,
-            credit,
-            next_log,
-        } = &mut self.progress;
+        if self.allows_skipping && table.may_skip() {
+            (self.has_skipped, self.is_log_abandoned) = (true, true);
+            return table.mark_incomplete();
+        }
+        let has_changes = std::mem::take(&mut self.change_count) > 0;
+        let progress = &mut self.progress;
+        let mut may_spread = table.may_spread();
         if std::mem::take(&mut self.is_log_abandoned) {
-            (cursor.cycle, cursor.next_block, *credit) = (cursor.cycle + 1, 0, i64::MAX);
-        } else {
+            // An array that abandons every log would otherwise never be complete.
+            may_spread &= std::mem::take(&mut self.has_skipped) || progress.cursor.cycle == 0;
+            progress.cursor.start_cycle();
+            progress.full_rewrite_epoch = Some(table.epoch());
+        } else if has_changes {
             let id = LogId {
-                number: *next_log,
-                start: *cursor,
+                number: progress.next_log,
+                start: progress.cursor,
+                epoch: table.epoch(),
             };
-            *next_log += 1;
-            *credit += put_log(table, id.encode_key()) as i64 * self.rewrite_ratio;
+            progress.next_log += 1;
+            progress.credit += put_log(table, id.encode_key()) as i64 * self.rewrite_ratio;
             self.stored_logs.push_back(id);
         }
 
-        while *credit > 0 && cursor.next_block < block_count {
+        let Progress { cursor, credit, .. } = progress;
+        let mut min_end_block = 0;
+        if progress.full_rewrite_epoch.is_some() {
+            let pace = match self.allows_skipping {
+                true => SKIPPING_PACE,
+                false => LOAD_PACE,
+            };
+            let checkpoint_count = if may_spread { pace.checkpoint_count } else { 1 };
+            min_end_block = cursor.next_block + block_count.div_ceil(checkpoint_count);
+            *credit = pace.min_bytes_per_checkpoint;
+        }
+        while (*credit > 0 || cursor.next_block < min_end_block) && cursor.next_block < block_count
+        {
             let key = encode_key(BLOCK, cursor.next_block as u64);
             *credit -= put_block(table, key, cursor.next_block) as i64;
             cursor.next_block += 1;
         }
+        let mut first_live_epoch = 0;
         if cursor.next_block >= block_count {
-            (cursor.cycle, cursor.next_block, *credit) = (cursor.cycle + 1, 0, (*credit).min(0));
+            cursor.start_cycle();
+            *credit = (*credit).min(0);
+            if let Some(epoch) = progress.full_rewrite_epoch.take() {
+                (first_live_epoch, *credit) = (epoch, 0);
+            }
         }
         // The deletions are deferred, so that they follow a deferred log of this very checkpoint.
         let is_obsolete = |id: &mut LogId| {
             (id.start.cycle + 1, id.start.next_block) <= (cursor.cycle, cursor.next_block)
         };
         while let Some(id) = self.stored_logs.pop_front_if(is_obsolete) {
+            first_live_epoch = first_live_epoch.max(id.epoch);
             let key = id.encode_key();
             table.defer(move |table| table.delete(&key));
+        }
+        match progress.full_rewrite_epoch {
+            Some(_) => table.mark_incomplete(),
+            None => table.expire_before(first_live_epoch),
         }
         table.put(&encode_key(PROGRESS, 0), &codec::encode(&self.progress));
     }
 
     /// Deletes all records of an array that had at most `block_count` blocks.
     pub fn delete_records(self, table: &mut TableDelta, block_count: usize) {
+        table.expire_before(table.epoch());
         table.delete(&encode_key(PROGRESS, 0));
         (0..block_count).for_each(|block| table.delete(&encode_key(BLOCK, block as u64)));
         (self.stored_logs.iter()).for_each(|id| table.delete(&id.encode_key()));
@@ -237,8 +307,12 @@ impl RollingSnapshot {
             }
             BLOCK => Ok(SnapshotRecord::Block(number as usize)),
             LOG => {
-                let (start, end) = (codec::decode(suffix)?, self.progress.cursor);
-                self.stored_logs.push_back(LogId { number, start });
+                let ((start, epoch), end) = (codec::decode(suffix)?, self.progress.cursor);
+                self.stored_logs.push_back(LogId {
+                    number,
+                    start,
+                    epoch,
+                });
                 Ok(SnapshotRecord::Log(LogScope { start, end }))
             }
             _ => Err(DecodeError::new(format!(
@@ -252,4 +326,82 @@ fn encode_key(prefix: u8, number: u64) -> [u8; 9] {
     let mut key = [prefix; 9];
     key[1..].copy_from_slice(&number.to_be_bytes());
     key
+}
+
+#[cfg(test)]
+mod tests {
+    use gyre_dataflow::testing::MemoryCheckpoint;
+    use gyre_dataflow::{CheckpointMode, CheckpointReader, Iteration, StateDelta, TableId};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const BLOCK_COUNT: usize = 24;
+
+    /// Returns the snapshot and the array, which has one counter per block.
+    fn restore_array(
+        checkpoint: &mut MemoryCheckpoint,
+        id: &TableId,
+    ) -> (RollingSnapshot, Vec<u32>) {
+        let (mut snapshot, mut counters) = (RollingSnapshot::new(2), vec![0; BLOCK_COUNT]);
+        let mut restore_record = |key: &[u8], value: &[u8]| {
+            match snapshot.restore(key, value).unwrap() {
+                SnapshotRecord::Progress => {}
+                SnapshotRecord::Block(block) => counters[block] = codec::decode(value).unwrap(),
+                SnapshotRecord::Log(scope) => (value.iter().map(|&block| usize::from(block)))
+                    .for_each(|block| counters[block] += u32::from(scope.contains(block))),
+            }
+            Ok(())
+        };
+        checkpoint.read_table(id, &mut restore_record).unwrap();
+        (snapshot.allow_skipping(), counters)
+    }
+
+    proptest! {
+        #[test]
+        fn checkpoints_become_complete_soon_after_skipping_and_restore_the_array(
+            steps in prop::collection::vec(
+                (prop::collection::vec(0..BLOCK_COUNT as u8, 0..8), 0..8, any::<bool>()),
+                1..80,
+            ),
+        ) {
+            let id = TableId { operator: String::new(), iteration: Iteration::ROOT, table: 0 };
+            let mut checkpoint = MemoryCheckpoint::default();
+            let (mut snapshot, mut counters) = restore_array(&mut checkpoint, &id);
+            let mut spread_count = 0;
+            for (epoch, (log, mode, restores)) in (0..).zip(steps) {
+                let mode = match mode {
+                    0 => CheckpointMode::Complete,
+                    1 => CheckpointMode::Skippable,
+                    _ => CheckpointMode::Gradual,
+                };
+                log.iter().for_each(|&block| counters[usize::from(block)] += 1);
+                snapshot.count_changes(log.len(), BLOCK_COUNT);
+                let mut table = TableDelta::for_checkpoint(id.clone(), epoch, mode);
+                let put_record = |table: &mut TableDelta, key: &[u8], value: &[u8]| {
+                    table.put(key, value);
+                    1 << 20
+                };
+                snapshot.write_records(
+                    &mut table,
+                    BLOCK_COUNT,
+                    |table, key| put_record(table, &key, &log),
+                    |table, key, block| put_record(table, &key, &codec::encode(&counters[block])),
+                );
+                let (is_complete, is_skipped) = (table.is_complete(), table.may_skip());
+                prop_assert!(!is_skipped || table.is_empty());
+                spread_count = if is_complete || is_skipped { 0 } else { spread_count + 1 };
+                prop_assert!(spread_count < SKIPPING_PACE.checkpoint_count);
+                let previous_epoch = checkpoint.epoch();
+                checkpoint.apply(&StateDelta { epoch, previous_epoch, tables: vec![table] });
+                if is_complete {
+                    let (restored_snapshot, restored_counters) = restore_array(&mut checkpoint, &id);
+                    prop_assert_eq!(&restored_counters, &counters);
+                    if restores {
+                        snapshot = restored_snapshot;
+                    }
+                }
+            }
+        }
+    }
 }
