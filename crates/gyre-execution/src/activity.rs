@@ -1,18 +1,23 @@
-//! Accounts for a worker's time, from which the controller identifies stragglers.
+//! Accounts for a worker's time, by which stragglers are identified.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gyre_service::Instant;
-use gyre_service::control::{ClusterView, NeighborWait};
+use gyre_service::control::NeighborWait;
+
+use super::publisher::InstanceId;
 
 /// The cumulative busy and waiting times of one instance.
+///
+/// A wait is charged to the missing neighbors only while all of them run on one node. A wait for
+/// several nodes is the normal latency of a hop and singles out none of them.
 #[derive(Default)]
 pub struct Activity {
     busy_time: Duration,
     neighbor_waits: BTreeMap<usize, Duration>,
-    /// The neighbors that are charged for the time since `wait_start`.
-    charged_neighbors: Vec<usize>,
+    /// The neighbors whose batches the oldest epoch has lacked since `wait_start`.
+    missing_neighbors: Vec<InstanceId>,
     wait_start: Instant,
 }
 
@@ -24,39 +29,45 @@ impl Activity {
 
     /// Records that the dataflow ran from `start` to `end`, and that its oldest epoch then lacked
     /// the batches of `missing_neighbors`.
-    ///
-    /// The wait that follows is charged only if all of them run on one node. A wait for several
-    /// nodes is the normal latency of a hop and singles out none of them.
     pub fn record_run(
         &mut self,
         start: Instant,
         end: Instant,
-        mut missing_neighbors: Vec<usize>,
-        view: &ClusterView,
+        missing_neighbors: impl Iterator<Item = InstanceId>,
     ) {
-        for &neighbor in &self.charged_neighbors {
-            *self.neighbor_waits.entry(neighbor).or_default() += start - self.wait_start;
-        }
-        let get_node = |&neighbor: &usize| view.workers[neighbor].primary;
-        if missing_neighbors
-            .windows(2)
-            .any(|pair| get_node(&pair[0]) != get_node(&pair[1]))
-        {
-            missing_neighbors.clear();
-        }
+        self.charge_wait(start);
         self.busy_time += end - start;
-        self.charged_neighbors = missing_neighbors;
+        self.missing_neighbors.clear();
+        self.missing_neighbors.extend(missing_neighbors);
         self.wait_start = end;
     }
 
-    /// Returns the time charged to each neighbor, up to the start of the last run.
-    pub fn list_neighbor_waits(&self) -> Vec<NeighborWait> {
-        let waits = self
-            .neighbor_waits
-            .iter()
-            .filter(|(_, duration)| !duration.is_zero());
-        waits
-            .map(|(&worker, &duration)| NeighborWait { worker, duration })
-            .collect()
+    /// Records that the batch of `neighbor` for the oldest epoch's round reached the node at `arrival_time`.
+    pub fn record_arrival(&mut self, neighbor: usize, arrival_time: Instant) {
+        let mut neighbors = self.missing_neighbors.iter();
+        if let Some(index) = neighbors.position(|&(worker, _)| worker == neighbor) {
+            self.charge_wait(arrival_time);
+            self.missing_neighbors.remove(index);
+        }
+    }
+
+    fn charge_wait(&mut self, end: Instant) {
+        let mut pairs = self.missing_neighbors.windows(2);
+        if end > self.wait_start && pairs.all(|pair| pair[0].1 == pair[1].1) {
+            for &(neighbor, _) in &self.missing_neighbors {
+                *self.neighbor_waits.entry(neighbor).or_default() += end - self.wait_start;
+            }
+        }
+        self.wait_start = self.wait_start.max(end);
+    }
+
+    /// Returns the time charged to `neighbor`.
+    pub fn get_wait_time(&self, neighbor: usize) -> Duration {
+        (self.neighbor_waits.get(&neighbor).copied()).unwrap_or_default()
+    }
+
+    /// Iterates over the time charged to each neighbor.
+    pub fn list_neighbor_waits(&self) -> impl Iterator<Item = NeighborWait> {
+        (self.neighbor_waits.iter()).map(|(&worker, &duration)| NeighborWait { worker, duration })
     }
 }

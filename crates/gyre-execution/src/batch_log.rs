@@ -129,11 +129,6 @@ impl BatchLog {
             .skip_while(move |&position| position < start)
     }
 
-    /// Returns the length of the retained batch for `receiver` at `position`.
-    pub fn get_length(&self, receiver: usize, position: RoundPosition) -> u64 {
-        self.batches.get(receiver, position).length
-    }
-
     /// Returns the hop and payload of the retained batch for `receiver` at `position`.
     pub fn read_batch(&self, receiver: usize, position: RoundPosition) -> io::Result<(u8, Bytes)> {
         let batch = self.batches.get(receiver, position);

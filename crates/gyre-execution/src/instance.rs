@@ -5,15 +5,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use gyre_checkpoint::StoreClient;
 use gyre_dataflow::prefetch::prefetch;
-use gyre_dataflow::{Batch, Epoch, QueryClass, Worker, WorkerError, WorkerEvent, WorkerStatistics};
+use gyre_dataflow::{
+    Batch, Epoch, QueryClass, Waiting, Worker, WorkerError, WorkerEvent, WorkerStatistics,
+};
 use gyre_service::control::{ClusterView, InputSnapshot, WorkerReport};
-use gyre_service::execution::{ExchangeMessage, RoundPosition, WorkerReply};
+use gyre_service::execution::{
+    ExchangeMessage, ExchangeState, RoundPosition, SentHop, WorkerMessage, WorkerReply,
+};
 use gyre_service::input::{InputDelivery, LogError};
 use gyre_service::memory::MemoryLimit;
 use gyre_service::{Address, Fatal, Instant, Notice, Outbox, ServiceContext, WorkerId};
 
 use super::activity::Activity;
 use super::batch_log::BatchLog;
+use super::copy_check::CopyCheck;
 use super::failure::JobFailure;
 use super::feed::InputFeed;
 use super::flush::FlushScheduler;
@@ -25,6 +30,7 @@ use super::queries::QueryTarget;
 use super::replay_check::{ExpectedDigests, ReceivedDigests};
 use super::resume_point::ResumePointWriter;
 use super::retention::BatchRetention;
+use super::sources::SourceSelector;
 use super::spill::SpillFiles;
 use super::subscriber::Subscriber;
 
@@ -36,6 +42,9 @@ const MAX_UNSAVED_CHECKPOINTS: usize = 2;
 
 /// How long spilling stops after the store has run out of space. It covers several of its retries.
 const SPILL_SUSPENSION: Duration = Duration::from_secs(5);
+
+/// A fragment of this length shows that a slow hop is still being transferred.
+const MIN_TRANSFER_BYTES: usize = 64 << 10;
 
 /// Why a poll stopped running the dataflow.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -78,6 +87,15 @@ pub struct Instance {
     resume_point_writer: Option<ResumePointWriter>,
     publisher: BatchPublisher,
     subscriber: Subscriber,
+    sources: SourceSelector,
+    /// When the oldest epoch's wait makes the standby instances of its senders send too.
+    substitution_time: Option<Instant>,
+    exchange_state: ExchangeState,
+    /// The worker's other instance.
+    other_instance: Option<Address>,
+    /// The first epoch that `copy_check` covers.
+    first_checked_epoch: Epoch,
+    copy_check: CopyCheck,
     received_digests: ReceivedDigests,
     expected_digests: ExpectedDigests,
     /// Why the instance must be discarded.
@@ -184,6 +202,12 @@ impl Instance {
             ),
             worker,
             subscriber: Subscriber::new(view.generation, store.session()),
+            sources: SourceSelector::default(),
+            substitution_time: None,
+            exchange_state: ExchangeState::default(),
+            other_instance: None,
+            first_checked_epoch: Epoch::MAX,
+            copy_check: CopyCheck::default(),
             received_digests: ReceivedDigests::default(),
             expected_digests,
             failure: None,
@@ -211,25 +235,27 @@ impl Instance {
     }
 
     /// Releases the batches that `view` no longer needs, and follows its placement.
-    ///
-    /// An instance subscribes to both instances of each sender and uses whichever batch arrives first,
-    /// so one masks a slow or failed other before any view says so. The target of a move needs only one.
     pub fn adopt_view(&mut self, view: &ClusterView) -> Result<(), Fatal> {
         if let Some(epoch) = view.get_released_epoch() {
             self.publisher.release_through(epoch)?;
             self.received_digests.release_through(epoch);
         }
-        let own_role = usize::from(view.workers[self.index].primary != self.context.node_id);
-        let is_permanent = own_role == 0 || view.get_copy_count(&self.context.cluster) > 1;
-        let list_instances = |&sender: &usize| {
-            let placement = &view.workers[sender];
-            let has_two_sources = is_permanent && placement.copy.is_some();
-            let nodes = placement.instances().take(1 + usize::from(has_two_sources));
-            (nodes.enumerate())
-                .map(move |(role, node)| ((sender, node), has_two_sources && role != own_role))
-        };
-        self.subscriber
-            .set_sources(self.senders.iter().flat_map(list_instances));
+        let node = self.context.node_id;
+        let has_permanent_copies = view.get_copy_count(&self.context.cluster) > 1;
+        let now = self.context.clock.now();
+        (self.sources).adopt_view(
+            view,
+            (self.index, node),
+            &self.senders,
+            has_permanent_copies,
+            now,
+        );
+        let other_node = (view.workers[self.index].instances()).find(|&other| other != node);
+        self.other_instance =
+            other_node.map(|other| Address::worker(other, view.generation, self.index));
+        if has_permanent_copies || other_node.is_some() {
+            self.first_checked_epoch = self.first_checked_epoch.min(self.worker.next_input_epoch());
+        }
         self.publisher
             .retain_subscribers(|(worker, node)| view.workers[worker].is_hosted_on(node));
         Ok(())
@@ -342,16 +368,26 @@ impl Instance {
             ExchangeMessage::Subscribe {
                 session,
                 position,
-                skips_large_batches,
+                later_positions,
+                is_standby,
                 digests,
             } => {
                 if let Some(digests) = digests {
                     self.expected_digests
                         .add_digests(from, session, position.epoch, digests);
                 }
-                return Ok(self
-                    .publisher
-                    .subscribe(from, session, position, skips_large_batches));
+                if is_standby {
+                    self.publisher
+                        .retain_subscribers(|subscriber| subscriber != from);
+                } else if !self.publisher.subscribe(from, session, position) {
+                    return Ok(false);
+                }
+                for position in later_positions {
+                    self.publisher.acknowledge_round(from, position);
+                }
+            }
+            ExchangeMessage::EpochDigest(epoch, digest) => {
+                self.copy_check.add_other_digest(epoch, digest)
             }
             ExchangeMessage::Digests(page) => _ = self.expected_digests.add_page(from, page),
             ExchangeMessage::Started => {
@@ -360,25 +396,30 @@ impl Instance {
             ExchangeMessage::Batches {
                 fragments,
                 needs_credit,
+                arrival_time,
             } => {
                 if needs_credit {
                     self.subscriber.handle_credit_request(from);
                 }
+                let arrival_time = arrival_time.unwrap_or_else(|| self.context.clock.now());
                 self.step_count += fragments.len() as u64;
                 // Another core wrote the payloads.
                 fragments.iter().for_each(|it| prefetch(&it.data, 0));
                 for fragment in fragments {
                     let (position, hop) = (fragment.position, usize::from(fragment.hop));
+                    if fragment.data.len() >= MIN_TRANSFER_BYTES
+                        && self.progress.is_timely(from.0, position, &self.worker)
+                    {
+                        self.progress.record_transfer(position.epoch, arrival_time);
+                    }
                     let Some(payload) = self.subscriber.assemble_batch(from, fragment) else {
                         continue;
                     };
                     self.publisher.acknowledge_round(from, position);
-                    if payload.len() as u64 >= self.context.settings.min_large_batch_bytes
-                        && position >= self.progress.get_position_for(from.0, &self.worker)
-                    {
-                        self.subscriber.record_large_batch(from);
-                        (self.progress)
-                            .record_large_batch(position.epoch, self.context.clock.now());
+                    let is_timely = || self.progress.is_timely(from.0, position, &self.worker);
+                    self.sources.record_batch(from, is_timely);
+                    if position == self.progress.position() {
+                        self.activity.record_arrival(from.0, arrival_time);
                     }
                     if !self.is_rebuild {
                         self.received_digests
@@ -409,7 +450,11 @@ impl Instance {
         match notice {
             // The instances on `node` forget subscribers when disconnected.
             Notice::PeerConnected(node) => (self.subscriber).renew_subscriptions(|it| it.1 == node),
-            Notice::PeerDisconnected(node) => self.publisher.retain_subscribers(|it| it.1 != node),
+            Notice::PeerDisconnected(node) => {
+                self.publisher
+                    .retain_subscribers(|(_, other)| other != node);
+                (self.sources).substitute_nodes(self.context.clock.now(), |other| other == node);
+            }
             Notice::Undeliverable(address) => {
                 self.publisher.retain_subscribers(|(worker, node)| {
                     Address::worker(node, generation, worker) != address
@@ -448,12 +493,13 @@ impl Instance {
         let mut deferred_events = Vec::new();
         while let Some(event) = self.worker.poll_event() {
             match event {
-                WorkerEvent::Send(_) => self.handle_event(event, outbox),
+                WorkerEvent::Send(_) | WorkerEvent::Retired(_) => self.handle_event(event, outbox),
                 _ => deferred_events.push(event),
             }
         }
         let log = &mut self.publisher.retention_mut().log;
-        if let Some(error) = self.expected_digests.find_difference(&self.worker, log)? {
+        let difference = self.expected_digests.find_difference(&self.worker, log)?;
+        if let Some(error) = difference.or(self.copy_check.compare_digests(&self.worker).err()) {
             self.failure = Some(error.into());
             return Ok(false);
         }
@@ -478,14 +524,8 @@ impl Instance {
         self.metrics
             .busy_microseconds
             .add((end_time - start_time).as_micros() as u64);
-        // A wait for another group is normal, and does not indicate a straggler.
-        let mut missing_neighbors = self.worker.oldest_epoch_waiting().senders().to_vec();
-        let own_group = self.worker.group().workers();
-        missing_neighbors.retain(|neighbor| own_group.contains(neighbor));
-        self.activity
-            .record_run(start_time, end_time, missing_neighbors, view);
-
         let position = self.progress.update_position(&self.worker, end_time);
+        self.monitor_wait(start_time, end_time);
         if self.unsaved_checkpoint_count < MAX_UNSAVED_CHECKPOINTS
             && let Some(feed) = &mut self.feed
         {
@@ -496,15 +536,32 @@ impl Instance {
             );
         }
         let get_position = |sender| self.progress.get_position_for(sender, &self.worker);
-        self.subscriber
-            .send_subscriptions(get_position, &self.received_digests, outbox);
+        let list_later_positions =
+            |sender| self.progress.list_later_positions(sender, &self.worker);
+        self.subscriber.send_subscriptions(
+            get_position,
+            list_later_positions,
+            &self.received_digests,
+            outbox,
+        );
         let is_interrupted = outcome == RunOutcome::Interrupted;
+        let exchanging_epoch = self.worker.find_exchanging_epoch().unwrap_or(Epoch::MAX);
         let flush_policy = (self.flush_scheduler).choose_policy(
             start_time,
             end_time,
             is_interrupted,
-            self.worker.find_exchanging_epoch().unwrap_or(Epoch::MAX),
+            exchanging_epoch,
         );
+        if !self.flush_scheduler.is_postponed()
+            && let Some((position, hop)) = self.progress.get_last_hop(exchanging_epoch)
+        {
+            self.exchange_state.flushed_hop = Some(SentHop {
+                group_start: self.worker.group().first_worker,
+                position,
+                hop,
+            });
+        }
+        self.exchange_state.awaited_message_count = self.worker.count_awaited_senders();
         self.metrics
             .sent_bytes
             .add(self.publisher.send_batches(flush_policy, outbox)?);
@@ -523,15 +580,46 @@ impl Instance {
         })
     }
 
-    /// Repeats the subscriptions to the neighbors that the oldest epoch has long been waiting for.
+    /// Accounts for the run from `start_time` to `end_time`, and chooses the sources for the wait after it.
+    fn monitor_wait(&mut self, start_time: Instant, end_time: Instant) {
+        let waiting = self.worker.oldest_epoch_waiting();
+        // A wait for another group is normal, and does not indicate a straggler.
+        let own_group = self.worker.group().workers();
+        let missing_neighbors = (waiting.senders().iter())
+            .filter(|neighbor| own_group.contains(neighbor))
+            .map(|&neighbor| (neighbor, self.sources.get_preferred_node(neighbor)));
+        (self.activity).record_run(start_time, end_time, missing_neighbors);
+        self.substitution_time = match &waiting {
+            Waiting::Batches { hop, senders } if self.sources.can_substitute(senders) => {
+                Some(self.progress.get_substitution_time(*hop))
+            }
+            _ => None,
+        };
+        // Batches that arrived after `start_time` are still in the mailbox.
+        if (self.substitution_time.take_if(|time| *time <= start_time)).is_some() {
+            self.sources.substitute_senders(end_time, waiting.senders());
+        }
+        if let Some(sources) = self.sources.take_changed_sources() {
+            self.subscriber.set_sources(sources);
+        }
+    }
+
+    /// Returns when [`Self::run`] must be called again, if it has no work and no message arrives.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.substitution_time
+    }
+
+    /// See [`Service::get_exchange_state`](gyre_service::Service::get_exchange_state).
+    pub fn get_exchange_state(&self) -> ExchangeState {
+        self.exchange_state
+    }
+
+    /// Reviews the sources, and repeats the subscriptions to the neighbors that the oldest epoch has
+    /// long been waiting for.
     pub fn renew_stalled_subscriptions(&mut self, now: Instant) {
+        (self.sources).evaluate_senders(now, |sender| self.activity.get_wait_time(sender));
         if self.progress.is_stalled(now) {
             let waiting = self.worker.oldest_epoch_waiting();
-            if self.progress.needs_substitutes(now) {
-                for &sender in waiting.senders() {
-                    self.subscriber.set_substitute(sender, true);
-                }
-            }
             self.subscriber.repeat_subscriptions(waiting.senders());
         }
     }
@@ -578,7 +666,10 @@ impl Instance {
             busy_time: self.activity.busy_time(),
             thread_times: self.context.clock.get_thread_times(),
             sent_byte_count: statistics.data_bytes,
-            neighbor_waits: self.activity.list_neighbor_waits(),
+            // A report cannot name one of two instances, and the other one masks it.
+            neighbor_waits: (self.activity.list_neighbor_waits())
+                .filter(|wait| !self.sources.has_standby(wait.worker))
+                .collect(),
             wait: Some(wait),
             ..WorkerReport::default()
         }
@@ -629,6 +720,9 @@ impl Instance {
             }) => {
                 let position = RoundPosition { epoch, round };
                 self.progress.record_batch(position, hop);
+                if epoch >= self.first_checked_epoch {
+                    self.copy_check.add_batch(epoch, &payload);
+                }
                 self.publisher
                     .publish(receiver, position, hop as u8, payload);
             }
@@ -636,6 +730,13 @@ impl Instance {
             WorkerEvent::Retired(epoch) => {
                 self.progress.retire_epoch(epoch);
                 self.metrics.retired_epochs.add(1);
+                if epoch >= self.first_checked_epoch {
+                    let digest = self.copy_check.finish_epoch(epoch);
+                    if let Some(address) = self.other_instance {
+                        let message = ExchangeMessage::EpochDigest(epoch, digest);
+                        outbox.send(address, WorkerMessage::Exchange(message));
+                    }
+                }
             }
             WorkerEvent::Checkpoint(_) if self.is_rebuild => {}
             WorkerEvent::Checkpoint(mut delta) => {

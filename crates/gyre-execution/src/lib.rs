@@ -10,6 +10,7 @@ mod activity;
 mod batch_log;
 mod coalescer;
 mod comparison_gate;
+mod copy_check;
 mod failure;
 mod feed;
 mod flush;
@@ -27,6 +28,7 @@ mod resume_point;
 mod retention;
 mod segments;
 mod service;
+mod sources;
 mod spill;
 mod subscriber;
 

@@ -1,9 +1,8 @@
 //! How far an instance's oldest epoch has come, and what it waits for.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_dataflow::{Batch, Epoch, EpochProgress, Waiting, Worker};
+use gyre_dataflow::{Batch, Epoch, EpochProgress, SortedMap, Waiting, Worker};
 use gyre_service::Instant;
 use gyre_service::control::{WaitCause, WorkerWait};
 use gyre_service::execution::RoundPosition;
@@ -11,22 +10,32 @@ use gyre_service::execution::RoundPosition;
 /// The time in one round after which the oldest epoch counts as stalled.
 const STALL_TIME: Duration = Duration::from_millis(200);
 
-/// The longest wait for a sender's preferred instance before the other one sends large batches too.
+/// The bounds of the wait for a sender's preferred instance before the other one sends too.
+const MIN_SUBSTITUTION_DELAY: Duration = Duration::from_millis(60);
 const MAX_SUBSTITUTION_DELAY: Duration = Duration::from_secs(30);
+
+/// The number of recent rounds that the mean duration of a round represents.
+const SMOOTHED_ROUND_COUNT: u32 = 16;
+
+/// The substitution delay is at least this many mean rounds, so that an overload does not double the bytes.
+const SUBSTITUTION_ROUND_COUNT: u32 = 4;
 
 /// The time after which the status names the loop of an epoch that is still advancing.
 const MIN_REPORTED_LOOP_TIME: Duration = Duration::from_secs(2);
 
 /// Follows the position of the oldest epoch in flight.
 pub struct ProgressMonitor {
-    /// The last round in which each epoch in flight has sent a batch.
-    rounds: BTreeMap<Epoch, u32>,
+    /// The last round and hop in which each epoch in flight has sent a batch.
+    rounds: SortedMap<Epoch, (u32, u8)>,
     position: RoundPosition,
     position_reached_at: Instant,
     /// Whether the oldest epoch has sent one since the last update, which is progress without a round.
     has_sent_link_batch: bool,
-    /// When the position last changed, or the oldest epoch last sent a link batch or received a large one.
+    /// Whether the oldest epoch has sent a hop since the last update.
+    has_sent_hop: bool,
+    /// When the position last changed, or the oldest epoch last sent a batch or received part of a large one.
     last_transfer_at: Instant,
+    mean_round_time: Duration,
     /// When the oldest epoch in flight became the oldest.
     epoch_started_at: Instant,
 }
@@ -35,7 +44,9 @@ impl ProgressMonitor {
     /// Creates the monitor of an instance that starts with `first_epoch`.
     pub fn new(first_epoch: Epoch, now: Instant) -> Self {
         Self {
-            rounds: BTreeMap::new(),
+            rounds: SortedMap::default(),
+            has_sent_hop: false,
+            mean_round_time: Duration::ZERO,
             position: RoundPosition::start_of(first_epoch),
             position_reached_at: now,
             has_sent_link_batch: false,
@@ -55,17 +66,47 @@ impl ProgressMonitor {
         }
     }
 
+    /// Returns the rounds of `worker` in the epochs after the oldest, if it shares them with `sender`.
+    pub fn list_later_positions(&self, sender: usize, worker: &Worker) -> Vec<RoundPosition> {
+        (self.rounds.range(self.position.epoch + 1..))
+            .filter(|_| worker.group().workers().contains(&sender))
+            .map(|&(epoch, (round, _))| RoundPosition { epoch, round })
+            .collect()
+    }
+
+    /// Returns whether `worker` has yet to pass the batch of `sender` at `position`.
+    pub fn is_timely(&self, sender: usize, position: RoundPosition, worker: &Worker) -> bool {
+        let is_passed = |&(round, _): &(u32, u8)| {
+            position.round < round && worker.group().workers().contains(&sender)
+        };
+        position >= self.get_position_for(sender, worker)
+            && !self.rounds.get(&position.epoch).is_some_and(is_passed)
+    }
+
+    /// Returns the position of the oldest epoch at the last update.
+    pub fn position(&self) -> RoundPosition {
+        self.position
+    }
+
+    /// Returns the last position and hop at which `epoch` has sent a batch to its neighbors.
+    pub fn get_last_hop(&self, epoch: Epoch) -> Option<(RoundPosition, u8)> {
+        let &(round, hop) = self.rounds.get(&epoch)?;
+        Some((RoundPosition { epoch, round }, hop))
+    }
+
     /// Records that the worker has sent a batch at `position`.
     pub fn record_batch(&mut self, position: RoundPosition, hop: usize) {
         if hop == Batch::LINK_HOP {
             self.has_sent_link_batch |= position.epoch == self.position.epoch;
         } else {
-            self.rounds.insert(position.epoch, position.round);
+            self.has_sent_hop |= position.epoch == self.position.epoch;
+            self.rounds
+                .insert(position.epoch, (position.round, hop as u8));
         }
     }
 
-    /// Records that a large batch of `epoch` has arrived at `now`.
-    pub fn record_large_batch(&mut self, epoch: Epoch, now: Instant) {
+    /// Records that part of a large transfer of `epoch` has arrived at `now`.
+    pub fn record_transfer(&mut self, epoch: Epoch, now: Instant) {
         if epoch == self.position.epoch {
             self.last_transfer_at = now;
         }
@@ -81,10 +122,21 @@ impl ProgressMonitor {
         let epoch = worker.oldest_unretired_epoch();
         let position = RoundPosition {
             epoch,
-            round: self.rounds.get(&epoch).copied().unwrap_or(0),
+            round: self.rounds.get(&epoch).map_or(0, |&(round, _)| round),
         };
-        if epoch != self.position.epoch || worker.next_input_epoch() == epoch {
+        let has_sent_hop = std::mem::take(&mut self.has_sent_hop);
+        if epoch != self.position.epoch
+            || worker.next_input_epoch() == epoch
+            || has_sent_hop && position.round == 0
+        {
             self.epoch_started_at = now;
+        } else if has_sent_hop {
+            let total_time =
+                self.mean_round_time * (SMOOTHED_ROUND_COUNT - 1) + (now - self.last_transfer_at);
+            self.mean_round_time = total_time / SMOOTHED_ROUND_COUNT;
+        }
+        if has_sent_hop {
+            self.last_transfer_at = now;
         }
         if std::mem::take(&mut self.has_sent_link_batch) || position != self.position {
             (self.position, self.position_reached_at) = (position, now);
@@ -98,13 +150,19 @@ impl ProgressMonitor {
         now - self.position_reached_at >= STALL_TIME
     }
 
-    /// Returns whether the awaited senders' other instances should send large batches too.
+    /// Returns when the other instances should send too, if the oldest epoch keeps waiting at `hop`.
     ///
-    /// That doubles the bytes, and the ordinary waits of a bulk epoch exceed [`STALL_TIME`]. The
-    /// wait must therefore also exceed the time for which the epoch ran before it.
-    pub fn needs_substitutes(&self, now: Instant) -> bool {
-        let running_time = self.last_transfer_at.max(self.epoch_started_at) - self.epoch_started_at;
-        now - self.last_transfer_at >= running_time.clamp(STALL_TIME, MAX_SUBSTITUTION_DELAY)
+    /// That doubles the bytes, and a bulk epoch has long ordinary waits. The delay therefore grows
+    /// with the time for which the epoch ran before it.
+    pub fn get_substitution_time(&self, hop: usize) -> Instant {
+        let running_time = self.last_transfer_at - self.epoch_started_at;
+        let min_delay = match hop {
+            Batch::LINK_HOP => STALL_TIME,
+            _ => MIN_SUBSTITUTION_DELAY,
+        };
+        let delay = (running_time.saturating_sub(STALL_TIME))
+            .max(self.mean_round_time * SUBSTITUTION_ROUND_COUNT);
+        self.last_transfer_at + delay.clamp(min_delay, MAX_SUBSTITUTION_DELAY)
     }
 
     /// Describes what `worker`, which has `worker_index`, waits for.
@@ -164,16 +222,14 @@ mod tests {
     fn substitution_delay_grows_with_the_running_time_of_the_oldest_epoch() {
         let get_time = |milliseconds| Instant::ZERO + Duration::from_millis(milliseconds);
         for (epoch, arrival_ms, expected_ms) in [
-            (7, 50, 250),
-            (7, 4_000, 8_000),
+            (7, 250, 310),
+            (7, 4_000, 7_800),
             (7, 100_000, 130_000),
-            (8, 150, 200),
+            (8, 50, 60),
         ] {
             let mut monitor = ProgressMonitor::new(7, get_time(0));
-            monitor.record_large_batch(epoch, get_time(arrival_ms));
-            let outcomes =
-                [expected_ms - 1, expected_ms].map(|it| monitor.needs_substitutes(get_time(it)));
-            assert_eq!(outcomes, [false, true], "arrival_ms {arrival_ms}");
+            monitor.record_transfer(epoch, get_time(arrival_ms));
+            assert_eq!(monitor.get_substitution_time(0), get_time(expected_ms));
         }
     }
 }

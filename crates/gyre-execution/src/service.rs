@@ -13,7 +13,7 @@ use gyre_service::control::{
     ClusterView, ControlMessage, DeploymentRole, JobWindow, MemoryUsage, ReplayPlan, WorkerReport,
     count_epochs,
 };
-use gyre_service::execution::{WorkerMessage, WorkerReply};
+use gyre_service::execution::{ExchangeState, WorkerMessage, WorkerReply};
 use gyre_service::input::LogMessage;
 use gyre_service::job_crash::WorkerScope;
 use gyre_service::memory::{MemoryGuard, MemoryLimit};
@@ -642,6 +642,7 @@ impl WorkerService {
                 self.memory_guard
                     .run(self.memory_limit, run)?
                     .then_some(now)
+                    .or(instance.get_deadline())
             };
             // A paused instance spills too, so that freed disk space ends the pause.
             instance.spill_batches(now)?;
@@ -715,6 +716,10 @@ impl Service for WorkerService {
 
     fn is_restoring(&self) -> bool {
         self.instance.is_none()
+    }
+
+    fn get_exchange_state(&self) -> ExchangeState {
+        (self.instance.as_deref().map(Instance::get_exchange_state)).unwrap_or_default()
     }
 
     fn stop(&mut self, _: Instant, outbox: &mut Outbox) -> Result<(), Fatal> {

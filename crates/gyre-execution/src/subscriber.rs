@@ -9,11 +9,14 @@ use gyre_service::execution::{
 };
 use gyre_service::{Address, Outbox};
 
-use super::publisher::{InstanceId, list_instances};
+use super::publisher::InstanceId;
 use super::replay_check::ReceivedDigests;
 
 /// The most digests in one message.
 const DIGEST_PAGE_LENGTH: usize = 1024;
+
+/// The most digests that a repeated subscription carries.
+const MAX_REPEATED_DIGESTS: usize = 64;
 
 /// The state of the subscription to one instance.
 #[derive(Default)]
@@ -23,10 +26,10 @@ struct SenderSubscription {
     needs_credit: bool,
     /// Whether the sender has got the digests, as far as the subscriber knows.
     has_digests: bool,
-    /// Whether the sender's other instance should provide the large batches.
-    is_secondary: bool,
-    /// Whether it has failed to, so that this one has to send them.
-    is_substitute: bool,
+    /// Whether only the sender's other instance should send the batches.
+    is_standby: bool,
+    /// Whether `is_standby` has changed since the last `Subscribe`.
+    has_changed: bool,
 }
 
 /// The receiving side of an instance's exchange with its grid neighbors.
@@ -51,40 +54,15 @@ impl Subscriber {
         }
     }
 
-    /// Replaces the instances to subscribe to. Each comes with whether it is secondary.
+    /// Replaces the instances to subscribe to. Each comes with whether it is a standby.
     pub fn set_sources(&mut self, instances: impl Iterator<Item = (InstanceId, bool)>) {
-        let keep_state = |(instance, is_secondary)| {
-            let source =
-                (self.sources.remove(&instance)).filter(|it| it.is_secondary == is_secondary);
-            (
-                instance,
-                source.unwrap_or(SenderSubscription {
-                    is_secondary,
-                    ..SenderSubscription::default()
-                }),
-            )
+        let keep_state = |(instance, is_standby)| {
+            let mut source = self.sources.remove(&instance).unwrap_or_default();
+            source.has_changed |=
+                std::mem::replace(&mut source.is_standby, is_standby) != is_standby;
+            (instance, source)
         };
         self.sources = instances.map(keep_state).collect();
-    }
-
-    /// Lets the secondary instance of `sender` start or stop sending large batches.
-    pub fn set_substitute(&mut self, sender: usize, is_substitute: bool) {
-        for (_, source) in self.sources.range_mut(list_instances(sender)) {
-            if source.is_secondary && source.is_substitute != is_substitute {
-                (source.is_substitute, source.subscribed_position) = (is_substitute, None);
-            }
-        }
-    }
-
-    /// Records that `instance` has delivered a large batch in time.
-    pub fn record_large_batch(&mut self, instance: InstanceId) {
-        if self
-            .sources
-            .get(&instance)
-            .is_some_and(|it| !it.is_secondary)
-        {
-            self.set_substitute(instance.0, false);
-        }
     }
 
     /// Repeats the subscription to each instance of `senders`, for which the subscriber has long waited.
@@ -137,10 +115,11 @@ impl Subscriber {
         Some(payload.freeze())
     }
 
-    /// Sends the subscriptions and credit that are due, given the position for each sender.
+    /// Sends the subscriptions and credit that are due, given the positions for each sender.
     pub fn send_subscriptions(
         &mut self,
         get_position: impl Fn(usize) -> RoundPosition,
+        list_later_positions: impl Fn(usize) -> Vec<RoundPosition>,
         received: &ReceivedDigests,
         outbox: &mut Outbox,
     ) {
@@ -148,22 +127,24 @@ impl Subscriber {
             *batch_position >= get_position(sender.0) || self.sources.contains_key(sender)
         });
         for (&(worker, node), source) in &mut self.sources {
-            if source.subscribed_position.is_some() && !source.needs_credit {
+            if source.subscribed_position.is_some() && !source.needs_credit && !source.has_changed {
                 continue;
             }
             let position = get_position(worker);
-            if source
-                .subscribed_position
-                .is_none_or(|last| last < position)
+            if source.has_changed
+                || source
+                    .subscribed_position
+                    .is_none_or(|last| last < position)
             {
                 let digests = (source.subscribed_position.is_none())
                     .then(|| received.list_digests(worker))
-                    .filter(|it| !source.has_digests || it.len() <= DIGEST_PAGE_LENGTH);
+                    .filter(|list| !source.has_digests || list.len() <= MAX_REPEATED_DIGESTS);
                 let mut pages = digests.map(split_into_pages).unwrap_or_default();
                 let subscription = ExchangeMessage::Subscribe {
                     session: self.session,
                     position,
-                    skips_large_batches: source.is_secondary && !source.is_substitute,
+                    later_positions: list_later_positions(worker),
+                    is_standby: source.is_standby,
                     digests: pages.pop(),
                 };
                 let to = Address::worker(node, self.generation, worker);
@@ -174,7 +155,7 @@ impl Subscriber {
                 }
                 source.has_digests = true;
                 source.subscribed_position = Some(position);
-                source.needs_credit = false;
+                (source.needs_credit, source.has_changed) = (false, false);
             }
         }
     }
@@ -204,7 +185,12 @@ mod tests {
         received: &ReceivedDigests,
     ) -> Vec<(DigestPage, bool)> {
         let mut outbox = Outbox::default();
-        subscriber.send_subscriptions(|_| RoundPosition::start_of(0), received, &mut outbox);
+        subscriber.send_subscriptions(
+            |_| RoundPosition::start_of(0),
+            |_| Vec::new(),
+            received,
+            &mut outbox,
+        );
         let get_page = |output| match output {
             Output::Send(envelope) => match envelope.message {
                 Message::Worker(WorkerMessage::Exchange(message)) => match message {

@@ -8,6 +8,7 @@ mod address;
 pub mod checkpoint;
 mod config;
 pub mod control;
+mod delivery_queue;
 mod disk_forecast;
 pub mod execution;
 mod history;
@@ -30,6 +31,7 @@ pub use address::{Address, NodeId, ServiceId, WorkerId};
 pub use config::{
     ClusterConfig, ClusterId, JobMismatch, NodeDescriptor, check_same_job, is_format_key,
 };
+pub use delivery_queue::DeliveryQueue;
 pub use disk_forecast::{DiskForecast, DiskForecaster};
 pub use history::NodeHistory;
 pub use memory::{GuardedAllocator, MemoryReading, guard_mapping, set_release_hook};

@@ -7,6 +7,7 @@ use gyre_archive::{Archive, DirectoryMarker};
 use gyre_log::LogOwner;
 use gyre_storage::FileSystem;
 
+use crate::execution::ExchangeState;
 use crate::metrics::Registry;
 use crate::{
     Address, Clock, ClusterConfig, Instant, MemoryReading, Message, NodeHistory, NodeId, Notice,
@@ -49,6 +50,11 @@ pub trait Service {
     /// Returns whether a worker service lacks its state, so that its next call may load a checkpoint.
     fn is_restoring(&self) -> bool {
         false
+    }
+
+    /// Returns the state of a worker service's exchange after the last poll.
+    fn get_exchange_state(&self) -> ExchangeState {
+        ExchangeState::default()
     }
 
     /// Releases a worker service's files when the view no longer places it on this node.

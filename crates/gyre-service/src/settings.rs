@@ -62,8 +62,7 @@ pub struct Settings {
     pub min_discarded_batch_bytes: u64,
     /// The bytes that a worker may have to hold of one sender's batches that it cannot process yet.
     pub batch_window_bytes: u64,
-    /// A batch of this length comes from only one copy of its sender, because it costs more to
-    /// receive twice than the faster copy would save.
+    /// Has no effect, like `min_discarded_batch_bytes`.
     pub min_large_batch_bytes: u64,
     /// The most that the rebuild of one old epoch may add to the node's resident memory. Three
     /// quarters of the memory left before input is refused is a limit too, and the only one if this

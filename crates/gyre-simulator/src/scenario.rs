@@ -195,7 +195,8 @@ impl Scenario {
         self.part_bytes = NonZero::new(choose(random, &[0, small_bytes]));
         let settings = &mut self.settings;
         settings.batch_window_bytes = choose(random, &[256, 4 << 10, settings.batch_window_bytes]);
-        settings.min_large_batch_bytes = choose(random, &[32, settings.min_large_batch_bytes]);
+        // The draw keeps the rest of each seed's scenario unchanged.
+        choose(random, &[0, 1]);
         settings.min_mirrored_bytes = 1;
     }
 

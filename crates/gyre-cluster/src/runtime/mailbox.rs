@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use gyre_service::Delivery;
+use gyre_service::{Delivery, DeliveryQueue, Instant, Notice};
 use parking_lot::{Condvar, Mutex};
 
 /// The unread bytes from other nodes above which a mailbox refuses more of them.
@@ -23,11 +23,13 @@ pub enum Closure {
 
 #[derive(Default)]
 struct State {
-    deliveries: Vec<Delivery>,
+    queue: DeliveryQueue,
     remote_bytes: usize,
     closure: Option<Closure>,
     /// Whether the consumer is processing what it took last.
     is_running: bool,
+    /// Whether the consumer is blocked, and no producer is about to wake it.
+    is_waiting: bool,
 }
 
 /// A queue with many producers and one consumer, which takes all of it at once.
@@ -39,34 +41,39 @@ pub struct Mailbox {
 }
 
 impl Mailbox {
-    /// Waits up to `timeout` for a delivery, and swaps the queue with the empty `deliveries`.
+    /// Waits up to `timeout` for enough deliveries, and swaps the queue with the empty `deliveries`.
     pub fn receive_all(
         &self,
         deliveries: &mut Vec<Delivery>,
         timeout: Option<Duration>,
     ) -> Result<(), Closure> {
         let mut state = self.state.lock();
-        let is_idle = |state: &mut State| state.deliveries.is_empty() && state.closure.is_none();
+        let is_idle = |state: &mut State| {
+            state.is_waiting = !state.queue.is_ready() && state.closure.is_none();
+            state.is_waiting
+        };
         match timeout {
             None => self.is_ready.wait_while(&mut state, is_idle),
             Some(Duration::ZERO) => {}
             Some(timeout) => _ = self.is_ready.wait_while_for(&mut state, is_idle, timeout),
         }
-        std::mem::swap(&mut state.deliveries, deliveries);
+        std::mem::swap(state.queue.take_deliveries(), deliveries);
         state.remote_bytes = 0;
-        state.is_running = true;
+        (state.is_running, state.is_waiting) = (true, false);
         state.closure.map_or(Ok(()), Err)
     }
 
-    /// Records that the consumer has processed what it took last.
-    pub fn mark_idle(&self) {
-        self.state.lock().is_running = false;
+    /// Records that the consumer has processed what it took last, and that fewer than
+    /// `awaited_message_count` messages with batches are of no use to it.
+    pub fn mark_idle(&self, awaited_message_count: usize) {
+        let mut state = self.state.lock();
+        (state.is_running, state.queue.awaited_message_count) = (false, awaited_message_count);
     }
 
     /// Returns whether the consumer is running or about to run.
     pub fn is_busy(&self) -> bool {
         let state = self.state.lock();
-        state.is_running || !state.deliveries.is_empty()
+        state.is_running || state.queue.is_ready()
     }
 
     /// Records the result of the consumer's [`is_restoring`](gyre_service::Service::is_restoring).
@@ -103,18 +110,26 @@ pub struct Wakeups {
 }
 
 impl Wakeups {
-    /// Queues `delivery`, which took `remote_bytes` on the network.
-    pub fn deliver(&mut self, mailbox: &Arc<Mailbox>, delivery: Delivery, remote_bytes: usize) {
+    /// Queues `delivery`, which took `remote_bytes` on the network and arrives at `get_time()`.
+    pub fn deliver(
+        &mut self,
+        mailbox: &Arc<Mailbox>,
+        delivery: Delivery,
+        remote_bytes: usize,
+        get_time: impl FnOnce() -> Instant,
+    ) {
         let mut state = mailbox.state.lock();
-        state.deliveries.push(delivery);
+        state.queue.push(delivery, get_time);
         state.remote_bytes += remote_bytes;
-        if !self
-            .mailboxes
-            .iter()
-            .any(|other| Arc::ptr_eq(other, mailbox))
-        {
+        if state.is_waiting && state.queue.is_ready() {
+            state.is_waiting = false;
             self.mailboxes.push(Arc::clone(mailbox));
         }
+    }
+
+    /// Queues `notice`.
+    pub fn deliver_notice(&mut self, mailbox: &Arc<Mailbox>, notice: Notice) {
+        self.deliver(mailbox, Delivery::Notice(notice), 0, Instant::default);
     }
 
     /// Wakes the consumers of everything delivered so far.
@@ -122,5 +137,12 @@ impl Wakeups {
         for mailbox in self.mailboxes.drain(..) {
             mailbox.is_ready.notify_one();
         }
+    }
+}
+
+impl Drop for Wakeups {
+    /// No other producer would wake these consumers.
+    fn drop(&mut self) {
+        self.wake_all();
     }
 }

@@ -152,6 +152,7 @@ impl Node {
             context.node_id,
             Arc::clone(&context.history),
             transport,
+            Arc::clone(&context.clock),
         ));
         let supervisor = Arc::new(Supervisor::new(Arc::clone(&router), context, job));
         let mailboxes = PERMANENT_SERVICES.map(|service| router.open_mailbox(service, Vec::new()));

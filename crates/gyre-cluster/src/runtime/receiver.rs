@@ -139,6 +139,7 @@ mod tests {
     use gyre_transport::{Transport, TransportConfig};
 
     use super::*;
+    use crate::runtime::clock::SystemClock;
     use crate::runtime::mailbox::MAX_REMOTE_BYTES;
 
     /// Starts the routers and network threads of three nodes without services.
@@ -158,7 +159,13 @@ mod tests {
                 metrics: Arc::default(),
             };
             let (transport, network_thread) = Transport::new(config).unwrap();
-            let router = Arc::new(ServiceRouter::new(NodeId(id), Arc::default(), transport));
+            let clock = Arc::new(SystemClock::start());
+            let router = Arc::new(ServiceRouter::new(
+                NodeId(id),
+                Arc::default(),
+                transport,
+                clock,
+            ));
             (network_thread.spawn(PacketReceiver::new(Arc::clone(&router)))).unwrap();
             router
         };
@@ -189,6 +196,7 @@ mod tests {
         let create_batches = || ExchangeMessage::Batches {
             fragments: Vec::new(),
             needs_credit: false,
+            arrival_time: None,
         };
         assert_eq!([(); 3].map(|()| is_delivered(create_batches())), [true; 3]);
         let outcomes = [(); 3].map(|()| is_delivered(ExchangeMessage::Started));

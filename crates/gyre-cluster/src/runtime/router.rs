@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use gyre_service::execution::WorkerMessage;
+use gyre_service::execution::{SentHop, WorkerMessage};
 use gyre_service::{
-    Address, Delivery, Envelope, Fatal, Instant, Lane, Message, NodeHistory, NodeId, Notice,
+    Address, Clock, Delivery, Envelope, Fatal, Instant, Lane, Message, NodeHistory, NodeId, Notice,
     ServiceId, WorkerId,
 };
 use gyre_transport::{Packet, PacketWriter, Transport};
@@ -23,6 +23,7 @@ pub struct ServiceRouter {
     pub node_id: NodeId,
     pub history: Arc<NodeHistory>,
     pub transport: Arc<Transport>,
+    clock: Arc<dyn Clock>,
     pub gateway: Gateway,
     pub query_deadlines: QueryDeadlines,
     /// The reason why the node has stopped.
@@ -32,11 +33,17 @@ pub struct ServiceRouter {
 }
 
 impl ServiceRouter {
-    pub fn new(node_id: NodeId, history: Arc<NodeHistory>, transport: Arc<Transport>) -> Self {
+    pub fn new(
+        node_id: NodeId,
+        history: Arc<NodeHistory>,
+        transport: Arc<Transport>,
+        clock: Arc<dyn Clock>,
+    ) -> Self {
         Self {
             node_id,
             history,
             transport,
+            clock,
             gateway: Gateway::new(),
             query_deadlines: QueryDeadlines::default(),
             failure: watch::Sender::new(None),
@@ -51,7 +58,7 @@ impl ServiceRouter {
         // A worker starts without an instance, and its thread may first wait for its predecessor.
         mailbox.set_restoring(matches!(service, ServiceId::Worker(id) if !id.is_rebuild()));
         for notice in notices {
-            Wakeups::default().deliver(&mailbox, Delivery::Notice(notice), 0);
+            Wakeups::default().deliver_notice(&mailbox, notice);
         }
         let mut mailboxes = self.mailboxes.write();
         if self.failure.borrow().is_some() {
@@ -77,16 +84,6 @@ impl ServiceRouter {
         self.mailboxes.read().keys().filter_map(get_id).collect()
     }
 
-    /// Returns whether another worker of the generation of `service` is busy.
-    fn has_busy_worker_besides(&self, service: ServiceId) -> bool {
-        (self.mailboxes.read().iter()).any(|(&other, mailbox)| match (service, other) {
-            (ServiceId::Worker(id), ServiceId::Worker(other)) => {
-                other != id && other.generation == id.generation && mailbox.is_busy()
-            }
-            _ => false,
-        })
-    }
-
     /// Stops all services and the transport. The first `reason` is kept.
     pub fn stop_node(&self, reason: Fatal) {
         self.failure
@@ -104,8 +101,12 @@ pub struct Dispatcher {
     router: Arc<ServiceRouter>,
     wakeups: Wakeups,
     writer: PacketWriter,
-    /// The writes of [`Self::flush_worker`] since [`Self::take_write_count`].
-    write_count: usize,
+    /// When the first batch since the last flush was delivered.
+    arrival_time: Option<Instant>,
+    /// The last `hop` of [`Self::flush_worker`].
+    flushed_hop: Option<SentHop>,
+    /// When [`Self::flush_worker`] must be called again.
+    write_deadline: Option<Instant>,
 }
 
 impl Dispatcher {
@@ -114,7 +115,9 @@ impl Dispatcher {
             router,
             wakeups: Wakeups::default(),
             writer: PacketWriter::default(),
-            write_count: 0,
+            arrival_time: None,
+            flushed_hop: None,
+            write_deadline: None,
         }
     }
 
@@ -145,8 +148,7 @@ impl Dispatcher {
     pub fn publish(&mut self, publisher: Option<ServiceId>, notice: &Notice) {
         for (&service, mailbox) in self.router.mailboxes.read().iter() {
             if Some(service) != publisher && notice.concerns(service) {
-                self.wakeups
-                    .deliver(mailbox, Delivery::Notice(notice.clone()), 0);
+                self.wakeups.deliver_notice(mailbox, notice.clone());
             }
         }
     }
@@ -169,38 +171,41 @@ impl Dispatcher {
 
     /// Wakes the local receivers, and writes once to each remote node.
     pub fn flush(&mut self) {
-        self.wakeups.wake_all();
+        self.wake_receivers();
         self.writer.flush(&self.router.transport);
     }
 
-    /// Like [`Self::flush`] for the service `worker`, but leaves the writes to the last of this
-    /// node's workers to become idle. Returns the time at which it must be called again.
-    ///
-    /// A worker with `has_work` cannot keep that deadline, and writes at once.
-    pub fn flush_worker(
-        &mut self,
-        worker: ServiceId,
-        has_work: bool,
-        now: Instant,
-    ) -> Option<Instant> {
+    fn wake_receivers(&mut self) {
         self.wakeups.wake_all();
-        let router = &*self.router;
-        let deadline = router
-            .deferred_writes
-            .add_peers(self.writer.enqueue(&router.transport), now)?;
-        if !has_work && now < deadline && router.has_busy_worker_besides(worker) {
-            return Some(deadline);
-        }
-        for peer in router.deferred_writes.take_peers() {
-            router.transport.write_queue(peer);
-            self.write_count += 1;
-        }
-        None
+        self.arrival_time = None;
     }
 
-    /// Returns and resets the number of socket writes that [`Self::flush_worker`] has made.
-    pub fn take_write_count(&mut self) -> usize {
-        std::mem::take(&mut self.write_count)
+    /// Like [`Self::flush`] for `worker`, but leaves the writes of a new `hop` to the last of this
+    /// node's workers to send it. Returns the number of writes.
+    pub fn flush_worker(&mut self, worker: WorkerId, hop: Option<SentHop>, now: Instant) -> usize {
+        let mut peers = self.writer.enqueue(&self.router.transport);
+        let deferred_writes = &self.router.deferred_writes;
+        if let Some(hop) = hop.filter(|&hop| self.flushed_hop.replace(hop) != Some(hop)) {
+            self.write_deadline = deferred_writes.add_hop(worker, hop, &mut peers, now);
+        }
+        if (self.write_deadline.take_if(|deadline| *deadline <= now)).is_some() {
+            deferred_writes.take_due_peers(&mut peers, now);
+        }
+        self.wake_receivers();
+        (peers.iter()).for_each(|&peer| self.router.transport.write_queue(peer));
+        peers.len()
+    }
+
+    /// Returns when [`Self::flush_worker`] must be called again.
+    pub fn write_deadline(&self) -> Option<Instant> {
+        self.write_deadline
+    }
+
+    /// Flushes everything that `worker`, which has stopped, has left to others or they to it.
+    pub fn remove_worker(&mut self, worker: WorkerId) {
+        for peer in self.router.deferred_writes.remove_worker(worker) {
+            self.router.transport.write_queue(peer);
+        }
     }
 
     /// Passes `message`, which took `remote_bytes` on the network, to the local service `to`.
@@ -243,8 +248,13 @@ impl Dispatcher {
             {
                 (self.router.query_deadlines).add_query(from, request_id, worker);
             }
-            self.wakeups
-                .deliver(mailbox, Delivery::Message(from, message), remote_bytes);
+            let get_time = || *(self.arrival_time).get_or_insert_with(|| self.router.clock.now());
+            self.wakeups.deliver(
+                mailbox,
+                Delivery::Message(from, message),
+                remote_bytes,
+                get_time,
+            );
             return Ok(());
         }
         self.report_undeliverable(from, to)
@@ -258,7 +268,7 @@ impl Dispatcher {
                 .fail_requests(|address| address == target);
         } else if let Some(mailbox) = self.router.mailboxes.read().get(&to) {
             let notice = Notice::Undeliverable(target);
-            self.wakeups.deliver(mailbox, Delivery::Notice(notice), 0);
+            self.wakeups.deliver_notice(mailbox, notice);
         }
     }
 }

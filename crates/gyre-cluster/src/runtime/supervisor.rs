@@ -251,7 +251,10 @@ impl Supervisor {
         let mut dispatcher = Dispatcher::new(Arc::clone(&self.router));
         let mut outbox = Outbox::default();
         // A rebuild has a low priority, so it must not take over the writes of the live workers.
-        let is_worker = matches!(id, ServiceId::Worker(worker) if !worker.is_rebuild());
+        let worker = match id {
+            ServiceId::Worker(worker) if !worker.is_rebuild() => Some(worker),
+            _ => None,
+        };
         let mut deliveries = Vec::new();
         let mut timeout = Some(Duration::ZERO);
         loop {
@@ -261,7 +264,7 @@ impl Supervisor {
                 Err(Closure::Removed) => break,
             }
             service.handle_deliveries(clock.now(), &mut deliveries, &mut outbox)?;
-            if is_worker && outbox.has_reply() {
+            if worker.is_some() && outbox.has_reply() {
                 self.dispatch_outbox(id, &mut outbox, &mut dispatcher)?;
                 dispatcher.flush();
             }
@@ -271,13 +274,16 @@ impl Supervisor {
             if id == ServiceId::Control {
                 self.retry_failed_starts(&mut dispatcher)?;
             }
-            mailbox.mark_idle();
-            if is_worker {
+            let exchange = service.get_exchange_state();
+            mailbox.mark_idle(exchange.awaited_message_count);
+            if let Some(worker) = worker {
                 let now = clock.now();
                 let has_work = deadline.is_some_and(|deadline| deadline <= now);
-                let write_deadline = dispatcher.flush_worker(id, has_work, now);
-                deadline = deadline.into_iter().chain(write_deadline).min();
-                let write_count = dispatcher.take_write_count();
+                let write_count = dispatcher.flush_worker(worker, exchange.flushed_hop, now);
+                deadline = deadline
+                    .into_iter()
+                    .chain(dispatcher.write_deadline())
+                    .min();
                 if blocks_network_stack && has_work && write_count >= MIN_HOP_WRITE_COUNT {
                     std::thread::sleep(PACKET_SEND_TIME * write_count as u32);
                 }
@@ -293,7 +299,10 @@ impl Supervisor {
         }
         service.stop(clock.now(), &mut outbox)?;
         self.dispatch_outbox(id, &mut outbox, &mut dispatcher)?;
-        dispatcher.flush_worker(id, true, clock.now());
+        dispatcher.flush();
+        if let Some(worker) = worker {
+            dispatcher.remove_worker(worker);
+        }
         Ok(())
     }
 

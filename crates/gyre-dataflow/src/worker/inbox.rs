@@ -165,6 +165,15 @@ impl Inbox {
         (self.epochs.get(&epoch)).map_or(sender_count == 0, |it| it.has_next(sender_count))
     }
 
+    /// Returns how many of the `sender_count` batches of the next hop of `epoch` have not arrived.
+    pub(super) fn count_missing_batches(&self, epoch: Epoch, sender_count: usize) -> usize {
+        let count_arrivals = |batches: &BatchSequence| {
+            let end_position = batches.read_count() + sender_count;
+            (batches.payloads).partition_point(|entry| entry.0 < end_position)
+        };
+        sender_count - self.epochs.get(&epoch).map_or(0, count_arrivals)
+    }
+
     /// Keeps only the fingerprints of `epoch`, with those of each sender's `link_batches`.
     pub(super) fn retire_epoch(
         &mut self,

@@ -135,6 +135,23 @@ impl Worker {
         })
     }
 
+    /// Returns a lower bound on the senders that must deliver a batch before a waiting epoch can advance.
+    pub fn count_awaited_senders(&self) -> usize {
+        let count_senders = |(index, state): (usize, &super::EpochState)| match state.phase {
+            Phase::Exchanging { hop } => {
+                let sender_count = self.group.grid.dimensions()[hop] - 1;
+                Some(self.inbox.count_missing_batches(state.epoch, sender_count))
+            }
+            _ => Some(self.describe_waiting(index).senders().len()).filter(|&count| count > 0),
+        };
+        match self.group.is_base() {
+            true => (self.epochs.iter().enumerate().filter_map(count_senders))
+                .fold(usize::MAX, usize::min),
+            // Any batch may start an epoch.
+            false => 1,
+        }
+    }
+
     fn describe_waiting(&self, index: usize) -> Waiting {
         let state = &self.epochs[index];
         match state.phase {

@@ -32,8 +32,8 @@ struct Subscription {
     /// The subscriber needs no batch before this position.
     position: RoundPosition,
     unsent: SortedMap<RoundPosition, ()>,
-    /// The large batches that were not sent, while the subscriber skips those.
-    skipped: Option<SortedMap<RoundPosition, ()>>,
+    /// By epoch, the round before which the subscriber has all batches, from any instance.
+    consumed_rounds: SortedMap<Epoch, u32>,
     /// The size of each batch that was sent and is not known to be consumed.
     outstanding: SortedMap<RoundPosition, u64>,
     outstanding_byte_count: u64,
@@ -45,15 +45,14 @@ impl Subscription {
         self.unsent.keys().next().copied()
     }
 
-    /// Returns the first batch that has not been sent, although the subscriber may still ask for it.
-    fn get_first_withheld(&self) -> Option<RoundPosition> {
-        let first_skipped = self.skipped.iter().flat_map(|it| it.keys().next().copied());
-        first_skipped.chain(self.get_first_unsent()).min()
+    fn is_needed(&self, position: RoundPosition) -> bool {
+        position >= self.position
+            && Some(&position.round) >= self.consumed_rounds.get(&position.epoch)
     }
 
     fn get_first_unacknowledged(&self) -> RoundPosition {
         (self.outstanding.keys().take(1).copied())
-            .chain(self.get_first_withheld())
+            .chain(self.get_first_unsent())
             .fold(RoundPosition::start_of(Epoch::MAX), RoundPosition::min)
     }
 
@@ -66,19 +65,20 @@ impl Subscription {
         self.position = self.position.max(position);
         self.unsent.drain(..self.position).for_each(drop);
         self.acknowledge_range(..self.position);
-        if let Some(skipped) = &mut self.skipped {
-            skipped.drain(..self.position).for_each(drop);
-        }
+        (self.consumed_rounds.drain(..self.position.epoch)).for_each(drop);
     }
 
-    fn set_skipping(&mut self, skips_large_batches: bool) {
-        if skips_large_batches {
-            self.skipped.get_or_insert_default();
-        } else if let Some(skipped) = self.skipped.take() {
-            for &position in skipped.keys() {
-                self.unsent.insert(position, ());
-            }
+    /// Records that the subscriber has consumed the rounds of `position.epoch` before `position`.
+    fn acknowledge_rounds(&mut self, position: RoundPosition) {
+        let consumed = RoundPosition::start_of(position.epoch)..position;
+        if !self.unsent.is_empty() {
+            self.unsent.drain(consumed.clone()).for_each(drop);
         }
+        self.acknowledge_range(consumed);
+        let round = self
+            .consumed_rounds
+            .get_or_insert_with(position.epoch, || 0);
+        *round = position.round.max(*round);
     }
 
     /// The next two rounds of the subscriber's oldest epoch always have credit. That epoch waits
@@ -101,7 +101,6 @@ pub struct BatchPublisher {
     own_group: Range<usize>,
     retention: BatchRetention,
     window_bytes: u64,
-    min_large_batch_bytes: u64,
     subscriptions: BTreeMap<InstanceId, Subscription>,
 }
 
@@ -121,7 +120,6 @@ impl BatchPublisher {
             own_group,
             retention,
             window_bytes: settings.batch_window_bytes,
-            min_large_batch_bytes: settings.min_large_batch_bytes,
             subscriptions: BTreeMap::new(),
         }
     }
@@ -135,7 +133,7 @@ impl BatchPublisher {
     pub fn publish(&mut self, receiver: usize, position: RoundPosition, hop: u8, payload: Bytes) {
         self.retention.log.insert(receiver, position, hop, payload);
         for (_, subscription) in self.subscriptions.range_mut(list_instances(receiver)) {
-            if position >= subscription.position {
+            if subscription.is_needed(position) {
                 subscription.unsent.insert(position, ());
             }
         }
@@ -152,13 +150,13 @@ impl BatchPublisher {
         subscriber: InstanceId,
         session: u64,
         position: RoundPosition,
-        skips_large_batches: bool,
     ) -> bool {
         if let Some(subscription) = self.subscriptions.get_mut(&subscriber)
             && subscription.session == session
+            // A late batch of the subscriber's predecessor may have acknowledged more.
+            && (self.retention.is_transient() || Some(&position.round) >= subscription.consumed_rounds.get(&position.epoch))
         {
             subscription.advance_position(position);
-            subscription.set_skipping(skips_large_batches);
             subscription.has_requested_credit = false;
             return true;
         }
@@ -173,7 +171,7 @@ impl BatchPublisher {
             session,
             position,
             unsent,
-            skipped: skips_large_batches.then(SortedMap::default),
+            consumed_rounds: SortedMap::default(),
             outstanding: SortedMap::default(),
             outstanding_byte_count: 0,
             has_requested_credit: false,
@@ -183,12 +181,13 @@ impl BatchPublisher {
     }
 
     /// Records that `subscriber` has sent a batch at `position`, so it has consumed that epoch's
-    /// earlier rounds. Instances that keep pace therefore need no messages for credit.
+    /// earlier rounds. Instances that keep pace therefore need no messages for credit, and one that
+    /// lags behind the other sends nothing.
     pub fn acknowledge_round(&mut self, subscriber: InstanceId, position: RoundPosition) {
         if self.own_group.contains(&subscriber.0)
             && let Some(subscription) = self.subscriptions.get_mut(&subscriber)
         {
-            subscription.acknowledge_range(RoundPosition::start_of(position.epoch)..position);
+            subscription.acknowledge_rounds(position);
         }
     }
 
@@ -208,7 +207,7 @@ impl BatchPublisher {
 
     /// Bounds the memory of a rebuild. See [`BatchRetention::discard_consumed_batches`].
     ///
-    /// `position` is that of the instance's oldest epoch. Unsent and skipped batches are kept, and so are those that
+    /// `position` is that of the instance's oldest epoch. Unsent batches are kept, and so are those that
     /// a receiver may request again after reconnecting.
     pub fn reclaim_space(&mut self, position: RoundPosition) -> io::Result<()> {
         let previous_round = RoundPosition {
@@ -221,7 +220,7 @@ impl BatchPublisher {
             if subscriptions.clone().next().is_none() {
                 RoundPosition::start_of(0)
             } else if self.own_group.contains(&receiver) {
-                (subscriptions.filter_map(Subscription::get_first_withheld))
+                (subscriptions.filter_map(Subscription::get_first_unsent))
                     .fold(previous_round, RoundPosition::min)
             } else {
                 // The sender's own progress says nothing about a receiver behind a link.
@@ -236,8 +235,8 @@ impl BatchPublisher {
 
     /// Sends queued batches, oldest first, and returns the payload bytes that left the node.
     ///
-    /// Packets leave one after the other. The subscribers of the same copy therefore come first, and
-    /// each sender starts at another receiver, so that no receiver gets all of its packets last.
+    /// Packets leave one after the other. Each sender therefore starts at another receiver, so that no
+    /// receiver gets all of its packets last.
     pub fn send_batches(
         &mut self,
         flush_policy: FlushPolicy,
@@ -248,7 +247,7 @@ impl BatchPublisher {
             (self.subscriptions.iter_mut())
                 .filter_map(|(&id, it)| Some((id, it.get_first_unsent()?, it))),
         );
-        pending.sort_by_key(|((worker, _), _, it)| (it.skipped.is_some(), worker ^ self.worker));
+        pending.sort_by_key(|((worker, _), ..)| worker ^ self.worker);
         for ((worker, node), first, subscription) in pending {
             let is_remote = node != self.node;
             // Holding back a link batch would serialize the groups of a loop.
@@ -260,12 +259,6 @@ impl BatchPublisher {
                 && subscription.has_credit(position, self.window_bytes)
             {
                 subscription.unsent.remove(&position);
-                if let Some(skipped) = &mut subscription.skipped
-                    && self.retention.log.get_length(worker, position) >= self.min_large_batch_bytes
-                {
-                    skipped.insert(position, ());
-                    continue;
-                }
                 let (hop, data) = self.retention.log.read_batch(worker, position)?;
                 let size = (data.len() + BATCH_OVERHEAD) as u64;
                 subscription.outstanding.insert(position, size);
@@ -279,11 +272,8 @@ impl BatchPublisher {
                     data,
                 });
             }
-            // Skipped batches cannot be discarded until the subscriber reports its position.
-            let needs_position = self.retention.is_transient()
-                && (subscription.skipped.as_ref()).is_some_and(|it| it.len() > 1);
             let needs_credit = !subscription.has_requested_credit
-                && (needs_position || subscription.outstanding_byte_count >= self.window_bytes / 2);
+                && subscription.outstanding_byte_count >= self.window_bytes / 2;
             subscription.has_requested_credit |= needs_credit;
 
             let to = Address::worker(node, self.generation, worker);
@@ -291,6 +281,7 @@ impl BatchPublisher {
                 WorkerMessage::Exchange(ExchangeMessage::Batches {
                     fragments,
                     needs_credit,
+                    arrival_time: None,
                 })
             };
             let length: usize = fragments.iter().map(|fragment| fragment.data.len()).sum();

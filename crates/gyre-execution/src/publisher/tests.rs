@@ -23,7 +23,7 @@ fn create_publisher() -> BatchPublisher {
             ..Settings::default()
         },
     );
-    publisher.subscribe(SUBSCRIBER, 0, RoundPosition::start_of(0), false);
+    publisher.subscribe(SUBSCRIBER, 0, RoundPosition::start_of(0));
     publisher
 }
 
@@ -50,6 +50,7 @@ fn send_batches(
             && let ExchangeMessage::Batches {
                 fragments,
                 needs_credit,
+                ..
             } = message
         {
             let batches = fragments.iter().filter(|fragment| fragment.is_last);
@@ -104,13 +105,13 @@ fn oldest_epoch_has_credit_when_the_window_is_full() {
         (vec![(0, 0), (0, 1)], false)
     );
 
-    publisher.subscribe(SUBSCRIBER, 0, RoundPosition { epoch: 0, round: 2 }, false);
+    publisher.subscribe(SUBSCRIBER, 0, RoundPosition { epoch: 0, round: 2 });
     assert_eq!(
         send_batches(&mut publisher, FlushPolicy::Always),
         (vec![(0, 2), (0, 3)], true)
     );
 
-    publisher.subscribe(SUBSCRIBER, 0, RoundPosition { epoch: 1, round: 1 }, false);
+    publisher.subscribe(SUBSCRIBER, 0, RoundPosition { epoch: 1, round: 1 });
     assert_eq!(
         send_batches(&mut publisher, FlushPolicy::Always),
         (vec![(2, 0)], false)
@@ -118,64 +119,18 @@ fn oldest_epoch_has_credit_when_the_window_is_full() {
 }
 
 #[test]
-fn skipped_batches_are_sent_once_the_subscriber_needs_them() {
+fn lagging_instance_omits_consumed_rounds_until_they_are_requested() {
     let mut publisher = create_publisher();
-    publisher.subscribe(SUBSCRIBER, 0, RoundPosition::start_of(0), true);
-    for (round, length) in (0..).zip([1 << 20, 8, 1 << 20]) {
-        publish(&mut publisher, 0, round, length);
-    }
-    assert_eq!(
-        send_batches(&mut publisher, FlushPolicy::Always).0,
-        [(0, 1)]
-    );
-    publisher.subscribe(SUBSCRIBER, 0, RoundPosition { epoch: 0, round: 2 }, false);
+    publisher.acknowledge_round(SUBSCRIBER, RoundPosition { epoch: 0, round: 2 });
+    (0..3).for_each(|round| publish(&mut publisher, 0, round, 8));
     assert_eq!(
         send_batches(&mut publisher, FlushPolicy::Always).0,
         [(0, 2)]
     );
-}
-
-#[test]
-fn skipped_batches_are_discarded_only_once_the_subscriber_has_passed_them() {
-    let mut publisher = create_publisher();
-    publisher.retention = BatchRetention::new_transient(publisher.retention.log);
-    let get_position = |round| RoundPosition { epoch: 0, round };
-    publisher.subscribe(SUBSCRIBER, 0, get_position(0), true);
-    (0..3).for_each(|round| publish(&mut publisher, 0, round, 1 << 20));
-    publisher.reclaim_space(get_position(9)).unwrap();
-    assert_eq!(
-        send_batches(&mut publisher, FlushPolicy::Always),
-        (vec![], true)
-    );
-    publisher.subscribe(SUBSCRIBER, 0, get_position(1), true);
-    publisher.reclaim_space(get_position(9)).unwrap();
-    assert!(
-        publisher
-            .retention
-            .has_discarded(SUBSCRIBER.0, get_position(0))
-    );
-    assert!(publisher.subscribe(SUBSCRIBER, 0, get_position(1), false));
+    publisher.subscribe(SUBSCRIBER, 0, RoundPosition { epoch: 0, round: 1 });
     assert_eq!(
         send_batches(&mut publisher, FlushPolicy::Always).0,
         [(0, 1), (0, 2)]
-    );
-    // A new session cannot get the discarded batch.
-    assert!(!publisher.subscribe(SUBSCRIBER, 1, get_position(0), false));
-}
-
-#[test]
-fn skipped_link_batches_are_kept_until_the_subscriber_has_passed_them() {
-    let mut publisher = create_publisher();
-    publisher.retention = BatchRetention::new_transient(publisher.retention.log);
-    let (subscriber, start) = ((2, NodeId(2)), RoundPosition::start_of(0));
-    publisher.subscribe(subscriber, 0, start, true);
-    publisher.publish(subscriber.0, start, 0, vec![0; 1 << 20].into());
-    assert_eq!(send_batches(&mut publisher, FlushPolicy::Always).0, []);
-    publisher.reclaim_space(RoundPosition::start_of(1)).unwrap();
-    assert!(publisher.subscribe(subscriber, 0, start, false));
-    assert_eq!(
-        send_batches(&mut publisher, FlushPolicy::Always).0,
-        [(0, 0)]
     );
 }
 
@@ -187,7 +142,7 @@ fn transient_batches_are_kept_until_their_receiver_has_subscribed() {
     publish(&mut publisher, 0, 0, 8);
     let [start, end] = [0, 1].map(RoundPosition::start_of);
     publisher.reclaim_space(end).unwrap();
-    assert!(publisher.subscribe(SUBSCRIBER, 0, start, false));
+    assert!(publisher.subscribe(SUBSCRIBER, 0, start));
     assert_eq!(
         send_batches(&mut publisher, FlushPolicy::Always).0,
         [(0, 0)]
@@ -202,23 +157,23 @@ fn link_batches_are_discarded_only_once_their_receiver_has_them() {
     publisher.retention = BatchRetention::new_transient(publisher.retention.log);
     let [subscribed, unsubscribed] = [(2, NodeId(2)), (3, NodeId(3))];
     let get_position = |round| RoundPosition { epoch: 0, round };
-    publisher.subscribe(subscribed, 0, get_position(0), false);
+    publisher.subscribe(subscribed, 0, get_position(0));
     // The group's rounds are far ahead of the links' batch numbers.
     for round in 0..4 {
         publisher.reclaim_space(get_position(100)).unwrap();
         for receiver in [subscribed.0, unsubscribed.0] {
             publisher.publish(receiver, get_position(round), 0, vec![0; 8].into());
         }
-        assert!(publisher.subscribe(subscribed, 0, get_position(round), false));
+        assert!(publisher.subscribe(subscribed, 0, get_position(round)));
         assert_eq!(
             send_batches(&mut publisher, FlushPolicy::Always).0,
             [(0, round)]
         );
     }
     publisher.reclaim_space(get_position(100)).unwrap();
-    assert!(publisher.subscribe(unsubscribed, 0, get_position(0), false));
-    assert!(publisher.subscribe(subscribed, 1, get_position(3), false));
-    assert!(!publisher.subscribe(subscribed, 2, get_position(2), false));
+    assert!(publisher.subscribe(unsubscribed, 0, get_position(0)));
+    assert!(publisher.subscribe(subscribed, 1, get_position(3)));
+    assert!(!publisher.subscribe(subscribed, 2, get_position(2)));
 }
 
 #[test]

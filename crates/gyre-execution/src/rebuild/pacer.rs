@@ -69,6 +69,7 @@ mod tests {
             let message = WorkerMessage::Exchange(ExchangeMessage::Batches {
                 fragments: vec![fragment],
                 needs_credit: false,
+                arrival_time: None,
             });
             pacer.push_message(Address::worker(NodeId(node), 0, 0), message, &mut outbox);
         }

@@ -4,9 +4,9 @@ use bytes::Bytes;
 use gyre_dataflow::{BatchDigest, Epoch, QueryError};
 use serde::{Deserialize, Serialize};
 
-use crate::RequestId;
 use crate::checkpoint::StoreEvent;
 use crate::input::InputDelivery;
+use crate::{Instant, RequestId};
 
 /// A message to a Worker service.
 #[derive(Debug, Serialize, Deserialize)]
@@ -65,6 +65,26 @@ impl RoundPosition {
     }
 }
 
+/// A hop whose batches a worker has sent. The hops of one group are ordered by time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SentHop {
+    /// The first worker of the group.
+    pub group_start: usize,
+    /// The hop's epoch and round.
+    pub position: RoundPosition,
+    /// The grid dimension.
+    pub hop: u8,
+}
+
+/// What the runtime needs to know of a worker in order to save wakeups and socket writes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ExchangeState {
+    /// Fewer [`ExchangeMessage::Batches`] than this cannot let the worker advance, so they need not wake it.
+    pub awaited_message_count: usize,
+    /// The last hop that has made the worker send its queued batches to other nodes.
+    pub flushed_hop: Option<SentHop>,
+}
+
 /// A sealed batch, or part of a large one. Its message's addresses name the sender and receiver.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fragment {
@@ -103,8 +123,10 @@ pub enum ExchangeMessage {
         session: u64,
         /// The round that the subscriber's oldest epoch in flight has reached.
         position: RoundPosition,
-        /// Whether the subscriber gets large batches from the other instance, and needs only small ones.
-        skips_large_batches: bool,
+        /// The rounds that its later epochs in flight have reached.
+        later_positions: Vec<RoundPosition>,
+        /// Whether the subscriber gets the batches from the other instance, and needs none.
+        is_standby: bool,
         /// The last page of what the subscriber has received of each epoch that can be replayed,
         /// from any instance. It is absent if the message only grants credit, or repeats a long list.
         digests: Option<DigestPage>,
@@ -117,7 +139,12 @@ pub enum ExchangeMessage {
         fragments: Vec<Fragment>,
         /// Asks for another `Subscribe` once the subscriber's position has advanced.
         needs_credit: bool,
+        /// When the message entered the receiver's mailbox, if the runtime records that.
+        #[serde(skip)]
+        arrival_time: Option<Instant>,
     },
     /// The sender has just been restored, and accepts subscriptions.
     Started,
+    /// What the worker's other instance has sent to all of its receivers in an epoch.
+    EpochDigest(Epoch, BatchDigest),
 }

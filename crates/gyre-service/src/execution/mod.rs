@@ -3,5 +3,6 @@
 mod message;
 
 pub use message::{
-    DigestPage, ExchangeMessage, Fragment, RoundPosition, WorkerMessage, WorkerReply,
+    DigestPage, ExchangeMessage, ExchangeState, Fragment, RoundPosition, SentHop, WorkerMessage,
+    WorkerReply,
 };

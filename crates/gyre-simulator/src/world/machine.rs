@@ -11,7 +11,7 @@ use gyre_control::pruner::Pruner;
 use gyre_dataflow::{Epoch, Job};
 use gyre_service::control::ClusterView;
 use gyre_service::{
-    Address, Clock, Delivery, Fatal, Instant, NodeId, Outbox, Reply, RequestId, Service,
+    Address, Clock, DeliveryQueue, Fatal, Instant, NodeId, Outbox, Reply, RequestId, Service,
     ServiceContext, ServiceId,
 };
 use gyre_storage::{DiskImage, FileSystem, SimulatedFileSystem};
@@ -73,7 +73,7 @@ pub struct Process {
 pub struct ServiceThread {
     /// `None` until the first iteration, which constructs the service.
     service: Option<Box<dyn Service>>,
-    pub mailbox: Vec<Delivery>,
+    pub mailbox: DeliveryQueue,
     pub outbox: Outbox,
     /// Whether an iteration has executed and its outputs have not left yet.
     pub is_busy: bool,
@@ -101,8 +101,12 @@ impl ServiceThread {
                 self.service.insert(create_service(id, context, job)?)
             }
         };
-        self.deadline =
-            service.run_iteration(&*context.clock, &mut self.mailbox, &mut self.outbox)?;
+        self.deadline = service.run_iteration(
+            &*context.clock,
+            self.mailbox.take_deliveries(),
+            &mut self.outbox,
+        )?;
+        self.mailbox.awaited_message_count = service.get_exchange_state().awaited_message_count;
         Ok(())
     }
 

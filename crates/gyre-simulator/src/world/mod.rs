@@ -367,7 +367,7 @@ impl World {
         }
         thread.is_busy = false;
         let delay = match thread.deadline {
-            _ if !thread.mailbox.is_empty() => Some(Duration::ZERO),
+            _ if thread.mailbox.is_ready() => Some(Duration::ZERO),
             deadline => {
                 deadline.map(|deadline| deadline - Instant::from_origin(now - process.start_time))
             }

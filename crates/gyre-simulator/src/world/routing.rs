@@ -180,12 +180,16 @@ impl World {
 
     /// Puts `delivery` in the mailbox of service `id`, if it runs, and wakes its thread.
     fn enqueue(&mut self, index: MachineIndex, id: ServiceId, delivery: Delivery) {
-        let process = self.machines[index].process.as_mut();
-        let Some(thread) = process.and_then(|process| process.threads.get_mut(&id)) else {
+        let Some(process) = &mut self.machines[index].process else {
             return;
         };
-        thread.mailbox.push(delivery);
-        if !thread.is_busy && thread.mailbox.len() == 1 {
+        let Some(thread) = process.threads.get_mut(&id) else {
+            return;
+        };
+        let was_ready = thread.mailbox.is_ready();
+        let get_time = || Instant::from_origin(self.scheduler.now() - process.start_time);
+        thread.mailbox.push(delivery, get_time);
+        if !thread.is_busy && !was_ready && thread.mailbox.is_ready() {
             let delay = self.scheduler.draw_delay(WAKEUP_DELAY);
             thread.due_time = Some(self.scheduler.schedule(delay, Event::Service(index, id)));
         }
@@ -283,7 +287,7 @@ impl World {
                     return self.handle_fatal_error(index, id, &error);
                 }
                 self.flush_outbox(index, id, thread.outbox)?;
-                for delivery in thread.mailbox {
+                for delivery in thread.mailbox.take_deliveries().drain(..) {
                     if let Delivery::Message(sender, _) = delivery {
                         self.report_undeliverable(index, sender, id);
                     }
