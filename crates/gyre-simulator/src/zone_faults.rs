@@ -102,11 +102,11 @@ async fn run_zone_fault(
     match fault {
         ZoneFault::Restart(shutdown) => {
             for_each_machine(&|machine| handle.world().stop_process(machine, shutdown));
-            hold_zone_outage(handle).await?;
+            hold_zone_outage(handle, &machines).await?;
         }
         ZoneFault::Pause => {
             for_each_machine(&|machine| handle.world().set_paused(machine, true));
-            hold_zone_outage(handle).await?;
+            hold_zone_outage(handle, &machines).await?;
             for_each_machine(&|machine| handle.world().set_paused(machine, false));
         }
         ZoneFault::Isolate { inbound, outbound } => {
@@ -115,7 +115,7 @@ async fn run_zone_fault(
                 .filter(|&(sender, receiver)| get_zone(sender) != get_zone(receiver));
             let pairs = Vec::from_iter(pairs);
             set_blocked(handle, &pairs, true);
-            hold_zone_outage(handle).await?;
+            hold_zone_outage(handle, &machines).await?;
             set_blocked(handle, &pairs, false);
         }
         ZoneFault::OldDisks | ZoneFault::InitialDisks => {
@@ -133,12 +133,12 @@ async fn run_zone_fault(
             for (&machine, image) in machines.iter().zip(&images) {
                 (handle.world()).replace_disk(machine, Shutdown::PowerLoss, image);
             }
-            hold_zone_outage(handle).await?;
+            hold_zone_outage(handle, &machines).await?;
         }
         ZoneFault::EmptyDisks => {
             for_each_machine(&|machine| handle.world().stop_process(machine, Shutdown::PowerLoss));
             handle.world().has_damaged_disk = true;
-            hold_zone_outage(handle).await?;
+            hold_zone_outage(handle, &machines).await?;
             for &machine in &machines {
                 // The start of another replacement is no reason to force this removal.
                 let now = handle.now();
@@ -159,12 +159,15 @@ async fn run_zone_fault(
 ///
 /// If that is the only failure, the job has to go on. If the zone is stopped and three machines are
 /// left, redundancy has to return without it.
-async fn hold_zone_outage(handle: &WorldHandle) -> Result<(), Violation> {
+async fn hold_zone_outage(
+    handle: &WorldHandle,
+    zone_machines: &[MachineIndex],
+) -> Result<(), Violation> {
     let is_tolerated = handle.world().scenario.profile == Profile::Sequential;
     let can_heal = is_tolerated && {
         let machines = &handle.world().machines;
         let running_count = machines.iter().flat_map(|machine| &machine.process).count();
-        (3..machines.len()).contains(&running_count)
+        running_count >= 3 && (zone_machines.iter()).all(|&index| machines[index].process.is_none())
     };
     match handle.draw_number(0..5) {
         0 => handle.sleep_millis(0..500).await,
