@@ -49,7 +49,7 @@ const CERTIFICATE_FILE: &str = "certificate.pem";
 const PRIVATE_KEY_FILE: &str = "private-key.pem";
 const NEXT_CREDENTIALS_FILE: &str = "tls/next.json";
 
-/// A node's identity, which never changes.
+/// A node's identity. Only its addresses can change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeConfig {
     /// The node's id and addresses.
@@ -313,6 +313,21 @@ impl DataDirectory {
             self.credentials.is_some(),
             self.has_file_owners,
         )
+    }
+
+    /// Makes the node listen at `http_address` and `peer_address` from now on.
+    pub fn change_addresses(
+        &mut self,
+        http_address: String,
+        peer_address: String,
+    ) -> Result<(), DirectoryError> {
+        let node = &mut self.config.node;
+        (node.http_address, node.peer_address) = (http_address, peer_address);
+        let content = ConfigFile {
+            node: node.clone(),
+            ..read_config_file(&self.path)?
+        };
+        postpone_if_disk_is_full(write_file(&self.path, CONFIG_FILE, &encode_json(&content)))
     }
 
     /// Returns whether a file without an owner is foreign. Until then, the node cannot start.

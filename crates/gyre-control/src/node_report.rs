@@ -78,6 +78,7 @@ pub(super) struct Reporter {
     node: NodeId,
     incarnation: u64,
     process_id: u32,
+    descriptor: Option<gyre_service::NodeDescriptor>,
     job_build: Option<String>,
     next_sequence: u64,
     instances: BTreeMap<WorkerId, TrackedInstance>,
@@ -100,6 +101,7 @@ impl Reporter {
             node: context.node_id,
             incarnation: context.incarnation,
             process_id: context.process_id,
+            descriptor: context.settings.descriptor.clone(),
             job_build: context.settings.get_job_build().map(str::to_owned),
             next_sequence: 0,
             instances: BTreeMap::new(),
@@ -281,11 +283,15 @@ impl Reporter {
             },
             _ => self.log.clone(),
         };
+        let known_address = view.nodes.get(&self.node).map(|info| &info.peer_address);
         NodeReport {
             node: self.node,
             incarnation: self.incarnation,
             sequence: self.next_sequence,
             drained_incarnation: (view.nodes.get(&self.node)).and_then(|it| it.drained_incarnation),
+            changed_descriptor: (self.descriptor.as_ref())
+                .filter(|descriptor| known_address != Some(&descriptor.peer_address))
+                .map(|descriptor| Box::new(descriptor.clone())),
             process_id: self.process_id,
             software_version: env!("CARGO_PKG_VERSION").to_owned(),
             job_build: self.job_build.clone(),

@@ -15,6 +15,9 @@ pub struct Settings {
     /// metadata group has settings, and those replace `epoch_interval` and `archive_url`.
     #[serde(skip)]
     pub proposal: Option<Arc<SettingsProposal>>,
+    /// The node with its current addresses, which replace those in the view.
+    #[serde(skip)]
+    pub descriptor: Option<crate::NodeDescriptor>,
     /// The time between seals. Zero means that an epoch is sealed only on request.
     pub epoch_interval: Duration,
     /// The time between checkpoints.
@@ -51,6 +54,8 @@ pub struct Settings {
     pub reserve_failover_memory: bool,
     /// Whether workers are moved off a node that the others keep waiting for.
     pub move_stragglers: bool,
+    /// The longest time for which the data of one down or slow node stays in place, although it could move.
+    pub max_repair_delay: Duration,
     /// Whether the batches of younger epochs wait to share a write with the oldest epoch's.
     pub shared_tick: bool,
     /// Whether workers have real-time priority while they are idle for much of the time. It has no
@@ -118,6 +123,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             proposal: None,
+            descriptor: None,
             epoch_interval: Duration::from_millis(100),
             checkpoint_interval: Duration::from_secs(3),
             max_epochs_in_flight: 16,
@@ -133,6 +139,7 @@ impl Default for Settings {
             memory_limit_bytes: 0,
             reserve_failover_memory: true,
             move_stragglers: true,
+            max_repair_delay: Duration::from_secs(30),
             shared_tick: true,
             realtime_workers: true,
             max_resident_batch_bytes: 32 << 20,

@@ -99,6 +99,16 @@ pub struct Credentials {
     pub private_key: String,
 }
 
+impl Credentials {
+    /// Returns whether the certificate is valid for the name or IP address `host`.
+    pub fn is_valid_for_host(&self, host: &str) -> Result<bool, CredentialsError> {
+        let certificate = CertificateDer::from_pem_slice(self.certificate.as_bytes())?;
+        let certificate = rustls::server::ParsedCertificate::try_from(&certificate)?;
+        Ok(ServerName::try_from(host)
+            .is_ok_and(|name| rustls::client::verify_server_name(&certificate, &name).is_ok()))
+    }
+}
+
 /// Returns whether a node that trusts the PEM `authorities` accepts a peer with the PEM `certificate`.
 pub fn is_certificate_trusted(
     certificate: &str,

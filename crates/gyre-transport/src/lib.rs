@@ -64,6 +64,8 @@ pub trait PacketHandler: Send + 'static {
 pub struct TransportConfig {
     pub node_id: NodeId,
     pub incarnation: u64,
+    /// The `host:port` at which the other nodes reach `listener`.
+    pub peer_address: String,
     pub cluster: Arc<ClusterConfig>,
     pub listener: TcpListener,
     pub tls: Option<PeerTls>,
@@ -74,7 +76,6 @@ pub struct TransportConfig {
 pub struct Transport {
     links: RwLock<HashMap<NodeId, Arc<Mutex<PeerLink>>>>,
     peer_addresses: RwLock<HashMap<NodeId, String>>,
-    initial_member_count: usize,
     commands: CommandSender,
     traffic: [TrafficMetrics; TRAFFIC_CLASSES.len()],
 }
@@ -92,7 +93,6 @@ impl Transport {
         let transport = Arc::new(Self {
             links: RwLock::default(),
             peer_addresses: RwLock::new(peer_addresses.collect()),
-            initial_member_count: config.cluster.initial_members.len(),
             commands,
             traffic: TRAFFIC_CLASSES.map(|class| TrafficMetrics::register(&config.metrics, class)),
         });
@@ -100,11 +100,9 @@ impl Transport {
         Ok((transport, NetworkThread(reactor)))
     }
 
-    /// Records the address of `peer` for the next connection. An initial member keeps its configured one.
+    /// Records the address of `peer` for the next connection.
     pub fn add_peer(&self, peer: NodeId, peer_address: &str) {
-        if peer.0 as usize >= self.initial_member_count {
-            (self.peer_addresses.write()).insert(peer, peer_address.to_owned());
-        }
+        (self.peer_addresses.write()).insert(peer, peer_address.to_owned());
     }
 
     /// Closes all connections and ends the network thread.

@@ -69,6 +69,8 @@ impl ClusterFingerprint {
 pub struct HandshakeStamp {
     pub incarnation: u64,
     pub sequence: u64,
+    /// The hash of the address at which the process listens.
+    pub address_hash: u64,
 }
 
 impl HandshakeStamp {

@@ -84,6 +84,7 @@ impl Fixture {
         let credentials = authority.map(|authority| authority.issue_credentials(&[]).unwrap());
         let metrics = Arc::new(Registry::default());
         let (transport, network_thread) = Transport::new(TransportConfig {
+            peer_address: String::new(),
             node_id: NodeId(index as u32),
             incarnation: rand::random(),
             cluster: Arc::new(self.cluster.clone()),

@@ -116,6 +116,7 @@ impl Node {
             let core_count = std::thread::available_parallelism().map_or(1, usize::from);
             settings.rebuild_bytes_per_second = REBUILD_RATE_PER_CORE * core_count as u64;
         }
+        settings.descriptor = Some(config.node.clone());
         let file_system = Arc::new(OsFileSystem::new(directory.path())?);
         let history = gyre_control::load_history(&*file_system, config.node.id, &config.cluster)?;
         history.lock_activation().is_standalone = settings.is_standalone;
@@ -141,6 +142,7 @@ impl Node {
             metrics: Arc::default(),
         };
         let (transport, network_thread) = Transport::new(TransportConfig {
+            peer_address: config.node.peer_address.clone(),
             node_id: context.node_id,
             incarnation: context.incarnation,
             cluster: Arc::clone(&context.cluster),

@@ -151,6 +151,7 @@ mod tests {
         }
         let start_router = |(id, listener)| {
             let config = TransportConfig {
+                peer_address: String::new(),
                 node_id: NodeId(id),
                 incarnation: 1,
                 cluster: Arc::new(cluster.clone()),

@@ -336,7 +336,10 @@ impl Supervisor {
 
     fn add_peers(&self, view: &ClusterView) {
         for (&node_id, node) in &view.nodes {
-            self.router.transport.add_peer(node_id, &node.peer_address);
+            // An initial member has its configured address until it reports another.
+            if node.join_token.is_some() || node.has_changed_address {
+                self.router.transport.add_peer(node_id, &node.peer_address);
+            }
         }
     }
 

@@ -9,7 +9,7 @@ use gyre_dataflow::{WorkerGroup, WorkerLayout};
 use gyre_service::NodeId;
 
 use super::draft::Draft;
-use super::scores::compute_median;
+use super::health::scores::compute_median;
 use super::{Controller, LeaderState};
 
 /// The percentage of the threshold for refusing input at which the status names a group.
@@ -124,6 +124,10 @@ pub(super) fn estimate_memory_fit(draft: &Draft, worker: usize) -> impl Fn(NodeI
         let Some(usage) = report.and_then(|report| report.memory) else {
             return MemoryFit::Likely;
         };
+        // Its usage already includes the worker.
+        if draft.state.view.workers[worker].successor == Some(node) && usage.awaited_bytes == 0 {
+            return MemoryFit::Likely;
+        }
         let instance_count = draft.get_load(node).instance_count();
         let placed_bytes =
             (typical_bytes as f64 * node_sizes[&node] / sizes.get_size(worker)) as u64;

@@ -3,15 +3,18 @@
 //! The copies are symmetric in the data path. The view names the healthier one `primary`, so only
 //! `copy` is ever evicted. It is replaced in two steps: its **successor** first becomes a checkpoint
 //! holder, and starts an instance once it has the committed checkpoint. Senders therefore retain
-//! batches during the restore, but not during the longer transfer.
+//! batches during the restore, but not during the longer transfer. A healthy copy runs until its
+//! successor has caught up, so a move never lowers the redundancy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use gyre_service::control::DeploymentRole;
 use gyre_service::{Instant, NodeId};
 
 use super::capacity::{MemoryFit, can_fit_workers_of, estimate_memory_fit};
 use super::draft::Draft;
+use super::health::HealthTracker;
 
 /// A copy that has not caught up for this time, plus its longest restore time, is evicted even if
 /// its node cannot be marked slow. That bounds the batches that its senders retain.
@@ -22,45 +25,66 @@ const MIN_RESTORE_BYTES_PER_SECOND: u64 = 20 << 20;
 
 #[derive(Default)]
 pub(super) struct CopyPlanner {
-    /// Since when each copy has been behind a twin that has caught up, by worker.
+    /// The copy or successor that is behind a twin that has caught up, and since when, by worker.
     lagging_since: BTreeMap<usize, (NodeId, Instant)>,
 }
 
 impl CopyPlanner {
     /// Orders, evicts and replaces the instances of `worker`.
-    pub fn plan_copies(&mut self, draft: &mut Draft, worker: usize) {
+    pub fn plan_copies(&mut self, draft: &mut Draft, health: &HealthTracker, worker: usize) {
         order_instances(draft, worker);
-        self.evict_copy(draft, worker);
+        evict_failed_copy(draft, health, worker);
+        self.evict_lagging_instance(draft, worker);
+        // The successor is derived again in every step, so that it stops when its reason has ended.
+        draft.replace_successor(worker, None);
         start_successor(draft, worker);
     }
 
-    fn evict_copy(&mut self, draft: &mut Draft, worker: usize) {
+    fn evict_lagging_instance(&mut self, draft: &mut Draft, worker: usize) {
         let now = draft.state.now;
         let previous_lag = self.lagging_since.remove(&worker);
         let placement = &draft.view.workers[worker];
-        let (primary, Some(copy)) = (placement.primary, placement.copy) else {
+        let (primary, copy) = (placement.primary, placement.copy);
+        // Before the first checkpoint, a replacement would have to repeat the whole load.
+        if !draft.is_healthy(primary, worker) || draft.view.committed_checkpoint.is_none() {
+            return;
+        }
+        let is_lagging =
+            |&node: &NodeId| draft.view.is_live(node) && !draft.is_healthy(node, worker);
+        let Some(node) = placement.instances().find(is_lagging) else {
             return;
         };
-        // Without a healthy twin, a copy that is down or behind may still be the first to recover.
-        let is_masked = draft.is_healthy(primary, worker) && !draft.is_healthy(copy, worker);
-        let is_useless = is_masked || draft.is_gone(copy) || draft.is_impaired(copy);
-        if is_useless && !draft.view.is_up(copy) {
-            return draft.place_worker(worker, primary, None);
-        }
-        // Before the first checkpoint, a replacement would have to repeat the whole load.
-        if !is_masked || draft.view.committed_checkpoint.is_none() {
-            return;
-        }
-        let (_, since) = (previous_lag.filter(|&(node, _)| node == copy)).unwrap_or((copy, now));
+        let (_, since) =
+            (previous_lag.filter(|&(previous, _)| previous == node)).unwrap_or((node, now));
         let restore_seconds = draft.get_checkpoint_bytes(worker) / MIN_RESTORE_BYTES_PER_SECOND;
         if now - since < COPY_CATCH_UP_TIMEOUT + Duration::from_secs(restore_seconds) {
-            self.lagging_since.insert(worker, (copy, since));
+            self.lagging_since.insert(worker, (node, since));
             return;
         }
-        tracing::warn!(worker, %copy, "evicting a copy that does not catch up");
+        tracing::warn!(worker, %node, "evicting a copy that does not catch up");
         if let Some(successor) = choose_host(draft, worker) {
             draft.prefer_holder(worker, successor);
         }
+        draft.move_targets.remove(&worker);
+        draft.place_worker(worker, primary, copy.filter(|&copy| copy != node));
+    }
+}
+
+/// Drops the copy of `worker` if it neither runs nor is on a node that is up, unless that node may
+/// return sooner than a successor would be ready.
+fn evict_failed_copy(draft: &mut Draft, health: &HealthTracker, worker: usize) {
+    let placement = &draft.view.workers[worker];
+    let (primary, Some(copy)) = (placement.primary, placement.copy) else {
+        return;
+    };
+    // Without a healthy twin, a copy that is down or behind may still be the first to recover.
+    let is_masked = draft.is_healthy(primary, worker) && !draft.is_healthy(copy, worker);
+    let is_unusable = draft.is_gone(copy) || draft.is_impaired(copy);
+    let has_successor = (placement.checkpoint_holders.iter())
+        .any(|&holder| holder != primary && draft.view.is_up(holder));
+    if health.is_repair_delayed(copy) && !is_unusable && !has_successor {
+        draft.delayed_repairs.insert(worker);
+    } else if (is_masked || is_unusable) && !draft.view.is_up(copy) {
         draft.place_worker(worker, primary, None);
     }
 }
@@ -96,12 +120,20 @@ fn start_successor(draft: &mut Draft, worker: usize) {
         && draft.view.is_up(successor)
         && estimate_memory_fit(draft, worker)(successor) != MemoryFit::Impossible
     {
-        draft.place_worker(worker, placement.primary, Some(successor));
+        let keeps_copy = draft.view.get_role() == DeploymentRole::Active
+            && placement
+                .copy
+                .is_some_and(|copy| draft.is_healthy(copy, worker))
+            && !draft.is_caught_up(successor, worker);
+        match keeps_copy {
+            true => _ = draft.replace_successor(worker, Some(successor)),
+            false => draft.place_worker(worker, placement.primary, Some(successor)),
+        }
     }
 }
 
 /// Returns the node that should fetch the checkpoints of `worker` in order to run its next copy, if
-/// the current copy is missing or has to leave its node or zone.
+/// the current copy is missing or has to leave its node or zone, and no successor runs yet.
 pub(super) fn choose_successor(draft: &Draft, worker: usize) -> Option<NodeId> {
     let placement = &draft.view.workers[worker];
     let is_separate = |node| {
@@ -110,6 +142,8 @@ pub(super) fn choose_successor(draft: &Draft, worker: usize) -> Option<NodeId> {
             && !draft.zones.has_conflict(node, Some(placement.primary))
     };
     match placement.copy.filter(|&copy| draft.view.is_live(copy)) {
+        _ if placement.successor.is_some() => None,
+        None if draft.delayed_repairs.contains(&worker) => None,
         None => choose_host(draft, worker),
         Some(copy) if !draft.view.is_up(copy) => {
             choose_host(draft, worker).filter(|&node| draft.view.is_up(node))

@@ -1,6 +1,6 @@
 //! The next view while it is being planned, with the load of every node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use gyre_service::control::{
@@ -9,8 +9,8 @@ use gyre_service::control::{
 use gyre_service::{Epoch, NodeId, Settings};
 
 use super::LeaderState;
+use super::health::scores::compute_median;
 use super::observations::Observations;
-use super::scores::compute_median;
 use super::zones::ZoneMap;
 
 /// A node that writes or copies a checkpoint at a lower rate is considered defective.
@@ -60,6 +60,8 @@ pub(super) struct Draft<'a> {
     pub zones: ZoneMap<'a>,
     /// The node to which rebalancing is moving the permanent copy of a worker, by worker.
     pub move_targets: BTreeMap<usize, NodeId>,
+    /// The workers whose permanent copy is down, and gets no successor yet.
+    pub delayed_repairs: BTreeSet<usize>,
     /// The reference time of the median worker's node, or 0 if none is known.
     median_reference_seconds: f32,
 }
@@ -87,13 +89,14 @@ impl<'a> Draft<'a> {
             enforces_roles: false,
             zones: ZoneMap::new(view),
             move_targets: BTreeMap::new(),
+            delayed_repairs: BTreeSet::new(),
             median_reference_seconds: compute_median(
                 reference_times.map(|time| time.as_secs_f32()),
             ),
         };
         for worker in view.iterate_placements() {
             draft.get_load_mut(worker.primary).primary_count += 1;
-            if let Some(copy) = worker.copy {
+            for copy in worker.instances().skip(1) {
                 draft.get_load_mut(copy).copy_count += 1;
             }
             for &holder in &worker.checkpoint_holders {
@@ -116,11 +119,17 @@ impl<'a> Draft<'a> {
         draft
     }
 
-    /// Copies the builds from the nodes' reports into the view.
-    pub fn record_job_builds(&mut self) {
+    /// Copies the builds and the changed addresses from the nodes' reports into the view.
+    pub fn update_member_details(&mut self) {
         for (&node, info) in &mut self.view.nodes {
-            if let Some(report) = self.observations.get_last_report(node) {
-                info.job_build.clone_from(&report.job_build);
+            let Some(report) = self.observations.get_last_report(node) else {
+                continue;
+            };
+            info.job_build.clone_from(&report.job_build);
+            if let Some(descriptor) = &report.changed_descriptor {
+                info.peer_address.clone_from(&descriptor.peer_address);
+                info.http_address.clone_from(&descriptor.http_address);
+                info.has_changed_address = true;
             }
         }
     }
@@ -243,15 +252,33 @@ impl<'a> Draft<'a> {
         match info.state {
             NodeState::Removed => true,
             NodeState::Down => {
-                later_nodes.any(|(_, later)| later.peer_address == info.peer_address)
+                !info.has_changed_address
+                    && later_nodes.any(|(_, later)| {
+                        later.peer_address == info.peer_address && !later.has_changed_address
+                    })
             }
             _ => false,
         }
     }
 
-    /// Moves the instances of `worker` and updates the loads.
+    /// Sets the successor of the copy of `worker`, updates the loads, and returns the previous one.
+    pub fn replace_successor(
+        &mut self,
+        worker: usize,
+        successor: Option<NodeId>,
+    ) -> Option<NodeId> {
+        if let Some(successor) = successor {
+            self.get_load_mut(successor).copy_count += 1;
+        }
+        let previous = std::mem::replace(&mut self.view.workers[worker].successor, successor)?;
+        self.get_load_mut(previous).copy_count -= 1;
+        Some(previous)
+    }
+
+    /// Makes `primary` and `copy` the only instances of `worker`, and updates the loads.
     pub fn place_worker(&mut self, worker: usize, primary: NodeId, copy: Option<NodeId>) {
         tracing::info!(worker, %primary, ?copy, "placing a worker");
+        self.replace_successor(worker, None);
         let placement = &mut self.view.workers[worker];
         let previous_primary = std::mem::replace(&mut placement.primary, primary);
         let previous_copy = std::mem::replace(&mut placement.copy, copy);
@@ -336,9 +363,11 @@ impl<'a> Draft<'a> {
         &self,
         worker: usize,
     ) -> impl Iterator<Item = (NodeId, &'a InstanceReport)> {
-        let primary = self.view.workers[worker].primary;
-        (self.iterate_instances(worker))
-            .filter(move |&(node, _)| node == primary || self.has_permanent_copies())
+        let placement = &self.view.workers[worker];
+        (self.iterate_instances(worker)).filter(move |&(node, _)| {
+            node == placement.primary
+                || (self.has_permanent_copies() && placement.copy == Some(node))
+        })
     }
 
     /// Returns whether the instance of `worker` on `node` keeps up, and can continue to.

@@ -6,8 +6,7 @@
 //!
 //! | Module | Decides |
 //! |---|---|
-//! | [`liveness`] | which nodes are down, and when they return |
-//! | [`stragglers`] | which nodes are slow, according to their [`scores`], [`holder_delays`] and reports |
+//! | [`health`] | which nodes are down or slow, and when they return |
 //! | [`crash_loops`] | which workers seem to crash their nodes, and get no further ones |
 //! | [`workers`] | failover, moves and rebalancing |
 //! | [`copies`] | which of a worker's two copies is evicted, and where it is replaced |
@@ -16,7 +15,6 @@
 //! | [`speeds`] | which machines compute, before epoch 0 |
 //! | [`checkpoints`] | checkpoint holders, the committed checkpoint, restart from the log |
 //! | [`mirrors`] | which storage nodes follow the checkpoints of large workers |
-//! | [`slow_disks`] | which nodes should lead no log partition |
 //! | [`replicas`] | the members and leaders of the Raft groups |
 //! | [`memory`] | whether input must stop for lack of memory |
 //! | [`failover_reserve`] | whether a failover fits in memory, and input must stop so that it does |
@@ -37,8 +35,7 @@ mod departures;
 mod draft;
 mod failover_reserve;
 mod group_health;
-mod holder_delays;
-mod liveness;
+mod health;
 mod memory;
 mod memory_rebalancer;
 mod metadata_space;
@@ -50,13 +47,10 @@ mod replicas;
 mod returns;
 mod roles;
 mod rollouts;
-mod scores;
 mod settling;
-mod slow_disks;
 mod speeds;
 mod stalled_partitions;
 mod status;
-mod stragglers;
 mod summary_pause;
 #[cfg(test)]
 mod tests;
@@ -70,19 +64,21 @@ use self::checkpoints::CheckpointPlanner;
 pub(super) use self::departures::create_data_loss_error;
 use self::draft::Draft;
 use self::failover_reserve::FailoverReserve;
-use self::liveness::LivenessPlanner;
+use self::health::HealthTracker;
+use self::health::liveness::LivenessPlanner;
+use self::health::repair_delay::update_repair_delays;
+use self::health::slow_disks::detect_slow_disks;
+use self::health::stragglers::StragglerPlanner;
 use self::memory_rebalancer::MemoryRebalancer;
 use self::observations::Observations;
 use self::rebuilds::RebuildPlanner;
 use self::replicas::ReplicaPlanner;
 use self::rollouts::RolloutPlanner;
 use self::settling::SettlingTracker;
-use self::slow_disks::SlowDiskTracker;
 pub(super) use self::status::build_local_status;
 use gyre_service::control::{ClusterView, InitialPlacement, NodeReport, PartitionReport};
 use gyre_service::{Epoch, Instant, NodeId, Settings};
 
-use self::stragglers::StragglerPlanner;
 use self::workers::WorkerPlanner;
 use super::peer_monitor::PeerMonitor;
 
@@ -122,7 +118,7 @@ pub(super) struct Controller {
     observations: Observations,
     liveness: LivenessPlanner,
     settling: SettlingTracker,
-    slow_disks: SlowDiskTracker,
+    health: HealthTracker,
     stragglers: StragglerPlanner,
     workers: WorkerPlanner,
     memory_rebalancer: MemoryRebalancer,
@@ -154,11 +150,11 @@ impl Controller {
             layout,
             nominal_replica_count: None,
             observations: Observations::new(now, &settings),
+            health: HealthTracker::new(now, settings.failure_timeout),
             settings,
             liveness: LivenessPlanner::new(has_started, previous_leader),
             settling: SettlingTracker::new(now),
-            slow_disks: SlowDiskTracker::default(),
-            stragglers: StragglerPlanner::new(now),
+            stragglers: StragglerPlanner::default(),
             workers: WorkerPlanner::new(now),
             memory_rebalancer: MemoryRebalancer::default(),
             failover_reserve: FailoverReserve::default(),
@@ -212,25 +208,27 @@ impl Controller {
         self.observations.retain_members(state.view);
         let layout = self.layout.with_deployment(state.view);
         let mut draft = Draft::new(state, &layout, &self.settings, &self.observations);
-        draft.record_job_builds();
-        let liveness_plan = self.liveness.plan_node_states(&mut draft);
+        draft.update_member_details();
+        self.health.start_step(state.now);
+        let liveness_plan = self.liveness.plan_node_states(&mut draft, &mut self.health);
+        update_repair_delays(&draft, &mut self.health);
         self.settling.update_draft(&mut draft);
         for planner in [&mut self.workers, &mut self.rollouts.workers] {
             planner.unconfirmed_hosts.confirm_hosts(&draft);
         }
         if self.liveness.has_started() {
-            self.stragglers.plan_quarantines(&mut draft);
+            self.stragglers
+                .plan_quarantines(&mut draft, &mut self.health);
             crash_loops::record_host_failures(&mut draft, &self.workers.unconfirmed_hosts);
-            self.workers.plan_placements(&mut draft, &self.liveness);
+            self.workers.plan_placements(&mut draft, &self.health);
             self.memory_rebalancer.plan_moves(&mut draft);
             speeds::choose_compute_nodes(&mut draft);
         }
         self.checkpoints.plan_checkpoints(&mut draft);
-        self.slow_disks.update_nodes(&draft);
+        detect_slow_disks(&draft, &mut self.health);
         let count_replicas = || self.layout.count_max_replicas(state.view.partitions.len());
         let replicas = ReplicaPlanner {
-            liveness: &self.liveness,
-            slow_disks: &self.slow_disks,
+            health: &self.health,
             nominal_replica_count: *self
                 .nominal_replica_count
                 .get_or_insert_with(count_replicas),
@@ -238,13 +236,13 @@ impl Controller {
         replicas.place_groups(&mut draft);
         memory::plan_input_limits(&mut draft, &mut self.shared_at, &mut self.failover_reserve);
         if self.liveness.has_started() {
-            self.rebuilds.plan_rebuilds(&mut draft, &self.liveness);
-            self.rollouts.plan_rollout(&mut draft, &self.liveness);
+            self.rebuilds.plan_rebuilds(&mut draft, &self.health);
+            self.rollouts.plan_rollout(&mut draft, &self.health);
         }
         if draft.view.deployments.current != state.view.deployments.current {
             // Their timers refer to the former workers.
             self.settling = SettlingTracker::new(state.now);
-            self.stragglers = StragglerPlanner::new(state.now);
+            self.stragglers = StragglerPlanner::default();
             self.workers = WorkerPlanner::new(state.now);
         }
 

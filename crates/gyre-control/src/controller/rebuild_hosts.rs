@@ -8,7 +8,7 @@ use gyre_service::control::{ClusterView, MemoryRemedy, MemoryUsage, Rebuild, Reb
 use gyre_service::{Instant, NodeId};
 
 use super::draft::Draft;
-use super::liveness::LivenessPlanner;
+use super::health::HealthTracker;
 
 /// A node that has returned from a failure within this time may fail again. A rebuild starts over
 /// if it loses any host, so one node that keeps failing would let none finish.
@@ -28,7 +28,7 @@ pub(super) fn is_confined(draft: &Draft, goal: RebuildGoal, job_version: usize) 
 /// reported its memory.
 pub(super) fn place_workers(
     draft: &Draft,
-    liveness: &LivenessPlanner,
+    health: &HealthTracker,
     rebuild: &Rebuild,
     job_version: usize,
 ) -> Option<Vec<NodeId>> {
@@ -56,7 +56,7 @@ pub(super) fn place_workers(
         if rebuild.goal.get_first_epoch().is_some() && view.list_job_builds(job_version).len() > 1 {
             candidates = select_single_build(view, candidates);
         }
-        omit_recent_failures(&mut candidates, liveness, draft.state.now);
+        omit_recent_failures(&mut candidates, health, draft.state.now);
     }
     Some(choose_hosts(candidates, avoids_critical))
 }
@@ -81,10 +81,9 @@ fn select_single_build(view: &ClusterView, mut candidates: Vec<Candidate>) -> Ve
 }
 
 /// Removes up to a third of `candidates`, starting with the one that has returned last.
-fn omit_recent_failures(candidates: &mut Vec<Candidate>, liveness: &LivenessPlanner, now: Instant) {
+fn omit_recent_failures(candidates: &mut Vec<Candidate>, health: &HealthTracker, now: Instant) {
     let get_return_time = |candidate: &Candidate| {
-        (liveness.get_return_time(candidate.node))
-            .filter(|&time| now - time < RECENT_FAILURE_WINDOW)
+        (health.get_return_time(candidate.node)).filter(|&time| now - time < RECENT_FAILURE_WINDOW)
     };
     candidates.sort_by_key(get_return_time);
     for _ in 0..candidates.len() / 3 {

@@ -12,7 +12,7 @@ use gyre_service::{Epoch, Instant};
 
 use super::Controller;
 use super::draft::Draft;
-use super::liveness::LivenessPlanner;
+use super::health::HealthTracker;
 use super::observations::Observations;
 use super::rebuild_hosts::{is_confined, place_workers};
 
@@ -53,7 +53,7 @@ pub(super) struct RebuildPlanner {
 }
 
 impl RebuildPlanner {
-    pub fn plan_rebuilds(&mut self, draft: &mut Draft, liveness: &LivenessPlanner) {
+    pub fn plan_rebuilds(&mut self, draft: &mut Draft, health: &HealthTracker) {
         let (now, rebuilds) = (draft.state.now, &draft.state.view.rebuilds);
         (self.stages)
             .retain(|number, (stage, _)| rebuilds.get(number).is_some_and(|it| it.stage == *stage));
@@ -100,7 +100,7 @@ impl RebuildPlanner {
         }
         plan_rollout_snapshot(draft, !stalled_numbers.is_empty());
         self.request_pinned_replicas(draft);
-        self.start_attempt(draft, liveness, &unpinned, &stalled_numbers);
+        self.start_attempt(draft, health, &unpinned, &stalled_numbers);
     }
 
     /// Queues a rebuild of each pin that has none, unless one has failed within [`PIN_ERROR_TIMEOUT`].
@@ -220,7 +220,7 @@ impl RebuildPlanner {
     fn start_attempt(
         &mut self,
         draft: &mut Draft,
-        liveness: &LivenessPlanner,
+        health: &HealthTracker,
         unpinned: &[(Duration, u64)],
         stalled_numbers: &[u64],
     ) {
@@ -289,7 +289,7 @@ impl RebuildPlanner {
             }
             _ => None,
         };
-        match place_workers(draft, liveness, &rebuild, job_version) {
+        match place_workers(draft, health, &rebuild, job_version) {
             None => return,
             Some(_) if let Some(message) = verification_error => {
                 rebuild.stage = RebuildStage::Failed(RebuildError::Interrupted(message));

@@ -13,11 +13,11 @@ use gyre_service::NodeId;
 use gyre_service::control::{NodeState, PartitionReport, REPLICA_COUNT};
 
 use super::draft::Draft;
-use super::liveness::LivenessPlanner;
-use super::slow_disks::{SlowDiskTracker, has_fast_disk, has_outlier_disk};
+use super::health::slow_disks::{has_fast_disk, has_outlier_disk};
+use super::health::{HealthSignal, HealthTracker};
 
-/// A replica is replaced after its node has been down for this many failure timeouts. A restart
-/// then copies no log, and the copy does not compete with the recovery of the workers.
+/// A replica is replaced after its node has been down for at least this many failure timeouts. A
+/// restart then copies no log, and the copy does not compete with the recovery of the workers.
 const REPLACEMENT_DELAY_IN_TIMEOUTS: u32 = 5;
 
 /// The same delay while the job is still working off the backlog of the failure.
@@ -45,8 +45,7 @@ struct Group<'a, GetCost> {
 }
 
 pub(super) struct ReplicaPlanner<'a> {
-    pub liveness: &'a LivenessPlanner,
-    pub slow_disks: &'a SlowDiskTracker,
+    pub health: &'a HealthTracker,
     /// A node with more log replicas passes them to nodes that have at least two fewer.
     pub nominal_replica_count: usize,
 }
@@ -60,7 +59,7 @@ impl ReplicaPlanner<'_> {
             if let Some(report) = report {
                 self.place_partition(draft, partition, report);
             }
-            choose_partition_leader(draft, self.slow_disks, partition);
+            choose_partition_leader(draft, self.health, partition);
         }
 
         let group = Group {
@@ -90,7 +89,8 @@ impl ReplicaPlanner<'_> {
             replicas,
             report,
             is_partition: true,
-            reader_node: (!draft.layout.has_dedicated_roles).then_some(worker.primary),
+            reader_node: find_reader_replica(draft, reader, replicas)
+                .filter(|_| !draft.layout.has_dedicated_roles),
             get_cost: |node| {
                 let replica_count = draft.get_load(node).replica_count;
                 let is_convenient = neighbor_nodes.contains(&node) && replica_count < replica_limit;
@@ -103,7 +103,7 @@ impl ReplicaPlanner<'_> {
             },
         };
         let next_replicas = (self.repair_group(draft, &group))
-            .or_else(|| colocate_with_worker(draft, self.slow_disks, partition, report));
+            .or_else(|| colocate_with_worker(draft, self.health, partition, report));
         let Some(next_replicas) = next_replicas else {
             return;
         };
@@ -125,11 +125,7 @@ impl ReplicaPlanner<'_> {
         draft: &Draft,
         group: &Group<impl Fn(NodeId) -> Cost>,
     ) -> Option<Vec<NodeId>> {
-        let Self {
-            liveness,
-            slow_disks,
-            ..
-        } = self;
+        let health = self.health;
         let Group {
             replicas, report, ..
         } = *group;
@@ -142,9 +138,10 @@ impl ReplicaPlanner<'_> {
         let has_failed = |node| {
             !draft.view.is_live(node)
                 && (draft.is_gone(node)
-                    || liveness.get_stable_time(draft.state.now, node) >= replacement_delay)
+                    || (health.get_stable_time(node) >= replacement_delay
+                        && !health.is_repair_delayed(node)))
         };
-        let has_slow_disk = |node| slow_disks.is_persistently_slow(draft.state.now, node);
+        let has_slow_disk = |node| health.is_confirmed(node, HealthSignal::PersistentlySlowDisk);
         // A full or slow disk keeps its replicas for as long as they keep up.
         let has_bad_disk = |node| {
             let is_full_or_slow = draft.has_unusable_disk(node) || has_outlier_disk(draft, node);
@@ -285,18 +282,20 @@ impl ReplicaPlanner<'_> {
             let is_improvement = |node| {
                 let next_defects = self.get_defects(draft, group, node, &others);
                 match next_defects.zone_peer_count < defects.zone_peer_count {
-                    true => !self.slow_disks.is_recovering_from_persistent_slowness(node),
+                    true => !self
+                        .health
+                        .is_quarantined(node, HealthSignal::PersistentlySlowDisk),
                     false => {
                         next_defects < defects
                             && !is_recovering
                             && draft.view.is_up(node)
-                            && self.slow_disks.get_last_slow_time(node).is_none()
+                            && self.health.get_slow_disk_quarantine_end(node).is_none()
                     }
                 }
             };
             // Waiting for the best node keeps the first one of a returning zone from taking every replica.
             let joining = (self.choose_replica(draft, group, Some(leaving), is_improvement))
-                .filter(|&node| self.liveness.is_stable(draft, node))?;
+                .filter(|&node| self.health.is_stable(node))?;
             Some(replace_replica(replicas, Some(leaving), Some(joining)))
         })
     }
@@ -358,10 +357,17 @@ fn would_stop_input(draft: &Draft, node: NodeId, replicas: &[NodeId]) -> bool {
     is_short(node) && !replicas.iter().any(|&replica| is_short(replica))
 }
 
+/// Returns the one of `replicas` that runs the worker `reader`. Either of two copies will do, because
+/// they exchange their roles in every outage.
+fn find_reader_replica(draft: &Draft, reader: usize, replicas: &[NodeId]) -> Option<NodeId> {
+    let hosts = draft.view.workers[reader].instances();
+    (hosts.take(draft.layout.copy_count)).find(|host| replicas.contains(host))
+}
+
 /// Returns members that include the node of the partition's worker, if a healthy group lacks it.
 fn colocate_with_worker(
     draft: &Draft,
-    slow_disks: &SlowDiskTracker,
+    health: &HealthTracker,
     partition: usize,
     report: &PartitionReport,
 ) -> Option<Vec<NodeId>> {
@@ -369,9 +375,11 @@ fn colocate_with_worker(
     let reader = draft.view.get_partition_assignment().get_reader(partition);
     let worker = &draft.view.workers[reader];
     if draft.layout.has_dedicated_roles
-        || replicas.contains(&worker.primary)
+        || find_reader_replica(draft, reader, replicas).is_some()
         || !draft.view.is_up(worker.primary)
-        || slow_disks.get_last_slow_time(worker.primary).is_some()
+        || health
+            .get_slow_disk_quarantine_end(worker.primary)
+            .is_some()
         || would_stop_input(draft, worker.primary, replicas)
         || !draft.is_caught_up(worker.primary, reader)
         || !is_settled(replicas, report)
@@ -406,7 +414,7 @@ fn colocate_with_worker(
 
 /// Prefers a node without a slow disk, then the node of the partition's worker, or with dedicated
 /// roles any storage node, and then the current choice.
-fn choose_partition_leader(draft: &mut Draft, slow_disks: &SlowDiskTracker, partition: usize) {
+fn choose_partition_leader(draft: &mut Draft, health: &HealthTracker, partition: usize) {
     let placement = &draft.view.partitions[partition];
     let reader = draft.view.get_partition_assignment().get_reader(partition);
     let primary = draft.view.workers[reader].primary;
@@ -415,7 +423,7 @@ fn choose_partition_leader(draft: &mut Draft, slow_disks: &SlowDiskTracker, part
         (
             is_unfit,
             draft.is_compute_only(node),
-            slow_disks.get_last_slow_time(node),
+            health.get_slow_disk_quarantine_end(node),
             // A new controller does not know which nodes its predecessor avoided.
             node != placement.preferred_leader && !has_fast_disk(draft, node),
             node != primary && !draft.layout.has_dedicated_roles,

@@ -12,7 +12,7 @@ use gyre_service::{Instant, NodeId};
 use super::capacity::{MemoryFit, estimate_memory_fit};
 use super::crash_loops::find_crashed_hosts;
 use super::draft::Draft;
-use super::liveness::LivenessPlanner;
+use super::health::HealthTracker;
 
 /// A node takes workers for this long after its return. It is shorter than the timeout after which
 /// a copy that does not catch up is evicted.
@@ -29,19 +29,19 @@ pub(super) struct ReturnPlanner {
 
 impl ReturnPlanner {
     /// Assigns workers to the nodes that have just returned, first to those with their checkpoints.
-    pub fn plan_returns(&mut self, draft: &mut Draft, liveness: &LivenessPlanner) {
+    pub fn plan_returns(&mut self, draft: &mut Draft, health: &HealthTracker) {
         let now = draft.state.now;
         (self.assigned_at).retain(|_, time| now - *time < RETURN_COOLDOWN);
         let is_eligible = |&node: &NodeId| {
             let mut assignments = self.assigned_at.range((node, 0)..=(node, usize::MAX));
-            liveness.get_return_time(node).is_some_and(|returned_at| {
+            health.get_return_time(node).is_some_and(|returned_at| {
                 now - returned_at < RETURN_WINDOW && assignments.all(|(_, &it)| it >= returned_at)
             }) && draft.view.is_up(node)
                 && draft.view.can_run_workers(node)
                 && !draft.is_impaired(node)
         };
         let nodes = Vec::from_iter(draft.view.nodes.keys().copied().filter(is_eligible));
-        for assign_worker in [restart_copy, replace_successor] {
+        for assign_worker in [restart_copy, become_successor] {
             for &node in &nodes {
                 for worker in 0..draft.view.workers.len() {
                     if !self.assigned_at.contains_key(&(node, worker))
@@ -95,7 +95,7 @@ fn is_replaceable(draft: &Draft, host: NodeId, node: NodeId, worker: usize) -> b
 
 /// Makes an empty `node` the successor of the missing copy of `worker`, if the current successor
 /// holds log replicas and is still fetching. Returns whether it did.
-fn replace_successor(draft: &mut Draft, node: NodeId, worker: usize) -> bool {
+fn become_successor(draft: &mut Draft, node: NodeId, worker: usize) -> bool {
     let placement = &draft.view.workers[worker];
     let mut successors = (placement.checkpoint_holders.iter().copied())
         .filter(|&it| !placement.is_hosted_on(it) && draft.view.is_up(it));

@@ -17,7 +17,7 @@ use super::copies::COPY_CATCH_UP_TIMEOUT;
 use super::crash_loops::{MAX_FAILED_HOST_COUNT, UnconfirmedHosts};
 use super::draft::Draft;
 use super::failover_reserve::{measure_memory_baseline, predict_refusal};
-use super::liveness::LivenessPlanner;
+use super::health::HealthTracker;
 use super::summary_pause::SummaryPause;
 use super::workers::WorkerPlanner;
 use super::{Controller, LeaderState};
@@ -83,7 +83,7 @@ impl RolloutPlanner {
     }
 
     /// Takes the rollout's next step. It must come last, because a takeover invalidates `draft`.
-    pub fn plan_rollout(&mut self, draft: &mut Draft, liveness: &LivenessPlanner) {
+    pub fn plan_rollout(&mut self, draft: &mut Draft, health: &HealthTracker) {
         let Some(rollout) = &draft.state.view.deployments.rollout else {
             return;
         };
@@ -101,7 +101,7 @@ impl RolloutPlanner {
                     draft.view.abort_rollout(reason);
                 }
             }
-            RolloutPhase::CatchingUp => match self.plan_candidate(draft, liveness) {
+            RolloutPhase::CatchingUp => match self.plan_candidate(draft, health) {
                 Ok(true) => draft.view.activate_candidate(draft.state.next_epoch),
                 Ok(false) => {}
                 Err(reason) => draft.view.abort_rollout(reason),
@@ -141,7 +141,7 @@ impl RolloutPlanner {
     fn plan_candidate(
         &mut self,
         active: &mut Draft,
-        liveness: &LivenessPlanner,
+        health: &HealthTracker,
     ) -> Result<bool, AbortReason> {
         let view = ClusterView {
             host_failures: None,
@@ -156,7 +156,7 @@ impl RolloutPlanner {
         let mut draft = Draft::new(&state, &layout, active.settings, active.observations);
         check_hosts(&mut draft, &self.workers.unconfirmed_hosts)?;
         check_job(&draft)?;
-        self.workers.plan_placements(&mut draft, liveness);
+        self.workers.plan_placements(&mut draft, health);
         self.checkpoints.plan_checkpoints(&mut draft);
         if draft.view.generation != view.generation {
             return Err(AbortCause::CheckpointLost
@@ -509,6 +509,7 @@ fn place_candidate(draft: &mut Draft, start: Option<SnapshotStart>) -> Option<Aw
             primary,
             copy,
             checkpoint_holders,
+            successor: None,
             mirror: None,
         }
     };

@@ -13,7 +13,7 @@ use gyre_service::{Epoch, Instant, NodeId, Settings};
 use super::blocked_on::{
     describe_block, explain_disk_fault, list_blocking_workers, list_failed_instances,
 };
-use super::liveness::EXTENDED_TIMEOUT_FACTOR;
+use super::health::liveness::EXTENDED_TIMEOUT_FACTOR;
 use super::observations::Observations;
 use super::replicas::is_settled;
 use super::stalled_partitions::PLACEMENT_WAIT_EXPLANATION;
@@ -89,19 +89,19 @@ impl Controller {
             &self.observations,
         ));
         (status.blocked_on).extend(self.list_missing_replicas(state, &groups));
-        let stragglers = self
-            .stragglers
-            .list_stragglers()
-            .filter(|&(node, straggler)| {
-                let worker = straggler.score.worker;
-                let twin = view.workers[worker]
-                    .find_twin(node)
-                    .filter(|&twin| view.is_live(twin));
-                let twin =
-                    twin.and_then(|twin| self.observations.get_instance(now, view, twin, worker));
-                straggler.score.reason == BlockReason::HeavyKey
-                    || !twin.is_some_and(|it| it.is_caught_up)
-            });
+        let stragglers =
+            self.stragglers
+                .list_stragglers(&self.health)
+                .filter(|&(node, straggler)| {
+                    let worker = straggler.score.worker;
+                    let twin = view.workers[worker]
+                        .find_twin(node)
+                        .filter(|&twin| view.is_live(twin));
+                    let twin = twin
+                        .and_then(|twin| self.observations.get_instance(now, view, twin, worker));
+                    straggler.score.reason == BlockReason::HeavyKey
+                        || !twin.is_some_and(|it| it.is_caught_up)
+                });
         status
             .blocked_on
             .extend(stragglers.map(|(node, straggler)| {
@@ -398,6 +398,7 @@ fn describe_nodes(
                 http_address: info.http_address.clone(),
                 zone: info.zone.clone(),
                 pid: report.map(|report| report.process_id),
+                incarnation: report.map(|report| report.incarnation),
                 version: report.map(|report| report.software_version.clone()),
                 job_build: info.job_build.clone(),
                 disk: report.and_then(|report| report.disk),

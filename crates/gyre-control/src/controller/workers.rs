@@ -14,10 +14,10 @@ use super::capacity::{MemoryFit, can_fit_workers_of, estimate_memory_fit};
 use super::copies::CopyPlanner;
 use super::crash_loops::{UnconfirmedHosts, find_crashed_hosts};
 use super::draft::Draft;
-use super::liveness::LivenessPlanner;
+use super::health::HealthTracker;
+use super::health::slow_disks::{has_emptied_slow_disk, has_outlier_disk};
 use super::returns::ReturnPlanner;
 use super::roles::plan_role_moves;
-use super::slow_disks::{has_emptied_slow_disk, has_outlier_disk};
 
 /// A smaller checkpoint is fetched by the least loaded node. A larger one is restored where it
 /// already is, while a copy starts on a node with free capacity.
@@ -75,10 +75,10 @@ impl WorkerPlanner {
         }
     }
 
-    pub fn plan_placements(&mut self, draft: &mut Draft, liveness: &LivenessPlanner) {
+    pub fn plan_placements(&mut self, draft: &mut Draft, health: &HealthTracker) {
         let now = draft.state.now;
         if draft.has_permanent_copies() {
-            self.returns.plan_returns(draft, liveness);
+            self.returns.plan_returns(draft, health);
             self.continue_copy_moves(draft);
         }
         for worker in 0..draft.view.workers.len() {
@@ -97,7 +97,7 @@ impl WorkerPlanner {
                 self.unconfirmed_hosts.record_failover(draft, worker);
             }
             if draft.has_permanent_copies() {
-                self.copies.plan_copies(draft, worker);
+                self.copies.plan_copies(draft, health, worker);
                 continue;
             }
             self.advance_copy(draft, worker);
@@ -114,7 +114,7 @@ impl WorkerPlanner {
             && draft.view.committed_checkpoint.is_some()
             && draft.view.get_other_computation().is_none()
         {
-            let targets = list_move_targets(draft, liveness);
+            let targets = list_move_targets(draft, health);
             let mut moves = plan_role_moves(draft, &targets);
             if moves.is_empty() {
                 moves = plan_load_moves(draft, &targets);
@@ -296,12 +296,12 @@ fn start_required_copy(draft: &mut Draft, worker: usize) {
 }
 
 /// Returns the nodes that may take workers from healthy nodes.
-fn list_move_targets(draft: &Draft, liveness: &LivenessPlanner) -> BTreeSet<NodeId> {
+fn list_move_targets(draft: &Draft, health: &HealthTracker) -> BTreeSet<NodeId> {
     (draft.view.nodes.keys().copied())
         .filter(|&node| draft.view.is_up(node) && draft.view.can_run_workers(node))
         .filter(|&node| !draft.has_unusable_disk(node) && !draft.is_short_of_disk_space(node))
         .filter(|&node| !has_outlier_disk(draft, node) && !has_emptied_slow_disk(draft, node))
-        .filter(|&node| liveness.is_stable(draft, node))
+        .filter(|&node| health.is_stable(node))
         .collect()
 }
 

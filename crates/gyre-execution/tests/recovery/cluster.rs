@@ -109,6 +109,7 @@ impl Cluster {
             primary,
             copy: (copy_count > 1).then_some(holder),
             checkpoint_holders: vec![primary, holder],
+            successor: None,
             mirror: None,
         };
         let view = ClusterView {

@@ -55,26 +55,47 @@ pub(super) async fn check_health(
     Err(ApiError::new(ErrorCode::Unavailable, message))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ReadinessParameters {
+    /// Also check that any one node may be stopped: the cluster counts this process as a live
+    /// member, and `redundancy` is `full`.
+    #[serde(default)]
+    redundancy: bool,
+}
+
 /// Check that the node has a complete epoch to answer from.
 ///
 /// The node stays ready while completion is stalled.
 #[utoipa::path(
-    get, path = "/readyz", tag = "operations", security(()),
+    get, path = "/readyz", tag = "operations", security(()), params(ReadinessParameters),
     responses(
         (status = 200, description = "The node is ready.", body = String),
-        (status = 503, description = "The node knows no complete epoch yet.", body = ErrorReply),
+        (status = 503, description = "The node knows no complete epoch yet, or the requested redundancy is missing.", body = ErrorReply),
     ),
 )]
 pub(super) async fn check_readiness(
     State(server): State<Arc<Server>>,
+    Query(parameters): Query<ReadinessParameters>,
 ) -> Result<&'static str, ApiError> {
-    if server.epochs.get_last_announced().is_some() && server.node.get_view().is_some() {
-        Ok("ready\n")
+    let message = if server.epochs.get_last_announced().is_none()
+        || server.node.get_view().is_none()
+    {
+        "epoch 0 is not complete, or this node has not reached the metadata group yet"
+    } else if parameters.redundancy && !may_stop_node(&server).await? {
+        "redundancy is not full with this node yet; stop no node, and see redundancy_issues in the status"
     } else {
-        let message =
-            "epoch 0 is not complete, or this node has not reached the metadata group yet";
-        Err(ApiError::new(ErrorCode::Unavailable, message))
-    }
+        return Ok("ready\n");
+    };
+    Err(ApiError::new(ErrorCode::Unavailable, message))
+}
+
+/// After a quick restart, `full` may still rest on the reports of the node's previous process.
+async fn may_stop_node(server: &Server) -> Result<bool, ApiError> {
+    let status = server.node.get_status().await?;
+    let is_counted = (status.nodes.iter())
+        .any(|node| node.incarnation == Some(server.node.incarnation()) && node.state.is_live());
+    Ok(is_counted && status.redundancy == control::Redundancy::Full)
 }
 
 /// Get the state of the cluster. It answers without a quorum too.

@@ -192,6 +192,7 @@ pub fn build_initial_view(cluster: &ClusterConfig) -> ClusterView {
             checkpoint_holders: std::iter::once(primary)
                 .chain(copy.or(storage.backup))
                 .collect(),
+            successor: None,
             mirror: None,
         }
     };
@@ -330,6 +331,7 @@ impl NodeInfo {
             zone,
             join_token: None,
             drained_incarnation: None,
+            has_changed_address: false,
             job_build: None,
         }
     }

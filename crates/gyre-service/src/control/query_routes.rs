@@ -47,9 +47,9 @@ impl QueryRoutes {
         Self { node, relays }
     }
 
-    /// Iterates over the routes to the instances in `placement`, primary first. They share no relay.
+    /// Iterates over the routes to the primary and the copy in `placement`. They share no relay.
     pub fn iterate_routes(&self, placement: &WorkerPlacement) -> impl Iterator<Item = QueryRoute> {
-        placement.instances().map(|target| {
+        placement.instances().take(2).map(|target| {
             let earlier_twin = placement.find_twin(target).filter(|&twin| twin < target);
             let used_relay = earlier_twin.and_then(|twin| self.choose_relay(twin, None));
             let relay = (self.choose_relay(target, used_relay)).filter(|&relay| {

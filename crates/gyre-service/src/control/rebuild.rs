@@ -383,6 +383,7 @@ pub(super) fn place_on_host(primary: NodeId) -> WorkerPlacement {
         primary,
         copy: None,
         checkpoint_holders: Vec::new(),
+        successor: None,
         mirror: None,
     }
 }

@@ -265,6 +265,8 @@ pub struct NodeReport {
     pub sequence: u64,
     /// The [`drained_incarnation`](super::NodeInfo::drained_incarnation) of the node in its own view.
     pub drained_incarnation: Option<u64>,
+    /// The node with its current addresses, if its own view has others.
+    pub changed_descriptor: Option<Box<crate::NodeDescriptor>>,
     pub process_id: u32,
     pub software_version: String,
     /// See [`SettingsProposal::job_build`](super::SettingsProposal::job_build).

@@ -62,6 +62,8 @@ pub struct NodeStatus {
     pub zone: Option<crate::Zone>,
     /// The process id, once the node has reported it.
     pub pid: Option<u32>,
+    /// The run of the process that has reported last.
+    pub incarnation: Option<u64>,
     /// The software version, once the node has reported it.
     pub version: Option<String>,
     /// The build of a user's job in its executable.

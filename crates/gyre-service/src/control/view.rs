@@ -112,6 +112,9 @@ pub struct NodeInfo {
     pub peer_address: String,
     /// The `host:port` of the node's HTTP API.
     pub http_address: String,
+    /// Whether the node has returned at other addresses than those with which it became a member.
+    #[serde(default)]
+    pub has_changed_address: bool,
     /// Whether the node may be given work.
     pub state: NodeState,
     /// Whether the node is kept free of workers until another node fails.
@@ -157,6 +160,8 @@ pub struct WorkerPlacement {
     pub primary: NodeId,
     /// A second instance: the target of a move, or the other permanent copy.
     pub copy: Option<NodeId>,
+    /// A third instance, which replaces a permanent `copy` once it has caught up. No worker reads its batches.
+    pub successor: Option<NodeId>,
     /// The nodes that should store this worker's checkpoints, `primary` and
     /// `copy` included. A node that is listed here but not among the holders
     /// of the committed checkpoint fetches that checkpoint from one of them.
@@ -211,7 +216,7 @@ impl ClusterView {
             .map_or(&[], |checkpoint| &checkpoint.holders[worker])
     }
 
-    /// Returns the workers of which `node` runs the primary or the copy.
+    /// Returns the workers of which `node` runs an instance of the worker.
     pub fn hosted_workers(&self, node: NodeId) -> impl Iterator<Item = usize> {
         (0..self.workers.len()).filter(move |&worker| self.workers[worker].is_hosted_on(node))
     }
@@ -272,10 +277,12 @@ impl ClusterView {
 impl WorkerPlacement {
     /// Returns the nodes that run an instance of the worker, primary first.
     pub fn instances(&self) -> impl Iterator<Item = NodeId> + use<> {
-        std::iter::once(self.primary).chain(self.copy)
+        std::iter::once(self.primary)
+            .chain(self.copy)
+            .chain(self.successor)
     }
 
-    /// Returns the node of the instance that is not on `node`.
+    /// Returns the node of the first instance that is not on `node`.
     pub fn find_twin(&self, node: NodeId) -> Option<NodeId> {
         self.instances().find(|&twin| twin != node)
     }
@@ -287,6 +294,6 @@ impl WorkerPlacement {
 
     /// Returns whether `node` runs the primary or the copy.
     pub fn is_hosted_on(&self, node: NodeId) -> bool {
-        self.primary == node || self.copy == Some(node)
+        self.instances().any(|host| host == node)
     }
 }

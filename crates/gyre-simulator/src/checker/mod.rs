@@ -379,10 +379,7 @@ pub fn describe_view(view: &ClusterView) -> String {
         .iter()
         .map(|(id, node)| format!("{id}:{:?}", node.state));
     let workers = view.workers.iter().enumerate().map(|(index, worker)| {
-        let copy = worker
-            .copy
-            .map(|node| format!("+{node}"))
-            .unwrap_or_default();
+        let copy = String::from_iter(worker.instances().skip(1).map(|node| format!("+{node}")));
         let (holders, committed) = (
             list_ids(&worker.checkpoint_holders),
             list_ids(view.committed_holders(index)),

@@ -189,7 +189,8 @@ impl Reactor {
             }
         };
         let peer = hello.sender;
-        if let Err(reason) = hello.validate(self.fingerprint, self.node_id) {
+        let validation = hello.validate(self.fingerprint, self.node_id);
+        if let Err(reason) = validation.and_then(|()| self.check_single_address(&hello)) {
             pending.send_handshake(&Handshake::Refused(reason.clone()))?;
             return Err(io::Error::new(ErrorKind::InvalidData, reason));
         }
@@ -211,6 +212,22 @@ impl Reactor {
         }
         self.establish(token, pending, &hello, handler);
         Ok(())
+    }
+
+    /// Fails while the sender of `hello` is connected from another address, so that a copy of a data
+    /// directory cannot displace its original.
+    fn check_single_address(&self, hello: &Hello) -> Result<(), String> {
+        match self.peers.get(&hello.sender) {
+            Some(PeerState::Established(token))
+                if self.connections[token].peer_stamp.address_hash != hello.stamp.address_hash =>
+            {
+                Err(format!(
+                    "node {} is still connected from another address",
+                    hello.sender
+                ))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns whether the accepted connection that sent `hello` loses to this node's own.

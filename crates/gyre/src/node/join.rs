@@ -35,10 +35,10 @@ pub struct JoinOptions {
     /// replaced. A cluster from `gyre init` also needs --bundle
     #[arg(id = "join", long, value_name = "ADDRESS", value_delimiter = ',')]
     pub members: Vec<String>,
-    /// The HOST or HOST:PORT of the joining node [default on loopback: node 0's port + i for a data
-    /// directory named node-i, or else the next unused port]
-    #[arg(long, value_name = "ADDRESS", requires = "join")]
-    address: Option<NodeAddress>,
+    /// The HOST or HOST:PORT of a joining node, or the new one of a member [default for a join on
+    /// loopback: node 0's port + i for a data directory named node-i, or else the next unused port]
+    #[arg(long, value_name = "ADDRESS")]
+    pub address: Option<NodeAddress>,
     /// Keep the joining node free of workers until another node fails
     #[arg(long, requires = "join")]
     spare: bool,

@@ -1,5 +1,6 @@
 //! `gyre node`.
 
+mod address_change;
 mod crash_handler;
 mod directory;
 mod join;
@@ -144,6 +145,15 @@ impl NodeCommand {
         } else if let Some(bundle) = self.bundle.as_deref().map(Bundle) {
             directory::check_restore_destination(&self.data_dir, &bundle)?;
         }
+        if let Some(address) = &self.join.address
+            && DataDirectory::is_initialized(&self.data_dir)
+        {
+            address_change::stage_certificate(
+                &self.data_dir,
+                address,
+                self.bundle.as_deref().map(Bundle),
+            )?;
+        }
         let (mut directory, mut server) = open_data_directory(&self.data_dir).await?;
         complete_import(&directory, &mut server, self.backup.as_deref()).await?;
         if self.prepare {
@@ -219,6 +229,9 @@ impl NodeCommand {
             }),
         };
 
+        if let Some(address) = &self.join.address {
+            address_change::store_address(&mut directory, address, is_from_bundle)?;
+        }
         let descriptor = directory.config().node.clone();
         let tls = directory
             .credentials()

@@ -35,6 +35,7 @@ mod producers;
 mod queries;
 mod rank_scale;
 mod recovery;
+mod restarts;
 mod restored_readers;
 mod resumed_sends;
 mod scenarios;

@@ -18,6 +18,14 @@ fn build_grouped_cluster() -> ClusterConfig {
     cluster
 }
 
+/// The tests of [`super::repair_delays`] have the default.
+fn create_settings_without_delay() -> Settings {
+    Settings {
+        max_repair_delay: Duration::ZERO,
+        ..Settings::default()
+    }
+}
+
 fn start_model(cluster: &ClusterConfig) -> Model {
     start_model_with_mirrors(cluster, u64::MAX)
 }
@@ -25,7 +33,7 @@ fn start_model(cluster: &ClusterConfig) -> Model {
 fn start_model_with_mirrors(cluster: &ClusterConfig, min_mirrored_bytes: u64) -> Model {
     let settings = Settings {
         min_mirrored_bytes,
-        ..Settings::default()
+        ..create_settings_without_delay()
     };
     let mut model = Model::from_cluster(cluster, settings);
     model.checkpoint_bytes = 1500 << 20;
@@ -57,7 +65,7 @@ fn run_without_gap(model: &mut Model, seconds: u64, max_retained_epoch_count: u6
 fn faulty_copy_is_replaced_on_an_empty_node_and_delays_nothing() {
     let faults: [fn(&mut Model, NodeId); 3] = [
         |model, node| _ = model.stopped_nodes.insert(node),
-        |model, node| _ = model.slow_nodes.insert(node),
+        |model, node| (model.slow_nodes, model.backlog_epoch_count) = ([node].into(), 16),
         |model, node| _ = model.lagging_nodes.insert(node, 69),
     ];
     for inject_fault in faults {
@@ -288,7 +296,7 @@ fn start_mirrored_model() -> Model {
     let mut cluster = build_cluster(16, 26, 4);
     cluster.set_worker_layout(&cluster.worker_layout().with_region("rank", 2, 2));
     cluster.copy_count = 2;
-    let mut model = Model::from_cluster(&cluster, Settings::default());
+    let mut model = Model::from_cluster(&cluster, create_settings_without_delay());
     model.region_checkpoint_bytes = Some(1500 << 20);
     model.run_for_seconds(7);
     model

@@ -9,6 +9,7 @@ mod membership;
 mod memory;
 mod model;
 mod rebuilds;
+mod repair_delays;
 mod required_history;
 mod roles;
 mod slow_disks;

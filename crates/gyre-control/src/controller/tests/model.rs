@@ -555,6 +555,7 @@ impl Model {
             incarnation: self.get_incarnation(node),
             sequence: self.sequence,
             drained_incarnation: view.nodes.get(&node).and_then(|it| it.drained_incarnation),
+            changed_descriptor: None,
             process_id: 1,
             software_version: String::new(),
             job_build: self.job_builds.get(&node).cloned(),

@@ -90,7 +90,9 @@ const SHAPES: [Shape; 12] = [
 ];
 
 /// Returns a healthy cluster of `shape`, with the roles that `gyre init` assigns.
-fn start_model((zone_sizes, compute_count, workers_per_node, copy_count): Shape) -> Model {
+pub(super) fn start_model(
+    (zone_sizes, compute_count, workers_per_node, copy_count): Shape,
+) -> Model {
     let zones = Vec::from_iter((zone_sizes.iter().zip('a'..)).flat_map(|(&size, name)| {
         std::iter::repeat_n(name.to_string().parse::<Zone>().unwrap(), size as usize)
     }));
@@ -111,7 +113,7 @@ fn start_model((zone_sizes, compute_count, workers_per_node, copy_count): Shape)
     model
 }
 
-fn list_zone_nodes(model: &Model, zone: &str) -> BTreeSet<NodeId> {
+pub(super) fn list_zone_nodes(model: &Model, zone: &str) -> BTreeSet<NodeId> {
     let nodes = model.view.nodes.iter();
     (nodes.filter_map(|(&node, info)| (info.zone == zone.parse().ok()).then_some(node))).collect()
 }
@@ -343,4 +345,22 @@ fn redundancy_is_degraded_until_a_returned_node_is_a_witness_again() {
     assert_eq!(issues, ["the metadata group is adding witnesses"]);
     model.view.witness_record = Some(full_record);
     assert_eq!(model.get_status().redundancy, Redundancy::Full);
+}
+
+#[test]
+fn cut_between_two_zones_evicts_one_of_them_within_seconds() {
+    for (first_zone, second_zone) in [("a", "b"), ("b", "c"), ("c", "a")] {
+        let mut model = start_model((&[4, 4, 4], 12, 2, 1));
+        let sides = [first_zone, second_zone].map(|zone| list_zone_nodes(&model, zone));
+        for &left in &sides[0] {
+            (model.broken_links).extend(sides[1].iter().map(|&right| (left, right)));
+        }
+        let epoch = model.complete_epoch;
+        let elapsed = model.run_until(|model| model.complete_epoch > epoch);
+        assert!(elapsed <= Duration::from_secs(4), "took {elapsed:?}");
+        model.run_for_seconds(30);
+        let nodes = model.view.nodes.keys().copied();
+        let down_nodes = BTreeSet::from_iter(nodes.filter(|&node| !model.view.is_live(node)));
+        assert!(sides.contains(&down_nodes), "{down_nodes:?}");
+    }
 }

@@ -178,7 +178,8 @@ impl Deployment {
         );
     }
 
-    fn spawn_node(&mut self, index: usize, options: &str) {
+    /// Starts the node of the data directory `index` with `options`.
+    pub fn spawn_node(&mut self, index: usize, options: &str) {
         let arguments = format!(
             "node --data-dir node-{index} --bundle bundle {options} {}",
             self.node_options

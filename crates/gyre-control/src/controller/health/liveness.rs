@@ -3,13 +3,15 @@
 //! Declaring a running node down is safe, because its replacement sends the same batches. It only
 //! costs a recovery, so the rules trade that cost against the time for which completion stalls.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use gyre_service::control::NodeState;
 use gyre_service::{Instant, NodeId, Zone};
 
-use super::draft::Draft;
+use super::partial_partitions::BrokenLinks;
+use super::{HealthSignal, HealthTracker};
+use crate::controller::draft::Draft;
 use crate::peer_monitor::FIRST_CONTACT_GRACE_IN_TIMEOUTS;
 use crate::tree::get_max_silence;
 
@@ -22,56 +24,28 @@ const MAX_STARTUP_GRACE_IN_TIMEOUTS: u32 = 45;
 /// while over a third of the nodes seem to have failed at once, during a series of failures, for
 /// a link that nothing waits on, for a decision that rests on a lossy leader's probes alone, and
 /// while the leader's probes of other nodes are slow too.
-pub(super) const EXTENDED_TIMEOUT_FACTOR: u32 = 8;
+pub const EXTENDED_TIMEOUT_FACTOR: u32 = 8;
 
 /// This many decisions within this many failure timeouts suggest an overload, which every further
 /// recovery would make worse.
 const SERIES_LENGTH: usize = 3;
 const SERIES_WINDOW_IN_TIMEOUTS: u32 = 10;
 
-/// A node that goes down again within this time of its return must stay healthy twice as long.
-const FLAP_WINDOW: Duration = Duration::from_secs(30);
-
-/// The most doublings of the time for which a returning node must stay healthy.
-const MAX_FLAP_COUNT: u32 = 4;
-
-/// Rebalancing gives work only to a node that has been up for this many failure timeouts.
-const MIN_UPTIME_IN_TIMEOUTS: u32 = 5;
-
-/// For this long, a link that was broken counts against both of its ends in a tie.
-const LINK_HISTORY_WINDOW: Duration = Duration::from_secs(10);
-
 /// While one of its probes fails, the leader probes this many other nodes to test its own links.
 const REFERENCE_NODE_COUNT: usize = 4;
 
 /// What the leader has to do besides committing the view.
-pub(super) struct LivenessPlan {
+pub struct LivenessPlan {
     pub probe_targets: Vec<NodeId>,
     /// The leader is the node to evict, which only another leader can do.
     pub is_leader_isolated: bool,
 }
 
-struct NodeHistory {
-    is_live: bool,
-    changed_at: Instant,
-    /// Whether `changed_at` is a return, as opposed to the start of the term.
-    has_returned: bool,
-    flap_count: u32,
-    /// Since when a node that is down has looked healthy.
-    healthy_since: Option<Instant>,
-}
-
-pub(super) struct LivenessPlanner {
+pub struct LivenessPlanner {
     has_started: bool,
     /// Until then, nodes that have just started may still be making their first connections.
     first_contact_deadline: Instant,
-    /// The leader of the previous term, until [`LINK_HISTORY_WINDOW`] into this one.
-    previous_leader: Option<NodeId>,
-    histories: BTreeMap<NodeId, NodeHistory>,
-    /// Since when each link between two running nodes has been broken, smaller id first.
-    broken_since: BTreeMap<(NodeId, NodeId), Instant>,
-    /// When each such link was last broken, within [`LINK_HISTORY_WINDOW`].
-    last_broken_at: BTreeMap<(NodeId, NodeId), Instant>,
+    broken_links: BrokenLinks,
     /// When and in which zones nodes were marked down within the window of a series, oldest first.
     recent_failures: VecDeque<(Instant, Option<Zone>)>,
 }
@@ -81,10 +55,7 @@ impl LivenessPlanner {
         Self {
             has_started,
             first_contact_deadline: Instant::ZERO,
-            previous_leader,
-            histories: BTreeMap::new(),
-            broken_since: BTreeMap::new(),
-            last_broken_at: BTreeMap::new(),
+            broken_links: BrokenLinks::new(previous_leader),
             recent_failures: VecDeque::new(),
         }
     }
@@ -93,31 +64,16 @@ impl LivenessPlanner {
         self.has_started
     }
 
-    /// Returns for how long `node` has been live, or not live, during this term.
-    pub fn get_stable_time(&self, now: Instant, node: NodeId) -> Duration {
-        self.histories
-            .get(&node)
-            .map_or(Duration::ZERO, |history| now - history.changed_at)
-    }
-
-    /// Returns whether `node` has been live for long enough to take work from healthy nodes.
-    pub fn is_stable(&self, draft: &Draft, node: NodeId) -> bool {
-        let min_uptime = draft.settings.failure_timeout * MIN_UPTIME_IN_TIMEOUTS;
-        draft.view.is_live(node) && self.get_stable_time(draft.state.now, node) >= min_uptime
-    }
-
-    /// Returns when `node` last returned from being down, if that was during this term.
-    pub fn get_return_time(&self, node: NodeId) -> Option<Instant> {
-        let history = self.histories.get(&node)?;
-        history.has_returned.then_some(history.changed_at)
-    }
-
-    pub fn plan_node_states(&mut self, draft: &mut Draft) -> LivenessPlan {
+    pub fn plan_node_states(
+        &mut self,
+        draft: &mut Draft,
+        health: &mut HealthTracker,
+    ) -> LivenessPlan {
         let links = draft
             .observations
             .list_broken_links(draft.state.now, &draft.view);
-        self.record_transitions(draft);
-        self.readmit_nodes(draft, &links);
+        self.record_transitions(draft, health);
+        readmit_nodes(draft, health, &links);
         end_drains_of_restarted_nodes(draft);
         self.has_started |= is_startup_over(draft);
         let suspects = list_suspects(draft, &links);
@@ -129,7 +85,7 @@ impl LivenessPlanner {
                 is_leader_isolated: false,
             };
         }
-        let (zones, is_leader_lossy) = (draft.zones, self.is_leader_lossy(draft));
+        let (zones, is_leader_lossy) = (draft.zones, self.broken_links.is_leader_lossy(draft));
         // The loss of a zone is one failure, although its nodes are marked down one after another.
         let is_series = |node| {
             let mut failed_zones = self.recent_failures.iter().map(|(_, zone)| zone.as_ref());
@@ -144,7 +100,7 @@ impl LivenessPlanner {
         candidates.retain(|&node| trusts_witnesses || monitor.is_link_broken(now, node));
         evict_unresponsive_nodes(draft, &candidates, &links, is_series, is_leader_lossy);
         let is_leader_isolated = trusts_witnesses && self.resolve_partial_partition(draft, &links);
-        self.record_transitions(draft);
+        self.record_transitions(draft, health);
         let reference_nodes = list_reference_nodes(draft, &suspects);
         LivenessPlan {
             probe_targets: [suspects, reference_nodes].concat(),
@@ -152,146 +108,61 @@ impl LivenessPlanner {
         }
     }
 
-    /// Returns whether the leader has recently had a broken link to a node that answers it now.
-    fn is_leader_lossy(&self, draft: &Draft) -> bool {
-        let (now, leader) = (draft.state.now, draft.state.leader);
-        let is_responsive =
-            |node| draft.view.is_live(node) && !draft.state.monitor.is_unreachable(now, node);
-        self.last_broken_at.keys().any(|&(left, right)| {
-            (left == leader && is_responsive(right)) || (right == leader && is_responsive(left))
-        })
-    }
-
     fn is_failure_series(&self) -> bool {
         self.recent_failures.len() >= SERIES_LENGTH
     }
 
-    fn record_transitions(&mut self, draft: &Draft) {
+    fn record_transitions(&mut self, draft: &Draft, health: &mut HealthTracker) {
         let now = draft.state.now;
         let window = draft.settings.failure_timeout * SERIES_WINDOW_IN_TIMEOUTS;
-        self.recent_failures
-            .retain(|&(time, _)| now - time < window);
-        self.histories
-            .retain(|node, _| draft.view.nodes.contains_key(node));
-        for (&node, info) in &draft.view.nodes {
-            let is_live = info.state.is_live();
-            let history = self.histories.entry(node).or_insert(NodeHistory {
-                is_live,
-                changed_at: now,
-                has_returned: false,
-                flap_count: 0,
-                healthy_since: None,
-            });
-            if history.is_live == is_live {
-                continue;
-            }
-            if !is_live {
-                self.recent_failures.push_back((now, info.zone.clone()));
-                let is_flapping = history.has_returned && now - history.changed_at < FLAP_WINDOW;
-                history.flap_count = if is_flapping {
-                    MAX_FLAP_COUNT.min(history.flap_count + 1)
-                } else {
-                    0
-                };
-            }
-            (history.is_live, history.has_returned) = (is_live, is_live);
-            (history.changed_at, history.healthy_since) = (now, None);
+        (self.recent_failures).retain(|&(time, _)| now - time < window);
+        for node in health.update_members(&draft.view) {
+            (self.recent_failures).push_back((now, draft.zones.get_zone(node).cloned()));
         }
     }
 
-    /// Marks a node as up once it reports and no broken link connects it with a live node.
-    fn readmit_nodes(&mut self, draft: &mut Draft, links: &[(NodeId, NodeId)]) {
-        let (now, timeout) = (draft.state.now, draft.settings.failure_timeout);
-        for (&node, history) in &mut self.histories {
-            if draft.get_state(node) != NodeState::Down || draft.is_gone(node) {
-                continue;
-            }
-            let silence = draft.observations.get_silence(now, node);
-            let is_disconnected = links.iter().any(|&(source, target)| {
-                (source == node && draft.view.is_live(target))
-                    || (target == node && draft.view.is_live(source))
-            });
-            if draft.observations.get_report(now, node).is_none()
-                || silence >= now - history.changed_at
-                || is_disconnected
-            {
-                history.healthy_since = None;
-            } else if now - *history.healthy_since.get_or_insert(now)
-                >= timeout * (1 << history.flap_count) / 2
-            {
-                draft.set_state(node, NodeState::Up, "it is reachable again");
-            }
-        }
-    }
-
-    /// Evicts one end of a broken link whose ends both reach the leader, sooner if a worker stalls.
+    /// Evicts one end of the broken `links` whose ends both reach the leader.
     ///
     /// Returns whether that end is the leader itself.
     fn resolve_partial_partition(&mut self, draft: &mut Draft, links: &[(NodeId, NodeId)]) -> bool {
-        let is_timeout_extended = draft.state.complete_epoch.is_none() || self.is_failure_series();
-        let (now, timeout) = (
-            draft.state.now,
-            get_effective_timeout(draft, is_timeout_extended),
-        );
-        let is_running = |node| {
-            draft.view.is_live(node) && draft.observations.get_silence(now, node) < timeout * 3 / 2
-        };
-        let links: BTreeSet<_> = (links.iter())
-            .filter(|&&(source, target)| is_running(source) && is_running(target))
-            .map(|&(source, target)| (source.min(target), source.max(target)))
-            .collect();
-        self.broken_since = (links.into_iter())
-            .map(|link| (link, self.broken_since.get(&link).copied().unwrap_or(now)))
-            .collect();
-        self.last_broken_at
-            .retain(|_, time| now - *time < LINK_HISTORY_WINDOW);
-        self.last_broken_at
-            .extend(self.broken_since.keys().map(|&link| (link, now)));
-        if now - draft.observations.term_started_at >= LINK_HISTORY_WINDOW {
-            self.previous_leader = None;
+        let is_loading = draft.state.complete_epoch.is_none();
+        let timeout = get_effective_timeout(draft, is_loading || self.is_failure_series());
+        self.broken_links.update_links(draft, links, timeout);
+        // A cut between two zones is one failure, although its links are found one after another.
+        let zone_timeout = get_effective_timeout(draft, is_loading);
+        let evicted_nodes = (self.broken_links.find_cut_off_nodes(draft, zone_timeout))
+            .unwrap_or_else(|| {
+                BTreeSet::from_iter(self.broken_links.find_faulty_node(draft, timeout))
+            });
+        if evicted_nodes.contains(&draft.state.leader) {
+            return true;
         }
-        let link_counts = count_links_by_node(&self.broken_since);
-        let reports =
-            (link_counts.keys()).filter_map(|&node| draft.observations.get_report(now, node));
-        let is_stalled = reports
-            .flat_map(|report| &report.instances)
-            .any(|instance| instance.wait.is_some());
-        let delay = if is_stalled {
-            timeout * 3 / 2
-        } else {
-            timeout * EXTENDED_TIMEOUT_FACTOR
-        };
-        // In a large cluster some link is often late for a moment, so each has its own timer.
-        let lasting_links = (self.broken_since.iter()).filter(|&(_, &since)| now - since >= delay);
-        let candidates = lasting_links.flat_map(|(&link, _)| <[NodeId; 2]>::from(link));
-        let leader = draft.state.leader;
-        // A node that loses packets breaks one link after another, and its peers only that one.
-        let recent_link_counts = count_links_by_node(&self.last_broken_at);
-        let Some(evicted_node) = candidates.max_by_key(|&node| {
-            (
-                link_counts[&node],
-                recent_link_counts[&node],
-                // Its links probably ended its term, and their history was lost with its controller.
-                Some(node) == self.previous_leader,
-                node != leader,
-                node,
-            )
-        }) else {
-            return false;
-        };
-        if evicted_node != leader {
-            draft.set_state(evicted_node, NodeState::Down, "other nodes cannot reach it");
+        for node in evicted_nodes {
+            draft.set_state(node, NodeState::Down, "other nodes cannot reach it");
         }
-        evicted_node == leader
+        false
     }
 }
 
-fn count_links_by_node(links: &BTreeMap<(NodeId, NodeId), Instant>) -> BTreeMap<NodeId, usize> {
-    let mut link_counts = BTreeMap::new();
-    for node in links.keys().flat_map(|&link| <[NodeId; 2]>::from(link)) {
-        *link_counts.entry(node).or_default() += 1;
+/// Marks a node as up once it reports and none of the broken `links` connects it with a live node.
+fn readmit_nodes(draft: &mut Draft, health: &mut HealthTracker, links: &[(NodeId, NodeId)]) {
+    for &node in draft.state.view.nodes.keys() {
+        if draft.get_state(node) != NodeState::Down || draft.is_gone(node) {
+            continue;
+        }
+        let is_disconnected = links.iter().any(|&(source, target)| {
+            (source == node && draft.view.is_live(target))
+                || (target == node && draft.view.is_live(source))
+        });
+        if draft.get_report(node).is_none()
+            || draft.observations.get_silence(draft.state.now, node) >= health.get_stable_time(node)
+            || is_disconnected
+        {
+            health.quarantine_node(node, HealthSignal::Unreachable);
+        } else if !health.is_quarantined(node, HealthSignal::Unreachable) {
+            draft.set_state(node, NodeState::Up, "it is reachable again");
+        }
     }
-    link_counts
 }
 
 fn get_effective_timeout(draft: &Draft, is_timeout_extended: bool) -> Duration {

@@ -13,9 +13,9 @@ use std::collections::BTreeMap;
 use gyre_service::NodeId;
 use gyre_service::control::{BlockReason, WorkerLoad};
 
-use super::blocked_on::list_failed_instances;
-use super::draft::Draft;
 use super::slow_disks::{has_outlier_disk, shares_slow_disks};
+use crate::controller::blocked_on::list_failed_instances;
+use crate::controller::draft::Draft;
 
 /// While fewer sealed epochs are incomplete, results are fresh and nothing is a straggler.
 const MIN_BACKLOG_EPOCH_COUNT: u64 = 2;
@@ -48,7 +48,7 @@ const HEAVY_KEY_RATIO: f32 = 1.5;
 
 /// Why a node delays the others, or does not keep up with them.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct NodeScore {
+pub struct NodeScore {
     /// The worker that shows it.
     pub worker: usize,
     /// [`BlockReason::SlowMachine`], or [`BlockReason::HeavyKey`] if that worker is the cause.
@@ -75,7 +75,7 @@ struct Baseline {
 }
 
 /// Returns the scores of the stragglers. While results are fresh, only a lagging copy is one.
-pub(super) fn score_nodes(draft: &Draft) -> BTreeMap<NodeId, NodeScore> {
+pub fn score_nodes(draft: &Draft) -> BTreeMap<NodeId, NodeScore> {
     let mut scores = BTreeMap::<NodeId, NodeScore>::new();
     // A worker that the job has stopped would stop on any other machine too.
     if !list_failed_instances(draft.state.now, &draft.view, draft.observations).is_empty() {
@@ -210,6 +210,10 @@ fn score_instance(
     };
     let reason = match is_heavy {
         true => BlockReason::HeavyKey,
+        // A slow copy that keeps up costs nothing, unless the whole job falls behind.
+        false if twin.is_some() && draft.has_permanent_copies() && !draft.is_backlogged() => {
+            return None;
+        }
         false => BlockReason::SlowMachine,
     };
     Some(NodeScore {
@@ -220,7 +224,7 @@ fn score_instance(
 }
 
 /// Returns the lower median of `values`, or 0 if there are none.
-pub(super) fn compute_median(values: impl Iterator<Item = f32>) -> f32 {
+pub fn compute_median(values: impl Iterator<Item = f32>) -> f32 {
     let mut values: Vec<_> = values.collect();
     match values.len() {
         0 => 0.0,

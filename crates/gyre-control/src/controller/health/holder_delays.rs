@@ -9,8 +9,8 @@ use std::time::Duration;
 use gyre_service::control::NodeState;
 use gyre_service::{Epoch, Instant, NodeId};
 
-use super::draft::Draft;
 use super::slow_disks::shares_slow_disks;
+use crate::controller::draft::Draft;
 
 /// A holder may lag for this long, plus the transfer time. Completion continues meanwhile, but the
 /// senders' logs and the next recovery keep growing.
@@ -55,7 +55,7 @@ impl Attempt {
 }
 
 /// A node that has exceeded the timeout of its task for `worker`.
-pub(super) struct OverdueHolder {
+pub struct OverdueHolder {
     pub node: NodeId,
     pub worker: usize,
     /// Whether the task is a restore that every epoch waits for.
@@ -63,7 +63,7 @@ pub(super) struct OverdueHolder {
 }
 
 #[derive(Default)]
-pub(super) struct HolderDelayTracker {
+pub struct HolderDelayTracker {
     generation: u64,
     /// By node and worker.
     attempts: BTreeMap<(NodeId, usize), Attempt>,
