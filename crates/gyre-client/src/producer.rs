@@ -42,6 +42,14 @@ impl EventBatch {
         }
     }
 
+    /// Wraps events in the binary format. The node validates them.
+    pub fn from_binary(body: impl Into<Bytes>) -> Self {
+        Self {
+            content_type: BATCH_CONTENT_TYPE,
+            ..Self::from_json_lines(body)
+        }
+    }
+
     /// Encodes `events` in the binary format.
     ///
     /// # Errors
@@ -63,10 +71,7 @@ impl EventBatch {
 
 impl From<BatchWriter> for EventBatch {
     fn from(writer: BatchWriter) -> Self {
-        Self {
-            content_type: BATCH_CONTENT_TYPE,
-            ..Self::from_json_lines(writer.finish())
-        }
+        Self::from_binary(writer.finish())
     }
 }
 

@@ -25,7 +25,8 @@ pub mod text_format;
 
 pub use arithmetic::{dither, fnv1a_64, mix, normalize_rank, weight};
 pub use batch::{
-    BATCH_CONTENT_TYPE, BatchError, BatchWriter, EventBatch, GraphEvents, Message, Messages, Topics,
+    BATCH_CONTENT_TYPE, BatchError, BatchWriter, EventBatch, GraphEvents, MAX_SORTED_BATCH_EVENTS,
+    Message, Messages, Topics, encode_sorted_batch,
 };
 pub use duration::parse_duration;
 pub use event::{

@@ -121,10 +121,10 @@ fn version_1_layout_is_stable() {
     ];
     assert_eq!(payload, expected.concat());
 
-    payload[0] = 2;
+    payload[0] = 3;
     assert_eq!(
         EventBatch::new(&payload).unwrap_err(),
-        BatchError::UnsupportedVersion(2)
+        BatchError::UnsupportedVersion(3)
     );
 }
 

@@ -13,12 +13,14 @@
 //! A tag holds the kind in bits 0-1, an index into [`SOURCE_WIDTHS`] in bits 2-4 and the target's
 //! width minus one in bits 5-7. An id is stored without its leading zero bytes, and a source of
 //! width 0 repeats the previous source, so an edge list sorted by source takes at most 9 bytes
-//! per edge.
+//! per edge. Version 2 is a [sorted batch](encode_sorted_batch).
 
 mod reader;
+mod sorted;
 mod writer;
 
 pub use reader::{EventBatch, GraphEvents, Message, Messages, Topics};
+pub use sorted::{MAX_SORTED_BATCH_EVENTS, encode_sorted_batch};
 pub use writer::BatchWriter;
 
 /// The media type of an encoded batch in an HTTP request or reply.
@@ -37,11 +39,21 @@ const REMOVE_SEED: u8 = 3;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BatchError {
     /// The payload has a format version that this build cannot read.
-    #[error("batch format version is {0}, expected {FORMAT_VERSION}")]
+    #[error("batch format version is {0}, expected 1 or 2")]
     UnsupportedVersion(u8),
     /// The payload is truncated or inconsistent.
     #[error("malformed batch: {0}")]
     Malformed(&'static str),
+}
+
+/// Returns the first `N` of `bytes`, with zeros for those that it lacks.
+#[inline]
+fn load_padded<const N: usize>(bytes: &[u8]) -> [u8; N] {
+    bytes.first_chunk().copied().unwrap_or_else(|| {
+        let mut padded = [0; N];
+        padded[..bytes.len()].copy_from_slice(bytes);
+        padded
+    })
 }
 
 fn count_order_bytes(graph_event_count: usize, message_count: usize) -> usize {

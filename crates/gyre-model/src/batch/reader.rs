@@ -1,8 +1,9 @@
 //! Zero-copy decoding and validation of batches.
 
+use super::sorted::{self, SortedDecoder};
 use super::{
     ADD_SEED, BatchError, FOLLOW, FORMAT_VERSION, HEADER_BYTES, SOURCE_WIDTHS, UNFOLLOW,
-    count_order_bytes,
+    count_order_bytes, load_padded,
 };
 use crate::{AccountId, Event, GraphEvent, MAX_TOPICS_PER_MESSAGE};
 
@@ -16,6 +17,8 @@ pub struct EventBatch<'a> {
     order: &'a [u8],
     graph: &'a [u8],
     messages: &'a [u8],
+    /// Set if `graph` is the bit stream of a sorted batch.
+    sorted_decoder: Option<SortedDecoder>,
 }
 
 impl<'a> EventBatch<'a> {
@@ -29,6 +32,17 @@ impl<'a> EventBatch<'a> {
     ///
     /// Returns [`BatchError`] if the version is unknown or a section is truncated.
     pub fn new(payload: &'a [u8]) -> Result<Self, BatchError> {
+        if let [sorted::FORMAT_VERSION, rest @ ..] = payload {
+            let (decoder, graph_event_count, graph) = SortedDecoder::parse_header(rest)?;
+            return Ok(Self {
+                graph_event_count,
+                message_count: 0,
+                order: &[],
+                graph,
+                messages: &[],
+                sorted_decoder: Some(decoder),
+            });
+        }
         let (header, body) = payload
             .split_first_chunk::<HEADER_BYTES>()
             .ok_or(BatchError::Malformed("the header is truncated"))?;
@@ -50,6 +64,7 @@ impl<'a> EventBatch<'a> {
             order,
             graph,
             messages,
+            sorted_decoder: None,
         })
     }
 
@@ -75,7 +90,7 @@ impl<'a> EventBatch<'a> {
                 .ok_or(BatchError::Malformed("a message is truncated"))?;
             validate_topics(message.topics)?;
         }
-        if !graph_events.bytes.is_empty() || !messages.bytes.is_empty() {
+        if !graph_events.is_at_end() || !messages.bytes.is_empty() {
             return Err(BatchError::Malformed("a section has trailing bytes"));
         }
         let ordered_message_count = || {
@@ -102,6 +117,7 @@ impl<'a> EventBatch<'a> {
             bytes: self.graph,
             remaining_count: self.graph_event_count,
             previous_source: 0,
+            sorted_decoder: self.sorted_decoder,
         }
     }
 
@@ -164,11 +180,20 @@ pub struct GraphEvents<'a> {
     bytes: &'a [u8],
     remaining_count: usize,
     previous_source: AccountId,
+    sorted_decoder: Option<SortedDecoder>,
 }
 
 impl GraphEvents<'_> {
+    /// Returns whether the decoded events end in the section's last byte.
+    fn is_at_end(&self) -> bool {
+        self.bytes.len() == (self.sorted_decoder).map_or(0, |decoder| decoder.count_decoded_bytes())
+    }
+
     #[inline]
     fn decode_next(&mut self) -> Option<GraphEvent> {
+        if let Some(decoder) = &mut self.sorted_decoder {
+            return decoder.decode_event(self.bytes);
+        }
         let tag = *self.bytes.split_off_first()?;
         let source_width = SOURCE_WIDTHS[usize::from(tag >> 2 & 7)];
         if source_width != 0 {
@@ -192,11 +217,7 @@ impl GraphEvents<'_> {
 
     #[inline]
     fn read_id(&mut self, width: usize) -> Option<AccountId> {
-        let word = self.bytes.first_chunk::<8>().copied().unwrap_or_else(|| {
-            let mut padded = [0; 8];
-            padded[..self.bytes.len()].copy_from_slice(self.bytes);
-            padded
-        });
+        let word = load_padded(self.bytes);
         self.bytes = self.bytes.get(width..)?;
         Some(u64::from_le_bytes(word) & u64::MAX >> (64 - 8 * width))
     }

@@ -1,16 +1,18 @@
 //! `gyre load`.
 
 mod plan;
+mod sorter;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
-use gyre_model::{BatchWriter, GraphEvent};
+use gyre_model::GraphEvent;
 use gyre_workload::{Workload, WorkloadConfig};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::plan::LoadPlan;
+use self::sorter::{RUN_EVENTS, sort_in_runs};
 use crate::activation::activate_new_cluster;
 use crate::connection::{ClusterClients, ConnectionArgs};
 use crate::input::{EdgeListArgs, OpenTable, PartList, Table, is_standard_input};
@@ -126,7 +128,7 @@ pub async fn load_initial(
 }
 
 /// Spreads batches over all partitions: batch `b` belongs to producer `b` modulo the producer
-/// count, and each producer to one shard.
+/// count, and each producer to one shard. In an initial load, a shard sorts its batches into new ones.
 pub(crate) struct Loader {
     cluster: ClusterClients,
     /// Without it, the producers are temporary.
@@ -167,7 +169,7 @@ impl Loader {
                     .seeds()
                     .filter(|_| index == 0)
                     .map(|source| GraphEvent::AddSeed { source });
-                Ok((index, encode_graph_events(follows.chain(seeds))))
+                Ok((index, follows.chain(seeds).collect()))
             },
         );
         self.upload(
@@ -241,11 +243,20 @@ impl Loader {
         &self,
         input_name: &str,
         event_count: u64,
-        batches: impl Iterator<Item = Result<(u64, BatchWriter)>> + Send + 'static,
+        batches: impl Iterator<Item = Result<(u64, Vec<GraphEvent>)>> + Send + 'static,
     ) -> Result<UploadTotals> {
         let producer_count = self.count_producers();
-        let group_name = (self.name_prefix.as_ref())
-            .map(|prefix| format!("{prefix}-{input_name}-{producer_count}"));
+        // The sorted batches of a producer depend on all input of its shard.
+        let group_name = self
+            .name_prefix
+            .as_ref()
+            .map(|prefix| match self.is_initial {
+                true => format!(
+                    "{prefix}-{input_name}-{producer_count}-sorted-{}",
+                    self.shard.count
+                ),
+                false => format!("{prefix}-{input_name}-{producer_count}"),
+            });
         let indexes = self.shard.select_items(producer_count);
         let producers = try_join_all(
             indexes
@@ -254,17 +265,22 @@ impl Loader {
         )
         .await?;
         let upload = Upload {
-            producers: indexes.zip(producers).collect(),
+            producers: indexes.clone().zip(producers).collect(),
             is_initial: self.is_initial,
             has_cursors: false,
             event_count: Some(event_count),
         };
+        if self.is_initial {
+            let blocks = batches.map(|batch| batch.map(|(_, events)| events));
+            let batches = sort_in_runs(blocks, RUN_EVENTS).zip(indexes.cycle());
+            return upload
+                .run(batches.map(|(batch, index)| Ok((index, batch?))))
+                .await;
+        }
+        let encode_batch =
+            move |(index, events)| (index % producer_count, encode_graph_events(events));
         upload
-            .run(
-                batches.map(move |batch| {
-                    batch.map(|(index, writer)| (index % producer_count, writer))
-                }),
-            )
+            .run(batches.map(move |batch| batch.map(encode_batch)))
             .await
     }
 

@@ -346,7 +346,7 @@ fn part_files_load_in_shards_and_resume_in_any_order() {
     assert!(!saved_counts.contains(&0), "{saved_counts:?}");
     assert_eq!(load("parts/b parts/a --shard 0/3"), 0);
 
-    // Release 0.3.0 gives this load the same name, so either release resumes it.
+    // Release 0.3.0 computes the same fingerprint, so either release resumes a load with `--producer`.
     write_file("single", &rows);
     assert_eq!(load("single"), 100_000);
     let producers = cluster.run_client(0, "producers list --json");

@@ -1,7 +1,7 @@
 //! The order and the identity of the batches of a load from files.
 
 use anyhow::Result;
-use gyre_model::BatchWriter;
+use gyre_model::GraphEvent;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::input::Part;
@@ -64,11 +64,11 @@ impl<const N: usize> LoadPlan<N> {
             .sum()
     }
 
-    /// Returns each batch for whose index `is_selected` holds, with that index.
+    /// Returns the events of each batch for whose index `is_selected` holds, with that index.
     pub fn read_batches(
         self,
         is_selected: impl Fn(u64) -> bool + Copy + Send + 'static,
-    ) -> impl Iterator<Item = Result<(u64, BatchWriter)>> + Send {
+    ) -> impl Iterator<Item = Result<(u64, Vec<GraphEvent>)>> + Send {
         let mut end = 0;
         let selected_parts = self.0.into_iter().filter_map(move |validated| {
             let start = end;
@@ -82,9 +82,7 @@ impl<const N: usize> LoadPlan<N> {
                 Ok(table) => table.read_selected_blocks(move |index| is_selected(start + index)),
                 Err(error) => Box::new(std::iter::once(Err(error))),
             };
-            blocks.map(move |block| {
-                block.map(|block| (start + block.index, encode_graph_events(block.events)))
-            })
+            blocks.map(move |block| block.map(|block| (start + block.index, block.events)))
         })
     }
 }
