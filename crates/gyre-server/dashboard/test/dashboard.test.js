@@ -216,14 +216,17 @@ describe("dashboard", { skip: SKIP_REASON }, () => {
     }));
     status.nodes = [{ ...status.nodes[0], state: "up", workers: [0, 1], worker_copies: [] }];
     status.deployment = { number: 1, phase: "catching_up", replayed_epoch: 7 };
+    const job = { rank: { iterations: 8 } };
     await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+    await page.route("**/v1/job", (route) => route.fulfill({ json: job }));
     await page.goto("/");
     await waitForText(page, "#alerts", /Deployment 1 is catching up at epoch 7/);
     await waitForText(page, "#worker-groups tr:first-child .degraded", /^1 of 2$/);
-    await page.route("**/v1/job", (route) => route.fulfill({ json: { rank: { iterations: 9 } } }));
-    status.deployment.phase = "active";
+    await waitForText(page, "#frontier", /iterations 0–8/);
+    [status.deployment.phase, job.rank.iterations] = ["active", 9];
     await waitForText(page, "#frontier", /iterations 0–9/);
-    assert.doesNotMatch(await page.innerText("#alerts"), /Deployment/);
+    // The job and the status are polled independently.
+    await waitUntil(async () => assert.doesNotMatch(await page.innerText("#alerts"), /Deployment/));
   });
 
   it("marks the data as stale while its node is frozen", async (test) => {
