@@ -34,6 +34,8 @@ The tests of the replacement itself set the delay to zero. One of them moved a s
 
 `WorkerPlacement::successor` is a third instance that nobody reads. The planner derives it again in each step, so no state has to be undone when the reason for a move ends.
 
+At first nobody subscribed to it either. It then lacked the digests that its replay waits for, and a drain ended only if a restore happened to land within two epochs of the latest. Simulator seed 61000025 found that.
+
 ## A cut between two zones
 
 Evicting one end at a time multiplied the timeout by eight after the third. Now all ends in one zone are marked together, if every broken link joins the same two zones and no single node explains them.

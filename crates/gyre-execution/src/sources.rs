@@ -48,6 +48,8 @@ impl Substitution {
 struct SenderSources {
     preferred_node: NodeId,
     standby_node: Option<NodeId>,
+    /// A standby that never becomes a substitute. It needs the subscription to check its replay.
+    successor_node: Option<NodeId>,
     substitution: Option<Substitution>,
     /// The sender's total wait time at the last evaluation.
     wait_time: Duration,
@@ -125,6 +127,7 @@ impl SourceSelector {
                 }
                 _ => self.set_nodes(sender, primary, copy, now),
             }
+            self.set_successor(sender, view.workers[sender].successor);
         }
         self.substitute_nodes(now, |preferred_node| !view.is_live(preferred_node));
     }
@@ -142,6 +145,7 @@ impl SourceSelector {
             SenderSources {
                 preferred_node,
                 standby_node,
+                successor_node: None,
                 substitution: None,
                 wait_time: Duration::ZERO,
                 backoff: MIN_BACKOFF,
@@ -153,6 +157,12 @@ impl SourceSelector {
             sources.substitution = is_sending.then(|| Substitution::new(now));
             (sources.preferred_node, sources.standby_node) = (preferred_node, standby_node);
             self.has_changed = true;
+        }
+    }
+
+    fn set_successor(&mut self, sender: usize, node: Option<NodeId>) {
+        if let Some(sources) = self.senders.get_mut(&sender) {
+            self.has_changed |= std::mem::replace(&mut sources.successor_node, node) != node;
         }
     }
 
@@ -225,8 +235,10 @@ impl SourceSelector {
         std::mem::take(&mut self.has_changed).then(|| {
             self.senders.iter().flat_map(|(&sender, sources)| {
                 let nodes = [sources.preferred_node].into_iter();
-                (nodes.chain(sources.standby_node))
-                    .map(move |node| ((sender, node), !sources.is_sending(node)))
+                (nodes
+                    .chain(sources.standby_node)
+                    .chain(sources.successor_node))
+                .map(move |node| ((sender, node), !sources.is_sending(node)))
             })
         })
     }

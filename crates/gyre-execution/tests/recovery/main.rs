@@ -157,6 +157,22 @@ fn random_restarts_and_disconnections_preserve_outputs() {
 }
 
 #[test]
+fn successor_keeps_up_beside_two_copies() {
+    let mut cluster = Cluster::with_copies(2, 2, 1, SMALL, Settings::default(), 0);
+    let successor = NodeId(4);
+    cluster.commit_epochs(6);
+    cluster.view.workers[0].successor = Some(successor);
+    cluster.view.workers[0].checkpoint_holders.push(successor);
+    cluster.publish_view();
+    cluster.commit_epochs(8);
+    cluster.view.workers[0].copy = cluster.view.workers[0].successor.take();
+    cluster.publish_view();
+    cluster.crash_node(cluster.view.workers[0].primary);
+    cluster.complete_epochs(5);
+    assert_eq!(cluster.get_metric(successor.0, "worker_restores"), 1);
+}
+
+#[test]
 fn copy_masks_a_failed_primary_without_a_new_placement() {
     for seed in 0..10 {
         let mut cluster = create_cluster(3, SMALL, seed);
