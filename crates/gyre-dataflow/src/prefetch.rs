@@ -1,13 +1,13 @@
 //! Cache prefetching for operators that visit large state in a random order.
 
 /// How many elements ahead a loop prefetches: about as many cache misses as a core can overlap.
-pub const PREFETCH_DISTANCE: usize = 24;
+pub const PREFETCH_DISTANCE: usize = 48;
 
 /// How many elements a loop prefetches in a row.
 ///
 /// A prefetch that misses the TLB retires only after its page walk, so walks overlap only if their
 /// instructions are close together. See `journal/rank-groups-kernel.md`.
-const BURST_LENGTH: usize = 12;
+const BURST_LENGTH: usize = 16;
 
 /// A second iterator over the elements of a loop, which stays at least [`PREFETCH_DISTANCE`] ahead.
 pub struct Lookahead<I> {
@@ -46,13 +46,16 @@ impl<I: Iterator> Lookahead<I> {
 }
 
 /// Starts loading `array[index]` into the cache. `index` may be out of bounds.
+///
+/// It targets the second level, which overlaps three times as many misses as the first. See
+/// `journal/rank-on-out-lists.md`.
 #[inline]
 pub fn prefetch<T>(array: &[T], index: usize) {
     let address = array.as_ptr().wrapping_add(index);
     #[cfg(target_arch = "x86_64")]
     // SAFETY: A prefetch never faults, whatever the address, and SSE is part of x86-64.
     unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(address.cast());
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;

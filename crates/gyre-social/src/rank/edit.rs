@@ -1,4 +1,4 @@
-//! The operator that applies the deltas to a rank worker's copy of the graph.
+//! The operator that prepares a rank worker's view of the graph for each epoch.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -9,22 +9,44 @@ use gyre_dataflow::{
 };
 
 use super::delta::{GraphDelta, SeedMass};
-use super::edges::EdgeIndex;
-use super::placement::Placement;
 use super::plan::RankPlan;
-use super::sources::Sources;
+use super::replica::Replica;
+use super::sources::EpochEdits;
 use crate::graph::SharedGraph;
 
-const EDGES_TABLE: u8 = 0;
-const SOURCES_TABLE: u8 = 1;
-const HAS_RUN_TABLE: u8 = 2;
+const REPLICA_TABLE: u8 = 0;
+const HAS_RUN_TABLE: u8 = 1;
+
+/// Where a rank worker finds the out-edges of its accounts.
+pub(super) enum EdgeStore {
+    /// The loop runs on the base group.
+    Graph(SharedGraph),
+    Replica(Box<Replica>),
+}
 
 /// The part of the graph that one rank worker needs.
 pub(super) struct RankGraph {
-    pub edges: EdgeIndex,
-    pub sources: Sources,
-    /// Those of the epochs in flight.
+    pub store: EdgeStore,
+    /// Those of the epochs in flight. The first epoch of a job has none, since no account has a mass.
+    pub edits: BTreeMap<Epoch, EpochEdits>,
     pub plans: BTreeMap<Epoch, RankPlan>,
+}
+
+impl RankGraph {
+    pub fn new(store: EdgeStore) -> Self {
+        Self {
+            store,
+            edits: BTreeMap::new(),
+            plans: BTreeMap::new(),
+        }
+    }
+
+    pub fn index_count(&self) -> usize {
+        match &self.store {
+            EdgeStore::Graph(graph) => graph.borrow().index_count(),
+            EdgeStore::Replica(replica) => replica.index_count(),
+        }
+    }
 }
 
 pub(super) type SharedRankGraph = Rc<RefCell<RankGraph>>;
@@ -34,14 +56,12 @@ pub(super) type SharedRankGraph = Rc<RefCell<RankGraph>>;
 pub(super) fn build(
     base_graph: &SharedGraph,
     deltas: &Stream<GraphDelta>,
-    placement: Placement,
 ) -> (SharedRankGraph, Stream<SeedMass>) {
-    let base_graph = (deltas.scope().is_on_base_group()).then(|| base_graph.clone());
-    let graph = Rc::new(RefCell::new(RankGraph {
-        edges: EdgeIndex::new(base_graph.is_none()),
-        sources: Sources::default(),
-        plans: BTreeMap::new(),
-    }));
+    let store = match deltas.scope().is_on_base_group() {
+        true => EdgeStore::Graph(base_graph.clone()),
+        false => EdgeStore::Replica(Box::default()),
+    };
+    let graph = Rc::new(RefCell::new(RankGraph::new(store)));
     let mut builder = deltas.scope().new_operator("rank.edit");
     let deltas = builder.new_input(deltas);
     let (seed_masses, seed_mass_stream) = builder.new_output();
@@ -50,8 +70,6 @@ pub(super) fn build(
         deltas,
         seed_masses,
         graph: graph.clone(),
-        base_graph,
-        placement,
         source_changes: Vec::new(),
         has_run: false,
     });
@@ -62,9 +80,6 @@ struct Edit {
     deltas: Input<GraphDelta>,
     seed_masses: Output<SeedMass>,
     graph: SharedRankGraph,
-    /// Present on the base group, where it holds the same edges and a restore derives them from it.
-    base_graph: Option<SharedGraph>,
-    placement: Placement,
     /// Those of the current epoch so far.
     source_changes: Vec<u8>,
     /// Whether an earlier epoch has changed the graph, so that accounts may have masses.
@@ -75,32 +90,31 @@ impl Operator for Edit {
     fn run(&mut self, context: &mut Context) {
         let (graph, epoch) = (&mut *self.graph.borrow_mut(), context.epoch());
         for delta in self.deltas.take(context) {
-            graph.edges.buffer_toggles(&delta.toggled_edges);
-            if self.has_run {
-                self.source_changes.extend_from_slice(&delta.source_changes);
-            } else {
+            match &mut graph.store {
                 // Nothing undoes the first epoch, so its parts need no buffer.
-                graph
-                    .sources
-                    .apply_changes(epoch, &delta.source_changes, None);
+                EdgeStore::Replica(replica) if !self.has_run => {
+                    replica.apply_changes(epoch, &delta.source_changes);
+                }
+                _ => self.source_changes.extend_from_slice(&delta.source_changes),
             }
             self.seed_masses.send_all(delta.seed_masses);
             graph.plans.extend(delta.plan.map(|plan| (epoch, plan)));
         }
-        if context.is_complete() {
-            graph.edges.apply_buffered_toggles(epoch);
-            let placement = std::mem::replace(&mut self.has_run, true).then_some(self.placement);
-            let source_changes = std::mem::take(&mut self.source_changes);
-            graph
-                .sources
-                .apply_changes(epoch, &source_changes, placement);
+        if context.is_complete() && std::mem::replace(&mut self.has_run, true) {
+            let edits = match &mut graph.store {
+                EdgeStore::Graph(graph) => EpochEdits::from_graph(&graph.borrow(), epoch),
+                EdgeStore::Replica(replica) => {
+                    replica.apply_changes(epoch, &std::mem::take(&mut self.source_changes))
+                }
+            };
+            graph.edits.insert(epoch, edits);
         }
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter) {
-        let graph = &mut *self.graph.borrow_mut();
-        graph.edges.write(writer.table(EDGES_TABLE));
-        graph.sources.write(writer.table(SOURCES_TABLE));
+        if let EdgeStore::Replica(replica) = &mut self.graph.borrow_mut().store {
+            replica.write(writer.table(REPLICA_TABLE));
+        }
         writer.table(HAS_RUN_TABLE).put(&[], &[]);
     }
 
@@ -112,26 +126,16 @@ impl Operator for Edit {
         value: &[u8],
     ) -> Result<(), DecodeError> {
         self.has_run = true;
-        match table {
-            EDGES_TABLE => self.graph.borrow_mut().edges.restore(key, value),
-            SOURCES_TABLE => self.graph.borrow_mut().sources.restore(key, value),
-            HAS_RUN_TABLE => Ok(()),
+        match (table, &mut self.graph.borrow_mut().store) {
+            (REPLICA_TABLE, EdgeStore::Replica(replica)) => replica.restore(key, value),
+            (HAS_RUN_TABLE, _) => Ok(()),
             _ => Err(DecodeError::new(format!("rank.edit has no table {table}"))),
-        }
-    }
-
-    fn finish_restore(&mut self, epoch: Epoch) {
-        if let Some(base_graph) = &self.base_graph {
-            (self.graph.borrow_mut().edges).load_graph(&base_graph.borrow(), epoch);
         }
     }
 
     fn retire_epoch(&mut self, epoch: Epoch) {
         let graph = &mut *self.graph.borrow_mut();
-        graph.edges.retire_epoch(epoch);
-        graph.sources.retire_epoch(epoch);
-        graph
-            .plans
-            .retain(|&planned_epoch, _| planned_epoch > epoch);
+        graph.edits.retain(|&edit_epoch, _| edit_epoch > epoch);
+        graph.plans.retain(|&plan_epoch, _| plan_epoch > epoch);
     }
 }

@@ -1,109 +1,123 @@
-//! The rank changes of one epoch, compressed for the query history.
-//!
-//! A change is a varint that holds its distance from the previous index and, in the low two bits,
-//! its difference plus one. The value [`ESCAPE`] there means that a signed varint follows.
+//! The rank changes of the recent epochs, which queries undo.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
 
 use bytes::Bytes;
-use gyre_dataflow::DecodeError;
-use serde::{Deserialize, Serialize};
+use gyre_dataflow::{DecodeError, Epoch, HISTORY_EPOCHS, TableDelta, codec};
 
-use super::changes::Change;
-use crate::state::{Decoder, write_signed, write_varint};
+use super::changes::{CHUNK_LENGTH, Change, Chunk, VALID_LIST, find_difference};
 
-/// The number of changes that a look-up decodes at most before it reaches its index.
-const SEGMENT_LENGTH: usize = 128;
-const ESCAPE: u64 = 3;
+/// The changes of each recent epoch that has any.
+#[derive(Debug, Default)]
+pub(super) struct RankHistory {
+    epochs: BTreeMap<Epoch, PackedChanges>,
+    /// The epochs that the checkpoint holds, in ascending order.
+    saved_epochs: VecDeque<Epoch>,
+}
 
-/// Changes in ascending order of index, at one to two bytes each.
-#[derive(Debug, Serialize, Deserialize)]
+impl RankHistory {
+    pub fn get(&self, epoch: Epoch) -> Option<&PackedChanges> {
+        self.epochs.get(&epoch)
+    }
+
+    pub fn iterate_after(&self, epoch: Epoch) -> impl Iterator<Item = &PackedChanges> {
+        (self
+            .epochs
+            .range((Bound::Excluded(epoch), Bound::Unbounded)))
+        .map(|(_, changes)| changes)
+    }
+
+    pub fn insert(&mut self, epoch: Epoch, list: Bytes) -> Result<(), DecodeError> {
+        if !list.is_empty() {
+            self.epochs.insert(epoch, PackedChanges::new(list)?);
+        }
+        Ok(())
+    }
+
+    /// Removes the changes that no query reads or lists once `epoch` has started.
+    pub fn remove_expired(&mut self, epoch: Epoch) {
+        self.epochs = self.epochs.split_off(&epoch.saturating_sub(HISTORY_EPOCHS));
+    }
+
+    /// Writes the difference from the previous call, without copying any list.
+    pub fn write(&mut self, table: &mut TableDelta) {
+        let first_epoch = self.epochs.keys().next().copied().unwrap_or(Epoch::MAX);
+        while let Some(epoch) = self.saved_epochs.pop_front_if(|epoch| *epoch < first_epoch) {
+            table.delete(&epoch.to_be_bytes());
+        }
+        let first_unsaved_epoch = self.saved_epochs.back().map_or(0, |epoch| epoch + 1);
+        for (&epoch, changes) in self.epochs.range(first_unsaved_epoch..) {
+            let list = changes.list.clone();
+            table.defer(move |table| table.put(&epoch.to_be_bytes(), &list));
+            self.saved_epochs.push_back(epoch);
+        }
+        table.expire_before(first_epoch);
+    }
+
+    pub fn restore(&mut self, mut key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
+        let epoch = Epoch::from_be_bytes(codec::take_array(&mut key)?);
+        self.saved_epochs.push_back(epoch);
+        self.insert(epoch, Bytes::copy_from_slice(value))
+    }
+}
+
+/// Changes in ascending order of index, at about one byte each.
+#[derive(Debug)]
 pub(super) struct PackedChanges {
-    bytes: Bytes,
+    list: Bytes,
     segments: Box<[Segment]>,
 }
 
-/// A position in `bytes` at which decoding can start.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// The position of a chunk in the list.
+#[derive(Debug)]
 struct Segment {
-    /// The index of the change before the segment, or 0.
-    previous_index: u32,
+    first_index: u32,
     offset: u32,
 }
 
-/// Builds [`PackedChanges`].
-#[derive(Debug, Default)]
-pub(super) struct ChangePacker {
-    bytes: Vec<u8>,
-    segments: Vec<Segment>,
-    previous_index: u32,
-}
-
-impl ChangePacker {
-    /// Appends `changes`, whose indexes must be ascending and above those appended before.
-    pub fn extend(&mut self, changes: &[Change]) {
-        self.bytes.reserve(3 * changes.len());
-        for segment in changes.chunks(SEGMENT_LENGTH) {
-            let offset =
-                u32::try_from(self.bytes.len()).expect("one epoch's rank changes exceed 4 GiB");
-            self.segments.push(Segment {
-                previous_index: self.previous_index,
+impl PackedChanges {
+    fn new(list: Bytes) -> Result<Self, DecodeError> {
+        let (mut segments, mut remainder) = (Vec::new(), &list[..]);
+        while !remainder.is_empty() {
+            let offset = u32::try_from(list.len() - remainder.len()).map_err(DecodeError::new)?;
+            let first_index = Chunk::split_off(&mut remainder)?.first_index;
+            segments.push(Segment {
+                first_index,
                 offset,
             });
-            for &Change { index, difference } in segment {
-                let code = (difference.wrapping_add(1) as u64).min(ESCAPE);
-                write_varint(
-                    &mut self.bytes,
-                    u64::from(index - self.previous_index) << 2 | code,
-                );
-                if code == ESCAPE {
-                    write_signed(&mut self.bytes, difference);
-                }
-                self.previous_index = index;
-            }
         }
+        let segments = segments.into();
+        Ok(Self { list, segments })
     }
 
-    /// Returns the changes, unless there are none.
-    pub fn finish(self) -> Option<PackedChanges> {
-        let (bytes, segments) = (
-            Bytes::copy_from_slice(&self.bytes),
-            self.segments[..].into(),
-        );
-        (!bytes.is_empty()).then_some(PackedChanges { bytes, segments })
-    }
-}
-
-fn read_change(decoder: &mut Decoder, previous_index: u32) -> Result<Change, DecodeError> {
-    let head = decoder.read_varint()?;
-    let difference = match head & 3 {
-        ESCAPE => decoder.read_signed()?,
-        code => code as i64 - 1,
-    };
-    Ok(Change {
-        index: previous_index + (head >> 2) as u32,
-        difference,
-    })
-}
-
-impl PackedChanges {
     pub fn count_segments(&self) -> usize {
         self.segments.len()
     }
 
+    /// Returns the segments from the one that would hold `index`.
+    fn find_segments(&self, index: u32) -> &[Segment] {
+        let position = (self.segments).partition_point(|segment| segment.first_index <= index);
+        &self.segments[position.saturating_sub(1)..]
+    }
+
+    fn decode_segment<'a>(
+        &self,
+        segment: &Segment,
+        buffer: &'a mut [Change; CHUNK_LENGTH],
+    ) -> &'a [Change] {
+        let chunk = Chunk::split_off(&mut &self.list[segment.offset as usize..]);
+        chunk
+            .and_then(|chunk| chunk.decode(buffer))
+            .expect(VALID_LIST)
+    }
+
     /// Iterates over the changes from `start_index` on.
     pub fn iterate_from(&self, start_index: u32) -> impl Iterator<Item = Change> {
-        let position = self
-            .segments
-            .partition_point(|it| it.previous_index < start_index);
-        let segment = &self.segments[position.saturating_sub(1)];
-        let mut decoder = Decoder::new(&self.bytes[segment.offset as usize..]);
-        let mut index = segment.previous_index;
-        let changes = std::iter::from_fn(move || {
-            let change = (!decoder.is_empty()).then(|| read_change(&mut decoder, index))?;
-            let change = change.expect("ChangePacker wrote these bytes");
-            index = change.index;
-            Some(change)
-        });
-        changes.skip_while(move |change| change.index < start_index)
+        let mut buffer = [Change::default(); _];
+        (self.find_segments(start_index).iter())
+            .flat_map(move |segment| self.decode_segment(segment, &mut buffer).to_vec())
+            .skip_while(move |change| change.index < start_index)
     }
 
     /// Adds `factor` times the changes to `ranks`, which belong to consecutive indexes from
@@ -120,19 +134,18 @@ impl PackedChanges {
     /// Subtracts the changes from `ranks`, which holds ascending indexes with their ranks. It decodes
     /// only the segments that have one of those indexes.
     pub fn undo_changes(&self, mut ranks: &mut [(u32, u64)]) {
-        while let Some(&(start_index, _)) = ranks.first() {
-            let position = (self.segments).partition_point(|it| it.previous_index < start_index);
-            let last_index = (self.segments.get(position)).map_or(u32::MAX, |it| it.previous_index);
+        let mut buffer = [Change::default(); _];
+        while let Some(&(start_index, _)) = ranks.first()
+            && let [segment, later_segments @ ..] = self.find_segments(start_index)
+        {
+            let rank_count = later_segments.first().map_or(ranks.len(), |next| {
+                ranks.partition_point(|rank| rank.0 < next.first_index)
+            });
             let segment_ranks;
-            (segment_ranks, ranks) =
-                ranks.split_at_mut(ranks.partition_point(|rank| rank.0 <= last_index));
-            let mut changes = self.iterate_from(start_index).peekable();
+            (segment_ranks, ranks) = ranks.split_at_mut(rank_count);
+            let changes = self.decode_segment(segment, &mut buffer);
             for (index, rank) in segment_ranks {
-                while let Some(change) = changes.next_if(|change| change.index <= *index) {
-                    if change.index == *index {
-                        *rank = rank.wrapping_sub(change.difference as u64);
-                    }
-                }
+                *rank = rank.wrapping_sub(find_difference(changes, *index) as u64);
             }
         }
     }
@@ -141,28 +154,27 @@ impl PackedChanges {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::rank::changes::tests::encode_changes;
 
     #[test]
     fn undo_finds_every_index_across_segment_boundaries() {
         let get_difference = |index: u32| match index % 3 {
-            0 => [-1, 1, 2, i64::MIN, 500][index as usize % 5],
+            1 => [-1, 1, 2, i64::MIN, 500][index as usize % 5],
             _ => 0,
         };
-        let changes: Vec<_> = (0..1_000)
-            .step_by(3)
-            .map(|index| Change {
-                index,
-                difference: get_difference(index),
-            })
-            .collect();
-        let mut packer = ChangePacker::default();
-        changes.chunks(200).for_each(|chunk| packer.extend(chunk));
-        let packed = packer.finish().unwrap();
+        let changes = Vec::from_iter((0..1_000).map(|index| Change {
+            index,
+            difference: get_difference(index),
+        }));
+        let packed = PackedChanges::new(encode_changes(&changes)).unwrap();
         for start_index in 0..998 {
-            let mut ranks =
-                [start_index, start_index + 1].map(|index| get_difference(index) as u64);
+            let mut indexed_ranks =
+                [start_index, start_index + 1].map(|index| (index, get_difference(index) as u64));
+            let mut ranks = indexed_ranks.map(|(_, rank)| rank);
             packed.add_multiple(-1, start_index, &mut ranks);
             assert_eq!(ranks, [0, 0], "start_index {start_index}");
+            packed.undo_changes(&mut indexed_ranks);
+            assert_eq!(indexed_ranks, [(start_index, 0), (start_index + 1, 0)]);
         }
     }
 }

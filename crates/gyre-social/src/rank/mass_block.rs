@@ -1,9 +1,10 @@
-//! A checkpoint record of one iteration's masses, which the store's thread encodes.
+//! A checkpoint record of masses or ranks, which the store's thread encodes.
 
 use gyre_dataflow::DecodeError;
 use gyre_dataflow::codec::{BitReader, BitWriter};
 
-use super::changes::{MAX_ORDER, read_bounded};
+/// The greatest order of a code.
+const MAX_ORDER: u32 = 32;
 
 /// The 16-bit mass that stands for any mass from this value on.
 pub(super) const LARGE: u16 = u16::MAX;
@@ -17,6 +18,15 @@ fn select_order(values: impl ExactSizeIterator<Item = u64>) -> u32 {
     ((bit_count.saturating_sub(count / 2) / count) as u32).min(MAX_ORDER)
 }
 
+fn read_bounded(reader: &mut BitReader, max_value: u32) -> Result<u32, DecodeError> {
+    match reader.read_code(0)? {
+        value if value <= max_value.into() => Ok(value as u32),
+        value => Err(DecodeError::new(format!(
+            "header field {value} exceeds {max_value}"
+        ))),
+    }
+}
+
 /// The masses of consecutive indexes.
 pub(super) struct MassBlock {
     pub masses: Vec<u16>,
@@ -25,6 +35,15 @@ pub(super) struct MassBlock {
 }
 
 impl MassBlock {
+    /// Iterates over the true values.
+    pub fn iterate_masses(&self) -> impl Iterator<Item = u64> {
+        let mut large_masses = self.large_masses.iter();
+        self.masses.iter().map(move |&mass| match mass {
+            LARGE => *large_masses.next().expect("each large mass is stored"),
+            _ => mass.into(),
+        })
+    }
+
     /// Returns the codes of the length, the order, `masses` and `large_masses`.
     pub fn encode(&self) -> Vec<u8> {
         let order = select_order(self.masses.iter().step_by(16).map(|&mass| mass.into()));

@@ -6,37 +6,36 @@
 //!
 //! ```text
 //! base group:   graph ─► delta ─┐                    ┌─► sum ─► summary, queries
-//! rank groups:                  └─► edit ─► propagate ┘
+//! rank region:                  └─► edit ─► propagate ┘
 //! ```
 
+mod change_sums;
 mod changes;
+mod column;
 mod delta;
 mod differences;
-mod edge_block;
-mod edges;
 mod edit;
 mod history;
 mod mass_block;
 mod masses;
-mod message_sums;
+mod message_writer;
 mod messages;
 mod placement;
+mod plain_lists;
 mod plan;
 mod propagate;
 mod provisional;
 mod rank_snapshot;
-mod report_writer;
+mod replica;
 mod results;
 mod seed_activity;
 mod seed_hint;
 mod shadow_ranks;
 mod share;
-mod share_writer;
 mod sources;
 mod spare_columns;
 mod step;
 mod sum;
-mod toggle_buckets;
 mod top;
 mod units;
 mod unlimited_units;
@@ -89,9 +88,9 @@ pub fn build(
     let placement = Placement::new(dataflow, &region);
     let rank_loop = region.new_bounded_loop("rank", settings.iterations + 1, &trigger);
     let rank_worker = placement.get_rank_worker(dataflow.worker_index());
-    let deltas = delta::build(&graph.graph, &plans, placement)
+    let deltas = delta::build(&graph.graph, &plans, placement, !region.is_on_base_group())
         .link_to(&region, Route::nested(move |_| rank_worker));
-    let edited = edit::build(&graph.graph, &deltas, placement);
+    let edited = edit::build(&graph.graph, &deltas);
     let spare_columns = spare_columns::build(&deltas, &edited.0, rank_loop.iterations().count());
     let reports = propagate::build(
         &region,

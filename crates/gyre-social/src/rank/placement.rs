@@ -4,29 +4,6 @@ use gyre_dataflow::{Dataflow, Scope};
 
 use crate::graph::{Vertex, VertexSpace};
 
-/// A set of rank workers. It has one bit per *class* of workers, which are congruent modulo
-/// [`Self::CLASS_COUNT`], so in a wider group it holds more workers than were added.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct WorkerSet(pub u16);
-
-impl WorkerSet {
-    pub const CLASS_COUNT: usize = u16::BITS as usize;
-
-    pub fn from_worker(worker: usize) -> Self {
-        Self(1 << (worker % Self::CLASS_COUNT))
-    }
-
-    #[inline]
-    pub fn union(self, other: Self) -> Self {
-        Self(self.0 | other.0)
-    }
-
-    #[inline]
-    pub fn contains(self, worker: usize) -> bool {
-        self.0 & Self::from_worker(worker).0 != 0
-    }
-}
-
 /// Gives the accounts of base worker b to worker b mod `width` of each rank group, so that each base
 /// worker has one peer per group. A *rank index* interleaves the local indexes of those base workers.
 #[derive(Clone, Copy, Debug)]
@@ -57,9 +34,16 @@ impl Placement {
         }
     }
 
-    /// Returns whether each rank worker has the accounts and the indexes of one base worker.
-    pub fn has_equal_widths(self) -> bool {
-        self.ratio == 1
+    pub fn width(self) -> usize {
+        self.width as usize
+    }
+
+    /// Returns the number of a handle's low bits that do not affect the order of rank indexes.
+    pub fn count_unordered_bits(self) -> u32 {
+        match self.ratio {
+            1 => self.space.vertex(0, 1).0.trailing_zeros(),
+            _ => 0,
+        }
     }
 
     pub fn get_rank_worker(self, base_worker: usize) -> usize {
@@ -70,6 +54,9 @@ impl Placement {
     #[inline]
     pub fn locate_vertex(self, vertex: Vertex) -> (u32, u32) {
         let base_worker = self.space.worker(vertex) as u32;
+        if self.ratio == 1 {
+            return (base_worker, self.space.index(vertex));
+        }
         let index = self.space.index(vertex) * self.ratio + base_worker / self.width;
         (base_worker % self.width, index)
     }
@@ -83,12 +70,5 @@ impl Placement {
     #[inline]
     pub fn split_index(self, rank_index: u32) -> (usize, u32) {
         ((rank_index % self.ratio) as usize, rank_index / self.ratio)
-    }
-
-    #[inline]
-    pub fn get_vertex(self, rank_worker: usize, rank_index: u32) -> Vertex {
-        let (position, index) = self.split_index(rank_index);
-        self.space
-            .vertex(position * self.width as usize + rank_worker, index)
     }
 }

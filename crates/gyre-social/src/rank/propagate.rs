@@ -1,46 +1,38 @@
 //! The operator inside the rank loop.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use gyre_dataflow::{
     BoundedLoop, Context, DecodeError, Epoch, Input, Iteration, Operator, Output, Route, Scope,
     StateWriter, Stream,
 };
 use gyre_model::RankSettings;
 
-use super::changes::{ChangeList, consolidate_lists};
+use super::change_sums::ChangeSums;
+use super::changes::{Change, ChangeEncoder};
+use super::column::{Columns, count_bytes};
 use super::delta::SeedMass;
-use super::edit::{RankGraph, SharedRankGraph};
-use super::masses::MassColumns;
-use super::message_sums::MessageSums;
-use super::messages::{MassReport, ReportedChanges, ShareBatch};
+use super::edit::{EdgeStore, SharedRankGraph};
+use super::masses::MassCell;
+use super::message_writer::{MessageWriter, Part};
+use super::messages::{MassReport, MessageBatch};
 use super::placement::Placement;
-use super::plan::{MassSet, RankPlan, Slot};
-use super::report_writer::ReportWriter;
-use super::share_writer::ShareWriter;
-use super::sources::EpochEdits;
+use super::plan::{MassSet, Slot};
+use super::replica::ReplicaSources;
+use super::share::Damping;
+use super::sources::{EpochEdits, GraphSources, Sources};
 use super::spare_columns::SpareColumns;
-use super::step::{DenseIteration, Step, StepBuffers};
+use super::step::Step;
 
 /// A group of its own reports its mass changes once in this many of its iterations, because each
 /// report costs a packet per base worker.
 const REPORT_INTERVAL: usize = 4;
 
-/// A large iteration is dense if it receives a byte of shares for this many accounts, or more.
-const MAX_DENSE_ACCOUNTS_PER_BYTE: usize = 16;
-
-/// The mass changes of one worker that it has not reported before.
-#[derive(Clone)]
-enum Report {
-    /// Those up to `iteration`, which are split outside the loop.
-    Unsplit {
-        shadow_slot: Option<Slot>,
-        iteration: u32,
-        lists: Vec<Arc<ChangeList>>,
-    },
-    Split(Vec<MassReport>),
-}
+/// An iteration [prepares the slack](Step::prepare_slack) of an account for this many bytes of input.
+/// In the first epoch, it prepares all.
+const BYTES_PER_PREPARED_ACCOUNT: usize = 2;
 
 /// Builds the body of `rank_loop` in `region`, and returns the changes of all masses.
 pub(super) fn build(
@@ -51,9 +43,9 @@ pub(super) fn build(
     placement: Placement,
     settings: RankSettings,
 ) -> Stream<MassReport> {
-    let (share_feedback, received_shares) = rank_loop.feedback();
+    let (feedback, received_batches) = rank_loop.feedback();
     let mut builder = rank_loop.new_operator("rank.propagate");
-    let (share_output, shares) = builder.new_output();
+    let (batch_output, batches) = builder.new_output();
     let (report_output, reports) = builder.new_output();
 
     let report_interval = if region.is_on_base_group() {
@@ -66,253 +58,237 @@ pub(super) fn build(
         // The epoch waits for the report of the last iteration, which therefore holds no other.
         let is_reported =
             (position + 1) % report_interval == 0 || next_iteration >= settings.iterations;
-        (
-            iteration,
-            Stage {
-                is_reported,
-                ..Stage::default()
-            },
-        )
+        let stage = Stage {
+            is_reported,
+            ..Stage::default()
+        };
+        (iteration, stage)
     };
-    let worker = region.worker_index();
-    let has_other_groups = rank_loop.iterations().count() <= settings.iterations as usize;
-    if has_other_groups {
-        builder.run_eagerly();
-    }
+    builder.run_eagerly();
     let operator = Propagate {
         settings,
         graph,
-        placement,
-        worker,
+        worker: region.worker_index(),
         seed_masses: builder.new_input(&rank_loop.enter(&seed_masses)),
-        shares: builder.new_input(&received_shares),
-        share_output,
+        batches: builder.new_input(&received_batches),
+        batch_output,
         report_output,
-        stages: rank_loop
-            .iterations()
-            .zip(next_iterations)
-            .enumerate()
+        stages: (rank_loop.iterations().zip(next_iterations).enumerate())
             .map(create_stage)
             .collect(),
-        min_large_share_bytes: region.part_bytes().div_ceil(4),
-        min_split_share_bytes: has_other_groups.then(|| region.part_bytes()),
+        min_large_bytes: region.part_bytes().div_ceil(8),
         unreported_lists: BTreeMap::new(),
-        buffers: StepBuffers::default(),
         spare_columns,
-        message_sums: None,
-        newest_dense_epoch: 0,
-        share_writer: ShareWriter::new(worker, region.partitioner().worker_count()),
+        spare_sums: Vec::new(),
+        writer: MessageWriter::new(placement, region.part_bytes().div_ceil(2)),
     };
     builder.build(operator);
 
-    share_feedback.connect(&shares, Route::to(|batch: &ShareBatch| batch.worker));
-    reports.leave().flat_map(move |report| match report {
-        Report::Unsplit {
-            shadow_slot,
-            iteration,
-            lists,
-        } => split_report(shadow_slot, iteration, &lists, placement, worker),
-        Report::Split(reports) => reports,
-    })
+    feedback.connect(&batches, Route::to(|batch: &MessageBatch| batch.worker));
+    let (sums, is_on_base_group) = (RefCell::default(), region.is_on_base_group());
+    reports
+        .leave()
+        .flat_map(move |report| match is_on_base_group {
+            true => vec![report],
+            false => split_report(&report, placement, &mut sums.borrow_mut()),
+        })
 }
 
-/// Returns one report of the sums of `lists` for each base worker of `rank_worker`.
-pub(super) fn split_report(
-    shadow_slot: Option<Slot>,
-    iteration: u32,
-    lists: &[Arc<ChangeList>],
+/// Turns a `report` by rank index, which names a rank worker, into one for each of its base workers.
+fn split_report(
+    report: &MassReport,
     placement: Placement,
-    rank_worker: usize,
+    sums: &mut ChangeSums,
 ) -> Vec<MassReport> {
-    if let [list] = lists
-        && placement.has_equal_widths()
-    {
-        return vec![MassReport {
-            base_worker: rank_worker,
-            shadow_slot,
-            iteration,
-            changes: ReportedChanges::List(list.clone()),
-        }];
-    }
-    let change_count = lists.iter().map(|list| list.len()).sum();
-    let mut writer = ReportWriter::new(placement, rank_worker, change_count);
-    let lists = Vec::from_iter(lists.iter().map(Arc::as_ref));
-    consolidate_lists(&lists, |changes| writer.extend(changes));
-    writer.finish(shadow_slot, iteration)
+    let base_workers = placement.list_base_workers(report.base_worker);
+    let mut encoders = vec![ChangeEncoder::default(); base_workers.len()];
+    sums.add_lists(&report.lists);
+    sums.drain(&mut |changes| {
+        for &Change { index, difference } in changes {
+            let (position, index) = placement.split_index(index);
+            encoders[position].push(Change { index, difference });
+        }
+    });
+    let create_report = |(base_worker, encoder): (usize, &mut ChangeEncoder)| MassReport {
+        base_worker,
+        lists: vec![encoder.take_list()],
+        ..*report
+    };
+    base_workers.zip(&mut encoders).map(create_report).collect()
 }
 
 /// The state of one iteration.
 #[derive(Default)]
 struct Stage {
-    masses: MassColumns,
+    masses: Columns<MassCell>,
     /// Whether a report follows the iteration in every epoch.
     is_reported: bool,
-    /// The input of the current epoch that early runs have not processed.
-    seed_masses: Vec<SeedMass>,
-    shares: Vec<ShareBatch>,
-    /// Present between the runs of a split iteration.
-    dense: Option<DenseIteration>,
+    /// By slot.
+    inputs: [StageInput; 2],
+    /// The output of the current epoch that later rounds send.
+    unsent_parts: VecDeque<Part>,
 }
 
-fn count_share_bytes(shares: &[ShareBatch]) -> usize {
-    shares.iter().map(|batch| batch.bytes.len()).sum()
+/// What one set of masses has received in the current epoch.
+#[derive(Default)]
+struct StageInput {
+    seed_masses: BTreeMap<u32, u64>,
+    lists: Vec<Bytes>,
+    /// Replaces `lists` in a large iteration.
+    sums: Option<ChangeSums>,
 }
 
 struct Propagate {
     settings: RankSettings,
     graph: SharedRankGraph,
-    placement: Placement,
     worker: usize,
     seed_masses: Input<SeedMass>,
-    shares: Input<ShareBatch>,
-    share_output: Output<ShareBatch>,
-    report_output: Output<Report>,
+    batches: Input<MessageBatch>,
+    batch_output: Output<MessageBatch>,
+    report_output: Output<MassReport>,
     /// The iterations of this worker's group.
     stages: BTreeMap<u32, Stage>,
-    /// An iteration that receives this many bytes of shares is *large*. It is reported at once, to bound
-    /// the memory, and by itself, so that the reports do not depend on whether it is dense.
-    min_large_share_bytes: usize,
-    /// An iteration that receives this many bytes of shares is *split*: it is dense, sums its input as it
-    /// arrives, and sends its output in parts of half that size. Consecutive groups then work at the same time.
-    min_split_share_bytes: Option<usize>,
-    unreported_lists: BTreeMap<(Epoch, Slot), Vec<Arc<ChangeList>>>,
-    buffers: StepBuffers,
+    /// An iteration that receives this many bytes is *large*. To bound the memory, it sums its input as
+    /// that arrives, and is reported at once.
+    min_large_bytes: usize,
+    unreported_lists: BTreeMap<(Epoch, Slot), Vec<Bytes>>,
     spare_columns: SpareColumns,
-    /// The working memory of dense iterations, which is kept through `newest_dense_epoch`.
-    message_sums: Option<MessageSums>,
-    newest_dense_epoch: Epoch,
-    share_writer: ShareWriter,
+    /// The working memory of finished large iterations, until an epoch retires.
+    spare_sums: Vec<ChangeSums>,
+    writer: MessageWriter,
+}
+
+fn get_stage<'a>(stages: &'a mut BTreeMap<u32, Stage>, context: &Context) -> &'a mut Stage {
+    (stages.get_mut(&context.iteration().counter())).expect("the group runs this iteration")
 }
 
 impl Propagate {
-    /// Returns the size of the parts of `iteration`, if the input so far makes it split.
-    fn get_part_bytes(&self, plan: &RankPlan, iteration: u32) -> Option<usize> {
-        let (stage, min_bytes) = (&self.stages[&iteration], self.min_split_share_bytes?);
-        let is_split = stage.dense.is_some()
-            || count_share_bytes(&stage.shares) >= min_bytes && plan.shadow.is_none();
-        is_split.then(|| min_bytes.div_ceil(2))
+    fn take_input(&mut self, context: &mut Context) {
+        let inputs = &mut get_stage(&mut self.stages, context).inputs;
+        for (slot, (index, mass)) in self.seed_masses.take(context) {
+            inputs[usize::from(slot)].seed_masses.insert(index, mass);
+        }
+        for batch in self.batches.take(context) {
+            inputs[usize::from(batch.slot)].lists.push(batch.list);
+        }
+        for input in inputs {
+            if input.sums.is_some() || count_bytes(&input.lists) >= self.min_large_bytes {
+                let create_sums = || self.spare_sums.pop().unwrap_or_default();
+                let lists = std::mem::take(&mut input.lists);
+                input.sums.get_or_insert_with(create_sums).add_lists(&lists);
+            }
+        }
     }
 
-    /// Runs the iteration of `context` for `set`, or only a part of it if it has `part_bytes`.
+    /// Runs the iteration of `context`, which has all of its input.
+    fn run_iteration(&mut self, context: &Context) {
+        let (shared_graph, epoch) = (self.graph.clone(), context.epoch());
+        let graph = &*shared_graph.borrow();
+        let (plan, edits) = (&graph.plans[&epoch], graph.edits.get(&epoch));
+        let masses = &mut get_stage(&mut self.stages, context).masses;
+        let slots = plan.iterate_sets().map(|set| set.slot);
+        masses.retain_slots(slots.filter(|&slot| Some(slot) != plan.copy_slot));
+        if let Some(slot) = plan.copy_slot {
+            let spare = self.spare_columns.borrow_mut().pop().unwrap_or_default();
+            masses.copy_column(slot, plan.live.slot, spare);
+        }
+        for set in plan.iterate_sets() {
+            match &graph.store {
+                EdgeStore::Graph(graph) => {
+                    let graph = &graph.borrow();
+                    self.run_set(context, set, &GraphSources { graph, epoch }, edits);
+                }
+                EdgeStore::Replica(replica) => {
+                    let sources = ReplicaSources::new(replica, &graph.edits, epoch);
+                    self.run_set(context, set, &sources, edits);
+                }
+            }
+        }
+    }
+
     fn run_set(
         &mut self,
-        context: &mut Context,
-        part_bytes: Option<usize>,
-        graph: &RankGraph,
+        context: &Context,
         set: &MassSet,
-        seed_masses: &[(u32, u64)],
-        shares: &[ShareBatch],
+        sources: &impl Sources,
+        edits: Option<&EpochEdits>,
     ) {
         let (epoch, iteration) = (context.epoch(), context.iteration().counter());
-        let shadow_slot = set.get_shadow_slot();
-        let is_last_iteration = iteration == self.settings.iterations;
-        let no_edits = EpochEdits::default();
-        let edits = (graph.sources.get_edits(epoch)).filter(|_| !is_last_iteration);
-        let stage = (self.stages.get_mut(&iteration)).expect("the group runs this iteration");
+        let stage = get_stage(&mut self.stages, context);
+        let mut input = std::mem::take(&mut stage.inputs[usize::from(set.slot)]);
         let mut step = Step {
-            graph,
-            edits: edits.unwrap_or(&no_edits),
-            placement: self.placement,
-            worker: self.worker,
-            epoch,
+            sources,
             iteration,
-            damping_percent: if is_last_iteration {
-                0
-            } else {
-                self.settings.damping_percent
-            },
-            shadow_slot,
+            damping: Damping::new(match iteration < self.settings.iterations {
+                true => self.settings.damping_percent,
+                false => 0,
+            }),
             masses: stage.masses.get_or_create(set.slot),
-            buffers: &mut self.buffers,
-            share_writer: &mut self.share_writer,
+            writer: &mut self.writer,
         };
-        let send_report = |lists: Vec<_>| {
-            if !lists.is_empty() {
-                self.report_output.send(Report::Unsplit {
-                    shadow_slot,
-                    iteration,
-                    lists,
-                });
-            }
-        };
-        let share_byte_count = count_share_bytes(shares);
-        let is_large = part_bytes.is_some() || share_byte_count >= self.min_large_share_bytes;
-        let mut lists = self
-            .unreported_lists
-            .remove(&(epoch, set.slot))
-            .unwrap_or_default();
-        if is_large {
-            send_report(std::mem::take(&mut lists));
+        // An array that grows in small steps would start with small pages.
+        step.masses.values.cells.grow_to(sources.index_count());
+        if let Some(edits) = edits {
+            step.apply_edits(edits);
         }
-        let index_count = graph.sources.index_count();
-        if part_bytes.is_some()
-            || is_large && share_byte_count >= index_count / MAX_DENSE_ACCOUNTS_PER_BYTE
-        {
-            // Only iteration 0 has seed masses, and it has no shares.
-            self.newest_dense_epoch = self.newest_dense_epoch.max(epoch);
-            let mut dense = stage.dense.take().unwrap_or_else(|| {
-                let sums = self.message_sums.take();
-                DenseIteration::new(sums.unwrap_or_else(|| MessageSums::new(index_count)))
+        // Only iteration 0 has seed masses, and it has no messages.
+        if !input.seed_masses.is_empty() {
+            let mut encoder = ChangeEncoder::default();
+            for (index, mass) in input.seed_masses {
+                let difference = mass.wrapping_sub(step.masses.values.get(index)) as i64;
+                encoder.push(Change { index, difference });
+            }
+            input.lists.push(encoder.take_list());
+        }
+        let is_large = input.sums.is_some();
+        if let Some(mut sums) = input.sums {
+            let mut encoder = ChangeEncoder::default();
+            sums.drain(&mut |changes| {
+                step.apply_sums(changes);
+                encoder.extend(changes);
             });
-            step.receive_dense(shares, &mut dense);
-            if !context.is_complete() {
-                stage.dense = Some(dense);
-            } else if let Some(reports) =
-                step.advance_dense(&mut dense, part_bytes.unwrap_or(usize::MAX))
-            {
-                self.report_output.send(Report::Split(reports));
-                self.message_sums = Some(dense.sums);
-            } else {
-                stage.dense = Some(dense);
-                context.resume_next_round();
-            }
+            input.lists.push(encoder.take_list());
+            self.spare_sums.push(sums);
         } else {
-            lists.push(step.run_sparse(seed_masses, shares));
+            step.receive_lists(&input.lists);
         }
+        step.prepare_slack(match edits {
+            Some(_) => count_bytes(&input.lists) / BYTES_PER_PREPARED_ACCOUNT,
+            None => usize::MAX,
+        });
+        step.masses.log_changes(&input.lists);
+        (stage.unsent_parts).extend(self.writer.take_parts(sources, set.slot));
+
+        let mut lists = input.lists;
+        lists.extend(
+            self.unreported_lists
+                .remove(&(epoch, set.slot))
+                .unwrap_or_default(),
+        );
         if stage.is_reported || is_large {
-            send_report(lists);
+            self.report_output.send(MassReport {
+                base_worker: self.worker,
+                shadow_slot: set.get_shadow_slot(),
+                iteration,
+                lists,
+            });
         } else {
             self.unreported_lists.insert((epoch, set.slot), lists);
         }
-        self.share_output
-            .send_all(self.share_writer.take_batches(set.slot));
     }
 }
 
 impl Operator for Propagate {
     fn run(&mut self, context: &mut Context) {
-        let (epoch, iteration) = (context.epoch(), context.iteration().counter());
-        let stage = (self.stages.get_mut(&iteration)).expect("the group runs this iteration");
-        stage.seed_masses.extend(self.seed_masses.take(context));
-        stage.shares.extend(self.shares.take(context));
-        let part_bytes = (self.graph.borrow().plans.get(&epoch))
-            .and_then(|plan| self.get_part_bytes(plan, iteration));
-        if part_bytes.is_none() && !context.is_complete() {
-            return;
+        self.take_input(context);
+        if context.is_complete() && get_stage(&mut self.stages, context).unsent_parts.is_empty() {
+            self.run_iteration(context);
         }
-        if self.message_sums.is_some()
-            && epoch > self.newest_dense_epoch
-            && self.stages.keys().next_back() == Some(&iteration)
-        {
-            self.message_sums = None;
-        }
-        let shared_graph = self.graph.clone();
-        let graph = &*shared_graph.borrow();
-        let plan = &graph.plans[&epoch];
-        let stage = (self.stages.get_mut(&iteration)).expect("the group runs this iteration");
-        let slots = plan.iterate_sets().map(|set| set.slot);
-        (stage.masses).retain_slots(slots.filter(|&slot| Some(slot) != plan.copy_slot));
-        if let Some(slot) = plan.copy_slot {
-            let spare = self.spare_columns.borrow_mut().pop().unwrap_or_default();
-            stage.masses.copy_column(plan.live.slot, slot, spare);
-        }
-        let seed_masses = std::mem::take(&mut stage.seed_masses);
-        let mut shares = std::mem::take(&mut stage.shares);
-        for set in plan.iterate_sets() {
-            let seed_masses = seed_masses.iter().filter(|it| it.0 == set.slot);
-            let seed_masses = Vec::from_iter(seed_masses.map(|it| it.1));
-            let shares = Vec::from_iter(shares.extract_if(.., |batch| batch.slot == set.slot));
-            self.run_set(context, part_bytes, graph, set, &seed_masses, &shares);
+        let parts = &mut get_stage(&mut self.stages, context).unsent_parts;
+        self.batch_output
+            .send_all(parts.pop_front().unwrap_or_default());
+        if !parts.is_empty() {
+            context.resume_next_round();
         }
     }
 
@@ -332,10 +308,13 @@ impl Operator for Propagate {
         let stage = (self.stages.get_mut(&iteration.counter())).ok_or_else(|| {
             DecodeError::new(format!("this group has no iteration {iteration:?}"))
         })?;
-        stage.masses.get_or_create(slot).restore(
-            key,
-            value,
-            self.graph.borrow().sources.index_count(),
-        )
+        let masses = stage.masses.get_or_create(slot);
+        (masses.values.cells).grow_to(self.graph.borrow().index_count());
+        masses.restore(key, value)
+    }
+
+    fn retire_epoch(&mut self, _: Epoch) {
+        self.spare_sums.clear();
+        self.writer.release_memory();
     }
 }

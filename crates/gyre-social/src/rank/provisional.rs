@@ -4,13 +4,13 @@
 //! and the later ones from the newest epoch that has computed them.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
+use bytes::Bytes;
 use gyre_dataflow::Epoch;
 use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
-use super::changes::{Change, ChangeList};
+use super::changes::{Change, decode_lists, sum_changes_at};
 use super::results::{FinishedRanks, PendingEpoch};
 use super::top::TopCandidates;
 use super::{RankResults, RankSummary, RankedAccount};
@@ -50,60 +50,66 @@ impl<T> Estimates<T> {
     }
 }
 
-/// The total of one epoch's changes, and the accounts that they may take to the top.
-#[derive(Debug, Default)]
-pub(super) struct ChangeSample {
-    read_list_count: usize,
-    total_difference: i64,
-    /// The local indexes of the accounts with a large gain in some iteration.
-    gaining_indexes: HashSet<u32>,
-}
+/// An account is sampled once one change gains it this fraction of the threshold of the candidates.
+const GAIN_DIVISOR: u64 = 512;
 
-impl ChangeSample {
-    fn read_new_changes(&mut self, lists: &[Arc<ChangeList>], candidates: &TopCandidates) {
-        let min_gain = (candidates.threshold_units() / 64) as i64;
-        let new_lists = &lists[std::mem::replace(&mut self.read_list_count, lists.len())..];
-        for Change { index, difference } in new_lists.iter().flat_map(|list| list.iter()) {
-            if difference > min_gain {
-                self.gaining_indexes.insert(index);
-            }
-            self.total_difference = self.total_difference.wrapping_add(difference);
-        }
-    }
-}
-
-/// The ranks of the accounts that may be at the top in some epoch in flight.
+/// The accounts that may be at the top in some epoch in flight.
 ///
 /// Only the choice of accounts is a sample. Each gets all changes of all epochs, since a gain
 /// without the loss that follows it would put an account at the top that has no such rank.
-struct SampledRanks {
-    /// By local index. A sum is negative while a loss has been reported before its gain.
-    rank_units: HashMap<u32, i64>,
-    may_contain: [bool; FILTER_LENGTH],
+#[derive(Debug, Default)]
+pub(super) struct SampledAccounts {
+    indexes: HashSet<u32>,
+    /// Empty, or of [`FILTER_LENGTH`].
+    may_contain: Vec<bool>,
 }
 
-impl SampledRanks {
-    fn new(indexes: impl Iterator<Item = u32>, finished: &FinishedRanks) -> Self {
-        let rank_units =
-            HashMap::from_iter(indexes.map(|index| (index, finished.get(index) as i64)));
-        let mut may_contain = [false; FILTER_LENGTH];
-        for &index in rank_units.keys() {
+impl SampledAccounts {
+    fn new(indexes: HashSet<u32>) -> Self {
+        let mut may_contain = vec![false; FILTER_LENGTH];
+        for &index in &indexes {
             may_contain[index as usize % FILTER_LENGTH] = true;
         }
         Self {
-            rank_units,
+            indexes,
             may_contain,
         }
     }
 
-    fn apply_changes(&mut self, lists: &[Arc<ChangeList>]) {
-        let changes = lists.iter().flat_map(|list| list.iter());
-        changes.for_each(|Change { index, difference }| {
-            if self.may_contain[index as usize % FILTER_LENGTH]
-                && let Some(sum) = self.rank_units.get_mut(&index)
-            {
-                *sum = sum.wrapping_add(difference);
+    #[inline]
+    fn contains(&self, index: u32) -> bool {
+        self.may_contain.get(index as usize % FILTER_LENGTH) == Some(&true)
+            && self.indexes.contains(&index)
+    }
+}
+
+/// What queries need of one epoch's changes. While the sample stays the same, each list is read once.
+#[derive(Debug, Default)]
+pub(super) struct ChangeSample {
+    read_list_count: usize,
+    total_difference: i64,
+    /// Those of the sampled accounts, by local index.
+    differences: HashMap<u32, i64>,
+    /// The local indexes of the accounts with a large gain.
+    gaining_indexes: HashSet<u32>,
+}
+
+impl ChangeSample {
+    fn read_new_lists(&mut self, lists: &[Bytes], accounts: &SampledAccounts, min_gain: i64) {
+        let new_lists = &lists[std::mem::replace(&mut self.read_list_count, lists.len())..];
+        decode_lists(new_lists, |changes| {
+            let mut total_difference = self.total_difference;
+            for &Change { index, difference } in changes {
+                if difference > min_gain {
+                    self.gaining_indexes.insert(index);
+                }
+                if accounts.contains(index) {
+                    let sum = self.differences.entry(index).or_default();
+                    *sum = sum.wrapping_add(difference);
+                }
+                total_difference = total_difference.wrapping_add(difference);
             }
+            self.total_difference = total_difference;
         });
     }
 }
@@ -119,7 +125,9 @@ impl AllRanks {
     fn new(finished: &FinishedRanks, graph: &Graph) -> Self {
         let indexes = 0..graph.index_count() as u32;
         Self {
-            rank_units: indexes.map(|index| finished.get(index) as i64).collect(),
+            rank_units: indexes
+                .map(|index| finished.ranks.get(index) as i64)
+                .collect(),
             next_epoch: 0,
         }
     }
@@ -127,11 +135,14 @@ impl AllRanks {
     /// Applies the changes of `pending_epochs` through `epoch`, which must rise from call to call.
     fn advance_to(&mut self, epoch: Epoch, pending_epochs: &BTreeMap<Epoch, PendingEpoch>) {
         let first_epoch = std::mem::replace(&mut self.next_epoch, epoch + 1);
-        let lists = (pending_epochs.range(first_epoch..=epoch)).flat_map(|(_, it)| &it.changes);
-        for Change { index, difference } in lists.flat_map(|list| list.iter()) {
-            if let Some(sum) = self.rank_units.get_mut(index as usize) {
-                *sum = sum.wrapping_add(difference);
-            }
+        for (_, pending) in pending_epochs.range(first_epoch..=epoch) {
+            decode_lists(&pending.lists, |changes| {
+                for change in changes {
+                    if let Some(sum) = self.rank_units.get_mut(change.index as usize) {
+                        *sum = sum.wrapping_add(change.difference);
+                    }
+                }
+            });
         }
     }
 }
@@ -166,17 +177,14 @@ impl RankResults {
 
     /// Estimates the `rank_units` of the account at `index`, or of an unknown account.
     pub fn estimate_account(&self, index: Option<u32>) -> Estimates<u64> {
-        let finished = index.map_or(0, |index| self.finished.get(index));
+        let finished = index.map_or(0, |index| self.finished.ranks.get(index));
         let mut value = finished;
         let pending = self
             .pending_epochs
             .range(..self.find_promoting_epoch())
             .filter_map(|(&epoch, pending)| {
-                value = (pending.changes.iter().flat_map(|list| list.iter()))
-                    .filter(|change| Some(change.index) == index)
-                    .fold(value, |sum, change| {
-                        sum.wrapping_add_signed(change.difference)
-                    });
+                let difference = index.map_or(0, |index| sum_changes_at(&pending.lists, index));
+                value = value.wrapping_add_signed(difference);
                 Some(Estimate {
                     epoch,
                     iteration: pending.get_reported_iteration()?,
@@ -189,28 +197,46 @@ impl RankResults {
         }
     }
 
+    /// Reads the new changes before `end_epoch`, and all of them again if the sample must grow.
+    fn update_samples(&mut self, end_epoch: Epoch) {
+        let candidates = &self.finished.top_candidates;
+        let min_gain = (candidates.threshold_units() / GAIN_DIVISOR) as i64;
+        loop {
+            let mut indexes = HashSet::from_iter(candidates.iterate_indexes());
+            for (_, pending) in self.pending_epochs.range_mut(..end_epoch) {
+                (pending.sample).read_new_lists(&pending.lists, &self.sampled_accounts, min_gain);
+                indexes.extend(&pending.sample.gaining_indexes);
+            }
+            if indexes.is_subset(&self.sampled_accounts.indexes) {
+                // Accounts that gained in finished epochs leave the sample.
+                if 2 * indexes.len() < self.sampled_accounts.indexes.len() {
+                    self.sampled_accounts = SampledAccounts::new(indexes);
+                }
+                return;
+            }
+            self.sampled_accounts = SampledAccounts::new(indexes);
+            for pending in self.pending_epochs.values_mut() {
+                pending.sample = ChangeSample {
+                    gaining_indexes: std::mem::take(&mut pending.sample.gaining_indexes),
+                    ..ChangeSample::default()
+                };
+            }
+        }
+    }
+
     /// Estimates this worker's total and top ranks, among the accounts that were near the top or
     /// have gained much, or among all if too few of those remain there. The digests are 0.
     pub fn estimate_summary(&mut self, graph: &Graph) -> Estimates<RankSummary> {
         let end_epoch = self.find_promoting_epoch();
-        let Self {
-            finished,
-            pending_epochs,
-            ..
-        } = self;
-        let candidates = &finished.top_candidates;
-        for (_, pending) in pending_epochs.range_mut(..end_epoch) {
-            (pending.sample).read_new_changes(&pending.changes, candidates);
-        }
-        let indexes = (pending_epochs.range(..end_epoch))
-            .flat_map(|(_, pending)| pending.sample.gaining_indexes.iter().copied())
-            .chain(candidates.iterate_indexes())
+        self.update_samples(end_epoch);
+        let (finished, pending_epochs) = (&self.finished, &self.pending_epochs);
+        let (candidates, mut total) = (&finished.top_candidates, finished.total_rank_units);
+        // A sum is negative while a loss has been reported before its gain.
+        let mut ranks: HashMap<u32, i64> = (self.sampled_accounts.indexes.iter())
             // A report can precede its epoch on a worker that is catching up.
-            .filter(|&index| (index as usize) < graph.index_count());
-        let (mut ranks, mut total) = (
-            SampledRanks::new(indexes, finished),
-            finished.total_rank_units,
-        );
+            .filter(|&&index| (index as usize) < graph.index_count())
+            .map(|&index| (index, finished.ranks.get(index) as i64))
+            .collect();
         let summarize = |total_rank_units, top_ranks| RankSummary {
             total_rank_units,
             digest: 0,
@@ -222,10 +248,14 @@ impl RankResults {
             .range(..end_epoch)
             .filter_map(|(&epoch, pending)| {
                 total = total.wrapping_add_signed(pending.sample.total_difference);
-                ranks.apply_changes(&pending.changes);
+                for (index, &difference) in &pending.sample.differences {
+                    if let Some(sum) = ranks.get_mut(index) {
+                        *sum = sum.wrapping_add(difference);
+                    }
+                }
                 let iteration = pending.get_reported_iteration()?;
                 // Below the threshold, an account outside the sample could precede those in it.
-                let sample = ranks.rank_units.iter().map(|(&index, &sum)| (index, sum));
+                let sample = ranks.iter().map(|(&index, &sum)| (index, sum));
                 let mut top_ranks =
                     list_top_accounts(sample, candidates.threshold_units(), top_k, graph);
                 if top_ranks.len() < top_k && !candidates.is_exhaustive() {

@@ -1,13 +1,11 @@
 //! The checkpoint of the ranks: blocks of different ages, for which the query history is the log.
 
-use gyre_dataflow::growth::assert_array_length;
-use gyre_dataflow::{DecodeError, Epoch, EpochMap, HISTORY_EPOCHS, TableDelta, codec};
+use gyre_dataflow::{DecodeError, Epoch, HISTORY_EPOCHS, TableDelta, codec};
 
-use super::history::PackedChanges;
-use super::top::RankedAccount;
-use crate::state::{Decoder, grow_to, write_varint};
-
-const BLOCK_LENGTH: usize = 4096;
+use super::column::{BLOCK_LENGTH, NarrowArray};
+use super::history::RankHistory;
+use super::mass_block::MassBlock;
+use crate::state::LargeArray;
 
 /// A block is rewritten once in this many epochs, before the history drops a change that it lacks.
 const REWRITE_INTERVAL: Epoch = HISTORY_EPOCHS;
@@ -15,52 +13,43 @@ const REWRITE_INTERVAL: Epoch = HISTORY_EPOCHS;
 #[derive(Debug, Default)]
 pub(super) struct RankSnapshot {
     /// The epoch as of which each block is stored.
-    block_epochs: Vec<Epoch>,
-    restored_ranks: Vec<u64>,
+    block_epochs: LargeArray<Epoch>,
+    restored_ranks: LargeArray<u64>,
 }
 
 impl RankSnapshot {
-    /// Writes the blocks of `accounts` that are due at the checkpoint of `epoch`.
-    pub fn write(&mut self, table: &mut TableDelta, epoch: Epoch, accounts: &[RankedAccount]) {
-        let mut bytes = Vec::new();
-        // After a restore, `accounts` ends at the last nonzero rank. Later blocks still expire.
-        let block_count = (accounts.len().div_ceil(BLOCK_LENGTH)).max(self.block_epochs.len());
+    /// Writes the blocks of `ranks` that are due at the checkpoint of `epoch`.
+    pub fn write(&mut self, table: &mut TableDelta, epoch: Epoch, ranks: &NarrowArray<u32>) {
+        // After a restore, `ranks` ends at the last nonzero rank. Later blocks still expire.
+        let block_count = (ranks.cells.len().div_ceil(BLOCK_LENGTH)).max(self.block_epochs.len());
         for number in 0..block_count {
-            let block = accounts
-                .chunks(BLOCK_LENGTH)
-                .nth(number)
-                .unwrap_or_default();
             // The offset spreads the rewrites evenly over the checkpoints.
             let get_period = |epoch: Epoch| (epoch + 37 * number as Epoch) / REWRITE_INTERVAL;
             if self.block_epochs.get(number).copied().map(get_period) == Some(get_period(epoch)) {
                 continue;
             }
-            grow_to(&mut self.block_epochs, number + 1);
+            self.block_epochs.grow_to(number + 1);
             self.block_epochs[number] = epoch;
-            bytes.clear();
-            write_varint(&mut bytes, epoch);
-            block
-                .iter()
-                .for_each(|it| write_varint(&mut bytes, it.rank_units));
-            table.put(&(number as u32).to_be_bytes(), &bytes);
+            let block = ranks.copy_block(number);
+            table.defer(move |table| {
+                let value = [&epoch.to_le_bytes()[..], &block.encode()].concat();
+                table.put(&(number as u32).to_be_bytes(), &value);
+            });
         }
+        table.expire_before(self.block_epochs.iter().copied().min().unwrap_or(epoch));
     }
 
-    pub fn restore(&mut self, mut key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
+    pub fn restore(&mut self, mut key: &[u8], mut value: &[u8]) -> Result<(), DecodeError> {
         let number = u32::from_be_bytes(codec::take_array(&mut key)?) as usize;
-        let mut decoder = Decoder::new(value);
-        assert_array_length::<u64>(number * BLOCK_LENGTH);
-        grow_to(&mut self.block_epochs, number + 1);
-        self.block_epochs[number] = decoder.read_varint()?;
         self.restored_ranks.resize(number * BLOCK_LENGTH, 0);
-        while !decoder.is_empty() {
-            self.restored_ranks.push(decoder.read_varint()?);
-        }
+        self.block_epochs.grow_to(number + 1);
+        self.block_epochs[number] = Epoch::from_le_bytes(codec::take_array(&mut value)?);
+        (self.restored_ranks).extend(MassBlock::decode(value)?.iterate_masses());
         Ok(())
     }
 
     /// Returns the ranks at the checkpoint, by local index.
-    pub fn finish_restore(&mut self, history: &EpochMap<PackedChanges>) -> Vec<u64> {
+    pub fn finish_restore(&mut self, history: &RankHistory) -> LargeArray<u64> {
         let mut ranks = std::mem::take(&mut self.restored_ranks);
         ranks.resize(self.block_epochs.len() * BLOCK_LENGTH, 0);
         for (number, block) in ranks.chunks_mut(BLOCK_LENGTH).enumerate() {

@@ -1,29 +1,31 @@
 //! The ranks of one worker's accounts: in flight, finished and historical.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use gyre_dataflow::{DecodeError, Epoch, EpochMap, StateWriter};
+use bytes::Bytes;
+use gyre_dataflow::{DecodeError, Epoch, StateWriter};
 use gyre_model::mix;
 use serde::{Deserialize, Serialize};
 
-use super::changes::{Change, ChangeList, consolidate_lists};
-use super::history::{ChangePacker, PackedChanges};
+use super::change_sums::ChangeSums;
+use super::changes::{Change, ChangeEncoder, SLICE_LENGTH};
+use super::column::{NarrowArray, count_bytes};
+use super::history::RankHistory;
 use super::messages::MassReport;
 use super::plan::RankPlan;
-use super::provisional::ChangeSample;
+use super::provisional::{ChangeSample, SampledAccounts};
 use super::rank_snapshot::RankSnapshot;
 use super::shadow_ranks::{ShadowRanks, visit_differences};
 use super::top::{RankedAccount, TopCandidates};
 use crate::graph::Graph;
-use crate::state::{Lookahead, grow_to, prefetch};
+use crate::state::Lookahead;
 
 const BLOCKS_TABLE: u8 = 0;
 const HISTORY_TABLE: u8 = 1;
 const FIRST_SHADOW_TABLE: u8 = 2;
 
-/// An epoch sums its changes early if they exceed this and twice their previous sums.
-const MIN_SUMMED_CHANGE_COUNT: usize = 1 << 21;
+/// An epoch sums its lists early if their size exceeds this and four times that of their previous sums.
+const MIN_SUMMED_BYTES: usize = 1 << 24;
 
 /// What the summary of an epoch says about the ranks of some workers' accounts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,14 +57,14 @@ pub(super) struct PendingEpoch {
     /// By rank group, the last iteration that it has reported. A base worker has one peer per group.
     reported_iterations: Vec<Option<u32>>,
     /// The changes to the masses so far.
-    pub changes: Vec<Arc<ChangeList>>,
-    change_count: usize,
-    /// What provisional queries have read of `changes`.
+    pub lists: Vec<Bytes>,
+    byte_count: usize,
+    /// What provisional queries have read of `lists`.
     pub sample: ChangeSample,
 }
 
 impl PendingEpoch {
-    /// Returns the last iteration through which `changes` lacks none, since groups report independently.
+    /// Returns the last iteration through which `lists` lacks none, since groups report independently.
     pub fn get_reported_iteration(&self) -> Option<u32> {
         let group_count = self.reported_iterations.len() as u32;
         let missing_iterations = ((0..).zip(&self.reported_iterations))
@@ -71,77 +73,65 @@ impl PendingEpoch {
         Some(last_iteration.min(missing_iterations.min()?.checked_sub(1)?))
     }
 
-    fn add_report(&mut self, report: &MassReport, group_count: u32) {
+    fn add_report(&mut self, report: &MassReport, group_count: u32, sums: &mut ChangeSums) {
         self.reported_iterations.resize(group_count as usize, None);
         let last = &mut self.reported_iterations[(report.iteration % group_count) as usize];
         *last = Some(report.iteration).max(*last);
-        let changes = report.changes.to_list();
-        self.change_count += changes.len();
-        self.changes.push(changes);
-        if self.change_count > MIN_SUMMED_CHANGE_COUNT.max(2 * self.changes[0].len()) {
-            let mut sums = ChangeList::default();
-            self.consolidate(|changes| {
-                changes
-                    .iter()
-                    .for_each(|it| sums.push(it.index, it.difference))
-            });
-            (self.change_count, self.sample) = (sums.len(), ChangeSample::default());
-            self.changes = vec![Arc::new(sums)];
+        self.byte_count += count_bytes(&report.lists);
+        self.lists.extend_from_slice(&report.lists);
+        if self.byte_count > MIN_SUMMED_BYTES && self.byte_count > 4 * self.lists[0].len() {
+            self.lists = vec![sums.consolidate_lists(&self.lists)];
+            (self.byte_count, self.sample) = (self.lists[0].len(), ChangeSample::default());
         }
-    }
-
-    pub fn consolidate(&self, visit: impl FnMut(&[Change])) {
-        consolidate_lists(&Vec::from_iter(self.changes.iter().map(Arc::as_ref)), visit);
     }
 }
 
 /// The sum of each account's masses, as of the newest epoch that has left the loop.
-
 #[derive(Debug)]
 pub(super) struct FinishedRanks {
-    /// By local index. The copy of the id saves a cache miss, and is valid if the rank is not 0.
-    accounts: Vec<RankedAccount>,
+    /// By local index.
+    pub ranks: NarrowArray<u32>,
     pub total_rank_units: u64,
     digest: u64,
     pub top_candidates: TopCandidates,
 }
 
 impl FinishedRanks {
-    pub fn index_count(&self) -> usize {
-        self.accounts.len()
-    }
-
-    pub fn get(&self, index: u32) -> u64 {
-        self.accounts
-            .get(index as usize)
-            .map_or(0, |ranked| ranked.rank_units)
-    }
-
-    /// Applies `changes`, whose indexes must be distinct and ascending.
+    /// Applies `changes`, whose indexes must be distinct.
+    #[inline(never)]
     pub fn apply_changes(&mut self, changes: &[Change], graph: &Graph) {
-        grow_to(
-            &mut self.accounts,
-            changes.last().map_or(0, |last| last.index as usize + 1),
-        );
+        let (mut total, mut digest) = (self.total_rank_units, self.digest);
         let mut lookahead = Lookahead::new(changes);
-        for &Change { index, difference } in changes {
-            lookahead.advance(|later| prefetch(&self.accounts, later.index as usize));
-            let ranked = &mut self.accounts[index as usize];
-            let previous_units = ranked.rank_units;
-            if previous_units == 0 {
-                ranked.account = graph.account_id(index);
-            }
-            ranked.rank_units = previous_units.wrapping_add_signed(difference);
-            self.total_rank_units = self.total_rank_units.wrapping_add_signed(difference);
-            self.digest = self
-                .digest
-                .wrapping_add(mix(ranked.account).wrapping_mul(difference as u64));
-            self.top_candidates.update(index, previous_units, *ranked);
+        for &change in changes {
+            lookahead.advance(|later| {
+                self.ranks.prefetch(later.index);
+                graph.prefetch_account_id(later.index);
+            });
+            let previous_units = self.ranks.add(change);
+            let ranked = RankedAccount {
+                rank_units: previous_units.wrapping_add_signed(change.difference),
+                account: graph.account_id(change.index),
+            };
+            total = total.wrapping_add_signed(change.difference);
+            digest =
+                digest.wrapping_add(mix(ranked.account).wrapping_mul(change.difference as u64));
+            (self.top_candidates).update(change.index, previous_units, ranked);
         }
+        (self.total_rank_units, self.digest) = (total, digest);
     }
 
-    fn summarize(&mut self) -> RankSummary {
-        let all_accounts = (0..).zip(self.accounts.iter().copied());
+    fn summarize(&mut self, graph: &Graph) -> RankSummary {
+        let all_accounts = (0..self.ranks.cells.len() as u32).filter_map(|index| {
+            let rank_units = Some(self.ranks.get(index)).filter(|&units| units > 0)?;
+            let account = graph.account_id(index);
+            Some((
+                index,
+                RankedAccount {
+                    rank_units,
+                    account,
+                },
+            ))
+        });
         RankSummary {
             total_rank_units: self.total_rank_units,
             digest: self.digest,
@@ -156,8 +146,11 @@ impl FinishedRanks {
 pub struct RankResults {
     pub(super) finished: FinishedRanks,
     pub(super) pending_epochs: BTreeMap<Epoch, PendingEpoch>,
-    pub(super) history: EpochMap<PackedChanges>,
+    pub(super) history: RankHistory,
     pub(super) shadows: ShadowRanks,
+    pub(super) sampled_accounts: SampledAccounts,
+    /// Working memory.
+    sums: ChangeSums,
     snapshot: RankSnapshot,
     /// The number of groups that run the loop.
     group_count: u32,
@@ -167,14 +160,16 @@ impl RankResults {
     pub(super) fn new(top_k: usize, group_count: u32) -> Self {
         Self {
             finished: FinishedRanks {
-                accounts: Vec::new(),
+                ranks: NarrowArray::default(),
                 total_rank_units: 0,
                 digest: 0,
                 top_candidates: TopCandidates::new(top_k),
             },
             pending_epochs: BTreeMap::new(),
-            history: EpochMap::default(),
+            history: RankHistory::default(),
             shadows: ShadowRanks::default(),
+            sampled_accounts: SampledAccounts::default(),
+            sums: ChangeSums::default(),
             snapshot: RankSnapshot::default(),
             group_count,
         }
@@ -198,7 +193,8 @@ impl RankResults {
         epoch: Epoch,
         indexes: impl Iterator<Item = u32>,
     ) -> Vec<(u32, u64)> {
-        let mut ranks = Vec::from_iter(indexes.map(|index| (index, self.finished.get(index))));
+        let mut ranks =
+            Vec::from_iter(indexes.map(|index| (index, self.finished.ranks.get(index))));
         for later_changes in self.history.iterate_after(epoch) {
             later_changes.undo_changes(&mut ranks);
         }
@@ -209,7 +205,7 @@ impl RankResults {
     /// from `start_index`.
     pub fn read_ranks(&self, epoch: Epoch, start_index: u32, ranks: &mut [u64]) {
         for (index, rank) in (start_index..).zip(ranks.iter_mut()) {
-            *rank = self.finished.get(index);
+            *rank = self.finished.ranks.get(index);
         }
         for changes in self.history.iterate_after(epoch) {
             changes.add_multiple(-1, start_index, ranks);
@@ -226,7 +222,7 @@ impl RankResults {
                 .or_default(),
             None => self.pending_epochs.entry(epoch).or_default(),
         };
-        pending.add_report(report, self.group_count);
+        pending.add_report(report, self.group_count, &mut self.sums);
     }
 
     /// Applies the changes of `epoch`, whose last iteration has finished.
@@ -237,27 +233,34 @@ impl RankResults {
         graph: &Graph,
     ) -> RankSummary {
         let pending = self.pending_epochs.remove(&epoch).unwrap_or_default();
-        let mut packer = ChangePacker::default();
+        self.sums.grow_to(graph.index_count());
+        self.finished.ranks.cells.grow_to(graph.index_count());
+        let (mut encoder, finished) = (ChangeEncoder::default(), &mut self.finished);
         let mut apply_changes = |finished: &mut FinishedRanks, changes: &[Change]| {
             finished.apply_changes(changes, graph);
-            packer.extend(changes);
+            encoder.extend(changes);
         };
-        match self.shadows.finish_epoch(epoch, plan, &self.finished) {
-            Some(promoted) => visit_differences(&mut self.finished, promoted, apply_changes),
-            None => pending.consolidate(|changes| apply_changes(&mut self.finished, changes)),
+        match (self.shadows).finish_epoch(epoch, plan, &finished.ranks, &mut self.sums) {
+            Some(promoted) => visit_differences(finished, promoted, apply_changes),
+            None => {
+                self.sums.add_lists(&pending.lists);
+                self.sums
+                    .drain(&mut |changes| apply_changes(finished, changes));
+            }
         }
-        if let Some(changes) = packer.finish() {
-            self.history.insert(epoch, changes);
-        }
-        self.finished.summarize()
+        (self.history.insert(epoch, encoder.take_list())).expect("an epoch's changes fit in 4 GiB");
+        finished.summarize(graph)
     }
 
     pub(super) fn checkpoint(&mut self, writer: &mut StateWriter) {
-        let epoch = writer.epoch();
-        (self.snapshot).write(writer.table(BLOCKS_TABLE), epoch, &self.finished.accounts);
-        self.history.expire_history(epoch);
-        self.history.checkpoint(writer.table(HISTORY_TABLE));
         self.shadows.write(writer, FIRST_SHADOW_TABLE);
+        let (epoch, table) = (writer.epoch(), writer.table(BLOCKS_TABLE));
+        if table.may_skip() {
+            return table.mark_incomplete();
+        }
+        self.snapshot.write(table, epoch, &self.finished.ranks);
+        self.history.remove_expired(epoch);
+        self.history.write(writer.table(HISTORY_TABLE));
     }
 
     pub(super) fn restore(
@@ -275,13 +278,17 @@ impl RankResults {
 
     /// Derives the totals and the top list from the restored ranks.
     pub(super) fn finish_restore(&mut self, graph: &Graph) {
-        let changes: Vec<_> = ((0..).zip(self.snapshot.finish_restore(&self.history)))
-            .filter(|&(_, rank)| rank != 0)
-            .map(|(index, rank)| Change {
-                index,
-                difference: rank as i64,
-            })
-            .collect();
-        self.finished.apply_changes(&changes, graph);
+        self.finished.ranks.cells.grow_to(graph.index_count());
+        let ranks = self.snapshot.finish_restore(&self.history);
+        for (start, ranks) in (0..).step_by(SLICE_LENGTH).zip(ranks.chunks(SLICE_LENGTH)) {
+            let changes =
+                ((start..).zip(ranks).filter(|&(_, &rank)| rank != 0)).map(|(index, &rank)| {
+                    Change {
+                        index,
+                        difference: rank as i64,
+                    }
+                });
+            self.finished.apply_changes(&Vec::from_iter(changes), graph);
+        }
     }
 }

@@ -1,52 +1,56 @@
-//! The ranks that the admitted masses of each shadow sum to, on one base worker.
+//! The ranks that the masses of each shadow sum to, on one base worker.
 
 use std::collections::BTreeMap;
 
 use gyre_dataflow::{DecodeError, Epoch, StateWriter};
-use itertools::Itertools;
 
-use super::changes::{CHUNK_LENGTH, Change};
-use super::masses::{MassColumn, MassColumns};
+use super::change_sums::ChangeSums;
+use super::changes::{Change, SLICE_LENGTH};
+use super::column::{Columns, NarrowArray};
 use super::plan::{RankPlan, Slot};
 use super::results::{FinishedRanks, PendingEpoch};
 
 #[derive(Debug, Default)]
 pub(super) struct ShadowRanks {
     /// By local index, as of the newest epoch that has left the loop.
-    ranks: MassColumns,
+    ranks: Columns<u32>,
     pub pending_epochs: BTreeMap<(Epoch, Slot), PendingEpoch>,
 }
 
 impl ShadowRanks {
     /// Applies the changes of `epoch`, and returns the ranks of the shadow that it promotes, if any.
     ///
-    /// `finished` holds the live ranks of the previous epoch.
+    /// `live_ranks` are those of the previous epoch, and `sums` is working memory.
     pub fn finish_epoch(
         &mut self,
         epoch: Epoch,
         plan: &RankPlan,
-        finished: &FinishedRanks,
-    ) -> Option<&MassColumn> {
+        live_ranks: &NarrowArray<u32>,
+        sums: &mut ChangeSums,
+    ) -> Option<&NarrowArray<u32>> {
         let slots = || plan.iterate_sets().filter_map(|set| set.get_shadow_slot());
         (self.ranks).retain_slots(slots().filter(|&slot| Some(slot) != plan.copy_slot));
         if let Some(slot) = plan.copy_slot {
-            let ranks = self.ranks.get_or_create(slot);
-            ranks.grow_to(finished.index_count());
-            for indexes in &(0..finished.index_count() as u32).chunks(CHUNK_LENGTH) {
-                let copy_rank = |index| Change {
-                    index,
-                    difference: finished.get(index) as i64,
-                };
-                ranks.add_changes(&Vec::from_iter(indexes.map(copy_rank)));
-            }
+            self.ranks.fill_column(slot, live_ranks, Default::default());
         }
         for slot in slots() {
             if let Some(pending) = self.pending_epochs.remove(&(epoch, slot)) {
                 let ranks = self.ranks.get_or_create(slot);
-                pending.consolidate(|changes| ranks.add_changes(changes));
+                sums.add_lists(&pending.lists);
+                sums.drain(&mut |changes| {
+                    for &change in changes {
+                        ranks.values.add(change);
+                    }
+                });
+                ranks.log_changes(&pending.lists);
             }
         }
-        Some(self.ranks.get_or_create(plan.live.get_shadow_slot()?))
+        Some(
+            &self
+                .ranks
+                .get_or_create(plan.live.get_shadow_slot()?)
+                .values,
+        )
     }
 
     /// Writes the ranks of slot `s` to the table `first_table + s`.
@@ -55,23 +59,23 @@ impl ShadowRanks {
     }
 
     pub fn restore(&mut self, slot: Slot, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
-        self.ranks.get_or_create(slot).restore(key, value, 0)
+        self.ranks.get_or_create(slot).restore(key, value)
     }
 }
 
-/// Passes the changes that turn `finished` into `promoted` to `visit`, in ascending chunks.
+/// Passes the changes that turn `finished` into `promoted` to `visit`, in ascending slices.
 pub(super) fn visit_differences(
     finished: &mut FinishedRanks,
-    promoted: &MassColumn,
+    promoted: &NarrowArray<u32>,
     mut visit: impl FnMut(&mut FinishedRanks, &[Change]),
 ) {
-    let index_count = finished.index_count().max(promoted.index_count());
-    let mut changes = Vec::with_capacity(CHUNK_LENGTH);
-    for start in (0..index_count).step_by(CHUNK_LENGTH) {
-        let indexes = (start..index_count.min(start + CHUNK_LENGTH)).map(|index| index as u32);
+    let index_count = finished.ranks.cells.len().max(promoted.cells.len());
+    let mut changes = Vec::with_capacity(SLICE_LENGTH);
+    for start in (0..index_count).step_by(SLICE_LENGTH) {
+        let indexes = (start..index_count.min(start + SLICE_LENGTH)).map(|index| index as u32);
         let differences = indexes.map(|index| Change {
             index,
-            difference: promoted.get(index).wrapping_sub(finished.get(index)) as i64,
+            difference: promoted.get(index).wrapping_sub(finished.ranks.get(index)) as i64,
         });
         changes.clear();
         changes.extend(differences.filter(|change| change.difference != 0));

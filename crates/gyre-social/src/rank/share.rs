@@ -2,63 +2,92 @@
 
 use gyre_model::{AccountId, dither};
 
-/// How far a mass can move without changing its share, at least.
+/// The greatest slack that is recorded.
+pub(super) const MAX_SLACK: u8 = 7;
+
+/// The precision of [`Damping::reciprocal`], which makes quotients up to [`MAX_SLACK`] exact.
+const RECIPROCAL_BITS: u32 = 32;
+
+/// How far a mass can move without changing its share, up to [`MAX_SLACK`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Slack {
-    pub down: u64,
-    pub up: u64,
+    pub down: u8,
+    pub up: u8,
 }
 
 impl Slack {
-    pub const NONE: Self = Self { down: 0, up: 0 };
-    pub const UNBOUNDED: Self = Self {
-        down: u64::MAX,
-        up: u64::MAX,
+    pub const MAX: Self = Self {
+        down: MAX_SLACK,
+        up: MAX_SLACK,
     };
 }
 
-/// The share of one account at one iteration, as a function of its mass.
+/// The percentage of a mass that is passed on.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Damping {
+    percent: u64,
+    /// Replaces a division by `percent`.
+    reciprocal: u64,
+}
+
+impl Damping {
+    pub fn new(percent: u32) -> Self {
+        Self {
+            percent: percent.into(),
+            reciprocal: (1_u64 << RECIPROCAL_BITS).div_ceil(percent.max(1).into()),
+        }
+    }
+
+    #[inline]
+    pub fn create_function(self, account: AccountId, iteration: u32) -> ShareFunction {
+        ShareFunction {
+            damping: self,
+            dither: dither(account, iteration.into()),
+        }
+    }
+}
+
+/// The share of one account at one iteration.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct ShareFunction {
-    damping_percent: u64,
-    divisor: u64,
-    offset: u64,
+    damping: Damping,
+    dither: u64,
 }
 
 impl ShareFunction {
-    #[inline]
-    pub fn new(damping_percent: u32, account: AccountId, iteration: u32, out_degree: u32) -> Self {
+    /// Returns the share for `mass`, which is 0 if `out_degree` is, and its slack.
+    #[inline(always)]
+    pub fn evaluate(&self, mass: u64, out_degree: u32) -> (u64, Slack) {
+        let Damping {
+            percent,
+            reciprocal,
+        } = self.damping;
+        if out_degree == 0 || percent == 0 {
+            return (0, Slack::MAX);
+        }
         let divisor = 100 * u64::from(out_degree);
-        let offset = (u128::from(dither(account, iteration.into())) * u128::from(divisor)) >> 32;
-        Self {
-            damping_percent: damping_percent.into(),
-            divisor,
-            offset: offset as u64,
-        }
-    }
-
-    /// Returns the share for `mass`, which is 0 without out-edges, and its slack.
-    #[inline]
-    pub fn evaluate(&self, mass: u64) -> (u64, Slack) {
-        if self.divisor == 0 || self.damping_percent == 0 {
-            return (0, Slack::UNBOUNDED);
-        }
-        if mass >> 56 != 0 {
-            return (self.evaluate_wide(mass), Slack::NONE);
-        }
-        let numerator = self.damping_percent * mass + self.offset;
-        let (share, remainder) = (numerator / self.divisor, numerator % self.divisor);
-        let [down, up] =
-            [remainder, self.divisor - 1 - remainder].map(|it| it / self.damping_percent);
+        let offset = ((u128::from(self.dither) * u128::from(divisor)) >> 32) as u64;
+        let (share, remainder) = if mass >> 56 == 0 {
+            let numerator = percent * mass + offset;
+            (numerator / divisor, numerator % divisor)
+        } else {
+            divide_wide(
+                u128::from(percent) * u128::from(mass) + u128::from(offset),
+                divisor.into(),
+            )
+        };
+        let count_units = |distance: u64| {
+            ((distance.min(u64::from(MAX_SLACK) * percent) * reciprocal) >> RECIPROCAL_BITS) as u8
+        };
+        let (down, up) = (count_units(remainder), count_units(divisor - 1 - remainder));
         (share, Slack { down, up })
     }
+}
 
-    #[cold]
-    fn evaluate_wide(&self, mass: u64) -> u64 {
-        let numerator =
-            u128::from(self.damping_percent) * u128::from(mass) + u128::from(self.offset);
-        (numerator / u128::from(self.divisor)) as u64
-    }
+/// Returns the quotient and the remainder.
+#[cold]
+fn divide_wide(numerator: u128, divisor: u128) -> (u64, u64) {
+    ((numerator / divisor) as u64, (numerator % divisor) as u64)
 }
 
 #[cfg(test)]
@@ -66,27 +95,29 @@ mod tests {
     use super::*;
 
     #[test]
-    fn narrow_and_wide_arithmetic_agree_at_the_largest_narrow_operands() {
-        let function = ShareFunction::new(100, u64::MAX, 200, u32::MAX);
-        let mass = (1 << 56) - 1;
-        assert_eq!(function.evaluate(mass).0, function.evaluate_wide(mass));
-        assert_eq!(
-            ShareFunction::new(100, 1, 0, 1).evaluate(u64::MAX).0,
-            u64::MAX
-        );
+    fn largest_operands_do_not_overflow() {
+        let function = Damping::new(100).create_function(u64::MAX, 200);
+        for mass in [(1 << 56) - 1, 1 << 56, u64::MAX] {
+            assert_eq!(function.evaluate(mass, 1).0, mass);
+            let rounded_down = mass / u64::from(u32::MAX);
+            assert!(function.evaluate(mass, u32::MAX).0 - rounded_down <= 1);
+        }
     }
 
     #[test]
     fn slack_ends_exactly_where_the_share_changes() {
-        for out_degree in 1..40 {
-            let function = ShareFunction::new(85, 7, 3, out_degree);
-            for mass in 100..200 {
-                let (share, Slack { down, up }) = function.evaluate(mass);
-                let masses = [mass - down - 1, mass - down, mass + up, mass + up + 1];
-                assert_eq!(
-                    masses.map(|it| function.evaluate(it).0),
-                    [share - 1, share, share, share + 1]
-                );
+        for (percent, out_degree) in itertools::iproduct!(1..=100, 1..40) {
+            let function = Damping::new(percent).create_function(7, 3);
+            for mass in 100..150_u64 {
+                let (share, slack) = function.evaluate(mass, out_degree);
+                let [down, up] = [-1, 1].map(|sign| {
+                    let masses = (1..=MAX_SLACK.into())
+                        .map(|step: i64| mass.wrapping_add_signed(sign * step));
+                    masses
+                        .filter(|&mass| function.evaluate(mass, out_degree).0 == share)
+                        .count() as u8
+                });
+                assert_eq!(slack, Slack { down, up });
             }
         }
     }

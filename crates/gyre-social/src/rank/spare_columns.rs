@@ -10,11 +10,12 @@ use gyre_dataflow::{Context, Epoch, Input, Operator, Stream};
 
 use super::delta::GraphDelta;
 use super::edit::SharedRankGraph;
-use super::masses::MassColumn;
+use super::masses::MassCell;
 use super::plan::SEED_EXPIRY_EPOCH_COUNT;
+use crate::state::LargeArray;
 
 /// Columns whose pages are mapped.
-pub(super) type SpareColumns = Rc<RefCell<Vec<MassColumn>>>;
+pub(super) type SpareColumns = Rc<RefCell<Vec<LargeArray<MassCell>>>>;
 
 /// Returns a pool of `column_count` columns that grow as the plans of `deltas` request.
 pub(super) fn build(
@@ -48,9 +49,9 @@ impl Operator for Allocate {
     fn run(&mut self, context: &mut Context) {
         let deltas = self.deltas.take(context).into_iter();
         for fraction in deltas.filter_map(|delta| delta.plan?.spare_fraction) {
-            let index_count = self.graph.borrow().sources.index_count() as f64 * fraction;
+            let index_count = self.graph.borrow().index_count() as f64 * fraction;
             let mut columns = self.columns.borrow_mut();
-            columns.resize_with(self.column_count, MassColumn::default);
+            columns.resize_with(self.column_count, LargeArray::default);
             (columns.iter_mut()).for_each(|column| column.grow_to(index_count as usize));
             self.expiry_epoch = context.epoch() + SEED_EXPIRY_EPOCH_COUNT;
         }
@@ -70,8 +71,7 @@ mod tests {
     use gyre_dataflow::testing::{TestCluster, job_from_fn};
 
     use super::*;
-    use crate::rank::edges::EdgeIndex;
-    use crate::rank::edit::RankGraph;
+    use crate::rank::edit::{EdgeStore, RankGraph};
 
     #[test]
     fn parts_of_a_load_are_released_before_the_epoch_ends() {
@@ -84,7 +84,7 @@ mod tests {
             builder.build(move |context: &mut Context| {
                 assert!(part.is_unique(), "{sent_count} parts are still buffered");
                 output.send(GraphDelta {
-                    toggled_edges: part.clone(),
+                    source_changes: part.clone(),
                     ..GraphDelta::default()
                 });
                 sent_count += 1;
@@ -92,11 +92,7 @@ mod tests {
                     context.resume_next_round();
                 }
             });
-            let graph = RankGraph {
-                edges: EdgeIndex::new(false),
-                sources: Default::default(),
-                plans: Default::default(),
-            };
+            let graph = RankGraph::new(EdgeStore::Replica(Box::default()));
             build(&deltas, &Rc::new(RefCell::new(graph)), 1);
         });
         let mut cluster = TestCluster::new(job, Grid::new(&[1]), 1);

@@ -82,6 +82,6 @@ impl Operator for Sum {
     }
 
     fn retire_epoch(&mut self, epoch: Epoch) {
-        self.results.borrow_mut().history.expire_history(epoch);
+        self.results.borrow_mut().history.remove_expired(epoch);
     }
 }

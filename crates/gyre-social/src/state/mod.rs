@@ -15,7 +15,7 @@ mod sorted;
 
 pub use bitmap::Bitmap;
 pub use gyre_dataflow::LargeArray;
-pub use gyre_dataflow::codec::{Decoder, write_ascending, write_signed, write_varint};
+pub use gyre_dataflow::codec::{Decoder, write_ascending, write_varint};
 pub use gyre_dataflow::prefetch::{Lookahead, PREFETCH_DISTANCE, prefetch};
 pub use key_index::KeyIndex;
 pub use memory::grow_to;

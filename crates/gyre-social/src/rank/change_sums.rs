@@ -1,0 +1,154 @@
+//! Sums of changes by index, without sorting.
+
+use bytes::Bytes;
+use hashbrown::HashMap;
+
+use super::changes::{Change, ChangeEncoder, SLICE_LENGTH, decode_lists};
+use crate::state::{LargeArray, Lookahead, PREFETCH_DISTANCE, prefetch};
+
+/// The number of sums per word of the bitmap.
+const GROUP_LENGTH: usize = u64::BITS as usize;
+
+/// Wrapping sums by index. Two bytes per index keep much of the array in the cache.
+///
+/// A bitmap leads [`Self::drain`] to the changed sums. With `IS_DENSE` it scans all sums instead.
+#[derive(Debug, Default)]
+pub(super) struct ChangeSums<const IS_DENSE: bool = false> {
+    sums: LargeArray<i16>,
+    changed_bits: Vec<u64>,
+    /// The parts of the sums that did not fit in `sums`.
+    overflows: HashMap<u32, i64>,
+}
+
+impl<const IS_DENSE: bool> ChangeSums<IS_DENSE> {
+    /// Allocates at least `index_count` sums.
+    pub fn grow_to(&mut self, index_count: usize) {
+        let group_count = index_count.div_ceil(GROUP_LENGTH);
+        self.sums.grow_to(group_count * GROUP_LENGTH);
+        if !IS_DENSE && self.changed_bits.len() < group_count {
+            self.changed_bits.resize(group_count, 0);
+        }
+    }
+
+    #[inline(never)]
+    pub fn add_changes(&mut self, changes: impl Iterator<Item = Change> + Clone) {
+        let max_index = (changes.clone()).fold(0, |max, change| change.index.max(max));
+        self.grow_to(max_index as usize + 1);
+        let (sums, changed_bits) = (&mut self.sums[..], &mut self.changed_bits[..]);
+        let mut lookahead = Lookahead::with_distance(changes.clone(), 2 * PREFETCH_DISTANCE);
+        for Change { index, difference } in changes {
+            lookahead.advance(|later| prefetch(sums, later.index as usize));
+            if !IS_DENSE {
+                changed_bits[index as usize / GROUP_LENGTH] |= 1 << (index % u64::BITS);
+            }
+            let sum = difference.wrapping_add(sums[index as usize].into());
+            sums[index as usize] = sum.try_into().unwrap_or_else(|_| {
+                add_overflow(&mut self.overflows, index, sum);
+                0
+            });
+        }
+    }
+
+    pub fn add_lists(&mut self, lists: &[Bytes]) {
+        decode_lists(lists, |changes| self.add_changes(changes.iter().copied()));
+    }
+
+    /// Resets the sums, and passes the nonzero ones to `visit`, in slices, in ascending order of index.
+    #[inline(never)]
+    pub fn drain(&mut self, visit: &mut dyn FnMut(&[Change])) {
+        let mut overflows = Vec::from_iter(std::mem::take(&mut self.overflows));
+        overflows.sort_unstable();
+        // The whole sum moves to `overflows`, and 1 marks it.
+        overflows.retain_mut(|(index, overflow)| {
+            let sum = &mut self.sums[*index as usize];
+            *overflow = overflow.wrapping_add((*sum).into());
+            *sum = (*overflow != 0).into();
+            *overflow != 0
+        });
+        let mut overflows = overflows.into_iter().peekable();
+        let mut visit_slice = |changes: &mut [Change]| {
+            while let Some((index, difference)) = overflows.peek().copied()
+                && let Ok(position) = changes.binary_search_by_key(&index, |change| change.index)
+            {
+                changes[position].difference = difference;
+                overflows.next();
+            }
+            visit(changes);
+        };
+        let (mut buffer, mut length) = ([Change::default(); SLICE_LENGTH + GROUP_LENGTH], 0);
+        let (groups, _) = self.sums.as_chunks_mut::<GROUP_LENGTH>();
+        for (number, group) in groups.iter_mut().enumerate() {
+            let mut bits = if IS_DENSE {
+                1
+            } else {
+                self.changed_bits[number]
+            };
+            if bits == 0 {
+                continue;
+            }
+            prefetch(group, 16 * GROUP_LENGTH);
+            prefetch(group, 16 * GROUP_LENGTH + GROUP_LENGTH / 2);
+            let mut take_sum = |offset: usize| {
+                let index = (number * GROUP_LENGTH + offset) as u32;
+                let difference = std::mem::take(&mut group[offset]).into();
+                buffer[length] = Change { index, difference };
+                length += usize::from(difference != 0);
+            };
+            if IS_DENSE {
+                (0..GROUP_LENGTH).for_each(take_sum);
+            } else {
+                self.changed_bits[number] = 0;
+                while bits != 0 {
+                    take_sum(bits.trailing_zeros() as usize);
+                    bits &= bits - 1;
+                }
+            }
+            if length >= SLICE_LENGTH {
+                visit_slice(&mut buffer[..std::mem::take(&mut length)]);
+            }
+        }
+        visit_slice(&mut buffer[..length]);
+    }
+
+    /// Returns one list with the sums of `lists`. All sums must be 0, as they are afterwards.
+    pub fn consolidate_lists(&mut self, lists: &[Bytes]) -> Bytes {
+        let mut encoder = ChangeEncoder::default();
+        self.add_lists(lists);
+        self.drain(&mut |changes| encoder.extend(changes));
+        encoder.take_list()
+    }
+}
+
+#[cold]
+fn add_overflow(overflows: &mut HashMap<u32, i64>, index: u32, difference: i64) {
+    let overflow = overflows.entry(index).or_default();
+    *overflow = overflow.wrapping_add(difference);
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::rank::changes::tests::{generate_changes, sum_changes};
+
+    fn assert_sums<const IS_DENSE: bool>(rounds: &[Vec<Change>]) {
+        let mut sums = ChangeSums::<IS_DENSE>::default();
+        for changes in rounds {
+            let mut actual = Vec::new();
+            (changes.chunks(100)).for_each(|changes| sums.add_changes(changes.iter().copied()));
+            sums.drain(&mut |changes| actual.extend_from_slice(changes));
+            assert_eq!(actual, sum_changes(changes));
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn each_drain_returns_the_sums_since_the_previous_one(
+            rounds in prop::collection::vec(generate_changes(14), 2),
+        ) {
+            assert_sums::<false>(&rounds);
+            assert_sums::<true>(&rounds);
+        }
+    }
+}
