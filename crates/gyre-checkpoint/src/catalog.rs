@@ -3,48 +3,52 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gyre_dataflow::Epoch;
-use gyre_service::checkpoint::{CheckpointId, RunId, RunInfo};
+use gyre_service::checkpoint::{CheckpointId, RunId, RunInfo, RunKind};
 use gyre_service::control::StoredCheckpoints;
 
-use super::directory::MAX_OPEN_RUNS;
+use super::merge_policy::get_run_limit;
 
-/// Runs count as at least this long when a compaction is chosen, which limits their number.
-const MIN_EFFECTIVE_RUN_BYTES: u64 = 64 << 10;
+/// The number of runs beyond the limit from which merges are not paced.
+const BACKLOG_RUN_COUNT: usize = 64;
 
-/// A delta is merged with the newer ones once they are this many times as long in total.
-const DELTA_MERGE_RATIO: u64 = 23;
-
-/// The deltas are merged once they reach this percentage of the oldest run's length. That bounds
-/// the disk space and the restore time, and costs a constant amount per changed byte.
-const MAX_DELTA_PERCENT: u64 = 50;
-
-/// That merge includes the oldest run only if the first delta has this percentage of its length.
-/// Until then, merging the deltas alone may free enough, because most of their records are short-lived.
-const BASE_MERGE_PERCENT: u64 = 30;
-
-/// The fewest runs that a compaction merges.
-const MIN_MERGED_RUN_COUNT: usize = 4;
-
-/// The number of runs from which merges are not paced. Merges that keep up leave fewer.
-const BACKLOG_RUN_COUNT: usize = 96;
+/// The number of deltas of which [`StoredCheckpoints::min_delta_bytes`] is the shortest. It exceeds
+/// the number that rewrite skipped state.
+const RECENT_DELTA_COUNT: usize = 6;
 
 /// A directed acyclic graph with checkpoints as vertices and runs as edges.
 ///
-/// A checkpoint can be restored if a path leads to it from the empty state. Saving a delta adds a
+/// A checkpoint can be restored if a path leads to it from the empty state, and the runs lack none
+/// of its records. Saving a delta adds a
 /// vertex, a compaction adds a shortcut, and garbage collection removes the edges that no needed
 /// path uses. Each step creates or removes one file, so no manifest has to be kept consistent.
 #[derive(Debug, Default)]
 pub struct Catalog {
     /// The length of each run.
     runs: BTreeMap<RunId, u64>,
-    /// The end of the shortest path to each restorable checkpoint.
+    /// The end of the shortest path to each checkpoint that has a path.
     path_ends: BTreeMap<CheckpointId, PathEnd>,
+    byte_count: u64,
+    version: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct PathEnd {
     run_count: usize,
+    byte_count: u64,
     last_run: RunInfo,
+    /// The epoch of the newest checkpoint for which a run of the path was trimmed.
+    trim_epoch: Epoch,
+}
+
+impl PathEnd {
+    /// Returns whether any delta may follow.
+    fn is_extensible(&self) -> bool {
+        self.trim_epoch <= self.last_run.id.checkpoint.epoch
+    }
+
+    fn is_restorable(&self) -> bool {
+        self.is_extensible() && self.last_run.id.kind == RunKind::Complete
+    }
 }
 
 impl FromIterator<RunInfo> for Catalog {
@@ -83,9 +87,21 @@ impl Catalog {
         self.runs.contains_key(&id)
     }
 
-    /// Returns whether some checkpoint has so many runs that a merge is overdue.
-    pub fn has_merge_backlog(&self) -> bool {
-        (self.path_ends.values()).any(|end| end.run_count >= BACKLOG_RUN_COUNT)
+    /// Returns a number that changes with the runs.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// Returns the number of runs that end at or before `epoch`.
+    pub fn count_runs_through(&self, epoch: Epoch) -> usize {
+        let later_runs = (self.runs.keys().rev()).take_while(|run| run.checkpoint.epoch > epoch);
+        self.runs.len() - later_runs.count()
+    }
+
+    /// Returns whether so many runs precede `committed_epoch` that a merge is overdue.
+    pub fn has_merge_backlog(&self, committed_epoch: Epoch) -> bool {
+        self.count_runs_through(committed_epoch)
+            >= get_run_limit(self.byte_count) + BACKLOG_RUN_COUNT
     }
 
     /// Returns all runs, oldest first.
@@ -95,14 +111,23 @@ impl Catalog {
             .map(|(&id, &byte_count)| RunInfo { id, byte_count })
     }
 
-    /// Returns the restorable checkpoints, oldest first.
-    pub fn iterate_checkpoints(&self) -> impl DoubleEndedIterator<Item = CheckpointId> {
-        self.path_ends.keys().copied()
+    /// Returns the restorable checkpoints from `first_epoch` on, oldest first.
+    pub fn iterate_checkpoints(&self, first_epoch: Epoch) -> impl Iterator<Item = CheckpointId> {
+        let start = CheckpointId {
+            epoch: first_epoch,
+            digest: 0,
+        };
+        (self.path_ends.range(start..)).filter_map(|(&id, end)| end.is_restorable().then_some(id))
+    }
+
+    /// Returns the newest checkpoint that has a path, restorable or not.
+    pub fn get_newest_checkpoint(&self) -> Option<CheckpointId> {
+        self.path_ends.keys().next_back().copied()
     }
 
     /// Returns the length of all runs.
     pub fn count_bytes(&self) -> u64 {
-        self.runs.values().sum()
+        self.byte_count
     }
 
     /// Describes the checkpoints from `first_epoch` on as those of `worker` in `generation`, or
@@ -113,26 +138,48 @@ impl Catalog {
         generation: u64,
         first_epoch: Option<Epoch>,
     ) -> Option<StoredCheckpoints> {
-        let epochs = self.iterate_checkpoints().map(|id| id.epoch);
-        let mut epochs = Vec::from_iter(epochs.filter(|&epoch| Some(epoch) >= first_epoch));
+        let checkpoints = self.iterate_checkpoints(first_epoch.unwrap_or(0));
+        let mut epochs = Vec::from_iter(checkpoints.map(|id| id.epoch));
         epochs.dedup();
+        let mut recent_runs =
+            (self.path_ends.values().rev().map(|end| end.last_run)).take(RECENT_DELTA_COUNT);
+        let recent_deltas = (recent_runs.clone()).filter(|run| run.id.parent.is_some());
         (!epochs.is_empty()).then(|| StoredCheckpoints {
             worker,
             generation,
             epochs,
             byte_count: self.count_bytes(),
+            min_delta_bytes: recent_deltas.map(|run| run.byte_count).min().unwrap_or(0),
+            incomplete_epoch: (recent_runs
+                .next()
+                .filter(|run| run.id.kind == RunKind::Incomplete))
+            .map(|run| run.id.checkpoint.epoch),
         })
     }
 
-    /// Returns whether `checkpoint` can be restored. The empty state, `None`, always can.
-    pub fn is_restorable(&self, checkpoint: Option<CheckpointId>) -> bool {
-        checkpoint.is_none_or(|checkpoint| self.path_ends.contains_key(&checkpoint))
+    /// Returns whether a delta may follow `checkpoint`. One may always follow the empty state, `None`.
+    pub fn is_extensible(&self, checkpoint: Option<CheckpointId>) -> bool {
+        checkpoint.is_none_or(|id| self.path_ends.get(&id).is_some_and(PathEnd::is_extensible))
     }
 
     /// Returns a restorable checkpoint of `epoch`.
     pub fn find_checkpoint(&self, epoch: Epoch) -> Option<CheckpointId> {
-        self.iterate_checkpoints()
-            .find(|checkpoint| checkpoint.epoch == epoch)
+        (self.iterate_checkpoints(epoch).next()).filter(|checkpoint| checkpoint.epoch == epoch)
+    }
+
+    /// Returns whether runs may be trimmed for `checkpoint`, because every other run and each of
+    /// `pinned` descends from it.
+    pub fn is_common_ancestor(&self, checkpoint: CheckpointId, pinned: &[CheckpointId]) -> bool {
+        let mut descendants = BTreeSet::from([checkpoint]);
+        let mut later_runs =
+            (self.runs.keys()).filter(|run| run.checkpoint.epoch > checkpoint.epoch);
+        self.find_path(checkpoint).len() == self.count_runs_through(checkpoint.epoch).max(1)
+            && later_runs.all(|run| {
+                descendants.insert(run.checkpoint);
+                run.parent
+                    .is_some_and(|parent| descendants.contains(&parent))
+            })
+            && pinned.iter().all(|id| descendants.contains(id))
     }
 
     /// Returns the runs from which `checkpoint` is restored, oldest first. The result is empty if
@@ -146,13 +193,12 @@ impl Catalog {
         path
     }
 
-    /// Returns the end of the path `runs` from the last checkpoint that can be restored.
+    /// Returns the end of the path `runs` that the catalog cannot replace by its own runs.
     pub fn find_missing_runs<'a>(&self, runs: &'a [RunInfo]) -> &'a [RunInfo] {
-        let is_stored = |run: &RunInfo| self.is_restorable(Some(run.id.checkpoint));
-        &runs[runs
-            .iter()
-            .rposition(is_stored)
-            .map_or(0, |index| index + 1)..]
+        let is_stored = |run: &RunInfo| self.is_extensible(Some(run.id.checkpoint));
+        let runs = &runs[(runs.iter().rposition(is_stored)).map_or(0, |index| index + 1)..];
+        // An interrupted transfer can end between a trimmed run and the checkpoint that it is for.
+        &runs[runs.iter().take_while(|run| self.contains(run.id)).count()..]
     }
 
     /// Returns the runs that are needed neither for `pinned` nor from `committed_epoch` on.
@@ -164,9 +210,8 @@ impl Catalog {
         committed_epoch: Epoch,
         pinned: impl IntoIterator<Item = CheckpointId>,
     ) -> Vec<RunId> {
-        let current = self
-            .iterate_checkpoints()
-            .filter(|id| id.epoch == committed_epoch);
+        let current = (self.iterate_checkpoints(committed_epoch))
+            .take_while(|id| id.epoch == committed_epoch);
         let mut targets: BTreeSet<_> = current.chain(pinned).collect();
         let mut needed = BTreeSet::new();
         for &run in self
@@ -192,59 +237,32 @@ impl Catalog {
             .collect()
     }
 
-    /// Returns consecutive runs that should be merged, oldest first.
-    ///
-    /// They end at `last_epoch`. Later deltas stay separate, because any of their checkpoints
-    /// can be the next to be committed, and other nodes may still have to copy them.
-    pub fn choose_compaction(&self, last_epoch: Epoch) -> Option<Vec<RunInfo>> {
-        let current = self
-            .iterate_checkpoints()
-            .filter(|id| id.epoch == last_epoch);
-        current
-            .map(|checkpoint| self.find_path(checkpoint))
-            .find_map(|mut path| {
-                let first_index = find_compaction_start(&path)?;
-                Some(path.split_off(first_index.max(path.len().saturating_sub(MAX_OPEN_RUNS))))
-            })
-    }
-
     fn update_paths(&mut self) {
+        self.version += 1;
+        self.byte_count = self.runs.values().sum();
         self.path_ends.clear();
         for (&id, &byte_count) in &self.runs {
-            let run_count = match id.parent.map(|parent| self.path_ends.get(&parent)) {
-                None => 1,
-                Some(Some(parent)) => parent.run_count + 1,
-                Some(None) => continue,
-            };
-            let end = PathEnd {
-                run_count,
+            let mut end = PathEnd {
+                run_count: 1,
+                byte_count,
                 last_run: RunInfo { id, byte_count },
+                trim_epoch: (id.kind.get_trim_checkpoint())
+                    .map_or(0, |checkpoint| checkpoint.epoch),
             };
+            if let Some(parent) = id.parent {
+                let Some(parent) = self.path_ends.get(&parent) else {
+                    continue;
+                };
+                end.run_count += parent.run_count;
+                end.byte_count += parent.byte_count;
+                end.trim_epoch = end.trim_epoch.max(parent.trim_epoch);
+            }
             let best = self.path_ends.entry(id.checkpoint).or_insert(end);
-            if run_count < best.run_count {
+            if (end.run_count, end.byte_count) < (best.run_count, best.byte_count) {
                 *best = end;
             }
         }
     }
-}
-
-/// Returns the index of the oldest run of `path` that should be merged with all newer ones.
-fn find_compaction_start(path: &[RunInfo]) -> Option<usize> {
-    let get_length = |run: &RunInfo| run.byte_count.max(MIN_EFFECTIVE_RUN_BYTES);
-    let mut newer_length: u64 = path.iter().map(get_length).sum();
-    let candidate_count = (path.len() + 1).saturating_sub(MIN_MERGED_RUN_COUNT);
-    for (index, run) in path[..candidate_count].iter().enumerate() {
-        let length = get_length(run);
-        newer_length -= length;
-        if index == 0 && 100 * newer_length >= MAX_DELTA_PERCENT * length {
-            let includes_base = 100 * get_length(&path[1]) >= BASE_MERGE_PERCENT * length;
-            return Some(usize::from(!includes_base));
-        }
-        if index > 0 && newer_length >= DELTA_MERGE_RATIO * length {
-            return Some(index);
-        }
-    }
-    None
 }
 
 #[cfg(test)]
@@ -259,6 +277,7 @@ mod tests {
         let id = RunId {
             checkpoint: create_id(epoch),
             parent: parent.map(create_id),
+            kind: RunKind::Complete,
         };
         RunInfo { id, byte_count }
     }
@@ -285,17 +304,6 @@ mod tests {
     }
 
     #[test]
-    fn long_path_is_merged_in_bounded_steps() {
-        let runs = (0..1000).map(|epoch: Epoch| create_run(epoch.checked_sub(1), epoch, 9));
-        let mut catalog = Catalog::from_iter(runs);
-        while let Some(runs) = catalog.choose_compaction(999) {
-            assert!(runs.len() <= MAX_OPEN_RUNS, "{} runs", runs.len());
-            catalog.insert(create_run(runs[0].id.parent.map(|it| it.epoch), 999, 9));
-        }
-        assert_eq!(catalog.find_path(create_id(999)).len(), 1);
-    }
-
-    #[test]
     fn repair_reconnects_later_deltas() {
         let runs = [
             create_run(None, 0, 9),
@@ -304,11 +312,11 @@ mod tests {
         ];
         let mut catalog = create_catalog(&runs);
         catalog.remove(runs[0].id);
-        assert_eq!(catalog.iterate_checkpoints().count(), 0);
+        assert_eq!(catalog.iterate_checkpoints(0).count(), 0);
         assert_eq!(catalog.find_garbage(1, []), [runs[1].id]);
 
         catalog.insert(create_run(None, 1, 12));
-        assert!(catalog.is_restorable(Some(create_id(2))));
+        assert!(catalog.is_extensible(Some(create_id(2))));
     }
 
     #[test]
@@ -322,46 +330,31 @@ mod tests {
         assert_eq!(catalog.find_checkpoint(1), None);
     }
 
-    /// Returns the bytes that merges write per byte of deltas. The deltas overwrite keys that take
-    /// `changing_bytes`, so a merged delta is at most that long.
-    fn simulate_compactions(state_bytes: u64, changing_bytes: u64, delta_bytes: u64) -> f64 {
-        let mut catalog = create_catalog(&[create_run(None, 0, state_bytes)]);
-        let mut rewritten_bytes = 0;
-        let delta_count = 3000;
-        for epoch in 1..=delta_count {
-            catalog.insert(create_run(Some(epoch - 1), epoch, delta_bytes));
-            while let Some(runs) = catalog.choose_compaction(epoch) {
-                let parent = runs[0].id.parent.map(|parent| parent.epoch);
-                let max_length = parent.map_or(state_bytes, |_| changing_bytes);
-                let length = runs
-                    .iter()
-                    .map(|run| run.byte_count)
-                    .sum::<u64>()
-                    .min(max_length);
-                rewritten_bytes += length;
-                catalog.insert(create_run(parent, epoch, length));
-            }
-            for run in catalog.find_garbage(epoch, []) {
-                catalog.remove(run);
-            }
-            assert!(!catalog.has_merge_backlog());
-            let stored_bytes: u64 = catalog.iterate_runs().map(|run| run.byte_count).sum();
-            assert!(stored_bytes <= state_bytes * 15 / 10 + 3 * delta_bytes);
-        }
-        rewritten_bytes as f64 / (delta_count * delta_bytes) as f64
+    #[test]
+    fn incomplete_and_trimmed_runs_hide_the_checkpoints_that_lack_records() {
+        let mut runs =
+            Vec::from_iter((0..5).map(|epoch: Epoch| create_run(epoch.checked_sub(1), epoch, 9)));
+        runs[1].id.kind = RunKind::Trimmed(create_id(3));
+        runs[4].id.kind = RunKind::Incomplete;
+        let catalog = create_catalog(&runs);
+        assert!(catalog.iterate_checkpoints(0).eq([0, 3].map(create_id)));
+        let are_extensible = [1, 2, 4].map(|epoch| catalog.is_extensible(Some(create_id(epoch))));
+        assert_eq!(are_extensible, [false, false, true]);
+
+        let partial_copy = create_catalog(&runs[..3]);
+        assert_eq!(partial_copy.find_missing_runs(&runs), &runs[3..]);
+        runs[1].id.kind = RunKind::Complete;
+        assert_eq!(partial_copy.find_missing_runs(&runs), &runs[1..]);
     }
 
     #[test]
-    fn compaction_bounds_run_count_space_and_rewritten_bytes() {
-        for (state_bytes, delta_bytes) in [(150 << 20, 6 << 20), (7500 << 20, 6 << 20), (99, 99)] {
-            let amplification = simulate_compactions(state_bytes, state_bytes, delta_bytes);
-            assert!(amplification <= 5.0, "{state_bytes} bytes: {amplification}");
-        }
-    }
-
-    #[test]
-    fn short_lived_records_do_not_cause_rewrites_of_the_whole_state() {
-        let amplification = simulate_compactions(1000 << 20, 150 << 20, 9 << 20);
-        assert!(amplification <= 1.0, "{amplification}");
+    fn branch_or_earlier_pin_prevents_trimming() {
+        let runs = (0..4).map(|epoch: Epoch| create_run(epoch.checked_sub(1), epoch, 9));
+        let mut catalog = Catalog::from_iter(runs);
+        assert!(catalog.is_common_ancestor(create_id(2), &[create_id(3)]));
+        assert!(!catalog.is_common_ancestor(create_id(2), &[create_id(1)]));
+        catalog.insert(create_run(Some(1), 5, 9));
+        assert!(!catalog.is_common_ancestor(create_id(2), &[]));
+        assert!(catalog.is_common_ancestor(create_id(1), &[]));
     }
 }

@@ -12,7 +12,7 @@ use gyre_service::{Address, Fatal, NodeId, Outbox, ServiceContext};
 use gyre_storage::File;
 
 use super::directory::RunDirectory;
-use super::run::{RunError, RunReader, TableMerger, list_tables};
+use super::run::{Expiry, RunError, RunReader, TableMerger, list_tables};
 
 /// Returns the table of the instance's own record. No operator has its name.
 fn get_instance_table() -> TableId {
@@ -161,7 +161,7 @@ impl StoreClient {
     ) -> Result<Option<T>, Fatal> {
         let directory = RunDirectory::for_worker(context, self.generation, self.worker);
         let result = directory.open_runs(runs).and_then(|runs| {
-            let result = read(&mut MergedRuns { runs });
+            let result = read(&mut MergedRuns::new(runs)?);
             result.map_err(|error| error.downcast().unwrap_or_else(RunError::Io))
         });
         match result {
@@ -196,7 +196,16 @@ impl StoreClient {
 
 /// The checkpoint that consecutive runs, oldest first, add up to. Its errors wrap a [`RunError`].
 pub(super) struct MergedRuns {
-    pub runs: Vec<Arc<RunReader>>,
+    runs: Vec<Arc<RunReader>>,
+    expiry: Expiry,
+}
+
+impl MergedRuns {
+    pub fn new(runs: Vec<Arc<RunReader>>) -> Result<Self, RunError> {
+        let expiry = Expiry::from_iter(runs.iter().map(|run| &run.directory().declared_expiry));
+        runs.iter().try_for_each(|run| run.check_expiry(&expiry))?;
+        Ok(Self { runs, expiry })
+    }
 }
 
 impl CheckpointReader for MergedRuns {
@@ -211,7 +220,8 @@ impl CheckpointReader for MergedRuns {
     }
 
     fn read_table(&mut self, table: &TableId, visitor: &mut RecordVisitor<'_>) -> io::Result<()> {
-        let mut merger = TableMerger::new(&self.runs, table).map_err(io::Error::other)?;
+        let mut merger =
+            TableMerger::new(&self.runs, table, &self.expiry).map_err(io::Error::other)?;
         let mut key_buffer = Vec::new();
         while let Some(record) = merger.get_record() {
             if let Some(value) = record.value {

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::io;
 
 use gyre_dataflow::{Epoch, StateDelta, TableDelta};
-use gyre_service::checkpoint::{CheckpointId, RunId, RunInfo};
+use gyre_service::checkpoint::{CheckpointId, RunId, RunInfo, RunKind};
 
 use super::run::{Key, PendingFile, RunRecord, RunWriter};
 
@@ -42,6 +42,7 @@ impl SortKeyLayout {
 pub struct DeltaWriter {
     epoch: Epoch,
     parent: Option<CheckpointId>,
+    kind: RunKind,
     /// The indexes of the unwritten tables, in descending order of id. The last is being written.
     table_indexes: Vec<usize>,
     /// The last entry for each key of the table that is being written.
@@ -55,13 +56,23 @@ impl DeltaWriter {
     pub fn new(file: PendingFile, parent: Option<CheckpointId>, delta: &StateDelta) -> Self {
         let mut table_indexes: Vec<_> = (0..delta.tables.len()).collect();
         table_indexes.sort_by_key(|&index| Reverse(&delta.tables[index].id));
+        let mut writer = RunWriter::new(file, parent.is_some());
+        for table in &delta.tables {
+            if let Some(epoch) = table.first_live_epoch() {
+                writer.declared_expiry.raise_epoch(&table.id, epoch);
+            }
+        }
         Self {
+            kind: match delta.is_complete() {
+                true => RunKind::Complete,
+                false => RunKind::Incomplete,
+            },
             epoch: delta.epoch,
             parent,
             table_indexes,
             sort_keys: Vec::new(),
             written_count: 0,
-            writer: RunWriter::new(file, parent.is_some()),
+            writer,
         }
     }
 
@@ -99,7 +110,7 @@ impl DeltaWriter {
 
     /// Durably stores the run, after [`Self::write_slice`] has returned `true`.
     pub fn commit(self) -> io::Result<RunInfo> {
-        let digest = self.writer.compute_digest(&self.parent);
+        let digest = self.writer.compute_digest(&(self.parent, self.kind));
         let checkpoint = CheckpointId {
             epoch: self.epoch,
             digest,
@@ -107,6 +118,7 @@ impl DeltaWriter {
         self.writer.commit(RunId {
             checkpoint,
             parent: self.parent,
+            kind: self.kind,
         })
     }
 }

@@ -36,7 +36,7 @@ impl Download {
     /// Starts to copy `runs`, which are not empty, from `source`.
     ///
     /// If `interrupted` stopped within the first of `runs`, the transfer continues from there. Its
-    /// source may have been another node, because a run's id determines its bytes.
+    /// source may have been another node, because a run's id and length determine its bytes.
     pub fn new(
         now: Instant,
         source: NodeId,

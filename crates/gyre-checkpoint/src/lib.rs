@@ -8,14 +8,15 @@
 mod catalog;
 mod client;
 mod compaction;
+mod compactor;
 mod delta;
 mod directory;
 mod disk_pressure;
 mod download;
 mod file_closer;
 mod generations;
+mod merge_policy;
 mod metrics;
-mod mirror_lookup;
 mod pacing;
 mod replication;
 mod run;

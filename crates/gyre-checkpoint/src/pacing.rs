@@ -41,10 +41,6 @@ const REPAIR_RATE_DOUBLING_PERIOD: Duration = Duration::from_secs(90);
 /// reads from queue behind them, and a busy twin lowers the rate by answering later.
 const REPAIR_WINDOW: u64 = 2 * CHUNK_LENGTH;
 
-/// The outstanding bytes of [`TransferMode::FromMirror`]. They fill a link of 87 MB/s at a round trip
-/// of 9 ms, and delay the mirror's other messages by no more than that.
-const MIRROR_WINDOW: u64 = 3 * URGENT_CHUNK_LENGTH;
-
 /// The greatest result of [`select_save_delay`]. Senders retain their batches for that much longer.
 const MAX_SAVE_DELAY: Duration = Duration::from_secs(2);
 
@@ -88,10 +84,6 @@ pub enum TransferMode {
     /// It prepares a missing second copy, and has to outpace the deltas that accumulate meanwhile.
     /// No epoch waits for that copy, but every epoch waits for the twin that it reads from.
     Repair,
-    /// It keeps a mirror current. A delta is spread like a backup's, within the limits of a repair.
-    ToMirror,
-    /// It prepares a missing second copy from a node that no epoch waits for, so it does not pause.
-    FromMirror,
     /// Epochs are waiting for it, so it runs at full speed.
     Urgent,
 }
@@ -140,11 +132,9 @@ impl TransferPacer {
     /// Returns when the next read is due, or `None` if `outstanding_bytes` fill the window.
     pub fn get_read_time(&self, now: Instant, outstanding_bytes: u64) -> Option<Instant> {
         let read_time = match self.mode {
-            TransferMode::Background | TransferMode::ToMirror => {
-                self.next_read_time.max(self.rate_limit_time)
-            }
+            TransferMode::Background => self.next_read_time.max(self.rate_limit_time),
             TransferMode::Repair => self.rate_limit_time,
-            TransferMode::FromMirror | TransferMode::Urgent => now,
+            TransferMode::Urgent => now,
         };
         (outstanding_bytes < self.get_window(now)).then_some(read_time)
     }
@@ -160,7 +150,7 @@ impl TransferPacer {
         if self.get_read_time(now, outstanding_bytes)? > now {
             return None;
         }
-        if matches!(self.mode, TransferMode::FromMirror | TransferMode::Urgent) {
+        if self.mode == TransferMode::Urgent {
             return Some(unread_bytes.min(URGENT_CHUNK_LENGTH));
         }
         let length = unread_bytes.min(CHUNK_LENGTH);
@@ -180,10 +170,7 @@ impl TransferPacer {
     fn get_window(&self, now: Instant) -> u64 {
         let (initial_window, period) = match self.mode {
             TransferMode::Background => (CHUNK_LENGTH, self.duration),
-            TransferMode::Repair | TransferMode::ToMirror => {
-                (REPAIR_WINDOW, REPAIR_RATE_DOUBLING_PERIOD)
-            }
-            TransferMode::FromMirror => return MIRROR_WINDOW,
+            TransferMode::Repair => (REPAIR_WINDOW, REPAIR_RATE_DOUBLING_PERIOD),
             TransferMode::Urgent => return RESTORE_WINDOW,
         };
         initial_window << self.count_periods(now, period).min(MAX_WINDOW_DOUBLINGS)

@@ -3,8 +3,7 @@
 //! There is one transfer mechanism: a store offers the runs of a checkpoint, and the receiver
 //! reads those after the last checkpoint that the two have in common. The primary's store offers
 //! each new checkpoint to the other holders. A store that lacks the committed checkpoint, because
-//! it is new or has found corruption, requests an offer. The worker's mirror gets offers like a
-//! holder, and a new copy reads as much as it can from there.
+//! it is new or has found corruption, requests an offer.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,7 +16,6 @@ use gyre_service::{Address, Instant, NodeId, Outbox, Settings};
 use super::catalog::Catalog;
 use super::directory::RunDirectory;
 use super::download::{Download, TRANSFER_TIMEOUT};
-use super::mirror_lookup::{LookupStep, MirrorLookup};
 use super::pacing::TransferMode;
 use super::run::RunError;
 
@@ -27,9 +25,6 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// The time after which an acknowledged checkpoint is offered again if it is still not committed.
 /// The holder may have lost it, and a paused or idle worker saves no later one.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
-
-/// The primary supplies less than `min_mirrored_bytes` divided by this without a lookup.
-const LOOKUP_SIZE_DIVISOR: u64 = 32;
 
 /// The state of the offers to one holder.
 #[derive(Default)]
@@ -85,8 +80,6 @@ pub struct Replicator {
     interrupted_download: Option<Download>,
     /// The last offer that arrived during `download`.
     deferred_offer: Option<(NodeId, Vec<RunInfo>)>,
-    lookup: Option<MirrorLookup>,
-    min_lookup_bytes: u64,
     /// Selects the holder that is asked next for the committed checkpoint.
     request_count: usize,
     request_time: Instant,
@@ -104,8 +97,6 @@ impl Replicator {
             download: None,
             interrupted_download: None,
             deferred_offer: None,
-            lookup: None,
-            min_lookup_bytes: settings.min_mirrored_bytes / LOOKUP_SIZE_DIVISOR,
             request_count: 0,
             request_time: Instant::ZERO,
         }
@@ -122,28 +113,6 @@ impl Replicator {
         self.download.as_ref()?.get_parent()
     }
 
-    /// Returns the last checkpoint that `node` has acknowledged to this primary.
-    pub fn get_acknowledged(&self, node: NodeId) -> Option<CheckpointId> {
-        self.holders.get(&node)?.acknowledged
-    }
-
-    /// Sets the node that is asked for offered runs before their source is.
-    pub fn set_mirror(&mut self, mirror: Option<NodeId>) {
-        if self.get_mirror() != mirror {
-            self.lookup = mirror.map(MirrorLookup::new);
-        }
-    }
-
-    fn get_mirror(&self) -> Option<NodeId> {
-        self.lookup.as_ref().map(|lookup| lookup.mirror)
-    }
-
-    fn record_failure(&mut self, source: NodeId) {
-        if let Some(lookup) = &mut self.lookup {
-            lookup.record_failure(source);
-        }
-    }
-
     /// Removes the partial file of an interrupted download.
     pub fn discard_interrupted_download(&mut self) {
         self.interrupted_download = None;
@@ -151,17 +120,8 @@ impl Replicator {
 
     /// Interrupts a download from `node`.
     pub fn handle_unreachable_node(&mut self, node: NodeId) {
-        if !self.interrupt_download_if(|download| download.source() == node) {
-            self.record_failure(node);
-        }
+        self.interrupt_download_if(|download| download.source() == node);
         self.deferred_offer.take_if(|(source, _)| *source == node);
-    }
-
-    /// Interrupts a download and drops an offer if they start from the empty state.
-    pub fn postpone_whole_checkpoint(&mut self, catalog: &Catalog) {
-        self.interrupt_download_if(|download| download.get_parent().is_none());
-        (self.deferred_offer)
-            .take_if(|(_, runs)| catalog.find_missing_runs(runs).len() == runs.len());
     }
 
     /// Handles every `message` except [`StorePeerMessage::Verify`].
@@ -183,17 +143,6 @@ impl Replicator {
                 }
             }
             StorePeerMessage::Offer { runs } => self.deferred_offer = Some((from, runs)),
-            StorePeerMessage::Find { checkpoints } => {
-                let newest = (checkpoints.into_iter()).rfind(|&id| catalog.is_restorable(Some(id)));
-                let runs = newest.map_or_else(Vec::new, |id| catalog.find_path(id));
-                self.sender
-                    .send(from, StorePeerMessage::Found { runs }, outbox);
-            }
-            StorePeerMessage::Found { runs } => {
-                if let Some(lookup) = self.lookup.as_mut().filter(|it| it.mirror == from) {
-                    lookup.record_answer(runs);
-                }
-            }
             StorePeerMessage::Read {
                 run,
                 offset,
@@ -244,7 +193,6 @@ impl Replicator {
         let receivers = placement
             .checkpoint_holders
             .iter()
-            .chain(&placement.mirror)
             .filter(|&&node| is_receiver(node));
         let retry_times = receivers.filter_map(|&node| {
             let holder = self.holders.entry(node).or_default();
@@ -314,16 +262,11 @@ impl Replicator {
             return Ok(None);
         };
         let (sender, source) = (self.sender, download.source());
-        let mode = match mode {
-            TransferMode::Repair if self.get_mirror() == Some(source) => TransferMode::FromMirror,
-            _ => mode,
-        };
         let send = |message| sender.send(source, message, outbox);
         let stored_run = match download.advance(now, directory, mode, send) {
             Err(RunError::Corrupt { run, source: error }) => {
                 tracing::warn!("the copy of a run from node {source} failed verification: {error}");
                 sender.send(source, StorePeerMessage::Verify { run }, outbox);
-                self.record_failure(source);
                 return Ok(None);
             }
             result => result?,
@@ -343,20 +286,14 @@ impl Replicator {
     pub fn get_download_deadline(&self, now: Instant) -> Option<Instant> {
         match &self.download {
             Some(download) => Some(download.get_deadline(now)),
-            None => self.deferred_offer.is_some().then(|| {
-                (self.lookup.as_ref().and_then(MirrorLookup::get_deadline)).unwrap_or(now)
-            }),
+            None => self.deferred_offer.is_some().then_some(now),
         }
     }
 
-    /// Returns whether there was a download that satisfied `predicate`.
-    fn interrupt_download_if(&mut self, predicate: impl FnOnce(&mut Download) -> bool) -> bool {
-        let Some(download) = self.download.take_if(predicate) else {
-            return false;
-        };
-        self.record_failure(download.source());
-        self.interrupted_download = Some(download);
-        true
+    fn interrupt_download_if(&mut self, predicate: impl FnOnce(&mut Download) -> bool) {
+        if let Some(download) = self.download.take_if(predicate) {
+            self.interrupted_download = Some(download);
+        }
     }
 
     fn accept_offer(
@@ -373,33 +310,13 @@ impl Replicator {
                 .send(source, StorePeerMessage::Acknowledge { checkpoint }, outbox);
             return None;
         }
-        let missing_bytes: u64 = missing_runs.iter().map(|run| run.byte_count).sum();
-        if let Some(lookup) = &mut self.lookup
-            && missing_bytes >= self.min_lookup_bytes
-        {
-            let mirror = lookup.mirror;
-            match lookup.take_step(now) {
-                LookupStep::Finish(mirrored_runs) => {
-                    let mirrored_runs = catalog.find_missing_runs(&mirrored_runs);
-                    if !mirrored_runs.is_empty() {
-                        return Some(self.start_download(now, mirror, mirrored_runs));
-                    }
-                }
-                step => {
-                    if let LookupStep::Ask = step {
-                        let checkpoints = missing_runs.iter().map(|it| it.id.checkpoint).collect();
-                        (self.sender).send(mirror, StorePeerMessage::Find { checkpoints }, outbox);
-                    }
-                    self.deferred_offer = Some((source, runs));
-                    return None;
-                }
-            }
-        }
-        Some(self.start_download(now, source, missing_runs))
-    }
-
-    fn start_download(&mut self, now: Instant, source: NodeId, runs: &[RunInfo]) -> Download {
-        let interrupted = self.interrupted_download.take();
-        Download::new(now, source, runs, self.checkpoint_interval, interrupted)
+        let (interval, interrupted) = (self.checkpoint_interval, self.interrupted_download.take());
+        Some(Download::new(
+            now,
+            source,
+            missing_runs,
+            interval,
+            interrupted,
+        ))
     }
 }

@@ -115,7 +115,9 @@ impl StoreService {
                 return Ok(None);
             }
             let end_time = self.context.clock.now();
-            self.merge_time = if self.stores.values().any(WorkerStore::has_merge_backlog) {
+            let has_backlog =
+                (self.iterate_stores()).any(|(store, view)| store.has_merge_backlog(view));
+            self.merge_time = if has_backlog {
                 now
             } else {
                 end_time + select_merge_pause(end_time - start_time, self.stores.len())
@@ -133,13 +135,12 @@ impl StoreService {
             return Ok(false);
         }
         let is_compacting = self.stores.values().any(WorkerStore::is_compacting);
-        let has_backlog = self.stores.values().any(WorkerStore::has_merge_backlog);
         for (store, view) in self.iterate_stores() {
-            // Between a successor's lookups, no lease protects the runs that the merge replaces.
-            let may_continue = is_compacting && (has_backlog || !store.has_mirror(view));
             if view.committed_checkpoint.is_some()
                 && store.is_compacting() == is_compacting
-                && (may_continue || store.has_merge_backlog() || !store.has_lagging_holder(view))
+                && (is_compacting
+                    || store.has_merge_backlog(view)
+                    || !store.has_lagging_holder(view))
                 && store.compact_slice(now, view)?
             {
                 return Ok(true);
@@ -162,7 +163,7 @@ impl StoreService {
         let list_current_epochs = |report: &StoreReport| -> Vec<_> {
             let epochs = report.checkpoints.iter().flat_map(|entry| {
                 let view = find_view(&self.views, entry.generation).unwrap_or(&self.views[0]);
-                (entry.epochs.iter())
+                (entry.epochs.iter().chain(&entry.incomplete_epoch))
                     .filter(|&&epoch| Some(epoch) >= view.checkpoint_epoch())
                     .map(|&epoch| (entry.generation, entry.worker, epoch))
             });

@@ -65,7 +65,8 @@ pub fn save_delta(
 
 /// Merges consecutive `runs` into one.
 pub fn merge_runs(directory: &RunDirectory, runs: &[RunInfo], slice_length: usize) -> RunInfo {
-    let mut compaction = Compaction::new(directory, runs).unwrap();
+    let checkpoint = runs[runs.len() - 1].id.checkpoint;
+    let mut compaction = Compaction::new(directory, runs, checkpoint, Default::default()).unwrap();
     while !compaction.merge_slice(slice_length).unwrap() {}
     compaction.commit().unwrap()
 }
@@ -76,9 +77,7 @@ pub fn visit_records(
     runs: &[RunInfo],
     mut visit: impl FnMut(u8, &[u8], &[u8]),
 ) {
-    let mut reader = MergedRuns {
-        runs: directory.open_runs(runs).unwrap(),
-    };
+    let mut reader = MergedRuns::new(directory.open_runs(runs).unwrap()).unwrap();
     for id in reader.list_tables() {
         let mut visitor = |key: &[u8], value: &[u8]| {
             visit(id.table, key, value);

@@ -157,7 +157,7 @@ fn long_path_is_read_with_a_bounded_number_of_descriptors() {
     (runs.iter()).for_each(|run| directory.remove_run(run.id).unwrap());
     let readable_runs = readers.into_iter().filter(|run| {
         let runs = vec![run.clone()];
-        let mut reader = MergedRuns { runs };
+        let mut reader = MergedRuns::new(runs).unwrap();
         let table = reader.list_tables().remove(0);
         reader.read_table(&table, &mut |_, _| Ok(())).is_ok()
     });

@@ -4,15 +4,16 @@ use std::io;
 use std::time::Duration;
 
 use gyre_dataflow::Epoch;
-use gyre_service::checkpoint::{LocalRequest, RunId, StoreBody, StoreEvent, StorePeerMessage};
-use gyre_service::control::{ClusterView, StoredCheckpoints};
+use gyre_service::checkpoint::{
+    CheckpointId, LocalRequest, RunId, StoreBody, StoreEvent, StorePeerMessage,
+};
+use gyre_service::control::{ClusterView, StoredCheckpoints, count_epochs};
 use gyre_service::execution::WorkerMessage;
 use gyre_service::job_crash::WorkerScope;
 use gyre_service::{Address, Instant, NodeId, Outbox, ServiceContext, WorkerId};
 
-use super::SLICE_LENGTH;
 use super::catalog::Catalog;
-use super::compaction::Compaction;
+use super::compactor::{Compactor, MergeProgress};
 use super::directory::RunDirectory;
 use super::file_closer::FileCloser;
 use super::metrics::StoreMetrics;
@@ -41,7 +42,9 @@ pub struct WorkerStore {
     /// Whether the newest runs came from another node, and the instance has not overtaken them.
     is_following: bool,
     replicator: Replicator,
-    compaction: Option<Compaction>,
+    compactor: Compactor,
+    /// The catalog's version, the committed epoch and the pins for which no garbage was left.
+    collected_inputs: (u64, Epoch, [Option<CheckpointId>; 3]),
     scrubber: Scrubber,
     file_closer: FileCloser,
     /// Nothing is written before this time, because the disk was full.
@@ -51,9 +54,6 @@ pub struct WorkerStore {
     save_delay: Duration,
     /// When the last delta was saved.
     saved_at: Instant,
-
-    /// The usable space that the next merge needs, if the last one ran out of it.
-    min_merge_bytes: u64,
     min_free_disk_bytes: u64,
     metrics: StoreMetrics,
 }
@@ -80,14 +80,14 @@ impl WorkerStore {
             session: None,
             is_following: false,
             replicator: Replicator::new(context.node_id, worker, generation, &context.settings),
-            compaction: None,
+            compactor: Compactor::default(),
+            collected_inputs: Default::default(),
             scrubber: Scrubber::new(context.settings.checkpoint_scrub_interval),
             file_closer: FileCloser::default(),
             write_time: Instant::ZERO,
             save_time: Instant::ZERO,
             saved_at: Instant::ZERO,
             save_delay: select_save_delay(context.node_id, context.settings.checkpoint_interval),
-            min_merge_bytes: 0,
             min_free_disk_bytes: context.settings.min_free_disk_bytes,
             metrics,
         })
@@ -100,12 +100,12 @@ impl WorkerStore {
 
     /// Returns whether a compaction has started and not finished.
     pub fn is_compacting(&self) -> bool {
-        self.compaction.is_some()
+        self.compactor.is_merging()
     }
 
     /// Returns whether runs arrive faster than paced merges remove them.
-    pub fn has_merge_backlog(&self) -> bool {
-        self.catalog.has_merge_backlog()
+    pub fn has_merge_backlog(&self, view: &ClusterView) -> bool {
+        (view.checkpoint_epoch()).is_some_and(|epoch| self.catalog.has_merge_backlog(epoch))
     }
 
     /// Returns whether a live holder lacks the committed checkpoint. A merge would remove the last
@@ -114,25 +114,6 @@ impl WorkerStore {
         let mut holders = view.workers[self.worker].checkpoint_holders.iter();
         holders
             .any(|node| view.is_live(*node) && !view.committed_holders(self.worker).contains(node))
-    }
-
-    /// Returns whether the worker has a mirror.
-    pub fn has_mirror(&self, view: &ClusterView) -> bool {
-        view.workers[self.worker].mirror.is_some()
-    }
-
-    /// Returns the epoch at which a merge ends: that of the committed checkpoint, unless the mirror
-    /// is behind it and the merge would remove the last checkpoint that the two have in common.
-    fn find_last_mergeable_epoch(&self, view: &ClusterView) -> Option<Epoch> {
-        let placement = &view.workers[self.worker];
-        let mirrored = match placement.mirror {
-            Some(mirror) if mirror == self.node => self.catalog.iterate_checkpoints().next_back(),
-            Some(mirror) if placement.primary == self.node && !self.has_merge_backlog() => {
-                self.replicator.get_acknowledged(mirror)
-            }
-            _ => return view.checkpoint_epoch(),
-        };
-        view.checkpoint_epoch().min(mirrored.map(|it| it.epoch))
     }
 
     /// Returns whether writing is paused because the disk was full.
@@ -261,73 +242,39 @@ impl WorkerStore {
 
     /// Merges a slice if a compaction is due, and returns whether it did.
     pub fn compact_slice(&mut self, now: Instant, view: &ClusterView) -> io::Result<bool> {
-        if now < self.write_time {
+        let Some(epoch) = view.checkpoint_epoch().filter(|_| now >= self.write_time) else {
             return Ok(false);
-        }
-        match self.try_compact_slice(view) {
-            Ok(has_merged) => Ok(has_merged),
-            Err(error) => self.recover_from_error(now, Err(error)).map(|()| true),
-        }
-    }
-
-    fn try_compact_slice(&mut self, view: &ClusterView) -> Result<bool, RunError> {
-        let mut compaction = match self.compaction.take() {
-            Some(compaction) => compaction,
-            None => {
-                let last_epoch = self.find_last_mergeable_epoch(view);
-                let Some(runs) = last_epoch.and_then(|it| self.catalog.choose_compaction(it))
-                else {
-                    return Ok(false);
-                };
-                let directory = self.directory.with_merge_reserve();
-                // Later runs overwrite earlier ones, so the output is often near the longest input.
-                let lengths = runs.iter().map(|run| run.byte_count);
-                let expected_bytes = lengths.clone().fold(self.min_merge_bytes, u64::max);
-                if directory.get_usable_bytes()? < expected_bytes.min(lengths.sum()) {
-                    return Ok(false);
-                }
-                match Compaction::new(&directory, &runs) {
-                    // Deltas need less space, so they are not delayed.
-                    Err(RunError::Io(error)) if error.kind() == io::ErrorKind::StorageFull => {
-                        return Ok(false);
-                    }
-                    result => result?,
-                }
-            }
         };
-        let is_finished = match compaction.merge_slice(SLICE_LENGTH) {
-            Err(RunError::Io(error)) if error.kind() == io::ErrorKind::StorageFull => {
-                let input_bytes = compaction.input_bytes;
-                drop(compaction);
-                let usable_bytes = self.directory.with_merge_reserve().get_usable_bytes()?;
-                // The free space does not show a quota.
-                if usable_bytes >= input_bytes {
-                    return Err(error.into());
-                }
-                tracing::warn!("a merge of worker {} waits for space: {error}", self.worker);
-                let failed_bytes = usable_bytes.max(self.min_merge_bytes).min(input_bytes);
-                self.min_merge_bytes = failed_bytes + failed_bytes / 4;
-                return Ok(false);
+        let pinned = Vec::from_iter(self.list_pinned_checkpoints(view).into_iter().flatten());
+        match (self.compactor).merge_slice(&self.catalog, &self.directory, epoch, &pinned) {
+            Ok(MergeProgress::Idle) => return Ok(false),
+            Ok(MergeProgress::Unfinished) => {}
+            Ok(MergeProgress::Finished(run)) => {
+                self.metrics.compacted_bytes.add(run.byte_count);
+                self.catalog.insert(run);
             }
-            result => result?,
-        };
-        if is_finished {
-            self.min_merge_bytes = 0;
-            let run = compaction.commit()?;
-            self.metrics.compacted_bytes.add(run.byte_count);
-            self.catalog.insert(run);
-        } else {
-            self.compaction = Some(compaction);
+            Err(error) => self.recover_from_error(now, Err(error))?,
         }
         Ok(true)
+    }
+
+    /// Returns the checkpoints that further runs are about to follow.
+    fn list_pinned_checkpoints(&self, view: &ClusterView) -> [Option<CheckpointId>; 3] {
+        [
+            self.session.as_ref().and_then(Session::head),
+            self.replicator.get_download_parent(),
+            // A holder that has fallen behind then needs only the runs after its last checkpoint.
+            (self.catalog.get_newest_checkpoint()).filter(|_| self.is_assigned(view)),
+        ]
     }
 
     /// Returns the time from which the oldest unsaved delta may be written.
     fn get_next_save_time(&self, view: &ClusterView) -> Instant {
         // After a restore, the instance's first saves repeat checkpoints that are here already.
         let head = self.session.as_ref().and_then(Session::head);
-        let uncommitted = (self.catalog.iterate_checkpoints())
-            .filter(|&id| Some(id.epoch) > view.checkpoint_epoch() && Some(id) <= head);
+        let uncommitted = (self.catalog)
+            .iterate_checkpoints(count_epochs(view.checkpoint_epoch()))
+            .filter(|&id| Some(id) <= head);
         (self.save_time).max(self.saved_at + select_save_pause(uncommitted.count()))
     }
 
@@ -342,7 +289,8 @@ impl WorkerStore {
             generation: self.generation,
             index: self.worker,
         });
-        if now >= self.get_next_save_time(view)
+        if (self.session.as_ref()).is_some_and(Session::has_unsaved_deltas)
+            && now >= self.get_next_save_time(view)
             && let Some(session) = &mut self.session
             && let Some(run) = session.save_slice(&self.directory)?
         {
@@ -362,18 +310,9 @@ impl WorkerStore {
             self.send_event(event, outbox);
         }
         let placement = &view.workers[self.worker];
-        let is_mirror = placement.mirror == Some(self.node);
-        // A whole checkpoint would compete with the successor for the only copy's bandwidth.
-        if is_mirror && !placement.copy.is_some_and(|copy| view.is_live(copy)) {
-            self.replicator.postpone_whole_checkpoint(&self.catalog);
-        }
-        let is_successor = self.session.is_none() && !is_mirror;
-        (self.replicator).set_mirror(placement.mirror.filter(|_| is_successor));
         let is_masked = self.has_twin && placement.primary != self.node;
         let mode = if self.is_restoring() && !is_masked {
             TransferMode::Urgent
-        } else if is_mirror {
-            TransferMode::ToMirror
         } else if self.has_twin {
             TransferMode::Repair
         } else {
@@ -406,12 +345,11 @@ impl WorkerStore {
             // An instance that lags behind the committed checkpoint either reaches it or restarts.
             let is_lagging = self.session.as_ref().is_some_and(|session| {
                 let head = session.head();
-                self.catalog.is_restorable(head) && head.map(|head| head.epoch) < Some(epoch)
+                self.catalog.is_extensible(head) && head.map(|head| head.epoch) < Some(epoch)
             });
             // A new copy shares its runs with its twin, so it can be the second holder at little cost.
             let is_needed = self.is_following && view.committed_holders(self.worker).len() == 1;
-            let is_mirror = view.workers[self.worker].mirror == Some(self.node);
-            if self.is_assigned(view) && !is_mirror && (!is_lagging || is_needed) {
+            if self.is_assigned(view) && (!is_lagging || is_needed) {
                 request_deadline =
                     self.replicator
                         .request_checkpoint(now, epoch, self.has_twin, view, outbox);
@@ -424,7 +362,7 @@ impl WorkerStore {
             self.send_event(StoreEvent::Opened { session, runs }, outbox);
         } else if let Some(session) = self
             .session
-            .take_if(|s| !self.catalog.is_restorable(s.head()))
+            .take_if(|s| !self.catalog.is_extensible(s.head()))
         {
             self.send_event(
                 StoreEvent::Closed {
@@ -438,7 +376,7 @@ impl WorkerStore {
         let head = self.session.as_ref().and_then(Session::head);
         let offer_deadline = head
             .filter(|&head| {
-                is_primary && !self.is_loading() && self.catalog.is_restorable(Some(head))
+                is_primary && !self.is_loading() && self.catalog.is_extensible(Some(head))
             })
             .and_then(|head| {
                 self.replicator
@@ -458,18 +396,17 @@ impl WorkerStore {
         let Some(committed_epoch) = view.checkpoint_epoch() else {
             return Ok(None);
         };
-        let pinned = [
-            self.session.as_ref().and_then(Session::head),
-            self.replicator.get_download_parent(),
-            // A holder that has fallen behind then needs only the runs after its last checkpoint.
-            self.catalog
-                .iterate_checkpoints()
-                .next_back()
-                .filter(|_| self.is_assigned(view)),
-        ];
+        let pinned = self.list_pinned_checkpoints(view);
+        let inputs = (self.catalog.version(), committed_epoch, pinned);
+        if self.collected_inputs == inputs {
+            return Ok(None);
+        }
         let mut garbage = self
             .catalog
             .find_garbage(committed_epoch, pinned.into_iter().flatten());
+        if garbage.is_empty() {
+            self.collected_inputs = inputs;
+        }
         // A merge may have replaced the runs that the instance was given and has yet to open.
         garbage.retain(|run| !self.get_loading_runs().contains(run));
         if garbage.is_empty() {
@@ -506,7 +443,7 @@ impl WorkerStore {
             }
             Err(RunError::Io(error)) if error.kind() == io::ErrorKind::StorageFull => {
                 tracing::warn!("checkpoints of worker {} are delayed: {error}", self.worker);
-                self.compaction = None;
+                self.compactor.abort_merge();
                 self.write_time = now + FULL_DISK_BACKOFF;
                 Ok(())
             }
@@ -539,7 +476,8 @@ mod tests {
     use gyre_storage::SimulatedFileSystem;
 
     use super::*;
-    use crate::testing::{build_delta, save_delta};
+    use crate::SLICE_LENGTH;
+    use crate::testing::{build_delta, save_delta, visit_records};
 
     /// Returns the context of a sole node on `disk`, and a view that has committed `epoch`.
     fn create_node(disk: &SimulatedFileSystem, epoch: Epoch) -> (ServiceContext, ClusterView) {
@@ -611,6 +549,46 @@ mod tests {
             disk.set_capacity(u64::MAX);
             assert_eq!(run_merges(), 1);
         }
+    }
+
+    #[test]
+    fn expired_records_are_dropped_without_copying_later_runs() {
+        use gyre_dataflow::{CheckpointMode, TableDelta};
+
+        let now = Instant::ZERO;
+        let (context, view) = create_node(&SimulatedFileSystem::new(0), 5);
+        let directory = RunDirectory::for_worker(&context, view.generation, 0);
+        let mut runs = Vec::new();
+        for epoch in 0..=5_u8 {
+            let mut delta = build_delta(epoch.into(), [(0, vec![epoch], Some(vec![1]))]);
+            let mut id = delta.tables[0].id.clone();
+            id.table = 1;
+            let mut window = TableDelta::for_checkpoint(id, epoch.into(), CheckpointMode::Complete);
+            window.put(&[epoch], &vec![epoch; 2 << 20]);
+            window.delete(&[epoch.wrapping_sub(2)]);
+            window.expire_before(epoch.saturating_sub(1).into());
+            delta.tables.push(window);
+            save_delta(&directory, &mut runs, &delta, SLICE_LENGTH);
+        }
+        let metrics = StoreMetrics::new(&context.metrics);
+        let mut store = WorkerStore::open(&context, &view, 0, metrics).unwrap();
+        while store.compact_slice(now, &view).unwrap() {}
+        store.poll(now, &view, &mut Outbox::default()).unwrap();
+
+        let catalog = Catalog::from_iter(directory.recover_runs().unwrap());
+        assert!(catalog.iterate_checkpoints(0).eq([runs[5].id.checkpoint]));
+        let path = Vec::from_iter(catalog.iterate_runs());
+        assert!(
+            path[0].byte_count < 1024 && path[1..] == runs[4..],
+            "{path:?}"
+        );
+        let mut keys = [Vec::new(), Vec::new()];
+        visit_records(&directory, &path, |table, key, _| {
+            keys[usize::from(table)].push(key[0])
+        });
+        assert_eq!(keys, [vec![0, 1, 2, 3, 4, 5], vec![4, 5]]);
+        let earlier_runs = directory.open_runs(&path[..2]).unwrap();
+        assert!(crate::client::MergedRuns::new(earlier_runs).is_err());
     }
 
     #[test]

@@ -236,7 +236,9 @@ impl Instance {
 
     /// Releases the batches that `view` no longer needs, and follows its placement.
     pub fn adopt_view(&mut self, view: &ClusterView) -> Result<(), Fatal> {
-        if let Some(epoch) = view.get_released_epoch() {
+        self.worker
+            .set_checkpoint_policy(view.get_checkpoint_policy());
+        if let Some(epoch) = view.get_released_batch_epoch() {
             self.publisher.release_through(epoch)?;
             self.received_digests.release_through(epoch);
         }

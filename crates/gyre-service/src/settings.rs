@@ -22,6 +22,11 @@ pub struct Settings {
     pub epoch_interval: Duration,
     /// The time between checkpoints.
     pub checkpoint_interval: Duration,
+    /// For how long checkpoints may omit quickly changing state while every worker has two running
+    /// copies. All workers replay up to this time if one loses both.
+    pub max_checkpoint_interval: Duration,
+    /// That happens only while some worker saves this many bytes per checkpoint.
+    pub min_skipped_delta_bytes: u64,
     /// The number of epochs that a worker processes concurrently.
     pub max_epochs_in_flight: usize,
     /// The rounds after which an epoch is abandoned because its loop does not converge. An iteration
@@ -77,8 +82,7 @@ pub struct Settings {
     /// worker sends. If it is 0, a node of a cluster of several machines derives it from its cores
     /// at its start, and otherwise there is no limit.
     pub rebuild_bytes_per_second: u64,
-    /// The bytes of checkpoints from which a worker with two copies has a mirror, if the cluster has
-    /// dedicated roles. A busy copy supplies a smaller one to its successor in under 40 s.
+    /// Has no effect. It is accepted because a configuration of an earlier release may set it.
     pub min_mirrored_bytes: u64,
     /// The time after which a deployment is aborted if its workers have not reduced their lag.
     pub catch_up_timeout: Duration,
@@ -126,6 +130,8 @@ impl Default for Settings {
             descriptor: None,
             epoch_interval: Duration::from_millis(100),
             checkpoint_interval: Duration::from_secs(3),
+            max_checkpoint_interval: Duration::from_secs(120),
+            min_skipped_delta_bytes: 512 << 10,
             max_epochs_in_flight: 16,
             max_rounds_per_epoch: 1_000_000,
             stop_on_job_failure: false,

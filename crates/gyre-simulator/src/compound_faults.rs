@@ -190,9 +190,18 @@ mod tests {
         copy_count: usize,
         fault: impl AsyncFn(&WorldHandle) -> Result<(), Violation> + Copy + 'static,
     ) {
+        assert_recovery(copy_count, u64::MAX, fault);
+    }
+
+    fn assert_recovery(
+        copy_count: usize,
+        min_skipped_delta_bytes: u64,
+        fault: impl AsyncFn(&WorldHandle) -> Result<(), Violation> + Copy + 'static,
+    ) {
         for seed in 0..4 {
             let mut scenario = Scenario::for_scale_test(seed, 4, 4);
             scenario.copy_count = copy_count;
+            scenario.settings.min_skipped_delta_bytes = min_skipped_delta_bytes;
             scenario.settings.max_resident_batch_bytes = 1 << 10;
             scenario.settings.checkpoint_scrub_interval = std::time::Duration::from_secs(5);
             let report = run_world(&scenario, async move |handle| {
@@ -220,6 +229,46 @@ mod tests {
     #[test]
     fn recovery_is_confined_with_unscrubbed_corruption() {
         assert_confined_recovery(1, run_restart_with_unscrubbed_corruption);
+    }
+
+    /// Waits until no instance could start from the committed checkpoint, and crashes `copy_count`
+    /// copies of worker 0. Returns whether all workers were rolled back.
+    async fn crash_copies_between_checkpoints(
+        handle: &WorldHandle,
+        copy_count: usize,
+    ) -> Result<bool, Violation> {
+        crate::operator::wait_until(handle, "skipped checkpoints", async || {
+            Ok((!handle.expect_view().can_replay_from_checkpoint()).then_some(()))
+        })
+        .await?;
+        for node in handle.expect_view().workers[0].instances().take(copy_count) {
+            let machine = node.0 as MachineIndex;
+            mark_faulty(handle, machine);
+            handle.world().stop_process(machine, Shutdown::Crash);
+            handle.world().start_process(machine);
+        }
+        handle.sleep(std::time::Duration::from_secs(3)).await;
+        wait_for_health(handle).await?;
+        let view = handle.expect_view();
+        assert_eq!(view.generation, 0);
+        Ok(view.get_checkpoint_schedule().rollback_version > 0)
+    }
+
+    #[test]
+    fn copy_that_fails_between_rare_checkpoints_restores_a_new_one() {
+        assert_recovery(2, 1, async |handle| {
+            assert!(!crash_copies_between_checkpoints(handle, 1).await?);
+            Ok(())
+        });
+    }
+
+    #[test]
+    fn loss_of_both_copies_between_rare_checkpoints_rolls_all_workers_back() {
+        assert_recovery(2, 1, async |handle| {
+            handle.world().checker.expects_confined_recovery = false;
+            assert!(crash_copies_between_checkpoints(handle, 2).await?);
+            Ok(())
+        });
     }
 
     /// See `journal/bug-corrupt-twin-loses-its-checkpoint.md`.

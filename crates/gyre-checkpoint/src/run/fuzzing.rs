@@ -7,7 +7,8 @@ use gyre_storage::frame::{append_frame, append_frame_with};
 use gyre_storage::{FileSystem, SimulatedFileSystem};
 
 use super::{
-    Directory, Extent, FORMAT, RunError, RunId, RunReader, RunVerifier, TableMerger, list_tables,
+    Directory, Expiry, Extent, FORMAT, RunError, RunId, RunReader, RunVerifier, TableMerger,
+    list_tables,
 };
 
 /// Reads a run that is `data` after its header, and one whose only block is `data`.
@@ -28,11 +29,13 @@ pub fn read_run(data: &[u8]) {
         iteration: Iteration::ROOT,
         table: 0,
     };
-    let tables = vec![(table, extent)];
-    append_frame(
-        &mut bytes,
-        &postcard::to_vec(&Directory { id, tables }).unwrap(),
-    );
+    let directory = Directory {
+        id,
+        tables: vec![(table, extent)],
+        declared_expiry: Expiry::default(),
+        applied_expiry: Expiry::default(),
+    };
+    append_frame(&mut bytes, &directory.encode());
     bytes.extend(extent.end_offset.to_le_bytes());
     _ = visit_records(&bytes, id);
 }
@@ -45,7 +48,7 @@ fn visit_records(bytes: &[u8], id: RunId) -> Result<(), RunError> {
     RunVerifier::new(run.clone()).verify_slice(usize::MAX)?;
     let runs = [run.clone(), run];
     for table in list_tables(&runs) {
-        let mut merger = TableMerger::new(&runs, &table)?;
+        let mut merger = TableMerger::new(&runs, &table, &Expiry::default())?;
         while merger.get_record().is_some() {
             merger.advance()?;
         }

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use gyre_dataflow::TableId;
 
 use super::reader::TableCursor;
-use super::{RunError, RunReader, RunRecord};
+use super::{Expiry, RunError, RunReader, RunRecord};
 
 /// Yields each key of a table once, in order, with its record from the newest run that has it.
 ///
-/// The cursors are kept sorted by insertion from the front. There are few of them and the oldest
-/// run supplies most records, so that takes fewer comparisons than a heap.
+/// The cursors are kept sorted. Consecutive records mostly come from one run, which then costs one
+/// comparison.
 pub struct TableMerger {
     /// The cursors, oldest run first.
     cursors: Vec<TableCursor>,
@@ -21,10 +21,16 @@ pub struct TableMerger {
 }
 
 impl TableMerger {
-    /// Starts to merge `table` across `runs`, which are ordered oldest first.
-    pub fn new(runs: &[Arc<RunReader>], table: &TableId) -> Result<Self, RunError> {
+    /// Starts to merge `table` across `runs`, which are ordered oldest first, without reading what
+    /// is expired according to `expiry`.
+    pub fn new(
+        runs: &[Arc<RunReader>],
+        table: &TableId,
+        expiry: &Expiry,
+    ) -> Result<Self, RunError> {
         let cursors: Vec<_> = runs
             .iter()
+            .filter(|run| !expiry.is_expired(table, run.directory().id.checkpoint.epoch))
             .filter_map(|run| run.open_table(table))
             .collect();
         let mut merger = Self {
@@ -51,26 +57,29 @@ impl TableMerger {
     /// Panics at the end of the table.
     #[inline]
     pub fn advance(&mut self) -> Result<(), RunError> {
-        // `moving` belongs in `order[rank]` or later; all entries before it have smaller keys.
-        let mut moving = self.order[0];
+        // The cursor at `rank` belongs there or later; all before it have smaller keys.
         let mut rank = 0;
-        while self.cursors[moving].advance()? {
-            loop {
-                let ordering = self.order.get(rank + 1).map_or(Ordering::Less, |&next| {
-                    self.cursors[moving].compare_key(&self.cursors[next])
-                });
-                if ordering == Ordering::Less {
-                    self.order[rank] = moving;
-                    return Ok(());
-                }
-                let next = self.order[rank + 1];
-                rank += 1;
-                if ordering == Ordering::Equal {
-                    self.order[rank - 1] = moving.max(next);
-                    moving = moving.min(next);
-                    break;
-                }
-                self.order[rank - 1] = next;
+        while self.cursors[self.order[rank]].advance()? {
+            let (moving, later) = (self.order[rank], &self.order[rank + 1..]);
+            let compare_cursor =
+                |&index: &usize| self.cursors[index].compare_key(&self.cursors[moving]);
+            if later
+                .first()
+                .map(compare_cursor)
+                .is_none_or(Ordering::is_gt)
+            {
+                return Ok(());
+            }
+            let position = later.binary_search_by(compare_cursor);
+            let (Ok(passed_count) | Err(passed_count)) = position;
+            self.order[rank..=rank + passed_count].rotate_left(1);
+            if position.is_err() {
+                return Ok(());
+            }
+            // The older of the two records with this key is skipped.
+            rank += passed_count + 1;
+            if moving < self.order[rank] {
+                self.order.swap(rank - 1, rank);
             }
         }
         self.order.remove(rank);

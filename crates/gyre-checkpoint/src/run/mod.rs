@@ -10,6 +10,7 @@
 //!
 //! A block with a long record spans several frames. An empty frame precedes each but the last.
 
+mod expiry;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod merge;
@@ -21,12 +22,13 @@ use std::io;
 use std::path::Path;
 
 use gyre_dataflow::TableId;
-use gyre_dataflow::codec::encode;
+use gyre_dataflow::codec::{DecodeError, decode, encode};
 use gyre_service::checkpoint::RunId;
 use gyre_storage::FileFormat;
 use gyre_storage::owner_label::{FileLabeler, OwnerLabel, parse_label};
 use serde::{Deserialize, Serialize};
 
+pub(super) use expiry::Expiry;
 pub(super) use merge::TableMerger;
 pub(super) use reader::{RunError, RunReader, RunVerifier, list_tables};
 pub(super) use record::{Key, RunRecord};
@@ -36,7 +38,7 @@ pub(super) use writer::{PendingFile, RunWriter};
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYRE_RUN",
-    version: 3,
+    version: 4,
 };
 
 /// The length of the directory offset at the end of a file.
@@ -80,11 +82,48 @@ impl RunOwner {
 }
 
 /// The identity and table of contents of a run.
-#[derive(Debug, Serialize, Deserialize)]
-struct Directory {
-    id: RunId,
+#[derive(Debug)]
+pub struct Directory {
+    pub id: RunId,
     /// The tables that have records, in order of id.
     tables: Vec<(TableId, Extent)>,
+    /// What the run's deltas have declared.
+    pub declared_expiry: Expiry,
+    /// What merges have dropped from the run. A checkpoint that uses the run must include it.
+    pub applied_expiry: Expiry,
+}
+
+impl Directory {
+    /// Returns each table with the length of its blocks.
+    pub fn iterate_table_lengths(&self) -> impl Iterator<Item = (&TableId, u64)> {
+        (self.tables.iter())
+            .map(|(id, extent)| (id, extent.end_offset.saturating_sub(extent.start_offset)))
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let suffix = (self.id.kind, &self.declared_expiry, &self.applied_expiry);
+        encode(&(self.id.checkpoint, self.id.parent, &self.tables, suffix))
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let ((checkpoint, parent, tables), suffix) = postcard::take_from_bytes(bytes)
+            .map_err(|error| DecodeError::new(error.to_string()))?;
+        // Before version 4 there is no suffix.
+        let (kind, declared_expiry, applied_expiry) = match suffix {
+            [] => Default::default(),
+            _ => decode(suffix)?,
+        };
+        Ok(Self {
+            id: RunId {
+                checkpoint,
+                parent,
+                kind,
+            },
+            tables,
+            declared_expiry,
+            applied_expiry,
+        })
+    }
 }
 
 /// The consecutive blocks of one table.

@@ -5,13 +5,13 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use gyre_dataflow::{TableId, codec};
+use gyre_dataflow::TableId;
 use gyre_service::checkpoint::RunId;
 use gyre_storage::frame::{HEADER_LENGTH, read_frame};
 use gyre_storage::{File, FileSystem, corruption_error, is_corruption};
 
 use super::record::{BLOCK_PADDING, RecordLocation};
-use super::{Directory, Extent, RunOwner, RunRecord, TRAILER_LENGTH};
+use super::{Directory, Expiry, Extent, RunOwner, RunRecord, TRAILER_LENGTH};
 
 /// The failure of an operation on runs.
 #[derive(Debug, thiserror::Error)]
@@ -39,7 +39,7 @@ impl RunError {
 pub struct RunReader {
     file: Arc<dyn File>,
     path: PathBuf,
-    directory: Directory,
+    directory: Arc<Directory>,
 }
 
 impl RunReader {
@@ -69,8 +69,22 @@ impl RunReader {
         Ok(Arc::new(Self {
             file,
             path,
-            directory,
+            directory: Arc::new(directory),
         }))
+    }
+
+    /// Returns the run's identity and table of contents.
+    pub fn directory(&self) -> &Arc<Directory> {
+        &self.directory
+    }
+
+    /// Fails if a merge has dropped records from the run that are live according to `expiry`.
+    pub fn check_expiry(&self, expiry: &Expiry) -> Result<(), RunError> {
+        if expiry.includes(&self.directory.applied_expiry) {
+            return Ok(());
+        }
+        let error = corruption_error(&self.path, "it was trimmed for another checkpoint");
+        Err(RunError::new(self.directory.id, error))
     }
 
     /// Returns the length of the file up to the end of its last table.
@@ -141,8 +155,7 @@ fn read_directory(
     file.read_exact_at(&mut trailer, trailer_offset)?;
     let directory_offset = u64::from_le_bytes(trailer).min(trailer_offset);
     let encoded = read_frame(file, path, directory_offset, trailer_offset)?;
-    let directory: Directory =
-        codec::decode(&encoded).map_err(|error| corruption_error(path, error))?;
+    let directory = Directory::decode(&encoded).map_err(|error| corruption_error(path, error))?;
     if directory.id != id {
         return Err(corruption_error(
             path,

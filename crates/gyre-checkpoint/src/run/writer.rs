@@ -11,7 +11,7 @@ use gyre_storage::frame::{append_frame, append_frame_with};
 use gyre_storage::{File, FileSystem};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{Directory, Extent, FORMAT, RunOwner, RunRecord};
+use super::{Directory, Expiry, Extent, FORMAT, RunOwner, RunRecord};
 
 /// The length at which a block ends. A merge holds one block per run in memory.
 const BLOCK_LENGTH: usize = 64 << 10;
@@ -130,6 +130,9 @@ pub struct RunWriter {
     table_offset: u64,
     tables: Vec<(TableId, Extent)>,
     hasher: Box<Xxh3>,
+    /// See [`Directory`] for both.
+    pub declared_expiry: Expiry,
+    pub applied_expiry: Expiry,
 }
 
 impl RunWriter {
@@ -149,6 +152,8 @@ impl RunWriter {
             previous_head: 0,
             tables: Vec::new(),
             hasher: Box::default(),
+            declared_expiry: Expiry::default(),
+            applied_expiry: Expiry::default(),
         }
     }
 
@@ -198,20 +203,20 @@ impl RunWriter {
     /// Returns a hash of the finished tables and of `context`.
     pub fn compute_digest(&self, context: &impl serde::Serialize) -> u64 {
         let mut hasher = self.hasher.clone();
-        hasher.update(&encode(&(&self.tables, context)));
+        hasher.update(&encode(&(&self.tables, &self.declared_expiry, context)));
         hasher.digest()
     }
 
     /// Durably stores the finished tables as the run `id`.
     pub fn commit(mut self, id: RunId) -> io::Result<RunInfo> {
         let directory_offset = self.get_offset();
-        append_frame(
-            &mut self.frames,
-            &encode(&Directory {
-                id,
-                tables: self.tables,
-            }),
-        );
+        let directory = Directory {
+            id,
+            tables: self.tables,
+            declared_expiry: self.declared_expiry,
+            applied_expiry: self.applied_expiry,
+        };
+        append_frame(&mut self.frames, &directory.encode());
         self.frames
             .extend_from_slice(&directory_offset.to_le_bytes());
         self.file.append(&self.frames)?;

@@ -9,9 +9,9 @@ use gyre_service::control::{
 };
 use gyre_service::{Epoch, Instant, NodeId};
 
+use super::checkpoint_schedule::{CheckpointScheduler, roll_back_workers};
 use super::copies::choose_successor;
 use super::draft::Draft;
-use super::mirrors::place_mirrors;
 
 /// How long to wait for a down node that holds the only copy of a checkpoint. Recomputing the
 /// state usually takes longer than a reboot.
@@ -21,6 +21,7 @@ const HOLDER_RETURN_TIMEOUT: Duration = Duration::from_secs(120);
 pub(super) struct CheckpointPlanner {
     /// Since when some worker's committed checkpoint has had no live holder with a working disk.
     unavailable_since: Option<Instant>,
+    scheduler: CheckpointScheduler,
 }
 
 impl CheckpointPlanner {
@@ -45,7 +46,9 @@ impl CheckpointPlanner {
         for worker in 0..draft.view.workers.len() {
             place_holders(draft, worker);
         }
-        place_mirrors(draft);
+        if draft.view.get_role() == DeploymentRole::Active {
+            self.scheduler.plan_schedule(draft);
+        }
     }
 
     fn is_checkpoint_lost(&mut self, draft: &Draft) -> bool {
@@ -231,6 +234,8 @@ fn resume_former_generation(draft: &mut Draft) {
     tracing::info!(epoch, "a lost checkpoint is available again; restoring it");
     draft.view.generation = generation;
     draft.view.committed_checkpoint = Some(CommittedCheckpoint { epoch, holders });
+    // A node that has missed the views in between may still run this generation.
+    roll_back_workers(draft);
 }
 
 /// Returns the first epoch whose batches senders must keep for a copy that is behind the checkpoint.

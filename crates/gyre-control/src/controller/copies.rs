@@ -6,7 +6,7 @@
 //! batches during the restore, but not during the longer transfer. A healthy copy runs until its
 //! successor has caught up, so a move never lowers the redundancy.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gyre_service::control::DeploymentRole;
@@ -196,7 +196,6 @@ fn choose_host(draft: &Draft, worker: usize) -> Option<NodeId> {
     if current_host.is_some() {
         return current_host;
     }
-    let mirrors = BTreeSet::from_iter(draft.view.workers.iter().filter_map(|it| it.mirror));
     let spread_capacity = get_spread_capacity(draft);
     draft.choose_live_host(&Vec::from_iter(placement.instances()), |node| {
         let worker_count = count_planned_instances(draft, node);
@@ -213,8 +212,6 @@ fn choose_host(draft: &Draft, worker: usize) -> Option<NodeId> {
             get_fit(node),
             draft.view.metadata_replicas.contains(&node),
             draft.get_load(node).replica_count > 0,
-            // The worker's own mirror needs no transfer, and another's would have to be replaced.
-            (placement.mirror != Some(node), mirrors.contains(&node)),
             // With dedicated roles, few storage nodes should turn into compute nodes.
             draft.layout.has_dedicated_roles && worker_count == 0,
             (draft.get_slowdown(node) * 100.0) as u32,

@@ -14,7 +14,7 @@
 //! | [`roles`] | which workers move, so that each zone has its storage nodes again |
 //! | [`speeds`] | which machines compute, before epoch 0 |
 //! | [`checkpoints`] | checkpoint holders, the committed checkpoint, restart from the log |
-//! | [`mirrors`] | which storage nodes follow the checkpoints of large workers |
+//! | [`checkpoint_schedule`] | which checkpoints may be skipped, and whether all workers roll back |
 //! | [`replicas`] | the members and leaders of the Raft groups |
 //! | [`memory`] | whether input must stop for lack of memory |
 //! | [`failover_reserve`] | whether a failover fits in memory, and input must stop so that it does |
@@ -28,6 +28,7 @@ mod admin;
 mod blocked_on;
 mod capacity;
 mod catch_up;
+mod checkpoint_schedule;
 mod checkpoints;
 mod copies;
 mod crash_loops;
@@ -39,7 +40,6 @@ mod health;
 mod memory;
 mod memory_rebalancer;
 mod metadata_space;
-mod mirrors;
 mod observations;
 mod rebuild_hosts;
 mod rebuilds;

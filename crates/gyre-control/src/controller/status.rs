@@ -436,7 +436,7 @@ fn describe_nodes(
                 .entry(node)
                 .and_modify(|node| node.workers.push(status));
         }
-        for &holder in placement.checkpoint_holders.iter().chain(&placement.mirror) {
+        for &holder in &placement.checkpoint_holders {
             nodes
                 .entry(holder)
                 .and_modify(|node| node.checkpoints.push(worker));

@@ -8,7 +8,6 @@ use std::time::Duration;
 use gyre_checkpoint::StoreService;
 use gyre_dataflow::{Epoch, codec};
 use gyre_execution::WorkerService;
-use gyre_service::checkpoint::{StoreBody, StorePeerMessage};
 use gyre_service::control::{
     ClusterView, CommittedCheckpoint, ControlMessage, ControlReply, ControlRequest, EncodedSummary,
     NodeState, StoreReport, WorkerPlacement, build_initial_view,
@@ -61,8 +60,6 @@ pub struct Cluster {
     pub store_poll_times: BTreeMap<NodeId, Duration>,
     /// The end and the unsent messages of each such poll.
     blocked_stores: BTreeMap<Address, (Instant, Outbox)>,
-    /// The bytes of runs that have been delivered, by sender and receiver.
-    chunk_bytes: BTreeMap<(NodeId, NodeId), u64>,
     workload: Workload,
     config: Arc<ClusterConfig>,
     settings: Arc<Settings>,
@@ -137,7 +134,6 @@ impl Cluster {
             unsubscribed_node: None,
             store_poll_times: BTreeMap::new(),
             blocked_stores: BTreeMap::new(),
-            chunk_bytes: BTreeMap::new(),
             workload,
             config: Arc::new(config),
             settings: Arc::new(settings),
@@ -157,11 +153,6 @@ impl Cluster {
     /// Returns the sum of all series of the metric `name` on `node`.
     pub fn get_metric(&self, node: u32, name: &str) -> u64 {
         self.metrics[node as usize].sum_series(name)
-    }
-
-    /// Returns the bytes of runs that `from` has sent to `to`.
-    pub fn count_chunk_bytes(&self, from: NodeId, to: NodeId) -> u64 {
-        self.chunk_bytes.get(&(from, to)).copied().unwrap_or(0)
     }
 
     /// Starts and stops services as `self.view` says, and delivers the view to all of them.
@@ -375,11 +366,6 @@ impl Cluster {
     }
 
     fn deliver_message(&mut self, from: Address, to: Address, message: Message) {
-        if let Message::Store(message) = &message
-            && let StoreBody::Peer(StorePeerMessage::Chunk { data, .. }) = &message.body
-        {
-            *self.chunk_bytes.entry((from.node, to.node)).or_default() += data.len() as u64;
-        }
         match message {
             Message::Log(message) => self.handle_log_message(from, message),
             Message::Control(ControlMessage::Request {

@@ -5,7 +5,6 @@ mod comparisons;
 mod job;
 mod job_failures;
 mod long_replays;
-mod mirrors;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;

@@ -21,7 +21,7 @@ pub struct CheckpointId {
 
 /// Identifies a run: the sorted changes that turn `parent` into `checkpoint`.
 ///
-/// The id determines the bytes of the run's file. Ids are ordered by `checkpoint` first, so every
+/// Ids are ordered by `checkpoint` first, so every
 /// run follows the runs that lead to its `parent`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RunId {
@@ -29,6 +29,31 @@ pub struct RunId {
     pub checkpoint: CheckpointId,
     /// The state before the changes; `None` is the empty state.
     pub parent: Option<CheckpointId>,
+    /// Which of the changes the run lacks.
+    pub kind: RunKind,
+}
+
+/// What a run lacks, and so keeps some checkpoints from being restored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RunKind {
+    /// Nothing.
+    #[default]
+    Complete,
+    /// Changes that its operators have left to a later run.
+    Incomplete,
+    /// Records that have expired in this later checkpoint. The run is of use only to that checkpoint
+    /// and its descendants.
+    Trimmed(CheckpointId),
+}
+
+impl RunKind {
+    /// Returns the checkpoint of [`Self::Trimmed`].
+    pub fn get_trim_checkpoint(self) -> Option<CheckpointId> {
+        match self {
+            Self::Trimmed(checkpoint) => Some(checkpoint),
+            Self::Complete | Self::Incomplete => None,
+        }
+    }
 }
 
 /// A run and the length of its file.
@@ -64,8 +89,14 @@ impl RunId {
 
     /// Returns the run that a file named `file_name` holds, or `None` for any other file.
     pub fn parse_file_name(file_name: &str) -> Option<Self> {
-        let (parent, checkpoint) = file_name.strip_suffix(".run")?.split_once('_')?;
+        let mut parts = file_name.strip_suffix(".run")?.splitn(3, '_');
+        let (parent, checkpoint) = (parts.next()?, parts.next()?);
         Some(Self {
+            kind: match parts.next() {
+                None => RunKind::Complete,
+                Some("incomplete") => RunKind::Incomplete,
+                Some(text) => RunKind::Trimmed(CheckpointId::parse(text.strip_prefix("for_")?)?),
+            },
             checkpoint: CheckpointId::parse(checkpoint)?,
             parent: match parent {
                 "empty" => None,
@@ -80,6 +111,11 @@ impl fmt::Display for RunId {
         match self.parent {
             Some(parent) => write!(formatter, "{parent}_{}", self.checkpoint),
             None => write!(formatter, "empty_{}", self.checkpoint),
+        }?;
+        match self.kind {
+            RunKind::Complete => Ok(()),
+            RunKind::Incomplete => formatter.write_str("_incomplete"),
+            RunKind::Trimmed(checkpoint) => write!(formatter, "_for_{checkpoint}"),
         }
     }
 }
@@ -98,8 +134,17 @@ mod tests {
             epoch: 30,
             digest: u64::MAX,
         };
-        for parent in [None, Some(first)] {
-            let id = RunId { checkpoint, parent };
+        for (parent, kind) in [
+            (None, RunKind::Complete),
+            (Some(first), RunKind::Complete),
+            (Some(first), RunKind::Incomplete),
+            (None, RunKind::Trimmed(checkpoint)),
+        ] {
+            let id = RunId {
+                checkpoint,
+                parent,
+                kind,
+            };
             let path = id.build_path(Path::new(""));
             assert_eq!(RunId::parse_file_name(path.to_str().unwrap()), Some(id));
         }

@@ -116,16 +116,6 @@ pub enum StorePeerMessage {
         /// The runs.
         runs: Vec<RunInfo>,
     },
-    /// Asks a mirror for a [`StorePeerMessage::Found`].
-    Find {
-        /// The checkpoints that would be of use, oldest first.
-        checkpoints: Vec<CheckpointId>,
-    },
-    /// Lists the runs of the newest of those checkpoints that the sender has, if any.
-    Found {
-        /// The runs, oldest first.
-        runs: Vec<RunInfo>,
-    },
     /// Asks for a [`StorePeerMessage::Chunk`].
     Read {
         /// The run.

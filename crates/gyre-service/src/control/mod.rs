@@ -1,5 +1,6 @@
 //! The cluster view, and the messages and reports of the Control service.
 
+mod checkpoint_schedule;
 mod cluster_settings;
 mod deployment;
 mod job_builds;
@@ -25,6 +26,7 @@ mod view;
 mod view_delta;
 mod witness_record;
 
+pub use checkpoint_schedule::CheckpointSchedule;
 pub use cluster_settings::{
     ClusterSettings, FirstJob, OptionSet, SettingValues, SettingsProposal, SettingsSource,
 };

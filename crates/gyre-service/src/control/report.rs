@@ -117,7 +117,7 @@ pub struct StoreReport {
 }
 
 /// The checkpoints of one worker on one node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredCheckpoints {
     /// The worker index.
     pub worker: usize,
@@ -127,6 +127,10 @@ pub struct StoredCheckpoints {
     pub epochs: Vec<Epoch>,
     /// The approximate number of bytes that another node would have to fetch.
     pub byte_count: u64,
+    /// The length of the shortest recent delta.
+    pub min_delta_bytes: u64,
+    /// The epoch of the newest delta, if that has left its checkpoint incomplete.
+    pub incomplete_epoch: Option<Epoch>,
 }
 
 /// The log partitions that one node leads.

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ClusterSettings, Deployments, InputSnapshot, PastCommands, Rebuild, RefusalReason,
-    WitnessRecord,
+    CheckpointSchedule, ClusterSettings, Deployments, InputSnapshot, PastCommands, Rebuild,
+    RefusalReason, WitnessRecord,
 };
 use crate::input::PartitionAssignment;
 use crate::{Epoch, NodeId, Zone};
@@ -58,6 +58,8 @@ pub struct ClusterView {
     pub committed_checkpoint: Option<CommittedCheckpoint>,
     /// The first epoch that a copy still needs, if that is not after the committed checkpoint.
     pub replay_epoch: Option<Epoch>,
+    /// Read it with [`Self::get_checkpoint_schedule`], because it may be of another generation.
+    pub checkpoint_schedule: CheckpointSchedule,
     /// The nodes that have failed under a worker since the last completion.
     pub host_failures: Option<HostFailures>,
     /// While this is set, every partition refuses new input.
@@ -166,8 +168,7 @@ pub struct WorkerPlacement {
     /// `copy` included. A node that is listed here but not among the holders
     /// of the committed checkpoint fetches that checkpoint from one of them.
     pub checkpoint_holders: Vec<NodeId>,
-    /// A node that follows the primary's checkpoints in order to supply them to a new copy. It is
-    /// not a holder: it may lag, and no commit counts on it.
+    /// Has no effect. Views of releases up to 0.3.0 have this field.
     pub mirror: Option<NodeId>,
 }
 
@@ -287,9 +288,9 @@ impl WorkerPlacement {
         self.instances().find(|&twin| twin != node)
     }
 
-    /// Returns whether `node` is a checkpoint holder or the mirror.
+    /// Returns whether `node` is a checkpoint holder.
     pub fn is_stored_on(&self, node: NodeId) -> bool {
-        self.checkpoint_holders.contains(&node) || self.mirror == Some(node)
+        self.checkpoint_holders.contains(&node)
     }
 
     /// Returns whether `node` runs the primary or the copy.

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ClusterSettings, ClusterView, CommittedCheckpoint, Deployments, HostFailures, InputSnapshot,
-    MemoryShortage, NodeInfo, PartitionPlacement, PastCommands, Rebuild, RefusalReason,
-    WitnessRecord, WorkerPlacement,
+    CheckpointSchedule, ClusterSettings, ClusterView, CommittedCheckpoint, Deployments,
+    HostFailures, InputSnapshot, MemoryShortage, NodeInfo, PartitionPlacement, PastCommands,
+    Rebuild, RefusalReason, WitnessRecord, WorkerPlacement,
 };
 use crate::tagged::is_default;
 use crate::{Epoch, NodeId};
@@ -70,6 +70,8 @@ pub struct ViewDelta {
     #[serde(skip_serializing_if = "is_default")]
     pub replay_epoch: Option<Epoch>,
     #[serde(skip_serializing_if = "is_default")]
+    pub checkpoint_schedule: CheckpointSchedule,
+    #[serde(skip_serializing_if = "is_default")]
     pub committed_holders: Vec<(usize, Vec<NodeId>)>,
 }
 
@@ -121,6 +123,7 @@ impl ViewDelta {
             host_failures: next.host_failures.clone(),
             checkpoint_epoch: next.checkpoint_epoch(),
             replay_epoch: next.replay_epoch,
+            checkpoint_schedule: next.checkpoint_schedule.clone(),
             committed_holders: list_changed_elements(&base_holders, &next_holders),
         }
     }
@@ -174,6 +177,7 @@ impl ViewDelta {
         view.max_pending_bytes = self.max_pending_bytes;
         view.host_failures.clone_from(&self.host_failures);
         view.replay_epoch = self.replay_epoch;
+        view.checkpoint_schedule = self.checkpoint_schedule.clone();
         let previous_checkpoint = view.committed_checkpoint.take();
         view.committed_checkpoint = self.checkpoint_epoch.map(|epoch| {
             let mut holders = previous_checkpoint.map_or_else(Vec::new, |it| it.holders);

@@ -54,32 +54,3 @@ fn replacement_of_a_killed_copy_survives_its_twin() {
     load.wait_for_progress(&api);
     load.stop_and_verify(&[api]);
 }
-
-#[test]
-fn each_replacement_is_followed_by_a_new_mirror() {
-    let (node_count, options) = (9, "--compute-nodes 2 --copies 2");
-    let settings = "--set min_mirrored_bytes=1 --set checkpoint_interval=500ms";
-    let mut cluster = Deployment::start_with_node_options(node_count, options, settings);
-    let api = cluster.get_api(2);
-    api.wait_until_healthy(node_count);
-    let load = Load::start(vec![api.clone()]);
-    for index in [0, 1] {
-        wait_until("a mirror with a checkpoint", || {
-            let status = api.get("/v1/status").expect_json();
-            let is_mirror = |&index: &usize| {
-                let node = &status["nodes"][index];
-                (node["role"] == json!("storage") && node["state"] == json!("up"))
-                    && (cluster.get_api(index)).get_metric("gyre_checkpoint_stored_bytes")[0].1 > 0
-            };
-            status["redundancy"] == json!("full") && (2..node_count).filter(is_mirror).count() == 1
-        });
-        cluster.kill_node(index);
-        wait_until("the replacement", || {
-            let status = api.get("/v1/status").expect_json();
-            status["nodes"][index]["state"] == json!("down")
-                && status["redundancy"] == json!("full")
-        });
-    }
-    load.wait_for_progress(&api);
-    load.stop_and_verify(&[api]);
-}

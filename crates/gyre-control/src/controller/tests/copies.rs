@@ -27,15 +27,7 @@ fn create_settings_without_delay() -> Settings {
 }
 
 fn start_model(cluster: &ClusterConfig) -> Model {
-    start_model_with_mirrors(cluster, u64::MAX)
-}
-
-fn start_model_with_mirrors(cluster: &ClusterConfig, min_mirrored_bytes: u64) -> Model {
-    let settings = Settings {
-        min_mirrored_bytes,
-        ..create_settings_without_delay()
-    };
-    let mut model = Model::from_cluster(cluster, settings);
+    let mut model = Model::from_cluster(cluster, create_settings_without_delay());
     model.checkpoint_bytes = 1500 << 20;
     model.run_for_seconds(7);
     model.transfer_time = Duration::from_secs(25);
@@ -289,74 +281,6 @@ fn flapping_node_takes_its_worker_back_only_once() {
     }
     model.run_until_healed();
     assert_eq!(model.started_instances, [(NodeId(3), 3), (NodeId(43), 3)]);
-}
-
-/// Returns 4 base and 4 rank workers with mirrors for the latter.
-fn start_mirrored_model() -> Model {
-    let mut cluster = build_cluster(16, 26, 4);
-    cluster.set_worker_layout(&cluster.worker_layout().with_region("rank", 2, 2));
-    cluster.copy_count = 2;
-    let mut model = Model::from_cluster(&cluster, create_settings_without_delay());
-    model.region_checkpoint_bytes = Some(1500 << 20);
-    model.run_for_seconds(7);
-    model
-}
-
-fn list_mirrors(model: &Model) -> Vec<Option<NodeId>> {
-    model.view.workers.iter().map(|it| it.mirror).collect()
-}
-
-#[test]
-fn only_large_workers_get_mirrors_and_on_nodes_that_lead_nothing() {
-    let mut model = start_mirrored_model();
-    let mirrors = list_mirrors(&model);
-    assert_eq!(mirrors[..4], [None; 4]);
-    let nodes = BTreeSet::from_iter(mirrors.iter().flatten());
-    assert_eq!(nodes.len(), 4);
-    for status in (model.get_status().nodes.iter()).filter(|it| nodes.contains(&it.id)) {
-        assert!(status.led_partitions.is_empty() && !status.is_metadata_replica);
-        assert_eq!(
-            (status.role, status.checkpoints.len()),
-            (NodeRole::Storage, 1)
-        );
-    }
-    model.elect_leader(model.view.metadata_replicas[1], true);
-    run_without_gap(&mut model, 5, 60);
-    assert_eq!(list_mirrors(&model), mirrors);
-
-    model.region_checkpoint_bytes = Some(300 << 20);
-    model.run_for_seconds(1);
-    assert_eq!(list_mirrors(&model), [None; 8]);
-}
-
-#[test]
-fn failed_mirror_is_replaced_only_while_both_copies_run() {
-    let mut model = start_mirrored_model();
-    model.transfer_time = Duration::from_secs(25);
-    let mirror = model.view.workers[5].mirror.unwrap();
-    model.stopped_nodes.insert(model.view.workers[5].primary);
-    run_without_gap(&mut model, 5, 90);
-    assert_eq!(model.view.workers[5].mirror, Some(mirror));
-    model.stopped_nodes.insert(mirror);
-    run_without_gap(&mut model, 15, 90);
-    assert_eq!(model.view.workers[5].mirror, None);
-    run_without_gap(&mut model, 15, 90);
-    assert!(model.view.workers[5].mirror.is_some_and(|it| it != mirror));
-}
-
-#[test]
-fn mirror_without_a_log_becomes_the_successor() {
-    let mut model = start_model_with_mirrors(&build_grouped_cluster(), 1);
-    let is_empty = |node| model.view.hosted_partitions(node).next().is_none();
-    let (worker, mirror) = (list_mirrors(&model).into_iter().enumerate())
-        .find_map(|(worker, mirror)| Some((worker, mirror.filter(|&it| is_empty(it))?)))
-        .unwrap();
-    model
-        .stopped_nodes
-        .insert(model.view.workers[worker].primary);
-    run_without_gap(&mut model, 35, 90);
-    assert_eq!(model.started_instances, [(mirror, worker)]);
-    assert_ne!(model.view.workers[worker].mirror, Some(mirror));
 }
 
 #[test]

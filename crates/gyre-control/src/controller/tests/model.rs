@@ -369,7 +369,6 @@ impl Model {
             let holders = &placement.checkpoint_holders;
             let partition = &next.partitions[worker % next.partitions.len()];
             assert_ne!(placement.copy, Some(placement.primary));
-            assert!(placement.mirror.is_none_or(|it| !holders.contains(&it)));
             assert!(
                 next.committed_holders(worker)
                     .iter()
@@ -541,6 +540,7 @@ impl Model {
                 generation,
                 epochs: epochs.iter().copied().collect(),
                 byte_count: get_byte_count(worker),
+                ..StoredCheckpoints::default()
             })
         });
         let led_partitions = view
@@ -630,6 +630,7 @@ impl Model {
                     generation,
                     epochs,
                     byte_count: 1,
+                    ..StoredCheckpoints::default()
                 };
                 report.checkpoints.get_or_insert_default().push(stored);
             }
