@@ -49,7 +49,7 @@ impl Health {
             syncs: register_counter("log_syncs", "Syncs of the input write-ahead log."),
             written_bytes: register_counter(
                 "log_written_bytes",
-                "Bytes written to the input write-ahead log.",
+                "Bytes written to the input log.",
             ),
             led_partitions: register_gauge(
                 "log_led_partitions",

@@ -8,7 +8,8 @@ use gyre_storage::FileSystem;
 
 use crate::GroupId;
 use crate::storage::{
-    Entry, EntryId, LogImage, LogOwner, ReplicaLog, SegmentOwner, parse_directory_name,
+    EntryId, LogImage, LogOwner, LogUpdate, RecoveredLog, ReplicaLog, SegmentOwner,
+    parse_directory_name,
 };
 
 /// Names each replica's directory `group-<group>-<number>`. A replica that starts over gets a new
@@ -82,15 +83,15 @@ impl Directories {
         &mut self,
         group: GroupId,
         image: LogImage,
-        entries: Vec<Entry>,
-    ) -> io::Result<ReplicaLog> {
+        updates: Vec<LogUpdate>,
+    ) -> io::Result<RecoveredLog> {
         self.register_name(image.directory_name.clone());
         ReplicaLog::recover(
             Arc::clone(&self.file_system),
             &self.parent,
             self.build_segment_owner(group),
             image,
-            entries,
+            updates,
         )
     }
 

@@ -12,7 +12,7 @@ use super::message::{Body, ProbeReply};
 use super::pacing::CopyRate;
 use super::replica::Replica;
 use super::{GroupEvent, GroupMessage, GroupsConfig, HEARTBEAT_TICKS, Placement, StateMachine};
-use crate::storage::{DiskActivity, Wal, WalRecord};
+use crate::storage::{DiskActivity, Wal, WalRecord, tolerate_full_disk};
 use crate::{GroupId, NodeId};
 
 /// A node without replicas has only obsolete files to delete, so it wakes less often.
@@ -285,7 +285,7 @@ impl<S: StateMachine> Groups<S> {
             self.process_ready_replicas()?;
         }
         self.send_paced_appends(now);
-        self.is_sync_postponed = self.shared.wal.has_staged_records();
+        self.is_sync_postponed = self.shared.wal.needs_sync();
         self.is_maintenance_due = !self.is_sync_postponed
             && !self.is_waiting_for_space
             && (self.is_checkpoint_due(now) || self.find_fullest_replica().is_some());
@@ -330,11 +330,16 @@ impl<S: StateMachine> Groups<S> {
     }
 
     fn is_sync_due(&self) -> bool {
-        self.shared.wal.has_staged_records() && !(self.is_out_of_space && self.is_waiting_for_space)
+        self.shared.wal.needs_sync() && !(self.is_out_of_space && self.is_waiting_for_space)
     }
 
     fn sync_wal(&mut self, now: Duration) -> io::Result<()> {
-        let result = if self.shared.wal.has_rotated() {
+        let has_stale_references =
+            (self.replicas.values()).any(|replica| replica.log().has_stale_references());
+        let result = if self.shared.wal.has_rotated() && !has_stale_references {
+            for replica in self.replicas.values_mut() {
+                replica.stage_changes(&mut self.shared)?;
+            }
             self.shared.wal.sync().and_then(|()| self.complete_sync())
         } else {
             self.write_checkpoint(now)
@@ -380,13 +385,5 @@ impl<S: StateMachine> Groups<S> {
             replica.complete_sync(&mut self.shared);
         }
         Ok(())
-    }
-}
-
-/// Returns whether the write behind `result` succeeded, or its error unless the disk is just full.
-pub(super) fn tolerate_full_disk(result: io::Result<()>) -> io::Result<bool> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(false),
-        result => result.map(|()| true),
     }
 }

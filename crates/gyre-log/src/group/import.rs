@@ -38,6 +38,7 @@ impl ImportedLog {
             data: command,
         };
         self.log.append(self.log.last_index() + 1, [entry]);
+        self.log.trim_cache(0);
         self.log.flush_blocks(self.log.last_index())
     }
 }

@@ -7,7 +7,7 @@ use super::replica::Replica;
 use super::{Groups, StateMachine};
 use crate::GroupId;
 
-/// The ticks between two blocks that are read back to verify their checksums.
+/// The ticks between two reads that verify the checksums of some blocks.
 const SCRUB_TICKS: usize = 20;
 
 impl<S: StateMachine> Groups<S> {
@@ -61,11 +61,11 @@ impl<S: StateMachine> Groups<S> {
         {
             replica.log_mut().remove_pruned_segment()?;
             if self.tick_count.is_multiple_of(SCRUB_TICKS) {
-                replica.log_mut().scrub_block();
+                replica.log_mut().scrub_blocks();
             }
         }
         // The durable records may still refer to a directory that the staged ones replace.
-        if self.shared.wal.has_staged_records() {
+        if self.shared.wal.needs_sync() {
             return Ok(());
         }
         let is_obsolete = |group, name: &str| match self.replicas.get(&group) {

@@ -21,7 +21,12 @@ impl<S: StateMachine> Groups<S> {
             {
                 continue;
             }
-            let replica = Replica::recover(group, recovered, &mut self.shared)?;
+            let (replica, rollback_error) = Replica::recover(group, recovered, &mut self.shared)?;
+            if let Some(error) = rollback_error
+                && self.discard_sole_voter(group, replica.membership(), error)?
+            {
+                continue;
+            }
             self.replicas.insert(group, replica);
         }
         Ok(())

@@ -156,6 +156,7 @@ mod tests {
                 Vec::new(),
             )
             .unwrap()
+            .log
             .read_entries(2, end_index, u64::MAX)
         };
         assert_eq!(read_entries(), None);

@@ -1,8 +1,8 @@
 //! The durable state of a node's replicas.
 //!
-//! New entries of all groups go to one write-ahead log ([`wal`]), so one sync covers them all.
-//! Applied entries are then moved, in blocks, to a [`segment_store`] per replica. A restart reads only
-//! the write-ahead log, whose size is bounded.
+//! Small appends of all groups go to one write-ahead log ([`wal`]), so one sync covers them all, and are
+//! later moved to a [`segment_store`] per replica. A large append goes straight to that store, and the
+//! write-ahead log only refers to it. A restart reads a bounded number of bytes.
 
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
@@ -26,11 +26,12 @@ use serde::{Deserialize, Serialize};
 pub use membership::Membership;
 pub use owner::LogOwner;
 pub(crate) use owner::SegmentOwner;
-pub(crate) use recovery::{RecoveredReplica, replay_records};
-pub(crate) use replica_log::{LogImage, ReplicaLog};
+pub(crate) use recovery::{LogUpdate, RecoveredReplica, replay_records};
+pub(crate) use replica_log::{LogImage, RecoveredLog, ReplicaLog};
 pub use wal::DiskActivity;
 pub(crate) use wal::Wal;
 
+use self::segment_store::SegmentExtent;
 use crate::GroupId;
 
 /// Returns the group and the number in the name of a replica's directory.
@@ -43,6 +44,14 @@ fn open_or_create_file(file_system: &dyn FileSystem, path: &Path) -> io::Result<
     match file_system.open_file(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => file_system.create_file(path),
         result => result,
+    }
+}
+
+/// Returns whether the write behind `result` succeeded, or its error unless the disk is just full.
+pub(crate) fn tolerate_full_disk(result: io::Result<()>) -> io::Result<bool> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(false),
+        result => result.map(|()| true),
     }
 }
 
@@ -118,4 +127,16 @@ pub(crate) enum WalRecord {
     Remove { group: GroupId },
     /// A copy of the partly filled sector at the end of a replica's segments, as of its `Open`.
     LastSector { group: GroupId, bytes: Bytes },
+    /// Replaces a replica's entries from `range.first_index` on with those that its segments hold.
+    AppendStored { group: GroupId, range: StoredRange },
+}
+
+/// Entries that were written to segments instead of the write-ahead log.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct StoredRange {
+    first_index: u64,
+    end: SegmentExtent,
+    /// The term of the last entry. It differs in segments that are newer than the write-ahead log, if
+    /// Raft has replaced the entries.
+    last_term: u64,
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use super::{Entry, HardState, LogImage, Snapshot, WalRecord};
+use super::{Entry, HardState, LogImage, Snapshot, StoredRange, WalRecord};
 use crate::GroupId;
 
 /// A replica as the write-ahead log describes it.
@@ -11,9 +11,18 @@ pub(crate) struct RecoveredReplica {
     pub log: LogImage,
     pub applied_index: u64,
     pub snapshot: Snapshot,
-    pub hard_state: HardState,
-    /// The entries that follow the segments.
-    pub entries: Vec<Entry>,
+    /// The changes since `log`, in order.
+    pub updates: Vec<LogUpdate>,
+}
+
+/// The content of a [`WalRecord::Append`] or a [`WalRecord::AppendStored`].
+pub(crate) enum LogUpdate {
+    Append {
+        hard_state: HardState,
+        first_index: u64,
+        entries: Vec<Entry>,
+    },
+    AppendStored(StoredRange),
 }
 
 pub(crate) fn replay_records(
@@ -32,8 +41,7 @@ pub(crate) fn replay_records(
                     log,
                     applied_index,
                     snapshot,
-                    hard_state: HardState::default(),
-                    entries: Vec::new(),
+                    updates: Vec::new(),
                 };
                 replicas.insert(group, replica);
             }
@@ -43,20 +51,16 @@ pub(crate) fn replay_records(
                 first_index,
                 entries,
             } => {
-                let create_error = || {
-                    let message = format!(
-                        "the write-ahead log appends at index {first_index}, which does not continue group {group}"
-                    );
-                    io::Error::new(io::ErrorKind::InvalidData, message)
+                let update = LogUpdate::Append {
+                    hard_state,
+                    first_index,
+                    entries,
                 };
-                let replica = replicas.get_mut(&group).ok_or_else(create_error)?;
-                let kept_count = (first_index.checked_sub(replica.log.store.last_index))
-                    .and_then(|distance| distance.checked_sub(1))
-                    .filter(|&count| count <= replica.entries.len() as u64)
-                    .ok_or_else(create_error)?;
-                replica.entries.truncate(kept_count as usize);
-                replica.entries.extend(entries);
-                replica.hard_state = hard_state;
+                find_replica(&mut replicas, group)?.updates.push(update);
+            }
+            WalRecord::AppendStored { group, range } => {
+                let update = LogUpdate::AppendStored(range);
+                find_replica(&mut replicas, group)?.updates.push(update);
             }
             WalRecord::LastSector { group, bytes } => {
                 if let Some(replica) = replicas.get_mut(&group) {
@@ -69,4 +73,15 @@ pub(crate) fn replay_records(
         }
     }
     Ok(replicas)
+}
+
+fn find_replica(
+    replicas: &mut BTreeMap<GroupId, RecoveredReplica>,
+    group: GroupId,
+) -> io::Result<&mut RecoveredReplica> {
+    replicas.get_mut(&group).ok_or_else(|| {
+        let message =
+            format!("the write-ahead log appends to group {group}, which it has not opened");
+        io::Error::new(io::ErrorKind::InvalidData, message)
+    })
 }

@@ -7,7 +7,7 @@ use std::io;
 
 use gyre_storage::File;
 
-use super::segment::{Block, find_block_length, prepare_rewrite};
+use super::segment::{Block, find_block_length, get_block_bytes, prepare_rewrite};
 use super::{Entry, SegmentOwner};
 
 pub(super) struct SegmentRepair {
@@ -16,6 +16,7 @@ pub(super) struct SegmentRepair {
     file: Box<dyn File>,
     /// The entries that do not fill a block yet.
     pending: Block,
+    block_bytes: usize,
     pub length: u64,
     pub block_count: u32,
 }
@@ -37,6 +38,7 @@ impl SegmentRepair {
                 first_index,
                 entries: Vec::new(),
             },
+            block_bytes: get_block_bytes(&header),
             length: header.len() as u64,
             block_count: 0,
         })
@@ -53,7 +55,7 @@ impl SegmentRepair {
         entries.truncate((end_index - self.next_index()) as usize);
         self.pending.entries.extend(entries);
         let is_complete = self.next_index() == end_index;
-        while let Some(length) = find_block_length(&self.pending.entries)
+        while let Some(length) = find_block_length(&self.pending.entries, self.block_bytes)
             .or(Some(self.pending.entries.len()).filter(|&length| is_complete && length > 0))
         {
             let block = Block {

@@ -10,10 +10,22 @@ use bytes::Bytes;
 use gyre_storage::FileSystem;
 use serde::{Deserialize, Serialize};
 
+use super::recovery::LogUpdate;
 use super::segment::{BLOCK_BYTES, BLOCK_ENTRIES, Block, find_block_length};
-use super::segment_store::{SegmentManifest, SegmentStore};
-use super::{Entry, EntryId, HardState, SegmentOwner, Snapshot, WalRecord};
+use super::segment_store::{SegmentExtent, SegmentManifest, SegmentStore};
+use super::{
+    Entry, EntryId, HardState, SegmentOwner, Snapshot, StoredRange, Wal, WalRecord,
+    tolerate_full_disk,
+};
 use crate::GroupId;
+
+/// The new bytes in complete blocks from which a sync writes those blocks at once. Fewer do not pay for
+/// the second sync, which also updates the file's length.
+const MIN_DIRECT_BYTES: usize = 24 << 10;
+/// The bytes that are moved from the write-ahead log to the segments together.
+const FLUSH_BYTES: usize = 512 << 10;
+/// The bytes that one call of [`ReplicaLog::scrub_blocks`] verifies.
+const SCRUB_BYTES: usize = 512 << 10;
 
 /// What a checkpoint records about a log, apart from its unflushed entries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,14 +48,29 @@ pub(crate) struct ReplicaLog {
     term_starts: Vec<EntryId>,
     /// The first index whose segment a restart from the last checkpoint would expect.
     checkpointed_first_index: u64,
-    /// The next entry that [`Self::scrub_block`] verifies.
+    /// The next entry that [`Self::scrub_blocks`] verifies.
     scrub_index: u64,
     store: SegmentStore,
-    /// The entries after the segments. The write-ahead log makes them durable.
+    /// The entries after the applied blocks. The write-ahead log holds them or refers to them.
     tail: VecDeque<Entry>,
     tail_bytes: usize,
+    /// The entries just before `tail`.
+    cache: VecDeque<Entry>,
+    cache_bytes: usize,
+    /// The first index that has been appended since the last [`Self::stage_changes`].
+    unstaged_index: Option<u64>,
+    /// Whether the write-ahead log refers to discarded blocks, which must stay until the next checkpoint.
+    has_stale_references: bool,
     /// The index and error of a failed read of a segment, which Raft's interface cannot report.
     read_error: Cell<Option<(u64, io::Error)>>,
+}
+
+/// The result of [`ReplicaLog::recover`].
+pub(crate) struct RecoveredLog {
+    pub log: ReplicaLog,
+    pub hard_state: HardState,
+    /// Why entries that only the segments held are lost. The other fields then describe an earlier state.
+    pub rollback_error: Option<io::Error>,
 }
 
 impl ReplicaLog {
@@ -64,27 +91,94 @@ impl ReplicaLog {
             scrub_index: 0,
             tail: VecDeque::new(),
             tail_bytes: 0,
+            cache: VecDeque::new(),
+            cache_bytes: 0,
+            unstaged_index: None,
+            has_stale_references: false,
             read_error: Cell::new(None),
         }
     }
 
-    /// Opens the log that `image` and its unflushed `entries` describe.
+    /// Opens the log that `image` and its `updates` describe.
     pub fn recover(
         file_system: Arc<dyn FileSystem>,
         parent: &Path,
         owner: SegmentOwner,
         image: LogImage,
-        entries: Vec<Entry>,
-    ) -> io::Result<Self> {
+        updates: Vec<LogUpdate>,
+    ) -> io::Result<RecoveredLog> {
         let mut log = Self::new(file_system, parent, owner, image.directory_name, image.base);
         log.term_starts = image.term_starts;
-        let damage = log
-            .store
-            .recover(image.store, &image.last_sector, log.first_index())?;
+        let applied_extent = SegmentExtent {
+            manifest: image.store,
+            last_sector: image.last_sector,
+        };
+        let pending_extent = updates.iter().rev().find_map(|update| match update {
+            LogUpdate::AppendStored(range) => Some(range.end.clone()),
+            LogUpdate::Append { .. } => None,
+        });
+        let damage = (log.store).recover(applied_extent, pending_extent, log.first_index())?;
         log.read_error.set(damage);
         log.complete_checkpoint();
-        log.append(log.first_tail_index(), entries);
-        Ok(log)
+
+        let (mut last_hard_state, mut rollback_error) = (HardState::default(), None);
+        for update in updates {
+            match update {
+                LogUpdate::Append {
+                    hard_state,
+                    first_index,
+                    entries,
+                } => {
+                    log.replace_tail(first_index, entries)?;
+                    last_hard_state = hard_state;
+                }
+                LogUpdate::AppendStored(range) => {
+                    log.check_continuation(range.first_index)?;
+                    match log.read_stored_range(&range) {
+                        Ok(entries) => log.replace_tail(range.first_index, entries)?,
+                        Err(error) => {
+                            log.discard_pending_blocks();
+                            rollback_error = Some(error);
+                            break;
+                        }
+                    }
+                }
+            }
+        }
+        Ok(RecoveredLog {
+            log,
+            hard_state: last_hard_state,
+            rollback_error,
+        })
+    }
+
+    /// Fails unless entries can be appended at `first_index`.
+    fn check_continuation(&self, first_index: u64) -> io::Result<()> {
+        let valid_indexes = self.first_tail_index()..=self.last_index() + 1;
+        if valid_indexes.contains(&first_index) {
+            return Ok(());
+        }
+        let message = format!(
+            "first_index {first_index} of an append to {} must be in {valid_indexes:?}",
+            self.directory_name
+        );
+        Err(io::Error::new(io::ErrorKind::InvalidData, message))
+    }
+
+    fn read_stored_range(&self, range: &StoredRange) -> io::Result<Vec<Entry>> {
+        let (mut entries, mut index) = (Vec::new(), range.first_index);
+        let last_index = range.end.manifest.last_index;
+        while index <= last_index {
+            let block = self.store.read_block(index)?;
+            entries.extend_from_slice(block.get_entries_from(index).unwrap_or_default());
+            index = range.first_index + entries.len() as u64;
+        }
+        if index - 1 != last_index
+            || entries.last().map(|entry| entry.term) != Some(range.last_term)
+        {
+            return Err(self.store.create_missing_error(last_index));
+        }
+        Ok(entries)
     }
 
     pub fn capture_image(&self) -> LogImage {
@@ -92,8 +186,8 @@ impl ReplicaLog {
             directory_name: self.directory_name.clone(),
             base: self.base,
             term_starts: self.term_starts.clone(),
-            store: self.store.manifest(),
-            last_sector: self.store.last_sector(),
+            store: self.store.applied_extent().manifest,
+            last_sector: self.store.applied_extent().last_sector.clone(),
         }
     }
 
@@ -116,11 +210,11 @@ impl ReplicaLog {
                 group,
                 hard_state,
                 first_index: self.first_tail_index(),
-                entries: self.tail().iter().cloned().collect(),
+                entries: self.tail.iter().cloned().collect(),
             },
             WalRecord::LastSector {
                 group,
-                bytes: self.store.last_sector(),
+                bytes: self.store.applied_extent().last_sector.clone(),
             },
         ]
     }
@@ -138,15 +232,11 @@ impl ReplicaLog {
     }
 
     pub fn first_tail_index(&self) -> u64 {
-        self.store.manifest().last_index + 1
+        self.store.applied_extent().manifest.last_index + 1
     }
 
     pub fn last_index(&self) -> u64 {
-        self.store.manifest().last_index + self.tail.len() as u64
-    }
-
-    pub fn tail(&self) -> &VecDeque<Entry> {
-        &self.tail
+        self.store.applied_extent().manifest.last_index + self.tail.len() as u64
     }
 
     /// Returns the term of the entry at `index`, which must be in `base.index..=last_index`.
@@ -159,12 +249,21 @@ impl ReplicaLog {
 
     /// Replaces the entries from `first_index` on with `entries`.
     pub fn append(&mut self, first_index: u64, entries: impl IntoIterator<Item = Entry>) {
-        assert!(
-            (self.first_tail_index()..=self.last_index() + 1).contains(&first_index),
-            "first_index {first_index} must be in {}..={}",
-            self.first_tail_index(),
-            self.last_index() + 1,
-        );
+        if first_index < self.get_first_unwritten_index() {
+            self.discard_pending_blocks();
+        }
+        self.unstaged_index = Some(first_index.min(self.unstaged_index.unwrap_or(u64::MAX)));
+        if let Err(error) = self.replace_tail(first_index, entries) {
+            panic!("{error}");
+        }
+    }
+
+    fn replace_tail(
+        &mut self,
+        first_index: u64,
+        entries: impl IntoIterator<Item = Entry>,
+    ) -> io::Result<()> {
+        self.check_continuation(first_index)?;
         let kept_count = (first_index - self.first_tail_index()) as usize;
         let removed = self.tail.drain(kept_count..);
         self.tail_bytes -= removed.map(|entry| entry.data.len()).sum::<usize>();
@@ -178,6 +277,7 @@ impl ReplicaLog {
             self.tail_bytes += entry.data.len();
             self.tail.push_back(entry);
         }
+        Ok(())
     }
 
     /// Returns a prefix of the retained entries `first_index..end_index`, which stops before the
@@ -195,8 +295,8 @@ impl ReplicaLog {
         let mut index = first_index;
         while index < end_index && (entries.is_empty() || byte_count < max_bytes) {
             let block;
-            let available = match index.checked_sub(self.first_tail_index()) {
-                Some(offset) => std::slice::from_ref(&self.tail[offset as usize]),
+            let available = match self.find_resident_entry(index) {
+                Some(entry) => std::slice::from_ref(entry),
                 None => {
                     let result = self.store.read_block(index);
                     block = result
@@ -217,6 +317,11 @@ impl ReplicaLog {
         Some(entries)
     }
 
+    fn find_resident_entry(&self, index: u64) -> Option<&Entry> {
+        let offset = index.checked_sub(self.first_tail_index() - self.cache.len() as u64)? as usize;
+        (self.cache.get(offset)).or_else(|| self.tail.get(offset - self.cache.len()))
+    }
+
     pub fn take_read_error(&self) -> Option<(u64, io::Error)> {
         self.read_error.take()
     }
@@ -226,6 +331,7 @@ impl ReplicaLog {
         if index < self.first_index() {
             return Ok(());
         }
+        self.discard_pending_blocks();
         self.store.start_repair(index, self.first_index())
     }
 
@@ -242,34 +348,144 @@ impl ReplicaLog {
         Ok(())
     }
 
-    /// Returns the number of entries in the next block, if those up to `applied_index` fill one.
-    fn find_block_length(&self, applied_index: u64) -> Option<usize> {
-        if self.tail_bytes < BLOCK_BYTES && self.tail.len() < BLOCK_ENTRIES {
-            return None;
+    fn discard_pending_blocks(&mut self) {
+        self.has_stale_references |= self.store.discard_pending_blocks();
+    }
+
+    /// Returns whether the next sync must be a checkpoint.
+    pub fn has_stale_references(&self) -> bool {
+        self.has_stale_references
+    }
+
+    fn get_first_unwritten_index(&self) -> u64 {
+        self.store.get_written_extent().manifest.last_index + 1
+    }
+
+    /// Iterates over the entries from `first_index`, which must not precede the tail, up to `last_index`.
+    fn iterate_tail(&self, first_index: u64, last_index: u64) -> impl Iterator<Item = &Entry> {
+        let entries = self
+            .tail
+            .range((first_index - self.first_tail_index()) as usize..);
+        entries.take((last_index + 1).saturating_sub(first_index) as usize)
+    }
+
+    fn count_tail_bytes(&self, first_index: u64, last_index: u64) -> usize {
+        let entries = self.iterate_tail(first_index, last_index);
+        entries.map(|entry| entry.data.len()).sum()
+    }
+
+    /// Iterates over the first and last indexes of the unwritten blocks that end by `last_index`.
+    fn iterate_complete_blocks(&self, last_index: u64) -> impl Iterator<Item = (u64, u64)> {
+        let mut end_index = self.get_first_unwritten_index();
+        std::iter::from_fn(move || {
+            let first_index = end_index;
+            end_index +=
+                find_block_length(self.iterate_tail(first_index, last_index), BLOCK_BYTES)? as u64;
+            Some((first_index, end_index - 1))
+        })
+    }
+
+    fn write_complete_blocks(&mut self, last_index: u64) -> io::Result<()> {
+        let build_block = |(first_index, last_index)| Block {
+            first_index,
+            entries: self
+                .iterate_tail(first_index, last_index)
+                .cloned()
+                .collect(),
+        };
+        let blocks = Vec::from_iter(self.iterate_complete_blocks(last_index).map(build_block));
+        self.store.append_blocks(&blocks)
+    }
+
+    /// Adds `hard_state` and the new entries to the next sync of `wal`, if [`Self::append`] has been called.
+    /// It first writes them to the segments if they are long enough.
+    pub fn stage_changes(
+        &mut self,
+        group: GroupId,
+        hard_state: HardState,
+        wal: &mut Wal,
+    ) -> io::Result<()> {
+        assert!(
+            !self.has_stale_references,
+            "group {group} needs a checkpoint"
+        );
+        let Some(mut first_index) = self.unstaged_index.take() else {
+            return Ok(());
+        };
+        let last_index = self.last_index();
+        if self.get_needed_index().is_none()
+            && self.count_tail_bytes(first_index, last_index) >= MIN_DIRECT_BYTES
+            && let Some((_, block_end)) = self.iterate_complete_blocks(last_index).last()
+            && let byte_count @ MIN_DIRECT_BYTES.. = self.count_tail_bytes(first_index, block_end)
+        {
+            // The write-ahead log overwrites its files, so it may still have space.
+            tolerate_full_disk(self.write_complete_blocks(last_index))?;
+            let end = self.store.get_written_extent().clone();
+            if end.manifest.last_index >= first_index {
+                let last_term = self.get_term(end.manifest.last_index);
+                let range = StoredRange {
+                    first_index,
+                    end,
+                    last_term,
+                };
+                wal.stage(&WalRecord::AppendStored { group, range });
+                wal.record_referenced_bytes(byte_count as u64);
+                first_index = self.get_first_unwritten_index();
+            }
         }
-        let applied_count = (applied_index + 1).saturating_sub(self.first_tail_index()) as usize;
-        find_block_length(self.tail.iter().take(applied_count))
+        wal.record_segment_bytes(self.store.take_written_bytes());
+        wal.stage(&WalRecord::Append {
+            group,
+            hard_state,
+            first_index,
+            entries: self
+                .iterate_tail(first_index, last_index)
+                .cloned()
+                .collect(),
+        });
+        Ok(())
     }
 
     /// Returns the bytes in memory if [`Self::flush_blocks`] has work to do.
     pub fn get_flush_backlog(&self, applied_index: u64) -> Option<usize> {
-        self.find_block_length(applied_index)
-            .map(|_| self.tail_bytes)
+        if self.has_stale_references
+            || self.tail_bytes < FLUSH_BYTES && self.tail.len() < BLOCK_ENTRIES
+        {
+            return None;
+        }
+        let entries = self.iterate_tail(self.get_first_unwritten_index(), applied_index);
+        find_block_length(entries, FLUSH_BYTES).map(|_| self.tail_bytes)
     }
 
-    /// Moves the full blocks among the entries up to `applied_index` to the store.
+    /// Moves the complete blocks among the entries up to `applied_index` to the store, if they are enough.
     pub fn flush_blocks(&mut self, applied_index: u64) -> io::Result<()> {
-        while let Some(length) = self.find_block_length(applied_index) {
-            let block = Block {
-                first_index: self.first_tail_index(),
-                entries: self.tail.range(..length).cloned().collect(),
-            };
-            let byte_count = block.count_data_bytes();
-            self.store.append_block(block)?;
-            self.tail.drain(..length);
-            self.tail_bytes -= byte_count;
+        if self.get_flush_backlog(applied_index).is_none() {
+            return Ok(());
         }
-        Ok(())
+        let result = self.write_complete_blocks(applied_index);
+        self.release_entries(applied_index);
+        result
+    }
+
+    /// Moves the written entries up to `applied_index` from the tail to the cache.
+    pub fn release_entries(&mut self, applied_index: u64) {
+        let first_index = self.first_tail_index();
+        self.store.advance_applied_extent(applied_index);
+        for entry in self
+            .tail
+            .drain(..(self.first_tail_index() - first_index) as usize)
+        {
+            self.tail_bytes -= entry.data.len();
+            self.cache_bytes += count_cached_bytes(&entry);
+            self.cache.push_back(entry);
+        }
+    }
+
+    /// Evicts the oldest entries from the cache until it has at most `max_bytes`.
+    pub fn trim_cache(&mut self, max_bytes: usize) {
+        while let Some(entry) = self.cache.pop_front_if(|_| self.cache_bytes > max_bytes) {
+            self.cache_bytes -= count_cached_bytes(&entry);
+        }
     }
 
     /// Stops retaining the flushed entries before `index`.
@@ -289,14 +505,16 @@ impl ReplicaLog {
         }
     }
 
-    /// Returns whether a pruned segment can be deleted only after another checkpoint.
+    /// Returns whether a pruned segment or a discarded block can be deleted only after another checkpoint.
     pub fn needs_checkpoint(&self) -> bool {
-        self.store.has_segment_before(self.first_index())
-            && !self.store.has_segment_before(self.checkpointed_first_index)
+        self.has_stale_references
+            || self.store.has_segment_before(self.first_index())
+                && !self.store.has_segment_before(self.checkpointed_first_index)
     }
 
     /// Reports that a checkpoint with the current [`Self::capture_image`] is durable.
     pub fn complete_checkpoint(&mut self) {
+        (self.unstaged_index, self.has_stale_references) = (None, false);
         // The image names the last segment even if all of its entries are pruned.
         self.checkpointed_first_index = self.first_index().min(self.first_tail_index() - 1);
     }
@@ -309,108 +527,26 @@ impl ReplicaLog {
         Ok(())
     }
 
-    /// Verifies the next block, so that corruption is found while other copies exist.
+    /// Verifies the next blocks, so that corruption is found while other copies exist.
     /// A failure goes to [`Self::take_read_error`].
-    pub fn scrub_block(&mut self) {
+    pub fn scrub_blocks(&mut self) {
         let flushed_range = self.first_index()..self.first_tail_index();
         if !flushed_range.contains(&self.scrub_index) {
             self.scrub_index = flushed_range.start;
         }
         if !flushed_range.is_empty() {
-            match self.store.verify_block(self.scrub_index) {
+            match self.store.verify_blocks(self.scrub_index, SCRUB_BYTES) {
                 Ok(next_index) => self.scrub_index = next_index,
-                Err(error) => self.read_error.set(Some((self.scrub_index, error))),
+                Err(failure) => self.read_error.set(Some(failure)),
             }
         }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use gyre_storage::SimulatedFileSystem;
-
-    use super::*;
-    use crate::codec::{decode, encode};
-    use crate::storage::segment::build_segment_path;
-    use crate::storage::{SECTOR_BYTES, replay_records};
-
-    #[test]
-    fn sector_that_an_append_destroys_is_restored_from_the_checkpoint() {
-        let disk: Arc<dyn FileSystem> = Arc::new(SimulatedFileSystem::new(0));
-        let (parent, owner) = (Path::new(""), SegmentOwner::default());
-        let mut log = ReplicaLog::new(
-            disk.clone(),
-            parent,
-            owner.clone(),
-            "group".into(),
-            EntryId::INITIAL,
-        );
-        let entry = Entry {
-            term: 1,
-            is_membership: false,
-            data: vec![1; BLOCK_BYTES].into(),
-        };
-        log.append(2, [entry.clone()]);
-        log.flush_blocks(2).unwrap();
-        for _ in 0..2 {
-            let snapshot = Snapshot {
-                index: 2,
-                membership: Default::default(),
-                state: Bytes::new(),
-            };
-            let records = (log.build_checkpoint(0, HardState::default(), 2, snapshot))
-                .map(|record| decode(&encode(&record)).unwrap());
-            let path = build_segment_path(Path::new("group"), 2);
-            let file = disk.open_file(&path).unwrap();
-            let offset = file.get_length().unwrap() / SECTOR_BYTES as u64 * SECTOR_BYTES as u64;
-            file.write_all_at(&[0xff; SECTOR_BYTES], offset).unwrap();
-
-            let replica = replay_records(records.into()).unwrap().remove(&0).unwrap();
-            log = ReplicaLog::recover(
-                disk.clone(),
-                parent,
-                owner.clone(),
-                replica.log,
-                replica.entries,
-            )
-            .unwrap();
-            assert!(log.read_entries(2, 3, u64::MAX) == Some(vec![entry.clone()]));
-        }
-    }
-
-    #[test]
-    fn last_segment_of_a_checkpoint_is_deleted_only_after_the_next_checkpoint() {
-        let disk: Arc<dyn FileSystem> = Arc::new(SimulatedFileSystem::new(0));
-        let parent = Path::new("");
-        let mut log = ReplicaLog::new(
-            disk.clone(),
-            parent,
-            SegmentOwner::default(),
-            "group".into(),
-            EntryId::INITIAL,
-        );
-        let append_segment = |log: &mut ReplicaLog| {
-            let entry = Entry {
-                term: 1,
-                is_membership: false,
-                data: vec![0; 1 << 20].into(),
-            };
-            log.append(log.last_index() + 1, [entry]);
-            log.flush_blocks(log.last_index()).unwrap();
-        };
-        let count_kept_segments = |log: &mut ReplicaLog| {
-            log.remove_pruned_segment().unwrap();
-            disk.list_directory(Path::new("group")).unwrap().len()
-        };
-        append_segment(&mut log);
-        log.prune(u64::MAX);
-        log.complete_checkpoint();
-        append_segment(&mut log);
-
-        // A restart would report a missing first segment as corruption.
-        assert_eq!(count_kept_segments(&mut log), 2);
-        assert!(log.needs_checkpoint());
-        log.complete_checkpoint();
-        assert_eq!(count_kept_segments(&mut log), 1);
-    }
+/// A short entry counts as 1 KiB, so that a cache of seals stays small.
+fn count_cached_bytes(entry: &Entry) -> usize {
+    entry.data.len().max(1 << 10)
 }
+
+#[cfg(test)]
+mod tests;

@@ -22,9 +22,11 @@ const FORMAT: FileFormat = FileFormat {
     version: 4,
 };
 
-/// A block ends at the entry that reaches one of these limits. Smaller blocks cost more syncs;
-/// larger ones cost memory and make the write-ahead log's checkpoints longer.
-pub(super) const BLOCK_BYTES: usize = 512 << 10;
+/// A block ends at the entry that reaches one of these limits. Only entries in complete blocks can
+/// bypass the write-ahead log, and smaller blocks would need more descriptors and files.
+pub(super) const BLOCK_BYTES: usize = 32 << 10;
+/// The value of [`BLOCK_BYTES`] up to version 3.
+const LEGACY_BLOCK_BYTES: usize = 512 << 10;
 pub(super) const BLOCK_ENTRIES: usize = 1024;
 
 /// Blocks whose entries are larger than this on average hold bulk input, which compresses too
@@ -87,12 +89,15 @@ impl Block {
     }
 }
 
-/// Returns the number of leading `entries` that form a block, if there are enough.
-pub(super) fn find_block_length<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Option<usize> {
+/// Returns the number of leading `entries` that form a block of `block_bytes`, if there are enough.
+pub(super) fn find_block_length<'a>(
+    entries: impl IntoIterator<Item = &'a Entry>,
+    block_bytes: usize,
+) -> Option<usize> {
     let mut byte_count = 0;
     (1..).zip(entries).find_map(|(length, entry)| {
         byte_count += entry.data.len();
-        (byte_count >= BLOCK_BYTES || length >= BLOCK_ENTRIES).then_some(length)
+        (byte_count >= block_bytes || length >= BLOCK_ENTRIES).then_some(length)
     })
 }
 
@@ -119,6 +124,15 @@ pub(super) fn prepare_rewrite(file: &dyn File, owner: &SegmentOwner) -> io::Resu
     }
     encode_segment_header(&mut buffer, owner);
     Ok(buffer)
+}
+
+/// Returns the bytes at which the blocks end in a segment that starts with `header_frame`.
+pub(super) fn get_block_bytes(header_frame: &[u8]) -> usize {
+    let header = &header_frame[HEADER_LENGTH..];
+    match FORMAT.strip_compatible_header(4, Path::new(""), header) {
+        Ok(_) => BLOCK_BYTES,
+        Err(_) => LEGACY_BLOCK_BYTES,
+    }
 }
 
 /// Returns whether release 0.1.0 or 0.2.0 has written `header`.

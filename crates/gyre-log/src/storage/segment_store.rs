@@ -1,7 +1,9 @@
-//! The applied entries of one replica, in a directory of append-only segment files.
+//! The entries of one replica, in a directory of segment files.
+//!
+//! A block is *pending* until its entries are applied. Only pending blocks are ever replaced.
 
 use std::cell::RefCell;
-use std::cmp::Ordering;
+use std::collections::VecDeque;
 use std::io;
 use std::path::PathBuf;
 use std::rc::Rc;
@@ -13,7 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use super::repair::SegmentRepair;
 use super::segment::{
-    Block, SegmentReader, build_segment_path, encode_segment_header, parse_segment_name,
+    BLOCK_BYTES, Block, SegmentReader, build_segment_path, encode_segment_header,
+    parse_segment_name,
 };
 use super::{Entry, SECTOR_BYTES, SegmentOwner, open_or_create_file};
 
@@ -23,8 +26,6 @@ const SEGMENT_STEP_BYTES: u64 = 1 << 20;
 const MAX_SEGMENT_BYTES: u64 = 64 << 20;
 /// A segment is also closed at this many blocks, which bounds the reads that locate a block.
 const MAX_SEGMENT_BLOCKS: u32 = 256;
-/// A block that has just been written is cached unless it is larger than this.
-const MAX_CACHED_BLOCK_BYTES: usize = 2 << 20;
 
 /// The synced extent of a store. Files or bytes beyond it are left over from a crash.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -55,18 +56,30 @@ struct LastSegment {
     block_count: u32,
 }
 
+/// Where the segments end after a write.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct SegmentExtent {
+    pub manifest: SegmentManifest,
+    /// The synced bytes that the next append rewrites. A power loss during it can destroy them.
+    pub last_sector: Bytes,
+}
+
 pub(super) struct SegmentStore {
     file_system: Arc<dyn FileSystem>,
     directory: PathBuf,
     owner: SegmentOwner,
-    manifest: SegmentManifest,
-    /// The synced bytes that the next append rewrites. A power loss during it can destroy them.
-    last_sector: Bytes,
+    applied_extent: SegmentExtent,
+    /// The end of each write with pending blocks, oldest first.
+    pending_extents: VecDeque<SegmentExtent>,
+    /// Whether the files may hold discarded blocks, or those of a failed write.
+    has_stale_blocks: bool,
+    written_bytes: u64,
     /// The first index of each segment, ascending.
     segments: Vec<u64>,
     /// The segment and the block that were used last. Reads are mostly sequential.
     reader: RefCell<Option<SegmentReader>>,
     cached_block: RefCell<Option<Rc<Block>>>,
+    scrub_reader: Option<SegmentReader>,
     repair: Option<SegmentRepair>,
 }
 
@@ -82,62 +95,95 @@ impl SegmentStore {
             file_system,
             directory,
             owner,
-            manifest: SegmentManifest::new(last_index),
-            last_sector: Bytes::new(),
+            applied_extent: SegmentExtent {
+                manifest: SegmentManifest::new(last_index),
+                last_sector: Bytes::new(),
+            },
+            pending_extents: VecDeque::new(),
+            has_stale_blocks: false,
+            written_bytes: 0,
             segments: Vec::new(),
             reader: RefCell::default(),
             cached_block: RefCell::default(),
+            scrub_reader: None,
             repair: None,
         }
     }
 
-    /// Cuts the files back to `manifest`. They should hold the entries from `first_index` on.
+    /// Cuts the files back to `pending_extent`, or else to `applied_extent`. They should hold the entries
+    /// from `first_index` on.
     ///
-    /// If they evidently do not, this returns a missing index and the damage, and the store is
-    /// usable apart from those entries.
+    /// If applied entries are evidently missing, this returns the index of one and the damage, and the
+    /// store is usable apart from those entries.
     pub fn recover(
         &mut self,
-        manifest: SegmentManifest,
-        last_sector: &Bytes,
+        applied_extent: SegmentExtent,
+        pending_extent: Option<SegmentExtent>,
         first_index: u64,
     ) -> io::Result<Option<(u64, io::Error)>> {
-        self.manifest = manifest;
-        let Some(last_segment) = manifest.last_segment else {
+        let manifest = applied_extent.manifest;
+        self.applied_extent = applied_extent;
+        self.pending_extents.extend(pending_extent);
+        let extent = self.get_written_extent().clone();
+        let Some(last_segment) = extent.manifest.last_segment else {
             self.file_system.remove_directory(&self.directory)?;
             return Ok(None);
         };
-        self.file_system.create_directory(&self.directory)?;
-        for name in self.file_system.list_directory(&self.directory)? {
-            match parse_segment_name(&name)
-                .map(|index| (index, index.cmp(&last_segment.first_index)))
-            {
-                Some((index, Ordering::Less)) => self.segments.push(index),
-                Some((_, Ordering::Greater)) => {
-                    self.file_system.remove_file(&self.directory.join(name))?
-                }
-                _ => {}
-            }
+        let mut missing_index = None;
+        if let Some(segment) = manifest.last_segment {
+            let length = self
+                .open_or_create_segment(segment.first_index)?
+                .get_length()?;
+            missing_index = (length < segment.length).then_some(manifest.last_index);
         }
-        self.segments.push(last_segment.first_index);
-        let file = self.open_or_create_segment(last_segment.first_index)?;
-        let mut missing_index =
-            (file.get_length()? < last_segment.length).then_some(manifest.last_index);
-        file.set_length(last_segment.length)?;
-        self.load_last_sector();
-        if !last_sector.is_empty() && self.last_sector != last_sector {
-            let offset = last_segment.length.saturating_sub(last_sector.len() as u64);
-            file.write_all_at(last_sector, offset)?;
-            self.last_sector = last_sector.clone();
+        self.remove_stale_blocks()?;
+        if !extent.last_sector.is_empty()
+            && self.read_last_sector(last_segment) != extent.last_sector
+        {
+            let file = self.open_or_create_segment(last_segment.first_index)?;
+            let offset = (last_segment.length).saturating_sub(extent.last_sector.len() as u64);
+            file.write_all_at(&extent.last_sector, offset)?;
+            file.sync()?;
         }
-        file.sync()?;
+        self.segments = self.list_segments()?;
         if first_index < self.segments[0] {
             self.open_or_create_segment(first_index)?;
             self.segments.insert(0, first_index);
-            missing_index = Some(first_index);
+            missing_index = Some(first_index).filter(|&index| index <= manifest.last_index);
         }
-        let create_error =
-            |index| corruption_error(&self.directory, format_args!("entry {index} is missing"));
-        Ok(missing_index.map(|index| (index, create_error(index))))
+        Ok(missing_index.map(|index| (index, self.create_missing_error(index))))
+    }
+
+    pub fn create_missing_error(&self, index: u64) -> io::Error {
+        corruption_error(&self.directory, format_args!("entry {index} is missing"))
+    }
+
+    /// Returns the first index of each file, ascending.
+    fn list_segments(&self) -> io::Result<Vec<u64>> {
+        let names = self.file_system.list_directory(&self.directory)?;
+        Ok(names
+            .iter()
+            .filter_map(|name| parse_segment_name(name))
+            .collect())
+    }
+
+    /// Durably deletes everything after the written extent. A reader of a closed segment would
+    /// mistake it for valid blocks.
+    fn remove_stale_blocks(&mut self) -> io::Result<()> {
+        let last_segment = self.get_written_extent().manifest.last_segment;
+        self.file_system.create_directory(&self.directory)?;
+        for index in self.list_segments()? {
+            if last_segment.is_none_or(|segment| index > segment.first_index) {
+                (self.file_system).remove_file(&build_segment_path(&self.directory, index))?;
+            }
+        }
+        if let Some(segment) = last_segment {
+            let file = self.open_or_create_segment(segment.first_index)?;
+            file.set_length(segment.length)?;
+            file.sync()?;
+        }
+        self.has_stale_blocks = false;
+        Ok(())
     }
 
     /// Also makes the changes to the directory durable.
@@ -149,48 +195,71 @@ impl SegmentStore {
         Ok(file)
     }
 
-    /// Reads the partly filled sector at the end of the last segment. If that fails, so does the next
-    /// read of its block, which starts a repair.
-    fn load_last_sector(&mut self) {
-        let read_sector = |segment: LastSegment| {
-            let path = build_segment_path(&self.directory, segment.first_index);
-            let length = segment.length % SECTOR_BYTES as u64;
-            let file = self.file_system.open_file(&path).ok()?;
-            file.read_range(segment.length - length, length as usize)
-                .ok()
-        };
-        let bytes = self.manifest.last_segment.and_then(read_sector);
-        self.last_sector = bytes.unwrap_or_default().into();
+    /// Reads the partly filled sector at the end of `segment`. If that fails, so does the next read of
+    /// its block, which starts a repair.
+    fn read_last_sector(&self, segment: LastSegment) -> Bytes {
+        let path = build_segment_path(&self.directory, segment.first_index);
+        let length = segment.length % SECTOR_BYTES as u64;
+        (self.file_system.open_file(&path))
+            .and_then(|file| file.read_range(segment.length - length, length as usize))
+            .unwrap_or_default()
+            .into()
     }
 
-    pub fn last_sector(&self) -> Bytes {
-        self.last_sector.clone()
+    pub fn applied_extent(&self) -> &SegmentExtent {
+        &self.applied_extent
     }
 
-    pub fn manifest(&self) -> SegmentManifest {
-        self.manifest
+    /// Returns the extent that includes the pending blocks.
+    pub fn get_written_extent(&self) -> &SegmentExtent {
+        self.pending_extents.back().unwrap_or(&self.applied_extent)
     }
 
-    /// Durably appends `block`, which must directly follow the last entry. If the disk is full, the
-    /// store stays as it was.
-    pub fn append_block(&mut self, block: Block) -> io::Result<()> {
+    /// Durably appends `blocks`, which must directly follow the last entry, as pending ones. If the disk
+    /// is full, the store gets only a prefix of them.
+    pub fn append_blocks(&mut self, mut blocks: &[Block]) -> io::Result<()> {
+        while !blocks.is_empty() {
+            if self.has_stale_blocks {
+                self.remove_stale_blocks()?;
+            }
+            let result = self.fill_segment(blocks);
+            self.has_stale_blocks = result.is_err();
+            blocks = result?;
+        }
+        Ok(())
+    }
+
+    /// Appends as many `blocks` as one segment takes, with one sync, and returns the others.
+    fn fill_segment<'a>(&mut self, mut blocks: &'a [Block]) -> io::Result<&'a [Block]> {
+        let mut manifest = self.get_written_extent().manifest;
         assert_eq!(
-            block.first_index,
-            self.manifest.last_index + 1,
-            "first_index of a block must follow the segments's last_index"
+            blocks[0].first_index,
+            manifest.last_index + 1,
+            "first_index of a block must follow the segments' last_index"
         );
-        let max_length = MAX_SEGMENT_BYTES.min(SEGMENT_STEP_BYTES * self.segments.len() as u64);
-        let open_segment = self.manifest.last_segment.filter(|segment| {
+        let has_space = |segment: &LastSegment, segment_count: usize| {
+            let max_length = MAX_SEGMENT_BYTES.min(SEGMENT_STEP_BYTES * segment_count as u64);
             segment.length < max_length && segment.block_count < MAX_SEGMENT_BLOCKS
-        });
+        };
+        let open_segment =
+            (manifest.last_segment).filter(|segment| has_space(segment, self.segments.len()));
+        let segment_count = self.segments.len() + usize::from(open_segment.is_none());
         let mut segment = open_segment.unwrap_or(LastSegment {
-            first_index: block.first_index,
+            first_index: blocks[0].first_index,
             length: 0,
             block_count: 0,
         });
-        let mut buffer = Vec::new();
+        let (offset, mut buffer) = (segment.length, Vec::new());
         if open_segment.is_none() {
             encode_segment_header(&mut buffer, &self.owner);
+        }
+        while has_space(&segment, segment_count)
+            && let Some(block) = blocks.split_off_first()
+        {
+            block.encode_into(&mut buffer);
+            segment.length = offset + buffer.len() as u64;
+            segment.block_count += 1;
+            manifest.last_index += block.entries.len() as u64;
         }
         let path = build_segment_path(&self.directory, segment.first_index);
         let file = match self.file_system.open_file(&path) {
@@ -198,21 +267,49 @@ impl SegmentStore {
             // If the open segment has disappeared, the first read of an earlier block repairs it.
             _ => self.open_or_create_segment(segment.first_index)?,
         };
-        block.encode_into(&mut buffer);
-        file.write_all_at(&buffer, segment.length)?;
+        file.write_all_at(&buffer, offset)?;
         file.sync()?;
-        file.evict_passed_pages(segment.length..segment.length + buffer.len() as u64);
+        file.evict_passed_pages(offset..segment.length);
 
+        (self.segments).extend(open_segment.is_none().then_some(segment.first_index));
+        manifest.last_segment = Some(segment);
+        let last_sector = match (buffer.len()).checked_sub(segment.length as usize % SECTOR_BYTES) {
+            Some(start) => Bytes::copy_from_slice(&buffer[start..]),
+            None => self.read_last_sector(segment),
+        };
+        self.pending_extents.push_back(SegmentExtent {
+            manifest,
+            last_sector,
+        });
+        self.written_bytes += buffer.len() as u64;
+        Ok(blocks)
+    }
+
+    /// Returns the bytes that have been appended since the last call.
+    pub fn take_written_bytes(&mut self) -> u64 {
+        std::mem::take(&mut self.written_bytes)
+    }
+
+    /// Makes the writes permanent that end by `applied_index`.
+    pub fn advance_applied_extent(&mut self, applied_index: u64) {
+        let is_applied = |extent: &mut SegmentExtent| extent.manifest.last_index <= applied_index;
+        while let Some(extent) = self.pending_extents.pop_front_if(is_applied) {
+            self.applied_extent = extent;
+        }
+    }
+
+    /// Forgets the pending blocks, and returns whether there were any. The next append deletes them.
+    pub fn discard_pending_blocks(&mut self) -> bool {
+        if std::mem::take(&mut self.pending_extents).is_empty() {
+            return false;
+        }
+        let last_index = self.applied_extent.manifest.last_index;
         self.segments
-            .extend(open_segment.is_none().then_some(segment.first_index));
-        segment.length += buffer.len() as u64;
-        segment.block_count += 1;
-        self.manifest.last_segment = Some(segment);
-        self.load_last_sector();
-        self.manifest.last_index += block.entries.len() as u64;
-        let is_small = block.count_data_bytes() <= MAX_CACHED_BLOCK_BYTES;
-        *self.cached_block.get_mut() = is_small.then(|| Rc::new(block));
-        Ok(())
+            .retain(|&first_index| first_index <= last_index);
+        (*self.reader.get_mut(), self.scrub_reader) = (None, None);
+        *self.cached_block.get_mut() = None;
+        self.has_stale_blocks = true;
+        true
     }
 
     /// Returns the block that holds `index`, which must be retained and flushed.
@@ -223,7 +320,7 @@ impl SegmentStore {
         {
             return Ok(Rc::clone(block));
         }
-        let block = Rc::new(self.load_block(index)?);
+        let block = Rc::new(self.load_block(&mut self.reader.borrow_mut(), index)?);
         *cached_block = Some(Rc::clone(&block));
         Ok(block)
     }
@@ -233,15 +330,12 @@ impl SegmentStore {
         self.segments[self.segments.partition_point(|&first| first <= index) - 1]
     }
 
-    fn load_block(&self, index: u64) -> io::Result<Block> {
+    fn load_block(&self, slot: &mut Option<SegmentReader>, index: u64) -> io::Result<Block> {
         let segment_index = self.find_segment(index);
-        let last_segment = self
-            .manifest
-            .last_segment
+        let last_segment = (self.get_written_extent().manifest.last_segment)
             .filter(|last| last.first_index == segment_index);
         let end_offset = last_segment.map_or(u64::MAX, |segment| segment.length);
         let path = build_segment_path(&self.directory, segment_index);
-        let mut slot = self.reader.borrow_mut();
         let reader = match slot.take() {
             Some(reader) if reader.path() == path => reader,
             _ => SegmentReader::open(&*self.file_system, path, &self.owner)?,
@@ -249,15 +343,15 @@ impl SegmentStore {
         slot.insert(reader).read_block(index, end_offset)
     }
 
-    /// Returns whether all entries of the first segment precede `index`. The last segment stays.
+    /// Returns whether all entries of the first segment precede `index`. The last applied one stays.
     pub fn has_segment_before(&self, index: u64) -> bool {
         self.segments
             .get(1)
-            .is_some_and(|&second_start| second_start <= index)
+            .is_some_and(|&second_start| second_start <= index.min(self.applied_extent.manifest.last_index))
     }
 
     pub fn remove_first_segment(&mut self) -> io::Result<()> {
-        *self.reader.get_mut() = None;
+        (*self.reader.get_mut(), self.scrub_reader) = (None, None);
         let path = build_segment_path(&self.directory, self.segments.remove(0));
         match self.file_system.remove_file(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
@@ -266,6 +360,7 @@ impl SegmentStore {
     }
 
     /// Starts rewriting the segment that holds `index`, without the entries before `first_index`.
+    /// No block may be pending during a repair.
     pub fn start_repair(&mut self, index: u64, first_index: u64) -> io::Result<()> {
         let segment_index = self.find_segment(index);
         let file = self.open_or_create_segment(segment_index)?;
@@ -287,19 +382,22 @@ impl SegmentStore {
         let Some(mut repair) = self.repair.take() else {
             return Ok(());
         };
-        *self.reader.get_mut() = None;
+        (*self.reader.get_mut(), self.scrub_reader) = (None, None);
         let next_segment = self
             .segments
             .iter()
             .find(|&&first| first > repair.segment_index);
         let end_index = next_segment
             .copied()
-            .unwrap_or(self.manifest.last_index + 1);
+            .unwrap_or(self.applied_extent.manifest.last_index + 1);
         if repair.write_entries(entries, end_index)? {
             tracing::info!(directory = %self.directory.display(), segment = repair.segment_index, "repaired a segment");
-            if let (None, Some(segment)) = (next_segment, &mut self.manifest.last_segment) {
+            if let (None, Some(segment)) =
+                (next_segment, &mut self.applied_extent.manifest.last_segment)
+            {
                 (segment.length, segment.block_count) = (repair.length, repair.block_count);
-                self.load_last_sector();
+                let segment = *segment;
+                self.applied_extent.last_sector = self.read_last_sector(segment);
             }
         } else {
             self.repair = Some(repair);
@@ -311,10 +409,26 @@ impl SegmentStore {
         self.repair = None;
     }
 
-    /// Reads the block that holds `index` from its file, and returns the index that follows it.
-    pub fn verify_block(&mut self, index: u64) -> io::Result<u64> {
-        *self.reader.get_mut() = None;
-        let block = self.load_block(index)?;
-        Ok(block.first_index + block.entries.len() as u64)
+    /// Reads applied blocks from their files, from the one that holds `index` until about `max_bytes`,
+    /// and returns the index that follows them.
+    pub fn verify_blocks(
+        &mut self,
+        mut index: u64,
+        max_bytes: usize,
+    ) -> Result<u64, (u64, io::Error)> {
+        // An open file outlasts its deletion.
+        let path = build_segment_path(&self.directory, self.find_segment(index));
+        (self.file_system.open_file(&path)).map_err(|error| (index, error))?;
+        let (mut reader, mut byte_count) = (self.scrub_reader.take(), 0);
+        while index <= self.applied_extent.manifest.last_index {
+            if byte_count >= max_bytes {
+                self.scrub_reader = reader;
+                break;
+            }
+            let block = (self.load_block(&mut reader, index)).map_err(|error| (index, error))?;
+            byte_count += block.count_data_bytes().max(BLOCK_BYTES);
+            index = block.first_index + block.entries.len() as u64;
+        }
+        Ok(index)
     }
 }

@@ -24,7 +24,8 @@ use super::rejoin::Rejoin;
 use super::{GroupMessage, GroupStatus, Placement, StateMachine};
 use crate::codec::encode;
 use crate::storage::{
-    Entry, EntryId, HardState, Membership, RecoveredReplica, ReplicaLog, Snapshot, WalRecord,
+    Entry, EntryId, HardState, Membership, RecoveredLog, RecoveredReplica, ReplicaLog, Snapshot,
+    WalRecord,
 };
 use crate::{GroupId, NodeId};
 use leadership::Leadership;
@@ -109,24 +110,28 @@ impl<S: StateMachine> Replica<S> {
         replica
     }
 
+    /// Also returns the [`RecoveredLog::rollback_error`].
     pub fn recover(
         group: GroupId,
         recovered: RecoveredReplica,
         shared: &mut Shared<S::Output>,
-    ) -> io::Result<Self> {
+    ) -> io::Result<(Self, Option<io::Error>)> {
         let RecoveredReplica {
             log,
             applied_index,
             snapshot,
-            hard_state,
-            entries,
+            updates,
         } = recovered;
-        let log = shared.directories.recover_log(group, log, entries)?;
+        let RecoveredLog {
+            log,
+            hard_state,
+            rollback_error,
+        } = shared.directories.recover_log(group, log, updates)?;
         let membership = snapshot.membership;
         let mut replica = Self::new(group, log, hard_state, membership, applied_index, shared);
         replica.state = S::decode_state(&snapshot.state)?;
         replica.state_index = snapshot.index;
-        Ok(replica)
+        Ok((replica, rollback_error))
     }
 
     fn new(

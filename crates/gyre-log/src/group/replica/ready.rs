@@ -8,12 +8,15 @@ use raft::{Ready, SnapshotStatus};
 use super::Replica;
 use crate::NodeId;
 use crate::codec::decode;
-use crate::group::driver::{Shared, tolerate_full_disk};
+use crate::group::driver::Shared;
 use crate::group::message::{Body, FollowerState, RaftMessage};
 use crate::group::pacing::AppendExtent;
 use crate::group::raft_adapter::{build_conf_change, convert_from_raft_entry, to_node_id};
 use crate::group::{GroupEvent, GroupMessage, StateMachine};
-use crate::storage::{Entry, EntryId, HardState, Membership, Snapshot, WalRecord};
+use crate::storage::{EntryId, HardState, Membership, Snapshot, tolerate_full_disk};
+
+/// The written entries that a leader keeps in memory, for readers and lagging followers.
+const LEADER_CACHE_BYTES: usize = 4 << 20;
 
 impl<S: StateMachine> Replica<S> {
     pub fn has_work(&self) -> bool {
@@ -55,6 +58,14 @@ impl<S: StateMachine> Replica<S> {
                 self.apply_entry(&entry, shared)?;
             }
         }
+        let applied_index = self.applied_index();
+        let cache_bytes = if self.is_leader() {
+            LEADER_CACHE_BYTES
+        } else {
+            0
+        };
+        self.log_mut().release_entries(applied_index);
+        self.log_mut().trim_cache(cache_bytes);
         self.release_appends_to_former_learners(shared);
         self.finish_rejoin_if_caught_up();
         self.announce_leader(shared);
@@ -107,24 +118,18 @@ impl<S: StateMachine> Replica<S> {
         if ready.must_sync() {
             let first_entry = ready.entries().first();
             let first_index = first_entry.map_or(self.log().last_index() + 1, |entry| entry.index);
-            let entries: Vec<_> = ready
-                .entries()
-                .iter()
-                .map(convert_from_raft_entry)
-                .collect();
-            self.log_mut().append(first_index, entries.iter().cloned());
-            self.stage_append(first_index, entries, shared);
+            let entries = ready.entries().iter().map(convert_from_raft_entry);
+            self.log_mut().append(first_index, entries);
+            shared.wal.request_sync();
         }
         Ok(())
     }
 
-    fn stage_append(&self, first_index: u64, entries: Vec<Entry>, shared: &mut Shared<S::Output>) {
-        shared.wal.stage(&WalRecord::Append {
-            group: self.group,
-            hard_state: self.hard_state,
-            first_index,
-            entries,
-        });
+    /// Adds the changes of the processed `Ready` batches to the next sync.
+    pub fn stage_changes(&mut self, shared: &mut Shared<S::Output>) -> io::Result<()> {
+        let (group, hard_state) = (self.group, self.hard_state);
+        self.log_mut()
+            .stage_changes(group, hard_state, &mut shared.wal)
     }
 
     fn install_snapshot(
@@ -192,7 +197,9 @@ impl<S: StateMachine> Replica<S> {
         }
         self.membership = membership;
         // Save the commit index, or a restart of an idle group would wait for a removed member.
-        self.stage_append(self.log().last_index() + 1, Vec::new(), shared);
+        let end_index = self.log().last_index() + 1;
+        self.log_mut().append(end_index, []);
+        shared.wal.request_sync();
     }
 
     fn queue_message(

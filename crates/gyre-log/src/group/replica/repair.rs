@@ -7,11 +7,11 @@ use std::io;
 
 use super::Replica;
 use crate::NodeId;
-use crate::group::driver::{Shared, tolerate_full_disk};
+use crate::group::driver::Shared;
 use crate::group::message::Body;
 use crate::group::recovery::tolerate_damage;
 use crate::group::{HEARTBEAT_TICKS, StateMachine};
-use crate::storage::Entry;
+use crate::storage::{Entry, tolerate_full_disk};
 
 /// The bytes of entries in one answer.
 const FETCH_BYTES: u64 = 1 << 20;

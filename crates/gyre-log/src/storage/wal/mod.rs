@@ -35,7 +35,7 @@ const RETAINED_BUFFER_BYTES: usize = 1 << 20;
 pub struct DiskActivity {
     /// The number of syncs.
     pub sync_count: u64,
-    /// The bytes written.
+    /// The bytes written, including those of the segments.
     pub written_bytes: u64,
 }
 
@@ -51,6 +51,10 @@ pub(crate) struct Wal {
     started_at: Duration,
     checkpoint_length: u64,
     length: u64,
+    /// The bytes in segments that the records of this generation refer to.
+    referenced_bytes: u64,
+    /// Whether a replica has changes that it stages just before the sync.
+    is_sync_requested: bool,
     /// The encoded records that the next sync writes.
     staged: Vec<u8>,
     frame_buffer: Vec<u8>,
@@ -145,6 +149,8 @@ impl Wal {
             started_at: Duration::ZERO,
             checkpoint_length: 0,
             length: 0,
+            referenced_bytes: 0,
+            is_sync_requested: false,
             staged: Vec::new(),
             frame_buffer: Vec::new(),
             activity: DiskActivity::default(),
@@ -167,8 +173,21 @@ impl Wal {
         encode_into(&mut self.staged, record);
     }
 
-    pub fn has_staged_records(&self) -> bool {
-        !self.staged.is_empty()
+    pub fn request_sync(&mut self) {
+        self.is_sync_requested = true;
+    }
+
+    pub fn needs_sync(&self) -> bool {
+        self.is_sync_requested || !self.staged.is_empty()
+    }
+
+    /// Counts `byte_count` bytes of segments, which a restart must read, toward the end of the generation.
+    pub fn record_referenced_bytes(&mut self, byte_count: u64) {
+        self.referenced_bytes += byte_count;
+    }
+
+    pub fn record_segment_bytes(&mut self, byte_count: u64) {
+        self.activity.written_bytes += byte_count;
     }
 
     /// Makes the staged records durable, all or none. If the disk is full they stay staged.
@@ -190,7 +209,7 @@ impl Wal {
     }
 
     pub fn is_rotation_due(&self, now: Duration) -> bool {
-        let growth = self.length - self.checkpoint_length;
+        let growth = self.length - self.checkpoint_length + self.referenced_bytes;
         let is_old = now.saturating_sub(self.started_at) >= MIN_GENERATION_AGE;
         let limit = if is_old {
             MIN_GROWTH_BYTES
@@ -230,7 +249,7 @@ impl Wal {
         self.active_file = 1 - self.active_file;
         self.generation = generation;
         self.started_at = now;
-        self.length = 0;
+        (self.length, self.referenced_bytes) = (0, 0);
         self.finish_write(frame.len());
         self.checkpoint_length = self.length;
         self.checkpoint_history_id = owner.history_id;
@@ -250,6 +269,7 @@ impl Wal {
     fn finish_write(&mut self, frame_length: usize) {
         self.length += frame_length.next_multiple_of(SECTOR_BYTES) as u64;
         self.activity.written_bytes += frame_length as u64;
+        self.is_sync_requested = false;
         for buffer in [&mut self.staged, &mut self.frame_buffer] {
             buffer.clear();
             buffer.shrink_to(RETAINED_BUFFER_BYTES);
