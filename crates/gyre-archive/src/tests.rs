@@ -44,6 +44,7 @@ fn read_seal(archive: &Archive, head: ObjectId, epoch: Epoch) -> Result<u64, Arc
         cursor: None,
         is_blocking: false,
         is_raw: false,
+        omits_batches: false,
     };
     loop {
         let page = finish_task(archive.read_page(0, head, range))?;

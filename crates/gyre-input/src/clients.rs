@@ -208,6 +208,7 @@ impl Clients {
                     cursor: read.cursor,
                     is_blocking: false,
                     is_raw: matches!(request, LogRequest::ReadCommands(_)),
+                    omits_batches: false,
                 };
                 (read.partition, PartitionRequest::Read(range))
             }

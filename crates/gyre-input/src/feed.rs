@@ -2,7 +2,8 @@
 
 use std::collections::VecDeque;
 
-use gyre_log::partition::{RecordPage, RecordRange, SavedRecord};
+use gyre_log::Groups;
+use gyre_log::partition::{PartitionState, RecordPage, RecordRange, SavedRecord};
 use gyre_service::control::InputSnapshot;
 use gyre_service::input::{
     BatchKind, InputDelivery, LogError, LogMessage, SavedBatch, SnapshotPartDecoder,
@@ -34,6 +35,8 @@ pub(super) struct PartitionFeed {
     /// No read starts before this time.
     pub retry_time: Instant,
     cursor: Option<u64>,
+    /// Whether the local replica lacked the batches that the last page omitted.
+    is_replica_behind: bool,
     /// The batches of `next_epoch` that have been read so far.
     batches: Vec<SavedBatch>,
     /// Identifies the outstanding read.
@@ -59,6 +62,7 @@ impl PartitionFeed {
             byte_counts: VecDeque::new(),
             retry_time: Instant::ZERO,
             cursor: None,
+            is_replica_behind: false,
             batches: Vec::new(),
             read_id: None,
             snapshot: snapshot.map(|it| (it, SnapshotPartDecoder::new(it.id))),
@@ -78,7 +82,8 @@ impl PartitionFeed {
     }
 
     /// Returns the range to read under `read_id`, unless a read is outstanding or credit is used up.
-    pub fn start_read(&mut self, read_id: u64) -> Option<RecordRange> {
+    /// `is_follower` says that this node has a replica of the partition, from which it can take the batches.
+    pub fn start_read(&mut self, read_id: u64, is_follower: bool) -> Option<RecordRange> {
         if self.read_id.is_some() || !self.has_credit() {
             return None;
         }
@@ -93,12 +98,28 @@ impl PartitionFeed {
             cursor: self.cursor,
             is_blocking: true,
             is_raw: false,
+            omits_batches: self.partition.is_none()
+                || is_follower
+                    && self.cursor.is_some()
+                    && !std::mem::take(&mut self.is_replica_behind),
         })
     }
 
     /// Ends the outstanding read, and returns whether it is `read_id`.
     pub fn finish_read(&mut self, read_id: u64) -> bool {
         self.read_id.take_if(|id| *id == read_id).is_some()
+    }
+
+    /// Adds the needed batches that `page` omits, and returns whether that was possible. Otherwise the next
+    /// read repeats the page with its batches.
+    pub fn restore_batches(
+        &mut self,
+        page: &mut RecordPage,
+        groups: &Groups<PartitionState>,
+    ) -> bool {
+        self.is_replica_behind = (self.partition.zip(self.cursor))
+            .is_some_and(|(partition, cursor)| !page.restore_batches(groups, partition, cursor));
+        !self.is_replica_behind
     }
 
     /// Returns the epochs that `page` completes.
@@ -163,7 +184,7 @@ mod tests {
     /// Answers each read of `feed` with one epoch of `byte_count` bytes, and returns their number.
     fn count_reads(feed: &mut PartitionFeed, byte_count: usize) -> usize {
         let answer_read = || {
-            let epoch = feed.start_read(0)?.from_epoch;
+            let epoch = feed.start_read(0, false)?.from_epoch;
             let batch = SavedBatch {
                 kind: Default::default(),
                 epoch,

@@ -47,10 +47,7 @@ impl Health {
                 "Log requests that were refused or timed out.",
             ),
             syncs: register_counter("log_syncs", "Syncs of the input write-ahead log."),
-            written_bytes: register_counter(
-                "log_written_bytes",
-                "Bytes written to the input log.",
-            ),
+            written_bytes: register_counter("log_written_bytes", "Bytes written to the input log."),
             led_partitions: register_gauge(
                 "log_led_partitions",
                 "Log partitions that this node leads.",

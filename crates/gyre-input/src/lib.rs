@@ -5,6 +5,7 @@
 //! together, and feeds the sealed epochs to the workers.
 
 mod archive;
+mod backlog;
 mod clients;
 mod feed;
 mod health;

@@ -14,10 +14,12 @@
 
 use std::time::Duration;
 
-use gyre_log::partition::{PartitionState, Partitions};
+use gyre_log::partition::Partitions;
 use gyre_service::control::{ClusterView, ControlMessage};
 use gyre_service::input::{PeerBody, PeerQueue, list_seal_branches};
 use gyre_service::{Address, Epoch, Instant, NodeId, Outbox, Settings};
+
+use crate::backlog::{SealBacklog, has_input_spike};
 
 /// The delay after which the seal of an incomplete epoch is announced again.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
@@ -30,18 +32,6 @@ const MAX_IDLE_INTERVAL: Duration = Duration::from_millis(400);
 /// A leader reports a batch if none is known in the last one to two times this many epochs. The
 /// count differs between nodes, so that under steady input a few reports suppress all others.
 const REPORT_EPOCH_COUNT: u64 = 20;
-/// The sealed, incomplete input of partition 0, and the input of its open epoch, from which the
-/// input counts as an overload. An epoch of the standard load has about 30 KiB.
-const MIN_OVERLOAD_BACKLOG_BYTES: u64 = 1 << 20;
-const MIN_OVERLOAD_EPOCH_BYTES: u64 = 1 << 18;
-
-/// Returns whether large epochs arrive faster than they complete. Such an epoch costs a large part
-/// of a recomputation whatever its size, so a few larger ones finish sooner than many.
-fn is_overloaded(state: &PartitionState, first_incomplete_epoch: Epoch) -> bool {
-    let open_bytes = state.count_bytes_from(state.open_epoch());
-    open_bytes >= MIN_OVERLOAD_EPOCH_BYTES
-        && state.count_bytes_from(first_incomplete_epoch) >= open_bytes + MIN_OVERLOAD_BACKLOG_BYTES
-}
 
 pub(super) struct Sealer {
     node: NodeId,
@@ -53,6 +43,7 @@ pub(super) struct Sealer {
     /// The factor that a deployment applies to `interval`, and when it expires.
     throttle: Option<(u32, Instant)>,
     max_epochs_in_flight: u64,
+    backlog: SealBacklog,
     /// The last epoch that this node knows some partition to have sealed.
     sealed_epoch: Option<Epoch>,
     /// The value of `sealed_epoch` at the last [`Self::report_seal`].
@@ -77,6 +68,7 @@ impl Sealer {
             interval_version: 0,
             throttle: None,
             max_epochs_in_flight: settings.max_epochs_in_flight as u64,
+            backlog: SealBacklog::default(),
             sealed_epoch: None,
             reported_epoch: None,
             active_epoch: 0,
@@ -204,9 +196,11 @@ impl Sealer {
         // Epoch 0 is sealed only on request.
         let open_epoch = partitions.get_proposed_open_epoch(0);
         let Some(open_epoch) = open_epoch.filter(|&epoch| epoch > 0 && is_running) else {
-            self.next_seal_at = None;
+            (self.next_seal_at, self.backlog) = (None, SealBacklog::default());
             return None;
         };
+        self.backlog
+            .remove_complete_epochs(now, first_incomplete_epoch);
         // No limit applies to this seal, because only the rollout may be able to complete an epoch.
         if view.find_rollout_seal_epoch() >= Some(open_epoch) {
             return Some(open_epoch);
@@ -236,12 +230,14 @@ impl Sealer {
         if now >= seal_at + self.idle_delay
             && open_epoch < end_epoch
             && open_epoch < committed_open_epoch + MAX_UNCOMMITTED_SEALS
-            && !committed_state.is_some_and(|state| is_overloaded(state, first_incomplete_epoch))
+            && !committed_state.is_some_and(|state| has_input_spike(state, first_incomplete_epoch))
+            && !self.backlog.is_full(interval)
         {
             let seal_at = seal_at + interval * (due_count - 1) as u32;
             // Keep the rate despite late wake-ups, but do not make up for a long delay.
             let is_on_time = now - seal_at < interval / 2;
             self.next_seal_at = Some(if is_on_time { seal_at } else { now } + interval);
+            self.backlog.record_seal(now, end_epoch - 1);
             return Some(end_epoch - 1);
         }
         None

@@ -57,6 +57,9 @@ pub struct ClusterConfig {
     /// The number of log partitions of the backup from which the cluster was restored.
     #[serde(default)]
     pub restored_partition_count: Option<usize>,
+    /// The number of log partitions that was chosen for a new log. Releases up to 0.3.0 had one per base worker.
+    #[serde(default)]
+    pub planned_partition_count: Option<usize>,
     /// Whether release 0.3.0 or a later one created the cluster. It determines how a backup is imported.
     #[serde(default, rename = "requires_file_owners")]
     pub is_from_release_0_3_or_later: bool,
@@ -109,6 +112,7 @@ impl ClusterConfig {
             regions: Vec::new(),
             copy_count: 1,
             restored_partition_count: None,
+            planned_partition_count: None,
             is_from_release_0_3_or_later: true,
             job_identity,
             initial_members,
@@ -136,10 +140,10 @@ impl ClusterConfig {
         self.grid.worker_count()
     }
 
-    /// Returns the number of log partitions: one per base worker of the first deployment, unless
-    /// the log comes from a backup.
+    /// Returns the number of log partitions.
     pub fn partition_count(&self) -> usize {
         self.restored_partition_count
+            .or(self.planned_partition_count)
             .unwrap_or(self.grid.worker_count())
     }
 

@@ -201,7 +201,7 @@ async fn read_provisional_results(
                 .is_some()
         };
         if result.status != ResultStatus::Provisional
-            || !(0..world.scenario.layout.base_worker_count()).any(is_delivered)
+            || !(0..world.scenario.count_partitions()).any(is_delivered)
         {
             return Err(Violation::WrongResult(format!("{result:?} is mislabeled")));
         }

@@ -49,6 +49,8 @@ pub struct Scenario {
     pub copy_count: usize,
     /// The size at which the job splits an epoch's work, if it is not the default.
     pub part_bytes: Option<NonZero<usize>>,
+    /// The number of log partitions, unless there is one per base worker.
+    pub partition_count: Option<usize>,
     /// The number of distinct accounts in the workload.
     pub account_count: u64,
     /// Whether some batches are large enough to fill pages, segments and flow control windows.
@@ -72,6 +74,12 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    /// Returns the number of log partitions.
+    pub fn count_partitions(&self) -> usize {
+        self.partition_count
+            .unwrap_or(self.layout.base_worker_count())
+    }
+
     /// Derives a scenario from `seed`, which also chooses the profile unless one is given.
     pub fn generate(seed: u64, profile: Option<Profile>) -> Self {
         Self::draw_scenario(seed, profile, false)
@@ -158,6 +166,7 @@ impl Scenario {
             layout: Grid::for_worker_count((node_count - spare_count) * workers_per_node).into(),
             copy_count,
             part_bytes: None,
+            partition_count: None,
             account_count: match random.random_bool(0.04) {
                 true => 3000,
                 false => choose(random, &[8, 40, 200]),
@@ -217,6 +226,7 @@ impl Scenario {
             layout: Grid::for_worker_count(worker_count).into(),
             copy_count: 1,
             part_bytes: None,
+            partition_count: None,
             account_count: 200,
             has_deployments: false,
             has_resource_limits: false,

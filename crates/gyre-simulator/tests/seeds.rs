@@ -59,6 +59,18 @@ fn fixed_seeds_with_pruners_and_memory_limits_keep_every_promise() {
 }
 
 #[test]
+fn fixed_seeds_with_few_partitions_keep_every_promise() {
+    let scenarios = (30..38).map(|seed| Scenario {
+        partition_count: Some(1 + seed as usize % 2),
+        has_deployments: seed >= 36,
+        ..Scenario::generate(seed, None)
+    });
+    run_simulations(scenarios, 4, |Scenario { seed, .. }, report| {
+        assert!(report.violation.is_none(), "seed {seed}: {report}");
+    });
+}
+
+#[test]
 fn seed_determines_the_whole_run() {
     for seed in [21, 22] {
         let scenario = Scenario {

@@ -135,6 +135,7 @@ pub(crate) struct ClusterClients {
     pub monitoring_client: Client,
     /// For each partition, the index in `client.urls()` of the node that leads it.
     partition_nodes: Vec<usize>,
+    pub base_worker_count: u64,
 }
 
 impl ClusterClients {
@@ -183,6 +184,8 @@ impl ClusterClients {
             client,
             monitoring_client,
             partition_nodes,
+            base_worker_count: (status.worker_groups.first())
+                .map_or(1, |group| group.worker_count.into()),
         })
     }
 

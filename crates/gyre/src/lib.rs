@@ -71,6 +71,7 @@ mod logging;
 mod membership;
 mod node;
 mod options;
+mod partition_options;
 mod process;
 mod prune;
 mod settings;

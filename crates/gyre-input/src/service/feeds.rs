@@ -77,7 +77,9 @@ impl LogService {
                 continue;
             }
             let read_id = self.next_read_id;
-            if let Some(range) = feed.start_read(read_id) {
+            let leader = self.partitions.groups().get_leader(key.partition);
+            let is_follower = leader.is_some_and(|leader| leader != self.context.node_id.0);
+            if let Some(range) = feed.start_read(read_id, is_follower) {
                 self.next_read_id += 1;
                 let (owner, request) =
                     (Owner::Feed { key, read_id }, PartitionRequest::Read(range));
@@ -107,7 +109,10 @@ impl LogService {
             return;
         }
         let deliveries = result.and_then(|response| match response {
-            PartitionResponse::Records(page) => {
+            PartitionResponse::Records(mut page) => {
+                if !feed.restore_batches(&mut page, self.partitions.groups()) {
+                    return Ok(Vec::new());
+                }
                 if key.is_background(&self.view) {
                     self.rebuild_limiter
                         .charge_bytes(now, count_payload_bytes(&page));

@@ -50,6 +50,8 @@ pub struct Cluster {
     pub clock: Arc<ManualClock>,
     /// While set, no further epoch is announced as complete.
     pub is_completion_stalled: bool,
+    /// The last epoch that may complete.
+    pub max_complete_epoch: Epoch,
     pub network: Network,
     /// The number of polls in which one node sent anything to another.
     pub packet_count: u64,
@@ -85,6 +87,7 @@ impl Cluster {
             random: SmallRng::seed_from_u64(seed),
             clock: Arc::default(),
             is_completion_stalled: false,
+            max_complete_epoch: Epoch::MAX,
             network: Network::default(),
             packet_count: 0,
             archive: (!settings.archive_url.is_empty()).then(|| Archive::create_in_memory().into()),
@@ -343,7 +346,8 @@ impl Cluster {
             }
         }
         self.restart_subscribers();
-        let complete_epoch = self.history.count_complete_epochs().checked_sub(1);
+        let complete_epoch = (self.history.count_complete_epochs().checked_sub(1))
+            .min(Some(self.max_complete_epoch));
         if let Some(epoch) = complete_epoch
             .filter(|_| complete_epoch > self.complete_epoch && !self.is_completion_stalled)
         {

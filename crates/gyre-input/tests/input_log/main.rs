@@ -8,6 +8,7 @@ mod deletions;
 mod faults;
 mod history;
 mod memory_budget;
+mod overload;
 mod producers;
 mod random_faults;
 mod seal_timer;

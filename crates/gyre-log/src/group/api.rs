@@ -1,9 +1,12 @@
 //! The operations of [`Groups`] on a single group.
 
+use std::ops::Range;
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use super::{GroupStatus, Groups, NotLeader, ReadError, StateMachine};
-use crate::storage::EntryId;
+use crate::storage::{Entry, EntryId};
 use crate::{GroupId, NodeId};
 
 /// The bytes that one step of a search reads.
@@ -62,6 +65,11 @@ impl<S: StateMachine> Groups<S> {
         replica.propose(command)
     }
 
+    /// Lets the proposals of all groups wait for later ones until `submit_at`, or until the next tick.
+    pub fn delay_proposals(&mut self, submit_at: Duration) {
+        self.submit_at = submit_at;
+    }
+
     /// Asks for a [`GroupEvent::ReadReady`](super::GroupEvent::ReadReady) with `token`. Requests
     /// between two polls share one round of heartbeats.
     pub fn request_read(&mut self, group: GroupId, token: u64) -> Result<(), NotLeader> {
@@ -103,13 +111,45 @@ impl<S: StateMachine> Groups<S> {
         while commands.is_empty() && index < end_index {
             let entries = log.read_entries(index, end_index, max_bytes);
             for entry in entries.ok_or(ReadError::Unavailable)? {
-                if !entry.is_membership && !entry.data.is_empty() {
+                if entry.is_command() {
                     commands.push((index, entry.data));
                 }
                 index += 1;
             }
         }
         Ok(commands)
+    }
+
+    /// Returns the term of the retained entry at `index`, which may be uncommitted.
+    pub(crate) fn get_entry_term(&self, group: GroupId, index: u64) -> Option<u64> {
+        let log = self.replicas.get(&group)?.log();
+        (log.first_index()..=log.last_index())
+            .contains(&index)
+            .then(|| log.get_term(index))
+    }
+
+    /// Returns the commands at `indexes` if the last of those entries has `last_term`, whether or not they
+    /// are applied. Every log with that entry has the same ones before it.
+    pub(crate) fn read_matching_commands(
+        &self,
+        group: GroupId,
+        indexes: Range<u64>,
+        last_term: u64,
+    ) -> Option<Vec<Bytes>> {
+        let log = self.replicas.get(&group)?.log();
+        if indexes.start < log.first_index()
+            || self.get_entry_term(group, indexes.end - 1)? != last_term
+        {
+            return None;
+        }
+        let entries = log.read_entries(indexes.start, indexes.end, u64::MAX)?;
+        Some(
+            entries
+                .into_iter()
+                .filter(Entry::is_command)
+                .map(|entry| entry.data)
+                .collect(),
+        )
     }
 
     /// Returns the commands that follow the applied ones, up to the first unreadable entry. They may be
@@ -124,7 +164,7 @@ impl<S: StateMachine> Groups<S> {
             && let Some(entries) = log.read_entries(index, log.last_index() + 1, 64 << 10)
         {
             for entry in entries {
-                if !entry.is_membership && !entry.data.is_empty() {
+                if entry.is_command() {
                     commands.push(entry.data);
                 }
                 index += 1;
@@ -165,7 +205,7 @@ impl<S: StateMachine> Groups<S> {
     fn find_decisive_entry(
         &self,
         group: GroupId,
-        mut range: std::ops::Range<u64>,
+        mut range: Range<u64>,
         classify: impl Fn(&Bytes) -> Option<bool>,
     ) -> Result<Option<(u64, Bytes, bool)>, ReadError> {
         while !range.is_empty() {

@@ -31,6 +31,8 @@ pub struct Groups<S: StateMachine> {
     pub(super) shared: Shared<S::Output>,
     tick_interval: Duration,
     next_tick_at: Duration,
+    /// See [`Groups::delay_proposals`].
+    pub(super) submit_at: Duration,
     /// Whether the previous poll postponed its sync so that its output could leave first.
     is_sync_postponed: bool,
     is_maintenance_due: bool,
@@ -146,6 +148,7 @@ impl<S: StateMachine> Groups<S> {
             },
             tick_interval,
             next_tick_at: now,
+            submit_at: Duration::ZERO,
             is_sync_postponed: false,
             is_maintenance_due: false,
             is_waiting_for_space: false,
@@ -276,6 +279,11 @@ impl<S: StateMachine> Groups<S> {
             self.tick_replicas()?;
             self.update_copy_rates();
         }
+        if now >= self.submit_at {
+            self.replicas
+                .values_mut()
+                .for_each(Replica::submit_proposals);
+        }
         self.process_ready_replicas()?;
 
         // A leader's appends leave before its own sync, so that the replicas sync in parallel.
@@ -308,9 +316,13 @@ impl<S: StateMachine> Groups<S> {
         } else if self.replicas.is_empty() {
             self.next_tick_at + self.tick_interval * SKIPPED_IDLE_TICKS
         } else {
-            (self.find_next_paced_append()).map_or(self.next_tick_at, |(send_at, ..)| {
-                send_at.min(self.next_tick_at)
-            })
+            let has_proposals =
+                (self.replicas.values()).any(|replica| replica.count_queued_proposals() > 0);
+            let send_at = self.find_next_paced_append().map(|(send_at, ..)| send_at);
+            (send_at
+                .into_iter()
+                .chain(has_proposals.then_some(self.submit_at)))
+            .fold(self.next_tick_at, Duration::min)
         }
     }
 

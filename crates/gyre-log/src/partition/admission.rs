@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::fair_shares::{FairShares, SourceId};
 use super::{
     AppendRequest, BatchKind, LogError, MAX_CURSOR_LENGTH, MAX_PAYLOAD_LENGTH,
     MAX_PRODUCER_NAME_LENGTH, PartitionState,
@@ -132,6 +133,9 @@ fn check_length(name: &str, length: usize, limit: usize) -> Result<(), LogError>
 pub(super) struct Load<'a> {
     /// The state at the end of the leader's log.
     pub state: &'a PartitionState,
+    pub shares: &'a FairShares,
+    pub source: SourceId,
+    pub now: Duration,
     pub uncommitted_bytes: usize,
     /// A member whose disk is nearly full.
     pub full_member: Option<NodeId>,
@@ -216,6 +220,20 @@ pub(super) fn admit_batch(
         config.max_pending_bytes,
         200,
     )?;
+    let limit = (config.max_pending_bytes)
+        .min(memory_budget.map_or(u64::MAX, |budget| budget.partition_bytes));
+    let (byte_count, free_bytes) = (request.count_charged_bytes(), limit - pending_bytes);
+    if pending_bytes >= free_bytes
+        && (load.shares).exceeds_share(load.now, load.source, byte_count, free_bytes)
+    {
+        return Err(LogError::Overloaded {
+            reason: format!(
+                "pending_bytes {pending_bytes} is near the limit of {limit}, and this producer has sent {} of them",
+                load.shares.get_bytes(load.source)
+            ),
+            retry_after: Duration::from_millis(200),
+        });
+    }
     let uncommitted_bytes = load.uncommitted_bytes as u64;
     check_limit(
         "uncommitted_bytes",

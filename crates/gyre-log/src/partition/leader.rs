@@ -10,6 +10,8 @@ use bytes::Bytes;
 use self::early_batches::EarlyBatches;
 pub use self::early_batches::SealClaim;
 use super::admission::{Load, PartitionEnvironment, PartitionsConfig, admit_batch};
+use super::fair_shares::{FairShares, SourceId};
+use super::group_commit::GroupCommit;
 use super::reader::read_page;
 use super::record::{BatchHeader, Header};
 use super::{
@@ -35,6 +37,7 @@ pub(super) struct LeaderContext<Ticket> {
     pub config: PartitionsConfig,
     pub environment: PartitionEnvironment,
     pub groups: Groups<PartitionState>,
+    pub group_commit: GroupCommit,
     pub outcomes: Vec<(Ticket, Outcome)>,
     pub next_read_token: u64,
     pub last_checkpoint_at: Duration,
@@ -80,6 +83,7 @@ pub(super) struct Leader<Ticket> {
     /// The index and length of each proposal that has not been applied.
     proposals: VecDeque<(u64, usize)>,
     uncommitted_bytes: usize,
+    shares: FairShares,
     /// Answers that become valid when the entry at their index is applied.
     uncommitted_answers: VecDeque<(u64, Ticket, Answer)>,
     queries: BTreeMap<u64, (Ticket, LeaderQuery)>,
@@ -98,6 +102,7 @@ impl<Ticket> Leader<Ticket> {
             projected_state: state,
             proposals: VecDeque::new(),
             uncommitted_bytes: 0,
+            shares: FairShares::default(),
             uncommitted_answers: VecDeque::new(),
             queries: BTreeMap::new(),
             blocked_reads: Vec::new(),
@@ -319,8 +324,13 @@ impl<Ticket> Leader<Ticket> {
             let status = context.groups.get_status(self.partition);
             status.is_some_and(|status| status.membership.contains(*node))
         };
+        let (now, source_id) = (environment.now, SourceId::new(origin, &request));
+        (self.shares).remove_complete_epochs(now, environment.first_incomplete_epoch);
         let load = Load {
             state,
+            shares: &self.shares,
+            source: source_id,
+            now,
             uncommitted_bytes: self.uncommitted_bytes,
             full_member: (environment.full_nodes.iter())
                 .filter_map(|&(node, shortage)| shortage.refuses_batch(&request).then_some(node))
@@ -347,7 +357,12 @@ impl<Ticket> Leader<Ticket> {
             (BatchKind::Events, None) => Header::Batch(batch),
             (kind, _) => Header::AuxiliaryBatch(kind, batch),
         };
-        self.propose(header, &request.payload, context);
+        if open_epoch > 0 {
+            (self.shares).record_batch(source_id, open_epoch, request.count_charged_bytes());
+        }
+        let commit_at = (context.group_commit).add_batch(now, source_id, request.payload.len());
+        context.groups.delay_proposals(commit_at);
+        self.queue_proposal(header, &request.payload, context);
         Ok(receipt)
     }
 
@@ -391,7 +406,19 @@ impl<Ticket> Leader<Ticket> {
         }
     }
 
+    /// Proposes a record that is committed at once, together with the waiting batches.
     fn propose(&mut self, header: Header, payload: &Bytes, context: &mut LeaderContext<Ticket>) {
+        context.group_commit.end_group();
+        context.groups.delay_proposals(Duration::ZERO);
+        self.queue_proposal(header, payload, context);
+    }
+
+    fn queue_proposal(
+        &mut self,
+        header: Header,
+        payload: &Bytes,
+        context: &mut LeaderContext<Ticket>,
+    ) {
         let command = header.encode(payload);
         let length = command.len();
         // If the node has just been deposed, the next poll ends the pending requests.

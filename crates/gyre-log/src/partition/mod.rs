@@ -9,6 +9,8 @@
 mod admission;
 mod copy;
 mod epoch_sizes;
+mod fair_shares;
+mod group_commit;
 mod leader;
 mod offload;
 mod partitions;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
+use super::group_commit::GroupCommit;
 use super::leader::{Leader, LeaderContext, SealClaim};
 use super::reader::{find_pruned_epoch, find_seal};
 use super::{
@@ -34,6 +35,7 @@ impl<Ticket> Partitions<Ticket> {
             config,
             environment: PartitionEnvironment::default(),
             groups,
+            group_commit: GroupCommit::default(),
             outcomes: Vec::new(),
             next_read_token: 0,
             last_checkpoint_at: Duration::ZERO,

@@ -94,6 +94,8 @@ pub struct RecordRange {
     pub is_blocking: bool,
     /// Whether to return [`RecordPage::commands`], including the committed ones of the open epoch.
     pub is_raw: bool,
+    /// Whether the reader needs no batch, or can take the batches from its own replica.
+    pub omits_batches: bool,
 }
 
 /// A read whose first page is no longer on the replicas.
@@ -139,6 +141,8 @@ pub struct RecordPage {
     pub cursor: Option<u64>,
     /// Whether no further sealed record is in the range.
     pub is_last: bool,
+    /// If `records` omits batches, the term of the entry before `cursor`.
+    pub omitted_term: Option<u64>,
 }
 
 /// The result of a successful [`PartitionRequest`].

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use super::record::Header;
 use super::{
     ArchivedRange, FIRST_RECORD_INDEX, PartitionResponse, PartitionState, RecordPage, RecordRange,
+    SavedRecord,
 };
 use crate::{Epoch, Groups, ReadError};
 
@@ -58,6 +59,7 @@ pub(super) fn read_page(
             commands: range.is_raw.then(Vec::new),
             cursor: range.cursor,
             is_last: true,
+            omitted_term: None,
         }));
     }
     range.to_epoch = end_epoch - 1;
@@ -87,7 +89,50 @@ fn read_local_page(
         (None, from_epoch) => find_seal(groups, partition, from_epoch - 1)? + 1,
     };
     let commands = groups.read_entries(partition, first_index, PAGE_BYTES)?;
-    build_page(first_index, commands, range).map_err(|_| ReadError::Unavailable)
+    let mut page = build_page(first_index, commands, range).map_err(|_| ReadError::Unavailable)?;
+    let is_seal = |record: &SavedRecord| matches!(record, SavedRecord::Seal(_));
+    if range.omits_batches
+        && !page.records.iter().all(is_seal)
+        && let Some(term) = page
+            .cursor
+            .and_then(|cursor| groups.get_entry_term(partition, cursor - 1))
+    {
+        page.records.retain(is_seal);
+        page.omitted_term = Some(term);
+    }
+    Ok(page)
+}
+
+impl RecordPage {
+    /// Takes the omitted batches from the local replica of `partition`, and returns whether it has them.
+    /// The page must start at `first_index`.
+    pub fn restore_batches(
+        &mut self,
+        groups: &Groups<PartitionState>,
+        partition: usize,
+        first_index: u64,
+    ) -> bool {
+        let (Some(last_term), Some(end_index)) = (self.omitted_term, self.cursor) else {
+            return true;
+        };
+        let Some(commands) =
+            groups.read_matching_commands(partition, first_index..end_index, last_term)
+        else {
+            return false;
+        };
+        let Ok(records) = commands
+            .iter()
+            .map(Header::decode)
+            .collect::<io::Result<Vec<_>>>()
+        else {
+            return false;
+        };
+        let records = records
+            .into_iter()
+            .filter_map(|(header, payload)| header.into_saved_record(payload));
+        (self.records, self.omitted_term) = (records.collect(), None);
+        true
+    }
 }
 
 /// Decodes `commands`, which are the log from `first_index` on, up to the seal of `to_epoch`.
@@ -101,6 +146,7 @@ pub(super) fn build_page(
         commands: range.is_raw.then(Vec::new),
         cursor: Some(first_index),
         is_last: false,
+        omitted_term: None,
     };
     for (index, command) in commands {
         let (header, payload) = Header::decode(&command)?;

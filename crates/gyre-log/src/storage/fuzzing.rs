@@ -62,6 +62,7 @@ pub fn read_archive_page(data: &[u8]) {
             cursor,
             is_blocking: false,
             is_raw: false,
+            omits_batches: false,
         });
     }
 }

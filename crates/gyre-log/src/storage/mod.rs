@@ -65,6 +65,12 @@ pub(crate) struct Entry {
     pub data: Bytes,
 }
 
+impl Entry {
+    pub fn is_command(&self) -> bool {
+        !self.is_membership && !self.data.is_empty()
+    }
+}
+
 /// Identifies an entry. The order is Raft's: a greater position ends a more up-to-date log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[cfg_attr(test, derive(Hash))]

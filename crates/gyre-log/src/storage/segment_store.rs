@@ -145,6 +145,10 @@ impl SegmentStore {
             file.write_all_at(&extent.last_sector, offset)?;
             file.sync()?;
         }
+        // Releases up to 0.2.0 did not store the sector.
+        if self.pending_extents.is_empty() && extent.last_sector.is_empty() {
+            self.applied_extent.last_sector = self.read_last_sector(last_segment);
+        }
         self.segments = self.list_segments()?;
         if first_index < self.segments[0] {
             self.open_or_create_segment(first_index)?;
@@ -345,9 +349,9 @@ impl SegmentStore {
 
     /// Returns whether all entries of the first segment precede `index`. The last applied one stays.
     pub fn has_segment_before(&self, index: u64) -> bool {
-        self.segments
-            .get(1)
-            .is_some_and(|&second_start| second_start <= index.min(self.applied_extent.manifest.last_index))
+        self.segments.get(1).is_some_and(|&second_start| {
+            second_start <= index.min(self.applied_extent.manifest.last_index)
+        })
     }
 
     pub fn remove_first_segment(&mut self) -> io::Result<()> {

@@ -26,7 +26,9 @@ use crate::{ClusterConfig, Epoch, NodeId, WorkerId};
 pub struct Deployments {
     /// The deployment that the view describes, unless that is the first.
     pub current: Option<Deployment>,
-    /// The earlier generations of that deployment, whose checkpoints fit its workers.
+    /// The base workers of the first deployment, unless there is one per partition.
+    pub first_base_worker_count: Option<usize>,
+    /// The earlier generations of `current`, whose checkpoints fit its workers.
     pub former_generations: BTreeSet<u64>,
     /// The versions of the job from 1 on. The nodes' files hold version 0.
     pub job_versions: Vec<JobVersion>,
@@ -119,8 +121,9 @@ impl ClusterView {
 
     /// Returns the number of workers that read the log and answer queries.
     pub fn count_base_workers(&self) -> usize {
-        (self.deployments.current.as_ref())
-            .map_or(self.partitions.len(), |it| it.layout.base_worker_count())
+        let first_count =
+            (self.deployments.first_base_worker_count).unwrap_or(self.partitions.len());
+        (self.deployments.current.as_ref()).map_or(first_count, |it| it.layout.base_worker_count())
     }
 
     /// Returns the number of nodes on which the workers were first placed.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gyre_dataflow::WorkerLayout;
 
-use super::{ClusterView, NodeInfo, NodeState, PartitionPlacement, WorkerPlacement};
+use super::{ClusterView, Deployments, NodeInfo, NodeState, PartitionPlacement, WorkerPlacement};
 use crate::input::PartitionAssignment;
 use crate::{ClusterConfig, NodeId, Zone, interleave_zones};
 
@@ -29,6 +29,8 @@ pub struct InitialPlacement {
     pub nominal_worker_count: usize,
     /// See [`ClusterConfig::has_dedicated_roles`].
     pub has_dedicated_roles: bool,
+    /// Whether there is a [`ClusterConfig::planned_partition_count`].
+    has_planned_partitions: bool,
 }
 
 impl InitialPlacement {
@@ -63,6 +65,7 @@ impl InitialPlacement {
             copy_count: cluster.copy_count,
             nominal_worker_count: instance_count.div_ceil(node_count),
             has_dedicated_roles: cluster.has_dedicated_roles(),
+            has_planned_partitions: cluster.planned_partition_count.is_some(),
         }
     }
 
@@ -140,18 +143,48 @@ impl InitialPlacement {
         (storage, metadata_replicas)
     }
 
-    /// Iterates over the replicas of `partition_count` partitions, given each worker's `storage`.
-    fn iterate_replicas<'a>(
+    /// Returns the replicas of `partition_count` partitions, leader first, given each worker's `storage`.
+    fn place_partitions(
         &self,
-        storage: &'a [WorkerStorage],
+        storage: &[WorkerStorage],
         partition_count: usize,
-    ) -> impl Iterator<Item = &'a [NodeId]> {
+    ) -> Vec<Vec<NodeId>> {
         let assignment = PartitionAssignment {
             partition_count,
             base_worker_count: self.workers.base_worker_count(),
         };
-        (0..partition_count)
-            .map(move |partition| &storage[assignment.get_reader(partition)].replicas[..])
+        let readers = (0..partition_count).map(|partition| assignment.get_reader(partition));
+        if self.has_dedicated_roles || !self.has_planned_partitions {
+            return readers
+                .map(|reader| storage[reader].replicas.clone())
+                .collect();
+        }
+        // The reader's copy, or the node that would take it over, then has its input on the local disk.
+        let list_holders = |reader: usize| {
+            let second_node = self.get_copy_node(reader).or(storage[reader].backup);
+            Vec::from_iter(std::iter::once(self.home_node(reader)).chain(second_node))
+        };
+        let mut replica_counts = vec![0; self.zones.len()];
+        for node in readers.clone().flat_map(list_holders) {
+            replica_counts[node.0 as usize] += 1;
+        }
+        let place_partition = |reader: usize| {
+            let holders = list_holders(reader);
+            let mut other_nodes = Vec::from_iter((0..self.zones.len() as u32).map(NodeId));
+            other_nodes.rotate_left(holders[0].0 as usize);
+            other_nodes.sort_by_cached_key(|node| {
+                (
+                    !self.home_nodes.contains(node),
+                    replica_counts[node.0 as usize],
+                )
+            });
+            let replicas = self.choose_replicas(&[&holders[..], &other_nodes].concat());
+            for node in replicas.iter().filter(|node| !holders.contains(node)) {
+                replica_counts[node.0 as usize] += 1;
+            }
+            replicas
+        };
+        readers.map(place_partition).collect()
     }
 
     /// Returns the most replicas of `partition_count` partitions that one node has in the initial
@@ -159,7 +192,7 @@ impl InitialPlacement {
     pub fn count_max_replicas(&self, partition_count: usize) -> usize {
         let (storage, _) = self.place_storage();
         let mut counts = vec![0; self.zones.len()];
-        for node in self.iterate_replicas(&storage, partition_count).flatten() {
+        for node in self.place_partitions(&storage, partition_count).concat() {
             counts[node.0 as usize] += 1;
         }
         counts.into_iter().max().unwrap_or(0)
@@ -197,12 +230,14 @@ pub fn build_initial_view(cluster: &ClusterConfig) -> ClusterView {
         }
     };
     let workers = storage.iter().enumerate().map(place_worker).collect();
-    let partitions = (layout.iterate_replicas(&storage, cluster.partition_count()))
-        .map(|replicas| PartitionPlacement {
-            preferred_leader: replicas[0],
-            replicas: replicas.to_vec(),
-        })
-        .collect();
+    let partitions = (layout
+        .place_partitions(&storage, cluster.partition_count())
+        .into_iter())
+    .map(|replicas| PartitionPlacement {
+        preferred_leader: replicas[0],
+        replicas,
+    })
+    .collect();
     let nodes: BTreeMap<_, _> = (cluster.initial_members.iter())
         .map(|node| {
             let info = NodeInfo::new(
@@ -214,7 +249,13 @@ pub fn build_initial_view(cluster: &ClusterConfig) -> ClusterView {
             (node.id, info)
         })
         .collect();
+    let deployments = Deployments {
+        first_base_worker_count: (cluster.planned_partition_count)
+            .map(|_| cluster.base_worker_count()),
+        ..Deployments::default()
+    };
     ClusterView {
+        deployments: deployments.into(),
         next_node_id: nodes.len() as u32,
         nodes,
         metadata_replicas,

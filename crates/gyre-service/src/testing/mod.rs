@@ -128,6 +128,7 @@ pub fn build_cluster(active_count: u32, spare_count: u32, worker_count: usize) -
         regions: Vec::new(),
         copy_count: 1,
         restored_partition_count: None,
+        planned_partition_count: None,
         is_from_release_0_3_or_later: true,
         seed: 1,
         grid: gyre_dataflow::Grid::for_worker_count(worker_count),

@@ -76,7 +76,7 @@ pub struct Checker {
 impl Checker {
     pub fn new(scenario: &Scenario) -> Self {
         Self {
-            input: InputHistory::new(scenario.layout.base_worker_count()),
+            input: InputHistory::new(scenario.count_partitions()),
             results: ResultHistory::new(scenario),
             times: TimeHistory::new(scenario),
             announced_epoch: None,

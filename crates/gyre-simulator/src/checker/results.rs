@@ -19,7 +19,7 @@ pub struct ResultHistory {
 impl ResultHistory {
     pub fn new(scenario: &Scenario) -> Self {
         Self {
-            partition_count: scenario.layout.base_worker_count(),
+            partition_count: scenario.count_partitions(),
             reference: Reference::new(&scenario.job),
             expected: Vec::new(),
         }

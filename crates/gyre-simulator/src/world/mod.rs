@@ -118,6 +118,7 @@ impl World {
         let active_count = scenario.node_count - scenario.spare_count;
         let cluster = ClusterConfig {
             restored_partition_count: None,
+            planned_partition_count: scenario.partition_count,
             is_from_release_0_3_or_later: true,
             cluster_id: ClusterId(scheduler.random.random()),
             regions: scenario.layout.regions()[1..].to_vec(),

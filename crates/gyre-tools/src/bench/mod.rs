@@ -166,7 +166,8 @@ impl BenchArgs {
         let first_summary = cluster.client.get_summary(gyre_client::EpochSelector::Latest).await.context(
             "the cluster has no complete epoch; load it with `gyre load --initial --generate EDGES --finish`",
         )?;
-        let default_producer_count = self.shard.count.next_multiple_of(cluster.partition_count());
+        let default_producer_count = (self.shard.count.next_multiple_of(cluster.base_worker_count))
+            .next_multiple_of(cluster.partition_count());
         let mut config = self
             .stream
             .apply_to(self.workload.to_config(self.edges), default_producer_count);

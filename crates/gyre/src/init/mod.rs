@@ -25,6 +25,7 @@ use crate::job_file::configure_job;
 use crate::layout_plan::SizingOptions;
 use crate::node::ServerFile;
 use crate::options::{check_load_options, choose_workers_per_node};
+use crate::partition_options::PartitionOptions;
 use crate::process::get_program_name;
 
 /// Create the configuration and credentials of a cluster of several machines
@@ -60,6 +61,8 @@ pub struct InitCommand {
     grid: Vec<usize>,
     #[command(flatten)]
     groups: GroupOptions,
+    #[command(flatten)]
+    partitions: PartitionOptions,
     #[command(flatten)]
     sizing: SizingOptions,
     /// The job file
@@ -171,6 +174,7 @@ impl InitCommand {
                 ));
             }
         }
+        self.partitions.configure_cluster(cluster)?;
         let (worker_count, active_count) =
             (cluster.worker_count(), node_count - cluster.count_spares());
         let layout = describe_layout(cluster);

@@ -21,6 +21,7 @@ use crate::node::{
     ServerFile, complete_import, format_directory_name, is_in_use, open_data_directory,
     parse_directory_index,
 };
+use crate::partition_options::PartitionOptions;
 
 pub const STATE_FILE: &str = "up.json";
 const LOCK_FILE: &str = "up.lock";
@@ -147,6 +148,7 @@ impl ClusterDirectory {
         &self,
         layout: Layout,
         groups: &GroupOptions,
+        partitions: PartitionOptions,
         sizing: SizingOptions,
         job: &ConfiguredJob,
         backup: Option<&Backup>,
@@ -182,6 +184,7 @@ impl ClusterDirectory {
                 &mut bootstrap_config,
             )?;
         }
+        partitions.configure_cluster(&mut bootstrap_config.cluster)?;
         write_json(
             &self.path.join(STATE_FILE),
             &State {
@@ -206,6 +209,7 @@ impl ClusterDirectory {
         application: &Application,
         layout: Layout,
         groups: &GroupOptions,
+        partitions: PartitionOptions,
         sizing: SizingOptions,
         location: &str,
     ) -> Result<()> {
@@ -217,6 +221,7 @@ impl ClusterDirectory {
         self.create_cluster(
             layout,
             groups,
+            partitions,
             sizing,
             &*backup.configure_job(application)?,
             Some(&backup),

@@ -89,6 +89,8 @@ pub struct UpCommand {
     #[command(flatten)]
     groups: crate::group_options::GroupOptions,
     #[command(flatten)]
+    partitions: crate::partition_options::PartitionOptions,
+    #[command(flatten)]
     sizing: crate::layout_plan::SizingOptions,
     #[command(flatten)]
     runtime: RuntimeOptions,
@@ -110,7 +112,14 @@ impl UpCommand {
         let is_new = stored_layout.is_none() && self.restore.is_none();
         if is_new {
             gyre_server::check_new_job(&job).map_err(anyhow::Error::msg)?;
-            directory.create_cluster(layout, &self.groups, self.sizing, &job, None)?;
+            directory.create_cluster(
+                layout,
+                &self.groups,
+                self.partitions,
+                self.sizing,
+                &job,
+                None,
+            )?;
         }
 
         let mut processes = NodeProcesses::default();
@@ -173,7 +182,14 @@ impl UpCommand {
     ) -> Result<()> {
         if let Some(location) = &self.restore {
             directory
-                .restore_cluster(application, layout, &self.groups, self.sizing, location)
+                .restore_cluster(
+                    application,
+                    layout,
+                    &self.groups,
+                    self.partitions,
+                    self.sizing,
+                    location,
+                )
                 .await?;
         }
         let indexes = directory.list_node_indexes(layout.node_count)?;
@@ -187,7 +203,9 @@ impl UpCommand {
             // No running node is stopped for a binary that could not replace it.
             check_same_events(application, &cluster)?;
         }
-        if let Some(difference) = self.groups.describe_difference(&cluster) {
+        if let Some(difference) = (self.groups.describe_difference(&cluster))
+            .or(self.partitions.describe_difference(&cluster))
+        {
             bail!(self.explain_fixed_option(&difference));
         }
         let view = DataDirectory::read_view(&directory.get_node_path(indexes[0]));

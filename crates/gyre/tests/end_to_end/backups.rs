@@ -235,7 +235,7 @@ fn incomplete_or_damaged_backup_is_refused() {
     for name in [
         "manifest",
         "summaries/00000000",
-        "partition-5/records-00000000",
+        "partition-2/records-00000000",
         "partition-0/state-00000000",
     ] {
         let [path, second_path] = ["first", "second"].map(|backup| {

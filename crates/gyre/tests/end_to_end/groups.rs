@@ -37,12 +37,12 @@ fn provisional_events_are_labeled_and_precede_completion() {
 
 #[test]
 fn groups_are_reported_and_cannot_change_at_a_restart() {
-    let mut cluster = start_cluster(GROUP_OPTIONS);
+    let mut cluster = start_cluster(&format!("{GROUP_OPTIONS} --partitions 5"));
     cluster.up.wait_for_output("nodes 3, workers 8, copies 2");
     let status = cluster.get_api(0).get("/v1/status").expect_json();
     assert_eq!(
         [&status["worker_count"], &status["partition_count"]],
-        [8, 3]
+        [8, 5]
     );
     assert_eq!(
         status["worker_groups"][2],
@@ -58,6 +58,7 @@ fn groups_are_reported_and_cannot_change_at_a_restart() {
     cluster.stop();
     for (options, expected_text) in [
         ("--copies 1", "created with --copies 2; omit the option"),
+        ("--partitions 3", "created with --partitions 5; omit"),
         ("--group rank=2", "created with --group rank=2x2; omit"),
         ("--group base=2x2", "created with --group base=3; omit"),
     ] {

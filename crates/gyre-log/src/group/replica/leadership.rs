@@ -113,19 +113,19 @@ impl<S: StateMachine> Replica<S> {
         Ok(last_index + proposals.len() as u64)
     }
 
-    pub(super) fn count_queued_proposals(&self) -> u64 {
+    pub fn count_queued_proposals(&self) -> u64 {
         let leadership = self.leadership.as_ref();
         leadership.map_or(0, |leadership| leadership.queued_proposals.len() as u64)
     }
 
-    pub(super) fn has_queued_requests(&self) -> bool {
-        self.leadership.as_ref().is_some_and(|leadership| {
-            !leadership.queued_proposals.is_empty() || leadership.reads.has_queued_reads()
-        })
+    pub(super) fn has_queued_reads(&self) -> bool {
+        self.leadership
+            .as_ref()
+            .is_some_and(|leadership| leadership.reads.has_queued_reads())
     }
 
     /// Hands the queued proposals to Raft in one step, so that they share an append message.
-    pub(super) fn submit_proposals(&mut self) {
+    pub fn submit_proposals(&mut self) {
         let Some(leadership) = &mut self.leadership else {
             return;
         };
@@ -372,6 +372,7 @@ impl<S: StateMachine> Replica<S> {
                     is_membership: true,
                     data: encode(&membership).into(),
                 });
+                self.submit_proposals();
             }
             None => {}
         }

@@ -15,18 +15,17 @@ use crate::group::raft_adapter::{build_conf_change, convert_from_raft_entry, to_
 use crate::group::{GroupEvent, GroupMessage, StateMachine};
 use crate::storage::{EntryId, HardState, Membership, Snapshot, tolerate_full_disk};
 
-/// The written entries that a leader keeps in memory, for readers and lagging followers.
-const LEADER_CACHE_BYTES: usize = 4 << 20;
+/// The written entries that a replica keeps in memory, for readers and lagging followers.
+const CACHE_BYTES: usize = 2 << 20;
 
 impl<S: StateMachine> Replica<S> {
     pub fn has_work(&self) -> bool {
-        self.raw_node.has_ready() || self.has_queued_requests()
+        self.raw_node.has_ready() || self.has_queued_reads()
     }
 
     /// Stages what Raft needs persisted, applies what it has committed, and queues its messages.
     pub fn process_ready(&mut self, shared: &mut Shared<S::Output>) -> io::Result<()> {
         tolerate_full_disk(self.continue_repair(shared))?;
-        self.submit_proposals();
         self.submit_reads();
         while self.raw_node.has_ready() {
             let mut ready = self.raw_node.ready();
@@ -59,13 +58,8 @@ impl<S: StateMachine> Replica<S> {
             }
         }
         let applied_index = self.applied_index();
-        let cache_bytes = if self.is_leader() {
-            LEADER_CACHE_BYTES
-        } else {
-            0
-        };
         self.log_mut().release_entries(applied_index);
-        self.log_mut().trim_cache(cache_bytes);
+        self.log_mut().trim_cache(CACHE_BYTES);
         self.release_appends_to_former_learners(shared);
         self.finish_rejoin_if_caught_up();
         self.announce_leader(shared);
