@@ -125,6 +125,11 @@ impl SegmentStore {
         self.applied_extent = applied_extent;
         self.pending_extents.extend(pending_extent);
         let extent = self.get_written_extent().clone();
+        self.check_versions(
+            manifest
+                .last_segment
+                .map_or(0, |segment| segment.first_index),
+        )?;
         let Some(last_segment) = extent.manifest.last_segment else {
             self.file_system.remove_directory(&self.directory)?;
             return Ok(None);
@@ -156,6 +161,21 @@ impl SegmentStore {
             missing_index = Some(first_index).filter(|&index| index <= manifest.last_index);
         }
         Ok(missing_index.map(|index| (index, self.create_missing_error(index))))
+    }
+
+    /// Fails if a later release has written a segment from `first_index` on, which must not be cut or deleted.
+    fn check_versions(&self, first_index: u64) -> io::Result<()> {
+        // The directory does not exist before the first block.
+        let indexes = self.list_segments().unwrap_or_default();
+        for index in indexes.into_iter().filter(|&index| index >= first_index) {
+            let path = build_segment_path(&self.directory, index);
+            if let Err(error) = SegmentReader::open(&*self.file_system, path, &self.owner)
+                && error.kind() == io::ErrorKind::Unsupported
+            {
+                return Err(error);
+            }
+        }
+        Ok(())
     }
 
     pub fn create_missing_error(&self, index: u64) -> io::Error {
