@@ -1,5 +1,7 @@
 # Trending without a hot key or a mass move
 
+[Topic ids](trending-topic-ids.md) later replaced the byte log and the hash maps of this entry.
+
 ## The problem
 
 One community holds over 99% of the authors, so partitioning by community puts all messages on one

@@ -14,7 +14,7 @@ const MIN_BASED_LENGTH: usize = 32;
 const WORD_BYTES: usize = size_of::<u128>();
 
 /// Appends the column of `values` to `bytes`.
-pub(super) fn write_column<T: Copy + Into<u64>>(values: &[T], bytes: &mut Vec<u8>) {
+pub(crate) fn write_column<T: Copy + Into<u64>>(values: &[T], bytes: &mut Vec<u8>) {
     write_varint(bytes, values.len() as u64);
     if values.is_empty() {
         return;
@@ -46,28 +46,48 @@ pub(super) fn write_column<T: Copy + Into<u64>>(values: &[T], bytes: &mut Vec<u8
     bytes.truncate(end);
 }
 
-/// Reads a column, and iterates over its values.
-#[inline]
-pub(super) fn read_column<'a>(
-    decoder: &mut Decoder<'a>,
-) -> Result<impl ExactSizeIterator<Item = u64> + use<'a>, DecodeError> {
-    let length = decoder.read_u32()? as usize;
-    let (base, width) = match length {
-        0 => (0, 1),
-        _ => (
-            decoder.read_varint()?,
-            usize::from(decoder.read_bytes(1)?[0]),
-        ),
-    };
-    if !(1..=u64::BITS as usize).contains(&width) {
-        return Err(DecodeError::new(format!(
-            "column width {width} is not in 1..=64"
-        )));
+/// A column whose values can be read in any order.
+pub(crate) struct Column<'a> {
+    length: usize,
+    base: u64,
+    width: usize,
+    /// May extend past the column.
+    bytes: &'a [u8],
+}
+
+impl<'a> Column<'a> {
+    #[inline]
+    pub fn read(decoder: &mut Decoder<'a>) -> Result<Self, DecodeError> {
+        let length = decoder.read_u32()? as usize;
+        let (base, width) = match length {
+            0 => (0, 1),
+            _ => (
+                decoder.read_varint()?,
+                usize::from(decoder.read_bytes(1)?[0]),
+            ),
+        };
+        if !(1..=u64::BITS as usize).contains(&width) {
+            return Err(DecodeError::new(format!(
+                "column width {width} is not in 1..=64"
+            )));
+        }
+        let bytes = decoder.remainder();
+        decoder.read_bytes((length * width).div_ceil(8))?;
+        Ok(Self {
+            length,
+            base,
+            width,
+            bytes,
+        })
     }
-    let bytes = decoder.remainder();
-    decoder.read_bytes((length * width).div_ceil(8))?;
-    let mask = u64::MAX >> (u64::BITS as usize - width);
-    Ok((0..length).map(move |position| {
+
+    /// Returns the value at `position`, which must be below the length.
+    #[inline]
+    pub fn get(&self, position: usize) -> u64 {
+        let Self {
+            base, width, bytes, ..
+        } = *self;
+        let mask = u64::MAX >> (u64::BITS as usize - width);
         let remainder = &bytes[position * width / 8..];
         let word = remainder.first_chunk().copied().unwrap_or_else(|| {
             let mut padded = [0; WORD_BYTES];
@@ -75,7 +95,16 @@ pub(super) fn read_column<'a>(
             padded
         });
         base.wrapping_add((u128::from_le_bytes(word) >> (position * width % 8)) as u64 & mask)
-    }))
+    }
+}
+
+/// Reads a column, and iterates over its values.
+#[inline]
+pub(crate) fn read_column<'a>(
+    decoder: &mut Decoder<'a>,
+) -> Result<impl ExactSizeIterator<Item = u64> + use<'a>, DecodeError> {
+    let column = Column::read(decoder)?;
+    Ok((0..column.length).map(move |position| column.get(position)))
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ const INLINE_BYTES: usize = 40;
 
 /// Encoded records that share their sender and receiver. Relays copy them without decoding.
 #[derive(Clone, Debug, PartialEq)]
-pub(super) struct Packet {
+pub(crate) struct Packet {
     pub sender: usize,
     pub receiver: usize,
     pub bytes: SmallVec<[u8; INLINE_BYTES]>,

@@ -45,6 +45,32 @@ impl<T> TableShard<T> {
         self.slots[index] = Some(element);
     }
 
+    fn remove_element(
+        &mut self,
+        mut empty_index: usize,
+        get_hash: impl Fn(&T) -> u64,
+    ) -> Option<T> {
+        let removed = self.slots[empty_index].take()?;
+        self.element_count -= 1;
+        // Moves back each later element of the cluster whose probe sequence crosses the empty slot.
+        let mut index = self.get_next_index(empty_index);
+        while let Some(element) = &self.slots[index] {
+            let home_index = self.get_home_index(get_hash(element));
+            if index.wrapping_sub(home_index) >= index.wrapping_sub(empty_index) {
+                self.slots.swap(index, empty_index);
+                empty_index = index;
+            }
+            index = self.get_next_index(index);
+        }
+        Some(removed)
+    }
+
+    fn shrink_if_sparse(&mut self, get_hash: impl Fn(&T) -> u64) {
+        if 6 * (self.element_count + 1) < self.slots.len() {
+            self.resize(get_hash);
+        }
+    }
+
     #[cold]
     fn resize(&mut self, get_hash: impl Fn(&T) -> u64) {
         let slots = (0..2 * self.element_count + 2).map(|_| None).collect();
@@ -69,6 +95,9 @@ impl<T> Default for ProbeTable<T> {
 }
 
 impl<T> ProbeTable<T> {
+    /// The number of independently resized parts.
+    pub const SHARD_COUNT: usize = SHARD_COUNT;
+
     /// Creates a table with room for about `element_count` elements.
     pub fn with_capacity(element_count: usize) -> Self {
         let slot_count = element_count / SHARD_COUNT * 7 / 4 + 1;
@@ -121,23 +150,25 @@ impl<T> ProbeTable<T> {
         get_hash: impl Fn(&T) -> u64,
     ) -> Option<T> {
         let shard = &mut self.shards[hash as usize % SHARD_COUNT];
-        let mut empty_index = shard.find_index(hash, is_match);
-        let removed = shard.slots[empty_index].take()?;
-        shard.element_count -= 1;
-        // Moves back each later element of the cluster whose probe sequence crosses the empty slot.
-        let mut index = shard.get_next_index(empty_index);
-        while let Some(element) = &shard.slots[index] {
-            let home_index = shard.get_home_index(get_hash(element));
-            if index.wrapping_sub(home_index) >= index.wrapping_sub(empty_index) {
-                shard.slots.swap(index, empty_index);
-                empty_index = index;
-            }
-            index = shard.get_next_index(index);
-        }
-        if 6 * (shard.element_count + 1) < shard.slots.len() {
-            shard.resize(get_hash);
-        }
+        let removed = shard.remove_element(shard.find_index(hash, is_match), &get_hash)?;
+        shard.shrink_if_sparse(get_hash);
         Some(removed)
+    }
+
+    /// Removes the elements for which `is_retained` is false from one of [`Self::SHARD_COUNT`] shards.
+    pub fn retain_in_shard(
+        &mut self,
+        shard_index: usize,
+        is_retained: impl Fn(&T) -> bool,
+        get_hash: impl Fn(&T) -> u64,
+    ) {
+        let shard = &mut self.shards[shard_index];
+        for index in 0..shard.slots.len() {
+            while !shard.slots[index].as_ref().is_none_or(&is_retained) {
+                shard.remove_element(index, &get_hash);
+            }
+        }
+        shard.shrink_if_sparse(get_hash);
     }
 }
 

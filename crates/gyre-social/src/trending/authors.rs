@@ -3,91 +3,30 @@
 //! One follow can move every mention of many authors, and an expiry needs no input at all. So the
 //! changes leave in parts of a bounded size, one per round.
 
-use std::cell::Cell;
-use std::hash::BuildHasher;
+use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use gyre_dataflow::{
-    Context, DecodeError, Epoch, Input, Iteration, Message, Operator, Output, StateWriter, Stream,
-    TableDelta, codec,
+    Context, DecodeError, Epoch, Input, Iteration, Operator, Output, StateWriter, Stream,
+    TableDelta,
 };
 use gyre_model::AccountId;
-use hashbrown::hash_table::Entry;
-use hashbrown::{DefaultHashBuilder, HashTable};
 
+use super::count_change::CountChange;
+use super::expiring_records::ExpiringRecords;
 use super::frequent::{PublishedGroups, publish_groups};
-use super::mentions::{Mention, MentionStreams, WindowInput};
-use super::topic::Topic;
-use super::window::{Window, WindowOffset};
+use super::mentions::MentionStreams;
+use super::resolve::{MAX_PACKET_LENGTH, MentionPackets, read_mentions};
+use super::segment::Position;
+use super::window::Window;
 use crate::communities::{Communities, CommunityIndex, DEFAULT_GROUP, Group, GroupChange};
+use crate::graph::packet::Packet;
 
-/// The memory of the changes after which a worker continues in the next round. The standard load
-/// reaches it at about 40,000 events per worker and epoch.
-const MAX_ROUND_BYTES: usize = 4 << 20;
-
-/// The mentions per segment of the window. A segment is one checkpoint record, and expires at once.
-const MAX_SEGMENT_LENGTH: usize = 4096;
+/// The number of changes after which a worker continues in the next round. They take 4 MiB.
+const MAX_ROUND_CHANGE_COUNT: usize = (4 << 20) / size_of::<CountChange>();
 
 const WINDOW_TABLE: u8 = 0;
 const GROUP_TABLE: u8 = 1;
-
-/// A change of the number of mentions of `topic` in `group`.
-#[derive(Clone, Debug, PartialEq)]
-pub(super) struct CountChange {
-    pub group: Group,
-    pub topic: Topic,
-    pub difference: i64,
-}
-
-/// The encoding is the topic, a signed varint that holds the difference and in its low bit whether
-/// the group is other than [`DEFAULT_GROUP`], and then such a group.
-impl Message for CountChange {
-    #[inline]
-    fn encode(&self, bytes: &mut Vec<u8>) {
-        self.topic.write_to(bytes);
-        let has_group = self.group != DEFAULT_GROUP;
-        codec::encode_into(&(self.difference << 1 | i64::from(has_group)), bytes);
-        if has_group {
-            codec::encode_into(&self.group, bytes);
-        }
-    }
-
-    #[inline]
-    fn decode(bytes: &mut &[u8]) -> Result<Self, DecodeError> {
-        let topic = Topic::read_from(bytes)?;
-        let head: i64 = codec::decode_next(bytes)?;
-        let group = match head & 1 {
-            0 => DEFAULT_GROUP,
-            _ => codec::decode_next(bytes)?,
-        };
-        Ok(Self {
-            group,
-            topic,
-            difference: head >> 1,
-        })
-    }
-}
-
-/// Sums the differences of equal groups and topics, in order of first occurrence.
-pub(super) fn combine_changes(changes: &mut Vec<CountChange>) {
-    let hasher = DefaultHashBuilder::default();
-    let hash_change = |change: &CountChange| hasher.hash_one((change.group, &change.topic));
-    let mut indexes = HashTable::<usize>::with_capacity(changes.len());
-    for index in 0..changes.len() {
-        let change = &changes[index];
-        let is_match = |&first: &usize| {
-            changes[first].topic == change.topic && changes[first].group == change.group
-        };
-        match indexes.entry(hash_change(change), is_match, |&other| {
-            hash_change(&changes[other])
-        }) {
-            Entry::Occupied(first) => {
-                changes[*first.get()].difference += std::mem::take(&mut changes[index].difference);
-            }
-            Entry::Vacant(entry) => drop(entry.insert(index)),
-        }
-    }
-    changes.retain(|change| change.difference != 0);
-}
 
 /// Supplies the groups of the authors of one window.
 pub(super) trait GroupSource: 'static {
@@ -120,131 +59,177 @@ impl GroupSource for OwnGroups {
     }
 }
 
-/// Returns the changes that new, expired and moved mentions make to the counts.
+/// The effects of new, expired and moved mentions.
+pub(super) struct AuthorStreams {
+    /// The changes to the counts outside [`DEFAULT_GROUP`].
+    pub changes: Stream<CountChange>,
+    /// The large groups whose counts may have changed.
+    pub changed_large_groups: Stream<BTreeSet<Group>>,
+}
+
 pub(super) fn build(
     mentions: &MentionStreams,
+    packets: &MentionPackets,
     communities: &Communities,
-    window_epochs: u64,
-) -> Stream<CountChange> {
-    let changes = build_window(
+) -> AuthorStreams {
+    let exchanged = build_window(
         "trending.authors",
-        &mentions.exchanged,
+        &packets.exchanged,
+        &mentions.expirations,
         &communities.group_changes,
         |changes| OwnGroups {
             changes,
             index: communities.index.clone(),
         },
-        window_epochs,
     );
-    changes.concat(&build_window(
+    let local = build_window(
         "trending.frequent_authors",
-        &mentions.local,
+        &packets.local,
+        &mentions.expirations,
         &publish_groups(&mentions.subscriptions, communities),
         PublishedGroups::new,
-        window_epochs,
-    ))
+    );
+    AuthorStreams {
+        changes: exchanged.changes.concat(&local.changes),
+        changed_large_groups: (exchanged.changed_large_groups).concat(&local.changed_large_groups),
+    }
 }
 
 /// Builds the operator `name`, whose groups come from `create_source` given `group_updates`.
 fn build_window<T: Clone + 'static, S: GroupSource>(
     name: &'static str,
-    input: &WindowInput,
+    packets: &Stream<Packet>,
+    expirations: &Stream<Epoch>,
     group_updates: &Stream<T>,
     create_source: impl FnOnce(Input<T>) -> S,
-    window_epochs: u64,
-) -> Stream<CountChange> {
-    let mut builder = input.mentions.scope().new_operator(name);
+) -> AuthorStreams {
+    let mut builder = packets.scope().new_operator(name);
     let (changes, change_stream) = builder.new_output();
+    let (changed_large_groups, group_stream) = builder.new_output();
     let operator = Authors {
-        mentions: builder.new_input(&input.mentions),
-        expirations: builder.new_input(&input.expirations),
+        packets: builder.new_input(packets),
+        expirations: builder.new_input(expirations),
         groups: create_source(builder.new_input(group_updates)),
         changes,
-        window_epochs,
+        changed_large_groups,
         window: Window::new(),
-        backlog: Backlog::default(),
+        records: ExpiringRecords::default(),
+        restored_records: Vec::new(),
+        backlog: None,
     };
     builder.build(operator);
-    change_stream
+    AuthorStreams {
+        changes: change_stream,
+        changed_large_groups: group_stream,
+    }
 }
 
 struct Authors<S> {
-    mentions: Input<Mention>,
-    expirations: Input<bool>,
+    packets: Input<Packet>,
+    expirations: Input<Epoch>,
     groups: S,
     changes: Output<CountChange>,
-    window_epochs: u64,
-    window: Window<Group>,
-    backlog: Backlog,
+    changed_large_groups: Output<BTreeSet<Group>>,
+    window: Window,
+    /// The packets of each segment. A restore appends them to the window again.
+    records: ExpiringRecords,
+    restored_records: Vec<(Epoch, Box<[u8]>)>,
+    /// `None` between epochs.
+    backlog: Option<Backlog>,
 }
 
-/// The input that the current epoch has yet to process. It is empty between epochs.
-#[derive(Default)]
+/// The input that the current epoch has yet to process.
 struct Backlog {
+    expired_epoch: Option<Epoch>,
     group_changes: std::vec::IntoIter<GroupChange>,
     /// The change that is being applied, and its author's next mention.
-    current_move: Option<(GroupChange, Option<WindowOffset>)>,
-    mentions: Vec<Mention>,
-    appended_count: usize,
-    is_started: bool,
+    current_move: Option<(GroupChange, Option<Position>)>,
+    packets: std::vec::IntoIter<Packet>,
+}
+
+impl<S: GroupSource> Authors<S> {
+    /// Processes one round's part of `backlog`, and keeps the rest. Returns whether any mention was
+    /// added, expired or moved.
+    fn process_backlog(
+        &mut self,
+        mut backlog: Backlog,
+        epoch: Epoch,
+        changes: &mut Vec<CountChange>,
+    ) -> bool {
+        let (window, mut is_changed) = (&mut self.window, false);
+        while changes.len() < MAX_ROUND_CHANGE_COUNT {
+            let mut emit = |group, topic, difference| {
+                if group != DEFAULT_GROUP {
+                    changes.push(CountChange {
+                        group,
+                        topic,
+                        difference,
+                    });
+                }
+            };
+            if let Some(segment) =
+                (backlog.expired_epoch).and_then(|epoch| window.expire_segment(epoch))
+            {
+                segment.visit_labeled_mentions(|group, topic| emit(group, topic, -1));
+            } else if let Some((change, cursor)) = &mut backlog.current_move
+                && let Some(topic) = window.move_mention(cursor, change.new)
+            {
+                emit(change.old, topic, -1);
+                emit(change.new, topic, 1);
+            } else if let Some(change) = backlog.group_changes.next() {
+                backlog.current_move =
+                    Some((change, window.start_move(change.account, change.new)));
+                continue;
+            } else if backlog.packets.len() > 0 {
+                let (mut mentions, mut record) = (Vec::new(), Vec::new());
+                while mentions.len() < MAX_PACKET_LENGTH
+                    && let Some(packet) = backlog.packets.next()
+                {
+                    read_mentions(&packet.bytes, &mut mentions).expect("a worker wrote the packet");
+                    record.extend_from_slice(&packet.bytes);
+                }
+                self.records.append(epoch, Bytes::copy_from_slice(&record));
+                let list_groups = |accounts: &[_]| self.groups.list_groups(accounts, epoch);
+                let segment = window.append_segment(epoch, &mentions, list_groups);
+                segment.visit_labeled_mentions(|group, topic| emit(group, topic, 1));
+            } else {
+                return is_changed;
+            }
+            is_changed = true;
+        }
+        self.backlog = Some(backlog);
+        is_changed
+    }
 }
 
 impl<S: GroupSource> Operator for Authors<S> {
     fn run(&mut self, context: &mut Context) {
-        let (epoch, backlog, window) = (context.epoch(), &mut self.backlog, &mut self.window);
-        if !std::mem::replace(&mut backlog.is_started, true) {
-            self.expirations.take(context);
-            backlog.group_changes = self.groups.take_changes(context).into_iter();
-            backlog.mentions = self.mentions.take(context);
+        let backlog = self.backlog.take().unwrap_or_else(|| Backlog {
+            expired_epoch: self.expirations.take(context).pop(),
+            group_changes: self.groups.take_changes(context).into_iter(),
+            current_move: None,
+            packets: self.packets.take(context).into_iter(),
+        });
+        if let Some(expired_epoch) = backlog.expired_epoch {
+            self.records.expire_through(expired_epoch);
         }
-        let mut changes = self.changes.buffer();
-        changes
-            .reserve((2 * backlog.mentions.len()).min(MAX_ROUND_BYTES / size_of::<CountChange>()));
-        let byte_count = Cell::new(0);
-        let mut emit = |group, topic: Topic, difference| {
-            byte_count.update(|sum| sum + size_of::<CountChange>() + topic.count_heap_bytes());
-            changes.push(CountChange {
-                group,
-                topic,
-                difference,
-            })
-        };
-
-        let expired_epoch = epoch.checked_sub(self.window_epochs);
-        while byte_count.get() < MAX_ROUND_BYTES {
-            if let Some(expired_epoch) = expired_epoch
-                && window.expire_segment(expired_epoch, |group, topic| emit(group, topic, -1))
-            {
-                continue;
-            }
-            if let Some((change, cursor)) = &mut backlog.current_move
-                && let Some(topic) = window.read_mention(cursor)
-            {
-                emit(change.old, topic.clone(), -1);
-                emit(change.new, topic, 1);
-            } else if let Some(change) = backlog.group_changes.next() {
-                let cursor = window.relabel_author(change.account, change.new);
-                backlog.current_move = Some((change, cursor));
-            } else if let Some(mentions) = (backlog.mentions[backlog.appended_count..])
-                .chunks(MAX_SEGMENT_LENGTH)
-                .next()
-            {
-                backlog.appended_count += mentions.len();
-                let list_groups = |accounts: &[_]| self.groups.list_groups(accounts, epoch);
-                window.append_segment(epoch, mentions, list_groups, |group, topic| {
-                    emit(group, topic, 1)
-                });
-            } else {
-                *backlog = Backlog::default();
-                return;
-            }
+        let mut changes = Vec::new();
+        if self.process_backlog(backlog, context.epoch(), &mut changes) {
+            let groups = changes.iter().map(|change| change.group);
+            let mut large_groups = BTreeSet::from([DEFAULT_GROUP]);
+            large_groups.extend(groups.filter(|group| matches!(group, Group::Large(_))));
+            self.changed_large_groups.send(large_groups);
+            self.changes.send_all(changes);
         }
-        context.explain_delay("trending is adding, expiring or moving many mentions".to_owned());
-        context.resume_next_round();
+        if self.backlog.is_some() {
+            context
+                .explain_delay("trending is adding, expiring or moving many mentions".to_owned());
+            context.resume_next_round();
+        }
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter<'_>) {
-        self.window.checkpoint(writer.table(WINDOW_TABLE));
+        self.records.checkpoint(writer.table(WINDOW_TABLE));
         self.groups.checkpoint(writer.table(GROUP_TABLE));
     }
 
@@ -255,14 +240,20 @@ impl<S: GroupSource> Operator for Authors<S> {
         key: &[u8],
         value: &[u8],
     ) -> Result<(), DecodeError> {
-        match table {
-            WINDOW_TABLE => self.window.restore(key, value),
-            _ => self.groups.restore(key, value),
+        if table != WINDOW_TABLE {
+            return self.groups.restore(key, value);
         }
+        (self.restored_records).push((self.records.restore_key(key)?, value.into()));
+        Ok(())
     }
 
     fn finish_restore(&mut self, epoch: Epoch) {
-        self.window
-            .finish_restore(|accounts| self.groups.list_groups(accounts, epoch));
+        let mut mentions = Vec::new();
+        for (record_epoch, record) in std::mem::take(&mut self.restored_records) {
+            mentions.clear();
+            read_mentions(&record, &mut mentions).expect("a record consists of packets");
+            let list_groups = |accounts: &[_]| self.groups.list_groups(accounts, epoch);
+            (self.window).append_segment(record_epoch, &mentions, list_groups);
+        }
     }
 }

@@ -1,48 +1,59 @@
 //! Counts each (group, topic) on one worker, and lists each worker's top topics per community.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use gyre_dataflow::{
-    Context, DecodeError, Epoch, Input, Iteration, Operator, Output, StateWriter, Stream, codec,
+    Context, DecodeError, Epoch, Input, Iteration, Operator, Output, StateWriter, Stream,
 };
-use gyre_model::{AccountId, fnv1a_64, weight};
-use hashbrown::HashMap;
+use gyre_model::{AccountId, weight};
 
-use super::authors::{CountChange, combine_changes};
-use super::count_log::{CountLog, CountLogPosition};
+use super::authors::AuthorStreams;
+use super::count_change::{CountChange, consolidate_changes};
 use super::lists::PartialList;
-use super::ranking::{Ranking, list_first_of_sum};
-use super::topic::Topic;
-use crate::communities::{ClusterChange, ClusterId, Communities, CommunityIndex, Group};
+use super::ranking::{Rankings, TopicLookup};
+use super::totals::{TopicDifference, TopicStore, TotalChanges, Totals, consolidate_differences};
+use crate::communities::{
+    ClusterChange, ClusterId, Communities, CommunityIndex, DEFAULT_GROUP, Group,
+};
+
+/// The differences of the default group wait for the end of the epoch, so that opposite ones cancel,
+/// unless there are more than this many.
+const MAX_PENDING_DIFFERENCE_COUNT: usize = 1 << 18;
 
 /// Returns, for each community whose counts changed, the top topics among those that this worker
 /// counts; and this worker's change to the trending digest.
 pub(super) fn build(
-    changes: &Stream<CountChange>,
+    totals: &Totals,
+    authors: &AuthorStreams,
     communities: &Communities,
     top_k: usize,
 ) -> (Stream<PartialList>, Stream<u64>) {
-    let scope = changes.scope();
-    let partitioner = scope.partitioner();
-    let (changes, changed_clusters) = list_changed_clusters(changes);
-    let select_key = move |change: &CountChange| change.topic.compute_exchange_key(&partitioner);
-    let changes = changes.exchange_combined(select_key, combine_changes);
-    let changed_clusters = changed_clusters.all_reduce(BTreeSet::extend);
+    let scope = authors.changes.scope();
+    let worker_count = scope.partitioner().worker_count();
+    let get_owner = move |change: &CountChange| change.topic.get_owner(worker_count);
+    let changes = (authors.changes).send_to_combined(get_owner, consolidate_changes);
+    let changed_groups = authors.changed_large_groups.all_reduce(BTreeSet::extend);
+    let total_changes = delay_totals(&totals.changes, &changed_groups);
 
     let mut builder = scope.new_operator("trending.counts");
     let (lists, list_stream) = builder.new_output();
     let (digest_changes, digest_stream) = builder.new_output();
     let operator = Counts {
+        total_changes: builder.new_input(&total_changes),
         changes: builder.new_input(&changes),
-        changed_clusters: builder.new_input(&changed_clusters),
+        changed_large_groups: builder.new_input(&changed_groups),
         cluster_changes: builder.new_input(&communities.cluster_changes),
         lists,
         digest_changes,
+        topics: totals.store.clone(),
         index: communities.index.clone(),
         top_k,
         worker_index: scope.worker_index(),
-        groups: HashMap::new(),
-        log: CountLog::default(),
+        worker_count,
+        rankings: Rankings::default(),
+        checksums: Checksums::default(),
         current_epoch: EpochChanges::default(),
     };
     builder.run_eagerly();
@@ -50,185 +61,196 @@ pub(super) fn build(
     (list_stream, digest_stream)
 }
 
-/// Passes `changes` through, and lists the clusters that they mention.
-fn list_changed_clusters(
-    changes: &Stream<CountChange>,
-) -> (Stream<CountChange>, Stream<BTreeSet<ClusterId>>) {
-    let mut builder = changes.scope().new_operator("trending.changed_clusters");
-    let input = builder.new_input(changes);
-    let (output, change_stream) = builder.new_output();
-    let (cluster_output, cluster_stream) = builder.new_output();
-    builder.build_stateless(move |context: &mut Context| {
-        let changes: Vec<CountChange> = input.take(context);
-        let mut clusters = BTreeSet::new();
-        for run in changes.chunk_by(|left, right| left.group == right.group) {
-            if let Group::Large(cluster) = run[0].group {
-                clusters.insert(cluster);
+/// Returns `totals` once `changed_groups` is complete.
+///
+/// The counts run eagerly, and each run waits for the previous epoch's last one. Input in an early
+/// round would therefore keep epochs from overlapping.
+fn delay_totals(
+    totals: &Stream<TotalChanges>,
+    changed_groups: &Stream<BTreeSet<Group>>,
+) -> Stream<TotalChanges> {
+    let mut builder = totals.scope().new_operator("trending.delay_totals");
+    let (totals, changed_groups) = (builder.new_input(totals), builder.new_input(changed_groups));
+    let (output, stream) = builder.new_output();
+    builder.build(move |context: &mut Context| {
+        changed_groups.take(context);
+        output.send_all(totals.take(context));
+    });
+    stream
+}
+
+/// Wrapping sums of [`Topic::compute_checksum`](super::topic::Topic::compute_checksum).
+#[derive(Default)]
+struct Checksums {
+    /// The nonzero sums of the clusters. Their weights change with the names of their communities.
+    clusters: BTreeMap<ClusterId, u64>,
+    /// The weighted sum over the small communities.
+    small_digest: u64,
+}
+
+impl Checksums {
+    fn add(&mut self, group: Group, checksum: u64) {
+        match group {
+            Group::Small(name) => {
+                self.small_digest =
+                    (self.small_digest).wrapping_add(weight(name).wrapping_mul(checksum));
+            }
+            Group::Large(cluster) => {
+                let sum = self.clusters.entry(cluster).or_default();
+                *sum = sum.wrapping_add(checksum);
+                if *sum == 0 {
+                    self.clusters.remove(&cluster);
+                }
             }
         }
-        if !clusters.is_empty() {
-            cluster_output.send(clusters);
-        }
-        output.send_all(changes);
-    });
-    (change_stream, cluster_stream)
-}
-
-/// This worker's part of one group's counts.
-#[derive(Default)]
-struct GroupCounts {
-    ranking: Ranking,
-    /// The wrapping sum of `fnv1a_64(topic) * count`, which the digest multiplies by a weight.
-    checksum: u64,
-}
-
-impl GroupCounts {
-    /// See [`Ranking::add`].
-    fn add(
-        &mut self,
-        topic: &Topic,
-        difference: i64,
-        log: impl FnOnce(u64, &mut CountLogPosition),
-    ) {
-        let checksum_change = fnv1a_64(topic.as_bytes()).wrapping_mul(difference as u64);
-        self.checksum = self.checksum.wrapping_add(checksum_change);
-        self.ranking.add(topic, difference, log);
     }
 }
 
 struct Counts {
+    total_changes: Input<TotalChanges>,
     changes: Input<CountChange>,
-    changed_clusters: Input<BTreeSet<ClusterId>>,
+    changed_large_groups: Input<BTreeSet<Group>>,
     cluster_changes: Input<ClusterChange>,
     lists: Output<PartialList>,
     digest_changes: Output<u64>,
+    topics: Rc<RefCell<TopicStore>>,
     index: CommunityIndex,
     top_k: usize,
     worker_index: usize,
-    groups: HashMap<Group, GroupCounts>,
-    log: CountLog,
+    worker_count: usize,
+    rankings: Rankings,
+    /// Those at the end of the last epoch. Only the clusters' are maintained.
+    checksums: Checksums,
     current_epoch: EpochChanges,
 }
 
 /// What the rounds of an epoch have changed so far. It is empty between epochs.
 #[derive(Default)]
 struct EpochChanges {
-    /// The checksum that each changed group had before the epoch.
-    old_checksums: HashMap<Group, u64>,
-    changed_clusters: BTreeSet<ClusterId>,
+    checksums: Checksums,
+    /// Not yet applied to the default group.
+    default_differences: Vec<TopicDifference>,
+    small_names: BTreeSet<AccountId>,
+    large_groups: BTreeSet<Group>,
     cluster_changes: Vec<ClusterChange>,
 }
 
 impl Counts {
-    /// Returns the name of the community of `group`, or `None` for a dissolved cluster.
-    fn find_name(&self, group: Group, epoch: Epoch) -> Option<AccountId> {
-        match group {
-            Group::Small(name) => Some(name),
-            Group::Large(cluster) => self.index.get_cluster_community(cluster, epoch),
-        }
-    }
-
     /// Takes the input of one round, and applies its changes to the counts.
-    fn apply_changes(&mut self, context: &mut Context) {
-        let EpochChanges {
-            old_checksums,
-            changed_clusters,
-            cluster_changes,
-        } = &mut self.current_epoch;
-        cluster_changes.extend(self.cluster_changes.take(context));
-        changed_clusters.extend(self.changed_clusters.take(context).into_iter().flatten());
-        let changes = self.changes.take(context);
+    fn apply_changes(&mut self, context: &Context, get_topic: TopicLookup) {
+        let current = &mut self.current_epoch;
+        (current.cluster_changes).extend(self.cluster_changes.take(context));
+        (current.large_groups).extend(
+            self.changed_large_groups
+                .take(context)
+                .into_iter()
+                .flatten(),
+        );
+        for totals in self.total_changes.take(context) {
+            current.default_differences.extend(totals.differences);
+            current.checksums.add(DEFAULT_GROUP, totals.checksum);
+        }
+        let (mut changes, mut differences) = (self.changes.take(context), Vec::new());
+        consolidate_changes(&mut changes);
         for run in changes.chunk_by(|left, right| left.group == right.group) {
-            let group = run[0].group;
-            let counts = self.groups.entry(group).or_default();
-            old_checksums.entry(group).or_insert(counts.checksum);
+            let (group, mut checksum) = (run[0].group, 0_u64);
+            differences.clear();
             for change in run {
-                counts.add(&change.topic, change.difference, |count, position| {
-                    self.log.record(change, count, position);
-                });
+                let index = change.topic.get_index(self.worker_count);
+                checksum =
+                    checksum.wrapping_add(get_topic(index).compute_checksum(change.difference));
+                differences.push((index, change.difference));
+                current
+                    .default_differences
+                    .push((index, -change.difference));
             }
-            counts.ranking.release_memory();
+            self.rankings.add(group, &differences, get_topic);
+            current.checksums.add(group, checksum);
+            current
+                .checksums
+                .add(DEFAULT_GROUP, checksum.wrapping_neg());
+            if let Group::Small(name) = group {
+                current.small_names.insert(name);
+            }
+        }
+        if context.is_complete() || current.default_differences.len() > MAX_PENDING_DIFFERENCE_COUNT
+        {
+            let mut differences = std::mem::take(&mut current.default_differences);
+            consolidate_differences(&mut differences);
+            self.rankings.add(DEFAULT_GROUP, &differences, get_topic);
         }
     }
 
-    fn get_checksum(&self, group: Group) -> u64 {
-        self.groups.get(&group).map_or(0, |counts| counts.checksum)
+    /// Applies `changes` to the clusters' checksums, and returns the change of the digest.
+    fn update_digest(&mut self, changes: &EpochChanges, epoch: Epoch) -> u64 {
+        let weigh =
+            |name: Option<AccountId>, checksum: u64| name.map_or(0, weight).wrapping_mul(checksum);
+        let mut digest_change = changes.checksums.small_digest;
+        for &ClusterChange { cluster, old, new } in &changes.cluster_changes {
+            let checksum = self.checksums.clusters.get(&cluster).copied().unwrap_or(0);
+            digest_change = digest_change
+                .wrapping_add(weigh(new, checksum))
+                .wrapping_sub(weigh(old, checksum));
+        }
+        for (&cluster, &checksum) in &changes.checksums.clusters {
+            let name = self.index.get_cluster_community(cluster, epoch);
+            digest_change = digest_change.wrapping_add(weigh(name, checksum));
+            self.checksums.add(Group::Large(cluster), checksum);
+        }
+        digest_change
     }
 
-    /// Sends this worker's top topics of the community `name`, which has these `clusters`.
-    fn send_list(&mut self, name: AccountId, clusters: Vec<ClusterId>) {
-        let sender = clusters.is_empty().then_some(self.worker_index);
-        let groups = clusters
-            .into_iter()
-            .map(Group::Large)
-            .chain([Group::Small(name)]);
-        let mut members: Vec<(Group, GroupCounts)> = groups
-            .filter_map(|group| self.groups.remove_entry(&group))
-            .collect();
-        let mut rankings: Vec<_> = members
-            .iter_mut()
-            .map(|(_, counts)| &mut counts.ranking)
-            .collect();
-        let topics = list_first_of_sum(&mut rankings, self.top_k);
-        self.groups.extend(members);
-        self.lists.send(PartialList {
-            community: name,
-            sender,
-            topics,
-        });
+    /// Sends this worker's top topics of each community that `changes` concern.
+    fn send_lists(&mut self, changes: &EpochChanges, epoch: Epoch, get_topic: TopicLookup) {
+        // Every worker lists a large community anew, so that the merged list replaces the old one.
+        let mut large_names = BTreeSet::new();
+        for change in &changes.cluster_changes {
+            large_names.extend(change.old.into_iter().chain(change.new));
+        }
+        for &group in &changes.large_groups {
+            if let Group::Large(cluster) = group {
+                large_names.extend(self.index.get_cluster_community(cluster, epoch));
+            }
+        }
+        let mut groups = Vec::new();
+        for &community in changes.small_names.union(&large_names) {
+            groups.clear();
+            if large_names.contains(&community) {
+                let clusters = self.index.list_clusters(community, epoch);
+                groups.extend(clusters.into_iter().map(Group::Large));
+            }
+            let sender = groups.is_empty().then_some(self.worker_index);
+            groups.push(Group::Small(community));
+            let topics = (self.rankings).list_first_of_sum(&groups, self.top_k, get_topic);
+            self.lists.send(PartialList {
+                community,
+                sender,
+                topics,
+            });
+        }
     }
 }
 
 impl Operator for Counts {
     fn run(&mut self, context: &mut Context) {
-        self.apply_changes(context);
+        let (epoch, topics) = (context.epoch(), Rc::clone(&self.topics));
+        let dictionary = &topics.borrow().dictionary;
+        let get_topic = |index| dictionary.get_topic(index, epoch).clone();
+        self.apply_changes(context, &get_topic);
         if !context.is_complete() {
             return;
         }
-        let (epoch, changes) = (context.epoch(), std::mem::take(&mut self.current_epoch));
-        let weigh =
-            |name: Option<AccountId>, checksum: u64| name.map_or(0, weight).wrapping_mul(checksum);
-        let mut digest_change = 0_u64;
-        // Every worker lists a large community anew, so that the merged list replaces the old one.
-        let mut large_names = BTreeSet::new();
-        for ClusterChange { cluster, old, new } in changes.cluster_changes {
-            let group = Group::Large(cluster);
-            let old_checksum = changes.old_checksums.get(&group).copied();
-            let checksum = old_checksum.unwrap_or_else(|| self.get_checksum(group));
-            digest_change = digest_change
-                .wrapping_add(weigh(new, checksum))
-                .wrapping_sub(weigh(old, checksum));
-            large_names.extend(old.into_iter().chain(new));
-        }
-        for cluster in changes.changed_clusters {
-            large_names.extend(self.find_name(Group::Large(cluster), epoch));
-        }
-        let mut changed_names = large_names.clone();
-        for (group, old_checksum) in changes.old_checksums {
-            let name = self.find_name(group, epoch);
-            let checksum_change = self.get_checksum(group).wrapping_sub(old_checksum);
-            digest_change = digest_change.wrapping_add(weigh(name, checksum_change));
-            changed_names.extend(name);
-            if self.groups[&group].ranking.is_empty() {
-                self.groups.remove(&group);
-            }
-        }
-        for name in changed_names {
-            let clusters = large_names
-                .contains(&name)
-                .then(|| self.index.list_clusters(name, epoch));
-            self.send_list(name, clusters.unwrap_or_default());
-        }
+        let changes = std::mem::take(&mut self.current_epoch);
+        self.send_lists(&changes, epoch, &get_topic);
+        let digest_change = self.update_digest(&changes, epoch);
         if digest_change != 0 {
             self.digest_changes.send(digest_change);
         }
+        (self.rankings.counts).release_memory(dictionary.index_count());
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter<'_>) {
-        self.log.checkpoint(writer.table(0));
-        if self.groups.capacity() / 4 > self.groups.len() {
-            self.groups.shrink_to_fit();
-        }
+        self.rankings.counts.checkpoint(writer.table(0));
     }
 
     fn restore(
@@ -238,18 +260,30 @@ impl Operator for Counts {
         key: &[u8],
         value: &[u8],
     ) -> Result<(), DecodeError> {
-        let (group, topic): (Group, Topic) = codec::decode(key)?;
-        let counts = self.groups.entry(group).or_default();
-        counts.add(&topic, codec::decode::<u64>(value)? as i64, |_, _| {});
+        let (group, index, count) = self.rankings.counts.restore(key, value)?;
+        if let Group::Large(_) = group {
+            let dictionary = &self.topics.borrow().dictionary;
+            (self.checksums).add(group, dictionary.compute_checksum(index, count));
+        }
         Ok(())
+    }
+
+    fn finish_restore(&mut self, _: Epoch) {
+        let (topics, counts) = (self.topics.borrow(), &mut self.rankings.counts);
+        topics.visit_counts(|index, count| _ = counts.add(DEFAULT_GROUP, index, count));
+        for (index, count) in counts.iterate_counts(DEFAULT_GROUP) {
+            let checksum = topics.dictionary.compute_checksum(index, count as i64);
+            (self.checksums).add(DEFAULT_GROUP, checksum);
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use gyre_dataflow::Partitioner;
+    use gyre_model::fnv1a_64;
 
-    use super::*;
+    use crate::trending::topic::Topic;
 
     const WORKER_COUNT: usize = 8;
 

@@ -13,7 +13,6 @@ use gyre_dataflow::{
 use gyre_model::{AccountId, mix};
 
 use super::authors::GroupSource;
-use super::mentions::Mention;
 use crate::communities::{Communities, CommunityIndex, Group, GroupChange};
 
 /// An author with at most one mention per this many `part_bytes` is not frequent.
@@ -42,20 +41,20 @@ impl FrequentAuthorFilter {
         }
     }
 
-    /// Returns, in ascending order, the authors who have more than `1 / worker_count` of `mentions`.
-    pub fn list_authors(&self, mentions: &[Mention]) -> Vec<AccountId> {
-        let threshold = self.min_threshold.max(mentions.len() / self.worker_count);
+    /// Returns, in ascending order, the accounts that are more than `1 / worker_count` of `authors`.
+    pub fn list_authors(&self, authors: &[AccountId]) -> Vec<AccountId> {
+        let threshold = self.min_threshold.max(authors.len() / self.worker_count);
         // Counting by hash first spares most epochs the sort.
         let bucket_count = (4 * self.worker_count).next_power_of_two();
         let get_bucket = |author: AccountId| mix(author) as usize & (bucket_count - 1);
         let mut counts = vec![0; bucket_count];
-        for mention in mentions {
-            counts[get_bucket(mention.author)] += 1;
+        for &author in authors {
+            counts[get_bucket(author)] += 1;
         }
         if counts.iter().all(|&count| count <= threshold) {
             return Vec::new();
         }
-        let mut authors: Vec<AccountId> = (mentions.iter().map(|mention| mention.author))
+        let mut authors: Vec<AccountId> = (authors.iter().copied())
             .filter(|&author| counts[get_bucket(author)] > threshold)
             .collect();
         authors.sort_unstable();

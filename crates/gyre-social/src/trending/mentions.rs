@@ -1,55 +1,39 @@
-//! Decodes messages from the input, and tells all workers when some leave the window.
+//! Decodes messages from the input, requests the ids of their topics, and tells all workers when
+//! mentions leave the window. A mention is one topic of one message.
 
 use gyre_dataflow::{
-    Context, Dataflow, DecodeError, Epoch, Input, InputBatch, Iteration, Message, Operator, Output,
-    StateMap, StateWriter, Stream, codec,
+    Context, Dataflow, DecodeError, Epoch, Input, InputBatch, Iteration, Operator, Output,
+    Partitioner, StateMap, StateWriter, Stream,
 };
 use gyre_model::{AccountId, EventBatch};
+use hashbrown::HashTable;
 
 use super::frequent::{FrequentAuthorFilter, Subscription};
-use super::topic::Topic;
+use super::totals::write_request_entry;
+use crate::graph::packet::Packet;
 
-const ACTIVE_EPOCH_TABLE: u8 = 0;
-const FREQUENT_AUTHOR_TABLE: u8 = 1;
-
-/// One topic of one message.
-#[derive(Clone, Debug, PartialEq)]
-pub(super) struct Mention {
-    pub author: AccountId,
-    pub topic: Topic,
+/// The mentions that one worker read in one epoch.
+#[derive(Clone, Default)]
+pub(super) struct UnresolvedMentions {
+    /// The author of each mention.
+    pub authors: Vec<AccountId>,
+    /// The topic of each mention, as an index of `topic_owners`.
+    pub topic_numbers: Vec<u32>,
+    /// The owner of each distinct topic. Each request lists its topics in this order.
+    pub topic_owners: Vec<usize>,
+    /// The [frequent](super::frequent) authors, in ascending order.
+    pub frequent_authors: Vec<AccountId>,
 }
 
-impl Message for Mention {
-    #[inline]
-    fn encode(&self, bytes: &mut Vec<u8>) {
-        bytes.extend_from_slice(&self.author.to_le_bytes());
-        self.topic.write_to(bytes);
-    }
-
-    #[inline]
-    fn decode(bytes: &mut &[u8]) -> Result<Self, DecodeError> {
-        Ok(Self {
-            author: AccountId::from_le_bytes(codec::take_array(bytes)?),
-            topic: Topic::read_from(bytes)?,
-        })
-    }
-}
-
-/// The input of one window.
-pub(super) struct WindowInput {
-    pub mentions: Stream<Mention>,
-    /// A record in each epoch in which mentions may expire on this worker. Without it, every idle
-    /// epoch would need a second round.
-    pub expirations: Stream<bool>,
-}
-
-/// The mentions of the input.
+/// The outputs of [`build`].
 pub(super) struct MentionStreams {
-    /// Most mentions, at their author's worker.
-    pub exchanged: WindowInput,
-    /// Those of [frequent](super::frequent) authors, at the worker that read them.
-    pub local: WindowInput,
-    /// The changes to the authors of `local`.
+    pub mentions: Stream<UnresolvedMentions>,
+    /// The distinct topics of `mentions` with their counts, addressed to their owners.
+    pub requests: Stream<Packet>,
+    /// On all workers, the epoch that leaves the window, if it has mentions. Without this stream,
+    /// every idle epoch would need further rounds.
+    pub expirations: Stream<Epoch>,
+    /// The changes to the frequent authors of the window.
     pub subscriptions: Stream<Subscription>,
 }
 
@@ -57,108 +41,141 @@ pub(super) fn build(dataflow: &Dataflow, window_epochs: u64) -> MentionStreams {
     let mut builder = dataflow.root().new_operator("trending.mentions");
     let batches = builder.new_input(&dataflow.input());
     let (mentions, mention_stream) = builder.new_output();
+    let (requests, request_stream) = builder.new_output();
     let (expirations, expiration_stream) = builder.new_output();
-    let (local_mentions, local_mention_stream) = builder.new_output();
-    let (local_expirations, local_expiration_stream) = builder.new_output();
     let (subscriptions, subscription_stream) = builder.new_output();
     builder.run_every_epoch();
     builder.build(Decode {
         batches,
         mentions,
+        requests,
         expirations,
-        local_mentions,
-        local_expirations,
         subscriptions,
         window_epochs,
+        worker_index: dataflow.worker_index(),
+        partitioner: dataflow.partitioner(),
         filter: FrequentAuthorFilter::new(&dataflow.root()),
         active_epochs: StateMap::default(),
-        frequent_authors: StateMap::default(),
     });
     MentionStreams {
-        exchanged: WindowInput {
-            mentions: mention_stream.exchange(|mention: &Mention| mention.author),
-            expirations: expiration_stream.all_reduce(|_, _| {}),
-        },
-        local: WindowInput {
-            mentions: local_mention_stream,
-            expirations: local_expiration_stream,
-        },
+        mentions: mention_stream,
+        requests: request_stream,
+        expirations: expiration_stream.all_reduce(|_, _| {}),
         subscriptions: subscription_stream,
     }
 }
 
 struct Decode {
     batches: Input<InputBatch>,
-    mentions: Output<Mention>,
-    expirations: Output<bool>,
-    local_mentions: Output<Mention>,
-    local_expirations: Output<bool>,
+    mentions: Output<UnresolvedMentions>,
+    requests: Output<Packet>,
+    expirations: Output<Epoch>,
     subscriptions: Output<Subscription>,
     window_epochs: u64,
+    worker_index: usize,
+    partitioner: Partitioner,
     filter: FrequentAuthorFilter,
-    /// The epochs of the window in which this partition had a mention for `mentions`.
-    active_epochs: StateMap<Epoch, bool>,
-    /// The authors of `local_mentions` in each epoch of the window that had any.
-    frequent_authors: StateMap<Epoch, Vec<AccountId>>,
+    /// The frequent authors of each epoch of the window in which this worker read a mention.
+    active_epochs: StateMap<Epoch, Vec<AccountId>>,
+}
+
+struct DistinctTopic<'a> {
+    bytes: &'a [u8],
+    /// See [`super::topic::Topic::compute_exchange_key`].
+    exchange_key: u64,
+    count: u64,
 }
 
 impl Decode {
-    fn expire_epoch(&mut self, epoch: Epoch) {
-        if self.active_epochs.remove(&epoch).is_some() {
-            self.expirations.send(true);
+    /// Returns the mentions of `batches`, and sends the requests for their topics.
+    fn decode_batches(&mut self, batches: &[InputBatch]) -> UnresolvedMentions {
+        let messages = batches.iter().map(|batch| {
+            let batch = EventBatch::new(&batch.payload).expect("the log holds only valid batches");
+            batch.messages()
+        });
+        let message_count: usize = messages.clone().map(|messages| messages.len()).sum();
+        let mut mentions = UnresolvedMentions::default();
+        if message_count == 0 {
+            return mentions;
         }
-        if let Some(authors) = self.frequent_authors.remove(&epoch) {
-            self.local_expirations.send(true);
-            (self.subscriptions.buffer()).extend(authors.into_iter().map(|it| (it, -1)));
+        mentions.authors.reserve(message_count * 3 / 2);
+        mentions.topic_numbers.reserve(message_count * 3 / 2);
+        let mut topics = Vec::<DistinctTopic>::with_capacity(message_count);
+        let mut numbers = HashTable::<u32>::with_capacity(message_count);
+        for message in messages.flatten() {
+            for bytes in message.topics {
+                let exchange_key = self.partitioner.hash_bytes(bytes);
+                let entry = numbers.entry(
+                    exchange_key,
+                    |&number| topics[number as usize].bytes == bytes,
+                    |&number| topics[number as usize].exchange_key,
+                );
+                let entry = entry.or_insert_with(|| {
+                    topics.push(DistinctTopic {
+                        bytes,
+                        exchange_key,
+                        count: 0,
+                    });
+                    topics.len() as u32 - 1
+                });
+                topics[*entry.get() as usize].count += 1;
+                mentions.authors.push(message.source);
+                mentions.topic_numbers.push(*entry.get());
+            }
         }
+        mentions.topic_owners = self.send_requests(&topics);
+        mentions.frequent_authors = self.filter.list_authors(&mentions.authors);
+        mentions
+    }
+
+    /// Sends each of `topics` to its owner, and returns the owners.
+    fn send_requests(&mut self, topics: &[DistinctTopic]) -> Vec<usize> {
+        let worker_count = self.partitioner.worker_count();
+        let create_request = |_| Vec::with_capacity(16 * (topics.len() / worker_count));
+        let mut requests = Vec::from_iter((0..worker_count).map(create_request));
+        let write_topic = |topic: &DistinctTopic| {
+            let owner = self.partitioner.worker_for(topic.exchange_key);
+            write_request_entry(&mut requests[owner], topic.bytes, topic.count);
+            owner
+        };
+        let owners = topics.iter().map(write_topic).collect();
+        (self.requests).send_all(Packet::encode_all(
+            self.worker_index,
+            &mut requests,
+            std::mem::swap,
+        ));
+        owners
     }
 }
 
 impl Operator for Decode {
     fn run(&mut self, context: &mut Context) {
-        let mut mentions = Vec::new();
-        for batch in self.batches.take(context) {
-            let batch = EventBatch::new(&batch.payload).expect("the log holds only valid batches");
-            mentions.reserve(batch.messages().len());
-            for message in batch.messages() {
-                let author = message.source;
-                mentions.extend(message.topics.map(|bytes| Mention {
-                    author,
-                    topic: Topic::new(bytes),
-                }));
-            }
+        let mentions = self.decode_batches(&self.batches.take(context));
+        if !mentions.authors.is_empty() {
+            let authors = mentions.frequent_authors.clone();
+            (self.subscriptions.buffer()).extend(authors.iter().map(|&author| (author, 1)));
+            self.active_epochs.insert(context.epoch(), authors);
+            self.mentions.send(mentions);
         }
-        let authors = self.filter.list_authors(&mentions);
-        if !authors.is_empty() {
-            let is_frequent = |it: &mut Mention| authors.binary_search(&it.author).is_ok();
-            (self.local_mentions.buffer()).extend(mentions.extract_if(.., is_frequent));
-            (self.subscriptions.buffer()).extend(authors.iter().map(|&it| (it, 1)));
-            self.frequent_authors.insert(context.epoch(), authors);
-        }
-        if !mentions.is_empty() {
-            self.active_epochs.insert(context.epoch(), true);
-        }
-        self.mentions.send_all(mentions);
-        if let Some(expired_epoch) = context.epoch().checked_sub(self.window_epochs) {
-            self.expire_epoch(expired_epoch);
+        if let Some(expired_epoch) = context.epoch().checked_sub(self.window_epochs)
+            && let Some(authors) = self.active_epochs.remove(&expired_epoch)
+        {
+            self.expirations.send(expired_epoch);
+            (self.subscriptions.buffer()).extend(authors.into_iter().map(|author| (author, -1)));
         }
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter<'_>) {
-        (self.active_epochs).checkpoint(writer.table(ACTIVE_EPOCH_TABLE));
-        (self.frequent_authors).checkpoint(writer.table(FREQUENT_AUTHOR_TABLE));
+        self.active_epochs.checkpoint(writer.table(0));
     }
 
     fn restore(
         &mut self,
         _: Iteration,
-        table: u8,
+        _: u8,
         key: &[u8],
         value: &[u8],
     ) -> Result<(), DecodeError> {
-        match table {
-            ACTIVE_EPOCH_TABLE => self.active_epochs.restore(key, value),
-            _ => self.frequent_authors.restore(key, value),
-        }
+        self.active_epochs.restore(key, value)
     }
 }

@@ -1,11 +1,16 @@
 //! Trending topics: the most mentioned topics of each community in a sliding window of epochs.
 //!
 //! Messages are counted per [`Group`](crate::communities::Group), not per community, so a merge or
-//! split of large communities moves no counts. Each step is one exchange after the previous one:
+//! split of large communities moves no counts. The default group, which has most authors, is counted
+//! as a topic's total minus the other groups, so its mentions cause no count changes.
+//!
+//! Each step is one exchange after the previous one:
 //!
 //! | Step | Partitioned by | State |
 //! |---|---|---|
 //! | `mentions` | input partition | the epochs that had messages |
+//! | `totals` | topic | the ids of topics, and their counts per epoch |
+//! | `resolve` | input partition | |
 //! | `authors` | author, or input partition for a `frequent` one | the window of mentions |
 //! | `counts` | topic | count per group and topic |
 //! | `lists` | community name | each community's top topics, with history |
@@ -14,15 +19,21 @@
 mod author_table;
 mod authors;
 mod changes;
-mod count_log;
+mod count_change;
+mod count_table;
 mod counts;
+mod dictionary;
+mod expiring_records;
 mod frequent;
 mod lists;
 mod mentions;
 mod query;
 mod ranking;
+mod resolve;
+mod segment;
 mod summary;
 mod topic;
+mod totals;
 mod window;
 
 use gyre_dataflow::{Dataflow, Stream};
@@ -48,8 +59,11 @@ pub fn build(
     settings: &TrendingSettings,
 ) -> Trending {
     let mentions = mentions::build(dataflow, settings.window_epochs);
-    let changes = authors::build(&mentions, communities, settings.window_epochs);
-    let (partial_lists, digest_changes) = counts::build(&changes, communities, settings.top_k);
+    let totals = totals::build(&mentions.requests, &mentions.expirations);
+    let packets = resolve::build(&mentions.mentions, &totals.replies);
+    let authors = authors::build(&mentions, &packets, communities);
+    let (partial_lists, digest_changes) =
+        counts::build(&totals, &authors, communities, settings.top_k);
     let (top_lists, store) = lists::build(&partial_lists, &communities.summary, settings.top_k);
     Trending {
         summary: summary::build(&top_lists, &digest_changes, &communities.summary),

@@ -1,179 +1,197 @@
 //! Topic counts whose highest entries can be listed without a scan.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use hashbrown::HashMap;
-use hashbrown::hash_map::EntryRef;
 
-use super::count_log::CountLogPosition;
-use super::topic::{RankedTopic, Topic, keep_first};
+use super::count_table::CountTable;
+use super::topic::{RankedTopic, Topic, TopicIndex, keep_first};
+use super::totals::TopicDifference;
+use crate::communities::{DEFAULT_GROUP, Group};
+use crate::state::Lookahead;
 
-/// A ranking with at most this many topics is sorted on demand and has no index.
+/// A group with at most this many topics is sorted on demand and has no [`Leaders`].
 const MAX_UNINDEXED_TOPICS: usize = 32;
 
-#[derive(Default)]
-struct Counter {
-    count: u64,
-    log_position: CountLogPosition,
-}
+/// Returns the topic of an index.
+pub(super) type TopicLookup<'a> = &'a dyn Fn(TopicIndex) -> Topic;
 
-impl From<&Topic> for Topic {
-    fn from(topic: &Topic) -> Self {
-        topic.clone()
-    }
-}
+type IndexedTopic = (RankedTopic, TopicIndex);
 
-/// The positive counts of one group's topics.
-///
-/// Only the leading topics are kept in order, so most updates cost one hash lookup. When too few
-/// leaders remain, a scan selects at least the square root of the topic count anew.
-#[derive(Default)]
-pub(super) struct Ranking {
-    counters: HashMap<Topic, Counter>,
-    /// Exactly the topics that precede `cutoff`; empty without one.
-    leaders: BTreeSet<RankedTopic>,
+/// The leading topics of one group, in order.
+struct Leaders {
+    /// Exactly the topics with a positive count that precede `cutoff`.
+    topics: BTreeMap<RankedTopic, TopicIndex>,
+    /// `None` follows every topic.
     cutoff: Option<RankedTopic>,
+    /// The number of topics that the last scan was to select.
+    target_length: usize,
 }
 
-impl Ranking {
-    pub fn is_empty(&self) -> bool {
-        self.counters.is_empty()
-    }
+/// The counts of all groups, with the leaders of the groups that have many topics.
+///
+/// Most updates do not concern a leader, and read no topic's bytes. When too few leaders remain, a
+/// scan selects a number that grows with the square root of the group's topic count.
+#[derive(Default)]
+pub(super) struct Rankings {
+    /// Only a restore may change a count directly.
+    pub counts: CountTable,
+    leaders: BTreeMap<Group, Leaders>,
+}
 
-    /// Adds `difference` to the count of `topic`, and passes the sum and its position to `log`.
-    #[inline]
-    pub fn add(
-        &mut self,
-        topic: &Topic,
-        difference: i64,
-        log: impl FnOnce(u64, &mut CountLogPosition),
-    ) {
-        let mut entry = match self.counters.entry_ref(topic) {
-            EntryRef::Occupied(entry) => entry,
-            EntryRef::Vacant(entry) => entry.insert_entry(Counter::default()),
-        };
-        let counter = entry.get_mut();
-        let old_count = counter.count;
-        let count = old_count.checked_add_signed(difference).unwrap_or_else(|| {
-            panic!("difference {difference} exceeds count {old_count} of {topic:?}")
+/// Returns the first `length` of `counts` in trending order.
+fn select_first(
+    mut counts: Vec<(TopicIndex, u64)>,
+    length: usize,
+    get_topic: TopicLookup,
+) -> Vec<IndexedTopic> {
+    if counts.len() > length {
+        let (_, &mut (_, min_count), _) =
+            counts.select_nth_unstable_by_key(length.saturating_sub(1), |entry| Reverse(entry.1));
+        counts.retain(|&(_, count)| count >= min_count);
+    }
+    let rank_topic = |(index, count)| (RankedTopic::new(get_topic(index), count), index);
+    let mut topics = counts.into_iter().map(rank_topic).collect();
+    keep_first(&mut topics, length);
+    topics
+}
+
+impl Rankings {
+    /// Adds `differences` to the counts of `group`.
+    pub fn add(&mut self, group: Group, differences: &[TopicDifference], get_topic: TopicLookup) {
+        let mut leaders = self.leaders.get_mut(&group);
+        let min_leader_count = leaders.as_ref().map_or(i64::MAX, |leaders| {
+            leaders
+                .cutoff
+                .as_ref()
+                .map_or(1, |cutoff| cutoff.count.0 as i64)
         });
-        counter.count = count;
-        log(count, &mut counter.log_position);
-        if count == 0 {
-            entry.remove();
-        }
-        if let Some(cutoff) = &self.cutoff
-            && old_count.max(count) >= cutoff.count.0
-        {
-            let mut ranked = RankedTopic::new(topic.clone(), old_count);
-            self.leaders.remove(&ranked);
-            ranked.count.0 = count;
-            if count > 0 && ranked < *cutoff {
-                self.leaders.insert(ranked);
-            }
-        }
-    }
-
-    /// Shrinks the table if it is mostly empty.
-    pub fn release_memory(&mut self) {
-        if self.counters.capacity() / 4 > self.counters.len() {
-            self.counters.shrink_to_fit();
-        }
-    }
-
-    /// Returns the first `length` topics in trending order.
-    pub fn list_first(&mut self, length: usize) -> Vec<RankedTopic> {
-        let topic_count = self.counters.len();
-        let leader_count = length.saturating_mul(2).max(topic_count.isqrt());
-        if topic_count <= leader_count.max(MAX_UNINDEXED_TOPICS) {
-            (self.leaders, self.cutoff) = (BTreeSet::new(), None);
-            return self.scan_first(length);
-        }
-        if self.leaders.len() < length {
-            let mut leaders = self.scan_first(leader_count + 1);
-            self.cutoff = leaders.pop();
-            self.leaders = leaders.into_iter().collect();
-        }
-        while self.leaders.len() > 2 * leader_count {
-            self.cutoff = self.leaders.pop_last();
-        }
-        self.leaders.iter().take(length).cloned().collect()
-    }
-
-    fn scan_first(&self, length: usize) -> Vec<RankedTopic> {
-        let rank = |(topic, counter): (_, &Counter)| (std::cmp::Reverse(counter.count), topic);
-        let mut entries: Vec<(_, &Topic)> = self.counters.iter().map(rank).collect();
-        keep_first(&mut entries, length);
-        entries
-            .into_iter()
-            .map(|(count, topic)| RankedTopic {
-                count,
-                topic: topic.clone(),
-            })
-            .collect()
-    }
-
-    /// Adds this ranking's counts to the topics that are keys of `totals`.
-    fn add_counts_to(&self, totals: &mut HashMap<Topic, u64>) {
-        if self.counters.len() < totals.len() {
-            for (topic, counter) in &self.counters {
-                if let Some(total) = totals.get_mut(topic) {
-                    *total += counter.count;
+        let mut lookahead = Lookahead::new(differences);
+        for &(index, difference) in differences {
+            lookahead.advance(|later| self.counts.prefetch_default(later.0));
+            let count = self.counts.add(group, index, difference);
+            if count.max(count - difference) >= min_leader_count
+                && difference != 0
+                && let Some(Leaders { topics, cutoff, .. }) = &mut leaders
+            {
+                let mut ranked =
+                    RankedTopic::new(get_topic(index), (count - difference).max(0) as u64);
+                topics.remove(&ranked);
+                ranked.count.0 = count as u64;
+                if count > 0 && cutoff.as_ref().is_none_or(|cutoff| ranked < *cutoff) {
+                    topics.insert(ranked, index);
                 }
             }
-        } else {
-            for (topic, total) in totals {
-                *total += self.counters.get(topic).map_or(0, |counter| counter.count);
-            }
+        }
+        if group != DEFAULT_GROUP && leaders.is_some_and(|leaders| leaders.topics.is_empty()) {
+            self.leaders.remove(&group);
         }
     }
-}
 
-/// Returns the first `length` topics of the sum of `rankings`.
-///
-/// This is the threshold algorithm: it reads each ranking only to the depth at which no unread
-/// topic can enter the result, so merging two large communities costs little.
-pub(super) fn list_first_of_sum(rankings: &mut [&mut Ranking], length: usize) -> Vec<RankedTopic> {
-    if let [ranking] = rankings {
-        return ranking.list_first(length);
-    }
-    let mut depth = length.max(1);
-    loop {
-        let mut totals = HashMap::new();
-        // No unread topic precedes this: it reaches the sum only by tying in every ranking.
-        let mut bound: Option<RankedTopic> = None;
-        for ranking in &mut *rankings {
-            let mut first = ranking.list_first(depth + 1);
-            if let Some(unread) = first.split_off(depth.min(first.len())).pop() {
-                bound = Some(match bound {
-                    Some(bound) => RankedTopic::new(
-                        bound.topic.max(unread.topic),
-                        bound.count.0 + unread.count.0,
-                    ),
-                    None => unread,
-                });
+    /// Returns the first `length` topics of `group` in trending order.
+    fn list_first(
+        &mut self,
+        group: Group,
+        length: usize,
+        get_topic: TopicLookup,
+    ) -> Vec<IndexedTopic> {
+        let min_leader_count = length.saturating_mul(2);
+        if let Some(leaders) = self.leaders.get_mut(&group)
+            && (leaders.topics.len() >= length || leaders.cutoff.is_none())
+        {
+            while leaders.topics.len() / 2 > leaders.target_length.max(min_leader_count) {
+                leaders.cutoff = leaders.topics.pop_last().map(|(topic, _)| topic);
             }
-            totals.extend(first.into_iter().map(|entry| (entry.topic, 0)));
+            let topics = leaders.topics.iter().take(length);
+            return topics
+                .map(|(topic, &index)| (topic.clone(), index))
+                .collect();
         }
-        rankings
-            .iter()
-            .for_each(|ranking| ranking.add_counts_to(&mut totals));
-        let mut list: Vec<_> = totals
-            .into_iter()
-            .map(|(topic, sum)| RankedTopic::new(topic, sum))
-            .collect();
-        keep_first(&mut list, length);
-        if bound.is_none_or(|bound| list.last().is_none_or(|last| *last <= bound)) {
-            return list;
+        let counts = Vec::from_iter(self.counts.iterate_counts(group));
+        let target_length = min_leader_count.max(counts.len().isqrt() / 8);
+        // A scan of the default group is slow even if it finds few topics.
+        if group != DEFAULT_GROUP && counts.len() <= target_length.max(MAX_UNINDEXED_TOPICS) {
+            self.leaders.remove(&group);
+            return select_first(counts, length, get_topic);
         }
-        depth *= 2;
+        let mut topics =
+            select_first(counts, target_length.saturating_add(1), get_topic).into_iter();
+        let leaders = Leaders {
+            topics: topics.by_ref().take(target_length).collect(),
+            cutoff: topics.next().map(|(topic, _)| topic),
+            target_length,
+        };
+        self.leaders.insert(group, leaders);
+        self.list_first(group, length, get_topic)
+    }
+
+    /// Adds the counts of `group` to the topics that are keys of `totals`, by reading the smaller side.
+    fn add_counts_to(&self, group: Group, totals: &mut HashMap<TopicIndex, u64>) {
+        if group != DEFAULT_GROUP
+            && self
+                .counts
+                .iterate_counts(group)
+                .nth(totals.len())
+                .is_none()
+        {
+            for (index, count) in self.counts.iterate_counts(group) {
+                totals.entry(index).and_modify(|total| *total += count);
+            }
+        } else {
+            for (&index, total) in totals {
+                *total += self.counts.get(group, index);
+            }
+        }
+    }
+
+    /// Returns the first `length` topics of the sum of `groups`.
+    ///
+    /// This is the threshold algorithm: it reads each group only to the depth at which no unread
+    /// topic can enter the result, so merging two large communities costs little.
+    pub fn list_first_of_sum(
+        &mut self,
+        groups: &[Group],
+        length: usize,
+        get_topic: TopicLookup,
+    ) -> Vec<RankedTopic> {
+        let remove_indexes =
+            |list: Vec<IndexedTopic>| list.into_iter().map(|entry| entry.0).collect();
+        if let [group] = *groups {
+            return remove_indexes(self.list_first(group, length, get_topic));
+        }
+        let mut depth = length.max(1);
+        loop {
+            let mut totals = HashMap::new();
+            // No unread topic precedes this: it reaches the sum only by tying in every group.
+            let mut bound: Option<RankedTopic> = None;
+            for &group in groups {
+                let mut first = self.list_first(group, depth + 1, get_topic).into_iter();
+                totals.extend(first.by_ref().take(depth).map(|(_, index)| (index, 0)));
+                if let Some((unread, _)) = first.next() {
+                    bound = Some(match bound {
+                        Some(bound) => RankedTopic::new(
+                            bound.topic.max(unread.topic),
+                            bound.count.0 + unread.count.0,
+                        ),
+                        None => unread,
+                    });
+                }
+            }
+            for &group in groups {
+                self.add_counts_to(group, &mut totals);
+            }
+            let list = select_first(totals.into_iter().collect(), length, get_topic);
+            if bound.is_none_or(|bound| list.last().is_none_or(|last| last.0 <= bound)) {
+                return remove_indexes(list);
+            }
+            depth *= 2;
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-
     use proptest::prelude::*;
 
     use super::*;
@@ -181,16 +199,19 @@ mod tests {
     proptest! {
         #[test]
         fn sum_of_rankings_matches_a_full_sort(
-            ranking_count in 1..4_usize,
+            groups in prop::sample::subsequence(vec![DEFAULT_GROUP, Group::Small(1), Group::Small(2)], 1..=3),
             length in 1..6_usize,
-            steps in prop::collection::vec((0..3_usize, 0..120_u8, 0..4_u64), 0..600),
+            steps in prop::collection::vec((0..3_usize, 0..120_u32, 0..4_u64), 0..600),
         ) {
-            let mut rankings: Vec<Ranking> = (0..ranking_count).map(|_| Ranking::default()).collect();
-            let mut counts = BTreeMap::new();
-            for (index, byte, count) in steps {
-                let (index, topic) = (index % ranking_count, Topic::new(&[byte]));
-                let old_count = counts.insert((topic.clone(), index), count).unwrap_or(0);
-                rankings[index].add(&topic, count as i64 - old_count as i64, |_, _| {});
+            let get_topic = |index: TopicIndex| Topic::new(&[(index * 37) as u8]);
+            let (mut rankings, mut counts) = (Rankings::default(), BTreeMap::new());
+            for (group_index, index, count) in steps {
+                let group = groups[group_index % groups.len()];
+                let old_count = counts.insert((get_topic(index), group), count).unwrap_or(0);
+                // The default group's count may be negative between two rounds.
+                let offset = if group == DEFAULT_GROUP { -5 } else { 5 };
+                let differences = [(index, offset), (index, count as i64 - old_count as i64 - offset)];
+                rankings.add(group, &differences, &get_topic);
 
                 let mut totals = BTreeMap::<Topic, u64>::new();
                 for ((topic, _), &count) in counts.iter().filter(|(_, count)| **count > 0) {
@@ -199,8 +220,7 @@ mod tests {
                 let mut expected: Vec<_> = totals.into_iter().map(|(topic, sum)| RankedTopic::new(topic, sum)).collect();
                 expected.sort();
                 expected.truncate(length);
-                let mut references: Vec<_> = rankings.iter_mut().collect();
-                prop_assert_eq!(list_first_of_sum(&mut references, length), expected);
+                prop_assert_eq!(rankings.list_first_of_sum(&groups, length, &get_topic), expected);
             }
         }
     }

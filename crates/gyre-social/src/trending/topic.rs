@@ -6,11 +6,32 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use gyre_dataflow::{DecodeError, Partitioner, codec};
-use gyre_model::TopicCount;
+use gyre_model::{TopicCount, fnv1a_64};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// The length of the longest topic that needs no allocation.
 const INLINE_LENGTH: usize = 22;
+
+/// The index of a topic in the [dictionary](super::dictionary) of its owner.
+pub(super) type TopicIndex = u32;
+
+/// A topic's owner and index. It identifies the topic while the window has a mention of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct TopicId(pub u64);
+
+impl TopicId {
+    pub fn new(owner: usize, index: TopicIndex, worker_count: usize) -> Self {
+        Self(u64::from(index) * worker_count as u64 + owner as u64)
+    }
+
+    pub fn get_owner(self, worker_count: usize) -> usize {
+        (self.0 % worker_count as u64) as usize
+    }
+
+    pub fn get_index(self, worker_count: usize) -> TopicIndex {
+        (self.0 / worker_count as u64) as TopicIndex
+    }
+}
 
 /// The bytes of a topic.
 ///
@@ -23,7 +44,7 @@ pub(super) enum Topic {
         length: u8,
         bytes: [u8; INLINE_LENGTH],
     },
-    /// Longer than [`INLINE_LENGTH`]. A count, its log entry and its lists share the bytes.
+    /// Longer than [`INLINE_LENGTH`]. The dictionary and the lists share the bytes.
     Shared(Arc<[u8]>),
 }
 
@@ -55,24 +76,10 @@ impl Topic {
         partitioner.hash_bytes(self.as_bytes())
     }
 
-    /// Returns the length of the topic's allocation.
+    /// Returns what `count` mentions of the topic add to the digest, before the community's weight.
     #[inline]
-    pub fn count_heap_bytes(&self) -> usize {
-        match self {
-            Self::Inline { .. } => 0,
-            Self::Shared(bytes) => bytes.len(),
-        }
-    }
-
-    /// Appends the same bytes to `output` as [`codec::encode_into`].
-    #[inline]
-    pub fn write_to(&self, output: &mut Vec<u8>) {
-        let Self::Inline { length, bytes } = self else {
-            return codec::encode_into(self, output);
-        };
-        output.push(*length);
-        output.extend_from_slice(bytes);
-        output.truncate(output.len() - INLINE_LENGTH + usize::from(*length));
+    pub fn compute_checksum(&self, count: i64) -> u64 {
+        fnv1a_64(self.as_bytes()).wrapping_mul(count as u64)
     }
 
     /// Decodes a topic from the start of `input`, and advances `input` past it.
@@ -189,10 +196,9 @@ mod tests {
     fn fixed_width_codec_matches_serde_at_every_length() {
         for length in 1..=256 {
             let text: Vec<u8> = (0..length).map(|index| (index * 7) as u8).collect();
-            let (topic, mut encoded) = (Topic::new(&text), Vec::new());
+            let topic = Topic::new(&text);
             assert_eq!(topic.as_bytes(), text);
-            topic.write_to(&mut encoded);
-            assert_eq!(encoded, codec::encode(&topic));
+            let encoded = codec::encode(&topic);
             assert!(Topic::read_from(&mut &encoded[..encoded.len() - 1]).is_err());
             for suffix in [&[][..], &[u8::MAX; 2 * INLINE_LENGTH]] {
                 let mut input = &[&encoded, suffix].concat()[..];

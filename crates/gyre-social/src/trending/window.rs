@@ -1,274 +1,105 @@
 //! One worker's mentions of the recent epochs, readable by epoch and by author.
 
 use std::collections::VecDeque;
-use std::num::NonZeroU64;
 
-use bytes::Bytes;
-use gyre_dataflow::growth::assert_array_length;
-use gyre_dataflow::{DecodeError, Epoch, TableDelta, codec};
+use gyre_dataflow::Epoch;
 use gyre_model::AccountId;
 
-use super::author_table::{Author, AuthorTable};
-use super::mentions::Mention;
-use super::topic::Topic;
-use crate::state::{Decoder, Lookahead, write_varint};
+use super::author_table::AuthorTable;
+use super::resolve::Mention;
+use super::segment::{Position, Segment};
+use super::topic::TopicId;
+use crate::communities::{DEFAULT_GROUP, Group};
+use crate::state::Lookahead;
 
-/// A byte offset into the concatenation of all segments ever appended, counted from 1.
-pub(super) type WindowOffset = NonZeroU64;
-
-/// A lower bound of the length of an encoded mention.
-const MIN_ENTRY_LENGTH: u64 = size_of::<AccountId>() as u64;
-
-/// Some mentions of one epoch, each encoded as `(distance, author, topic)`. The distance leads back
-/// to the author's previous mention, and is 0 for the first.
-#[derive(Clone)]
-struct Segment {
-    epoch: Epoch,
-    start: WindowOffset,
-    bytes: Bytes,
-}
-
-struct Entry {
-    position: WindowOffset,
-    distance: u64,
-    author: AccountId,
-    topic: Topic,
-}
-
-impl Segment {
-    /// Returns the entry at `offset`, and advances `offset` past it.
-    #[inline]
-    fn decode_entry(&self, offset: &mut usize) -> Result<Entry, DecodeError> {
-        let position = self.start.saturating_add(*offset as u64);
-        let mut decoder = Decoder::new(&self.bytes[*offset..]);
-        let distance = decoder.read_varint()?;
-        let mut bytes = decoder.remainder();
-        let author = AccountId::from_le_bytes(codec::take_array(&mut bytes)?);
-        let topic = Topic::read_from(&mut bytes)?;
-        *offset = self.bytes.len() - bytes.len();
-        Ok(Entry {
-            position,
-            distance,
-            author,
-            topic,
-        })
-    }
-
-    /// Returns the result of `convert` for each entry.
-    #[inline]
-    fn decode_entries<T>(&self, convert: impl Fn(Entry) -> T) -> Result<Vec<T>, DecodeError> {
-        let (mut entries, mut offset) = (Vec::with_capacity(self.bytes.len() / 16), 0);
-        while offset < self.bytes.len() {
-            entries.push(convert(self.decode_entry(&mut offset)?));
-        }
-        Ok(entries)
-    }
-
-    fn encode_key(&self) -> [u8; 16] {
-        (u128::from(self.epoch) << 64 | u128::from(self.start.get())).to_be_bytes()
-    }
-}
-
-/// A log of mentions in which each author's form a linked list.
-///
-/// A checkpoint holds the segments as they are, and a restore derives the authors from them.
-pub(super) struct Window<L> {
+/// A log of mentions in which each author's form a linked list. A mention does not store its author.
+pub(super) struct Window {
     segments: VecDeque<Segment>,
-    end: WindowOffset,
-    authors: AuthorTable<L>,
-    /// The segments appended since the last checkpoint.
-    unsaved_segments: Vec<Segment>,
-    /// The keys of the segments that expired since the last checkpoint.
-    expired_keys: Vec<[u8; 16]>,
+    /// The position of the next mention.
+    end: Position,
+    authors: AuthorTable,
 }
 
-impl<L: Copy> Window<L> {
+impl Window {
     pub fn new() -> Self {
         Self {
             segments: VecDeque::new(),
-            end: WindowOffset::MIN,
-            authors: AuthorTable::with_capacity(0),
-            unsaved_segments: Vec::new(),
-            expired_keys: Vec::new(),
+            end: 1,
+            authors: AuthorTable::default(),
         }
     }
 
-    /// Appends `mentions` of `epoch` as a segment, and passes each to `visit` with its author's label.
-    /// `list_labels` supplies the labels of the authors who are not yet in the window.
+    /// Returns the first position that has not expired.
+    fn get_start(&self) -> Position {
+        (self.segments.front()).map_or(self.end, |segment| segment.start)
+    }
+
+    /// Appends `mentions` of `epoch` as a segment, and returns it. `list_groups` supplies the groups
+    /// of the authors who are not known to be in [`DEFAULT_GROUP`].
     pub fn append_segment(
         &mut self,
         epoch: Epoch,
         mentions: &[Mention],
-        list_labels: impl FnOnce(&[AccountId]) -> Vec<L>,
-        mut visit: impl FnMut(L, Topic),
-    ) {
-        // A separate pass lets `list_labels` overlap its cache misses.
-        let (mut new_accounts, mut is_new) = (Vec::new(), Vec::with_capacity(mentions.len()));
+        list_groups: impl FnOnce(&[AccountId]) -> Vec<Group>,
+    ) -> &Segment {
+        let start = self.get_start();
+        let (mut offsets, mut accounts) = (Vec::new(), Vec::new());
+        let mut distances = vec![0; mentions.len()];
         let mut lookahead = Lookahead::new(mentions);
-        for mention in mentions {
+        for (offset, mention) in mentions.iter().enumerate() {
             lookahead.advance(|later| self.authors.prefetch(later.author));
-            let is_absent = self.authors.get_mut(mention.author).is_none();
-            new_accounts.extend(is_absent.then_some(mention.author));
-            is_new.push(is_absent);
+            let position = self.end + offset as u64;
+            if let Some(previous) = self.authors.replace_position(mention.author, position)
+                && previous.get_newest_position() >= start
+            {
+                distances[offset] = position - previous.get_newest_position();
+                if previous.is_in_default_group() {
+                    continue;
+                }
+            } else {
+                // The flag of an expired author may be outdated.
+                self.authors.set_default_flag(mention.author, false);
+            }
+            offsets.push(offset);
+            accounts.push(mention.author);
         }
-        let mut new_labels = list_labels(&new_accounts).into_iter();
-        let mut bytes = Vec::with_capacity(32 * mentions.len());
-        let mut lookahead = Lookahead::new(mentions);
-        for (&Mention { author, ref topic }, is_new) in mentions.iter().zip(is_new) {
-            lookahead.advance(|later| self.authors.prefetch(later.author));
-            let new_label = if is_new { new_labels.next() } else { None };
-            let position = self.end.saturating_add(bytes.len() as u64);
-            let get_label = || new_label.expect("each new account has a label");
-            let (label, distance) = self.link_mention(author, position, get_label);
-            write_varint(&mut bytes, distance);
-            bytes.extend_from_slice(&author.to_le_bytes());
-            topic.write_to(&mut bytes);
-            visit(label, topic.clone());
-        }
-        let segment = Segment {
-            epoch,
-            start: self.end,
-            bytes: Bytes::copy_from_slice(&bytes),
-        };
-        self.unsaved_segments.push(segment.clone());
-        self.push_segment(segment);
-    }
-
-    /// Removes the oldest segment if it belongs to `epoch`, and passes its mentions to `visit`.
-    /// Returns whether it did.
-    pub fn expire_segment(&mut self, epoch: Epoch, mut visit: impl FnMut(L, Topic)) -> bool {
-        let Some(segment) = self.segments.pop_front_if(|segment| segment.epoch == epoch) else {
-            return false;
-        };
-        self.expired_keys.push(segment.encode_key());
-        let entries = segment.decode_entries(|entry| entry);
-        let entries = entries.expect("append_segment wrote this segment");
-        let mut lookahead = Lookahead::new(&entries);
-        for entry in &entries {
-            lookahead.advance(|later| self.authors.prefetch(later.author));
-            let author = self.authors.get_mut(entry.author);
-            let author = author.expect("every author in the window is indexed");
-            visit(author.label, entry.topic.clone());
-            if author.newest_mention == entry.position {
-                self.authors.remove(entry.author);
+        let mut groups = Vec::new();
+        for (offset, group) in offsets.into_iter().zip(list_groups(&accounts)) {
+            if group == DEFAULT_GROUP {
+                self.authors.set_default_flag(mentions[offset].author, true);
+            } else {
+                groups.push((offset, group));
             }
         }
-        true
+        let topics = Vec::from_iter(mentions.iter().map(|mention| mention.topic.0));
+        let segment = Segment::new(epoch, self.end, &topics, &distances, &groups);
+        self.end += mentions.len() as u64;
+        self.segments.push_back(segment);
+        &self.segments[self.segments.len() - 1]
     }
 
-    /// Sets the label of `account`, and returns the position of its newest mention, if it has any.
-    pub fn relabel_author(&mut self, account: AccountId, label: L) -> Option<WindowOffset> {
-        let author = self.authors.get_mut(account)?;
-        author.label = label;
-        Some(author.newest_mention)
+    /// Removes and returns the oldest segment, unless it is later than `epoch`.
+    pub fn expire_segment(&mut self, epoch: Epoch) -> Option<Segment> {
+        let segment = (self.segments).pop_front_if(|segment| segment.epoch <= epoch)?;
+        let start = self.get_start();
+        (self.authors).sweep_expired(start - segment.start, start..self.end);
+        Some(segment)
     }
 
-    /// Returns the topic at `cursor`, and moves `cursor` to the same author's previous mention.
-    /// Returns `None` after the oldest one in the window.
-    pub fn read_mention(&self, cursor: &mut Option<WindowOffset>) -> Option<Topic> {
+    /// Records that `account` is in `group`, and returns the cursor for [`Self::move_mention`].
+    pub fn start_move(&mut self, account: AccountId, group: Group) -> Option<Position> {
+        (self.authors).set_default_flag(account, group == DEFAULT_GROUP)
+    }
+
+    /// Moves the mention at `cursor` to `group`, returns its topic, and sets `cursor` to the same
+    /// author's previous mention. Returns `None` after the oldest one in the window.
+    pub fn move_mention(&mut self, cursor: &mut Option<Position>, group: Group) -> Option<TopicId> {
         let position = cursor.take()?;
         let started_count = (self.segments).partition_point(|segment| segment.start <= position);
-        let segment = &self.segments[started_count.checked_sub(1)?];
-        let entry = segment.decode_entry(&mut ((position.get() - segment.start.get()) as usize));
-        let entry = entry.expect("append_segment wrote this entry");
-        *cursor = WindowOffset::new(position.get() - entry.distance).filter(|_| entry.distance > 0);
-        Some(entry.topic)
-    }
-
-    /// Writes the new segments to `table`, and deletes the expired ones.
-    pub fn checkpoint(&mut self, table: &mut TableDelta) {
-        for segment in self.unsaved_segments.drain(..) {
-            table.defer(move |table| table.put(&segment.encode_key(), &segment.bytes));
-        }
-        for key in self.expired_keys.drain(..) {
-            table.defer(move |table| table.delete(&key));
-        }
-    }
-
-    /// Loads one segment. [`Self::finish_restore`] must follow the last one.
-    pub fn restore(&mut self, mut key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
-        let epoch = Epoch::from_be_bytes(codec::take_array(&mut key)?);
-        let start = u64::from_be_bytes(codec::take_array(&mut key)?);
-        let start = WindowOffset::try_from(start).map_err(DecodeError::new)?;
-        let segment = Segment {
-            epoch,
-            start,
-            bytes: Bytes::copy_from_slice(value),
-        };
-        self.push_segment(segment);
-        Ok(())
-    }
-
-    /// Derives the authors from the restored segments. `list_labels` supplies the labels of several
-    /// accounts at once, so that their cache misses overlap.
-    pub fn finish_restore(&mut self, list_labels: impl Fn(&[AccountId]) -> Vec<L>) {
-        let newest_mentions = self.list_newest_mentions();
-        self.authors = AuthorTable::with_capacity(newest_mentions.len());
-        for chunk in newest_mentions.chunks(64) {
-            let accounts: Vec<_> = chunk.iter().map(|&(account, _)| account).collect();
-            for &account in &accounts {
-                self.authors.prefetch(account);
-            }
-            for (&(account, newest_mention), label) in chunk.iter().zip(list_labels(&accounts)) {
-                self.authors.insert(Author {
-                    account,
-                    label,
-                    newest_mention,
-                });
-            }
-        }
-    }
-
-    /// Returns each author's newest mention, which is the one that no other links to. That takes no
-    /// look-up of an author.
-    fn list_newest_mentions(&self) -> Vec<(AccountId, WindowOffset)> {
-        let start = (self.segments.front())
-            .map_or(self.end, |segment| segment.start)
-            .get();
-        let get_index = |position: u64| ((position - start) / MIN_ENTRY_LENGTH) as usize;
-        assert_array_length::<bool>(get_index(self.end.get()));
-        let mut has_successor = vec![false; get_index(self.end.get())];
-        let mut newest_mentions = Vec::new();
-        for segment in self.segments.iter().rev() {
-            let entries = segment.decode_entries(|it| (it.author, it.position, it.distance));
-            let entries = entries.expect("append_segment wrote this segment");
-            for (author, position, distance) in entries.into_iter().rev() {
-                if !has_successor[get_index(position.get())] {
-                    newest_mentions.push((author, position));
-                }
-                if position.get() - distance >= start {
-                    has_successor[get_index(position.get() - distance)] = true;
-                }
-            }
-        }
-        newest_mentions
-    }
-
-    fn push_segment(&mut self, segment: Segment) {
-        self.end = segment.start.saturating_add(segment.bytes.len() as u64);
-        self.segments.push_back(segment);
-    }
-
-    /// Makes `position` the newest mention of `account`. Returns the author's label, which for a
-    /// new author comes from `get_label`, and the distance to the previous mention or 0.
-    #[inline]
-    fn link_mention(
-        &mut self,
-        account: AccountId,
-        position: WindowOffset,
-        get_label: impl FnOnce() -> L,
-    ) -> (L, u64) {
-        if let Some(author) = self.authors.get_mut(account) {
-            let previous = std::mem::replace(&mut author.newest_mention, position);
-            return (author.label, position.get() - previous.get());
-        }
-        let label = get_label();
-        self.authors.insert(Author {
-            account,
-            label,
-            newest_mention: position,
-        });
-        (label, 0)
+        let segment = &mut self.segments[started_count.checked_sub(1)?];
+        let (topic, distance) = segment.move_mention(position, group);
+        *cursor = (distance > 0).then(|| position - distance);
+        Some(topic)
     }
 }
 
@@ -278,43 +109,56 @@ mod tests {
 
     use super::*;
 
-    const ACCOUNT_COUNT: AccountId = 40;
+    const ACCOUNT_COUNT: AccountId = 500;
 
-    fn list_topics(window: &mut Window<AccountId>, account: AccountId) -> Vec<Topic> {
-        let mut cursor = window.relabel_author(account, account);
-        std::iter::from_fn(|| window.read_mention(&mut cursor)).collect()
+    fn assert_labels(segment: &Segment, mentions: &[Mention], groups: &[Group]) {
+        let mut actual = Vec::new();
+        segment.visit_labeled_mentions(|group, topic| actual.push((group, topic)));
+        let expected = (mentions.iter())
+            .map(|mention| (groups[mention.author as usize], mention.topic))
+            .filter(|&(group, _)| group != DEFAULT_GROUP);
+        assert_eq!(actual, Vec::from_iter(expected), "epoch {}", segment.epoch);
     }
 
     #[test]
-    fn restore_derives_the_same_authors_while_segments_expire() {
+    fn window_matches_a_list_while_authors_move_and_segments_expire() {
         let mut random = StdRng::seed_from_u64(1);
-        let mut window = Window::new();
-        for epoch in 0..100_u64 {
-            if let Some(expired_epoch) = epoch.checked_sub(5) {
-                while window.expire_segment(expired_epoch, |_, _| {}) {}
+        let (mut window, mut expected) = (Window::new(), VecDeque::<Vec<Mention>>::new());
+        let mut groups = [DEFAULT_GROUP; ACCOUNT_COUNT as usize];
+        for epoch in 0..200_u64 {
+            if let Some(expired_epoch) = epoch.checked_sub(4) {
+                let segment = window.expire_segment(expired_epoch).unwrap();
+                assert_labels(&segment, &expected.pop_front().unwrap(), &groups);
+                assert!(window.expire_segment(expired_epoch).is_none());
             }
-            let mentions = (0..random.random_range(1..20)).map(|_| Mention {
+            for _ in 0..100 {
+                let account = random.random_range(0..ACCOUNT_COUNT);
+                let group =
+                    [DEFAULT_GROUP, Group::Small(random.random())][random.random_range(0..2)];
+                groups[account as usize] = group;
+                let expected_topics: Vec<_> = (expected.iter().flatten().rev())
+                    .filter_map(|mention| (mention.author == account).then_some(mention.topic))
+                    .collect();
+                // The moves of a frequent author are not published while it has no mention.
+                if !expected_topics.is_empty() || random.random() {
+                    let mut cursor = window.start_move(account, group);
+                    let topics = std::iter::from_fn(|| window.move_mention(&mut cursor, group));
+                    assert_eq!(Vec::from_iter(topics), expected_topics, "epoch {epoch}");
+                }
+            }
+            let mention_count = [1, 20, 600][random.random_range(0..3)];
+            let mentions = Vec::from_iter((0..mention_count).map(|_| Mention {
                 author: random.random_range(0..ACCOUNT_COUNT),
-                topic: Topic::new(&vec![b'a'; random.random_range(1..30)]),
+                topic: TopicId(random.random_range(0..1 << 40)),
+            }));
+            let segment = window.append_segment(epoch, &mentions, |accounts| {
+                accounts
+                    .iter()
+                    .map(|&account| groups[account as usize])
+                    .collect()
             });
-            for segment in Vec::from_iter(mentions).chunks(8) {
-                window.append_segment(epoch, segment, <[_]>::to_vec, |_, _| {});
-            }
-
-            let mut restored = Window::new();
-            for segment in &window.segments {
-                restored
-                    .restore(&segment.encode_key(), &segment.bytes)
-                    .unwrap();
-            }
-            restored.finish_restore(<[_]>::to_vec);
-            for account in 0..ACCOUNT_COUNT {
-                let [actual, expected] = [&mut restored, &mut window].map(|window| {
-                    let label = window.authors.get_mut(account).map(|author| author.label);
-                    (label, list_topics(window, account))
-                });
-                assert_eq!(actual, expected, "account {account} in epoch {epoch}");
-            }
+            assert_labels(segment, &mentions, &groups);
+            expected.push_back(mentions);
         }
     }
 }

@@ -8,9 +8,9 @@ use rand::prelude::*;
 
 use crate::fixture::{Fixture, follow, post, unfollow};
 
-/// Returns the `index`th message of `source`, with 64 topics of 256 bytes that no other index has.
-fn post_long_topics(source: AccountId, index: u64) -> Event {
-    let topics = (64 * index..64 * (index + 1)).map(|number| format!("{number:0256}"));
+/// Returns the `index`th message of `source`, with 64 topics of `length` bytes that no other index has.
+fn post_distinct_topics(source: AccountId, index: u64, length: usize) -> Event {
+    let topics = (64 * index..64 * (index + 1)).map(|number| format!("{number:0length$}"));
     Event::Message {
         source,
         topics: topics.collect(),
@@ -22,14 +22,14 @@ fn prolific_author_moves_and_expires_in_several_rounds() {
     let mut settings = JobSettings::default();
     settings.trending.window_epochs = 5;
     settings.rank.iterations = 1;
-    let [light_rounds, heavy_rounds] = [1, 1000].map(|message_count| {
+    let [light_rounds, heavy_rounds] = [1, 11_000].map(|message_count| {
         let mut fixture = Fixture::new(&settings, &[2, 2], 1);
         fixture.used_partition_count = 1;
         fixture.cluster.set_checkpoint_interval(2);
-        let messages = (0..message_count).map(|index| post_long_topics(9, index % 700));
+        let messages = (0..message_count).map(|index| post_distinct_topics(9, index % 700, 24));
         fixture.push_epoch(&Vec::from_iter(messages));
         for event in [follow(9, 1), unfollow(9, 1), follow(9, 1), unfollow(9, 1)] {
-            fixture.push_epoch(&[event, post_long_topics(9, 3)]);
+            fixture.push_epoch(&[event, post_distinct_topics(9, 3, 24)]);
         }
         fixture.push_epoch(&[]);
         fixture.complete_and_assert_summaries();
@@ -41,7 +41,7 @@ fn prolific_author_moves_and_expires_in_several_rounds() {
         fixture.assert_whole_results(epoch);
         round_counts
     });
-    // The move changes 39 MB and the expiry 19 MB, and a round takes about 4 MiB.
+    // The move changes 45 MB and the expiry 23 MB, and a round takes about 4 MiB.
     assert!(
         heavy_rounds[0] >= light_rounds[0] + 8 && heavy_rounds[1] >= light_rounds[1] + 3,
         "heavy_rounds {heavy_rounds:?}, light_rounds {light_rounds:?}"
@@ -59,9 +59,9 @@ fn mentions_of_a_dominant_author_are_stored_on_all_workers() {
     for worker in 0..fixture.worker_count {
         let stored_bytes = fixture.cluster.committed_checkpoint(worker).byte_count();
         let sent_bytes = fixture.cluster.statistics(worker).data_bytes;
-        // A mention takes 15 bytes.
+        // A mention takes at most 3 bits.
         assert!(
-            (150_000..200_000).contains(&stored_bytes) && sent_bytes < 10_000,
+            (1_250..10_000).contains(&stored_bytes) && sent_bytes < 10_000,
             "worker {worker} stored {stored_bytes} bytes and sent {sent_bytes}"
         );
     }
@@ -101,7 +101,7 @@ fn export_of_long_lists_has_pages_of_a_bounded_size() {
     let mut settings = JobSettings::default();
     settings.trending.top_k = 64;
     let mut fixture = Fixture::new(&settings, &[1], 1);
-    let messages = (0..600).map(|author| post_long_topics(author, 0));
+    let messages = (0..600).map(|author| post_distinct_topics(author, 0, 256));
     let epoch = fixture.push_epoch(&Vec::from_iter(messages));
     fixture.complete_and_assert_summaries();
     fixture.assert_whole_results(epoch);
