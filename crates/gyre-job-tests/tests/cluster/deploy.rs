@@ -35,7 +35,8 @@ fn job_that_panics_is_replaced_from_its_first_incomplete_epoch() {
 
 #[test]
 fn events_apply_in_the_order_of_the_partitions_on_any_number_of_workers() {
-    let cluster = Cluster::start_program(FAULTY_JOB, 3, MANUAL_SEAL_JOB);
+    let cluster =
+        Cluster::start_program_with_options(FAULTY_JOB, 3, MANUAL_SEAL_JOB, "--partitions 6");
     let api = cluster.get_api(0);
     for (sequence, grid) in (0..).zip(["1", "2x2", "3x3"]) {
         cluster.run_client(0, &format!("deploy --group base={grid}"));
@@ -55,7 +56,8 @@ fn events_apply_in_the_order_of_the_partitions_on_any_number_of_workers() {
 
 #[test]
 fn differing_result_aborts_the_deployment() {
-    let cluster = Cluster::start_program(FAULTY_JOB, 3, MANUAL_SEAL_JOB);
+    let cluster =
+        Cluster::start_program_with_options(FAULTY_JOB, 3, MANUAL_SEAL_JOB, "--partitions 6");
     let api = cluster.get_api(0);
     // Two nodes read these partitions, but only one would after the deployment.
     for partition in [0, 5] {

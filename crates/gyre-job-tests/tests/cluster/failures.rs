@@ -210,7 +210,7 @@ fn job_that_refuses_input_keeps_its_results() {
 #[test]
 fn nondeterministic_operator_is_named_when_its_worker_is_restored() {
     // A checkpoint after the event would leave nothing to replay.
-    let cluster = start_cluster("--set checkpoint_interval=1h");
+    let cluster = start_cluster("--partitions 6 --set checkpoint_interval=1h");
     let api = cluster.get_api(0);
     let nodes = api.get("/v1/status").expect_json()["nodes"].take();
     let worker = &nodes[2]["workers"][0];
@@ -233,7 +233,7 @@ fn nondeterministic_operator_is_named_when_its_worker_is_restored() {
 
 #[test]
 fn new_copy_is_compared_with_its_twin() {
-    let cluster = start_cluster("--copies 2 --set checkpoint_interval=1h");
+    let cluster = start_cluster("--copies 2 --partitions 3 --set checkpoint_interval=1h");
     let api = cluster.get_api(0);
     api.wait_until_healthy(3);
     // Worker 2 has its second copy on node 2, so at first only one copy runs the event.
