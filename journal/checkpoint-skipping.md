@@ -32,7 +32,10 @@ stores' counters. Both runs have the operators of 0.3.0, in which only the masse
 | Processor time of the stores | 2.16 µs | 0.78 µs |
 | Peak of all checkpoint files | 4.2 GiB | 4.8 GiB |
 
-The peak rose because only the committed checkpoint's runs are merged.
+The peak rose because only the committed checkpoint's runs are merged. Once the rank history skipped too, a run saved 111 and merged 58 bytes per event, in 0.73 µs, with a peak of 3.6 GiB.
+
+With 20 million edges, a node was paused for 20 s during the skipping. `redundancy` was `full` after 14 s, and the longest gap was 172 ms. With 30 million edges on an overloaded
+machine, where freshness p99 was over 2 s even without a fault, it was not `full` within 60 s. That run kept no log, so the overload is only the likely cause.
 
 ## The merge policy
 
@@ -62,3 +65,5 @@ and nothing is trimmed while the catalog has a branch. A restore checks the drop
 
 - A load still retains all of its batches: 26 bytes per edge for two copies of one group in the runs above. Discarding them needs positions from standby subscribers, which send none.
 - A run is still copied twice in memory when it is saved, and once when it is restored.
+- The stall on very slow disks remains. Two changes left seed 0 of its test failing, and were dropped: a commit that trails by three checkpoints while a successor fetches,
+  and a lagging copy that omits the checkpoints before the committed one once two are unsaved. With the first, the missing copies had been placed but had not caught up.
