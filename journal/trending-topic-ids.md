@@ -49,8 +49,17 @@ and the changes were not timed separately. Cells are ns per event and heap bytes
 | `lists` | 66; 0.37 | 72; 0.37 | 74; 0.14 |
 | Sum | 1,138; 9.4 | 1,013; 4.1 | 887; 3.0 |
 
-At 30M edges the whole job sent 11.7 bytes per event less and checkpointed 18.3 less. Three later changes are unmeasured:
-a stored digest hash per topic, one batch of lookups per epoch, and half as many leaders.
+At 30M edges the whole job sent 11.7 bytes per event less and checkpointed 18.3 less. Three changes followed together:
+a stored digest hash per topic, one batch of lookups per epoch, and half as many leaders. With them, in one simultaneous
+run each, all equal to the reference (the later build also has other changes to rank and the runtime):
+
+| Load | Before | After |
+|---|---|---|
+| Standard, 30M edges | 1,007; 9.4 | 769; 4.3 |
+| `dominant-author`, 5M edges | 745; 22.1 | 481; 9.8 |
+| Sparse, 1M edges, 80% messages | 7,627; 254 | 10,378; 201 |
+
+**The sparse shape with many messages is 36% slower.** All its counts are outside the default group.
 
 ## What remains
 
