@@ -139,8 +139,13 @@ impl<T: Copy> LargeArray<T> {
         self.length = self.length.min(length);
         let used_bytes = self.length * size_of::<T>();
         if round_capacity(used_bytes + 2 * get_spare_bytes(used_bytes)) < self.capacity_bytes {
-            self.reallocate(round_capacity(used_bytes));
+            self.shrink_to_fit();
         }
+    }
+
+    /// Releases the spare capacity.
+    pub fn shrink_to_fit(&mut self) {
+        self.reallocate(round_capacity(self.length * size_of::<T>()));
     }
 
     /// Removes all elements, and releases their memory.

@@ -91,7 +91,6 @@ impl SocialJob {
         }
         let top_k = self.settings.trending.top_k;
         let graph = graph::build(dataflow, &dataflow.input());
-        let digest_changes = graph::digests::build(&graph);
         let communities = communities::build(dataflow, &graph, top_k);
         let trending = trending::build(dataflow, &communities, &self.settings.trending);
         // The link from rank is built last, because its records arrive last.
@@ -105,7 +104,7 @@ impl SocialJob {
         let summaries = summary::build(
             dataflow,
             &graph.totals,
-            &digest_changes,
+            &graph.digest_changes,
             &rank,
             &communities.summary,
             &trending.summary,

@@ -20,7 +20,7 @@ fn count_below(block: &[u32], id: u64, ids: &[u64]) -> usize {
 
 impl AccountOrder {
     /// Creates the list of `accounts`, each of which is an id and its index.
-    pub fn from_accounts(mut accounts: Vec<(u64, u32)>) -> Self {
+    pub fn from_accounts(accounts: &mut [(u64, u32)]) -> Self {
         accounts.sort_unstable_by_key(|account| account.0);
         let blocks = (accounts.chunks(MAX_BLOCK_LENGTH - CAPACITY_STEP))
             .map(|block| (block[0].0, block.iter().map(|account| account.1).collect()));
@@ -82,7 +82,7 @@ mod tests {
         let mut ids: Vec<u64> = (0..3000).map(|_| random.random()).collect();
         ids.extend([0, u64::MAX]);
         let mut expected: BTreeMap<u64, u32> = ids.iter().copied().zip(0..500).collect();
-        let mut order = AccountOrder::from_accounts(expected.clone().into_iter().collect());
+        let mut order = AccountOrder::from_accounts(&mut Vec::from_iter(expected.clone()));
         for index in (500..3002).chain(0..3002).chain(0..600) {
             let id = ids[index as usize];
             if expected.remove(&id).is_some() {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
-use std::num::NonZeroU32;
+use std::num::NonZeroU8;
 
 use foldhash::quality::RandomState;
 
@@ -12,22 +12,18 @@ use crate::state::{LargeArray, Lookahead, PREFETCH_DISTANCE, ProbeTable, prefetc
 /// The order of ids is rebuilt by a sort if more than one in this many accounts is new.
 const MAX_ACCOUNTS_PER_REBUILT_ACCOUNT: usize = 8;
 
-/// An element of the hash table. It holds enough of the hash to be moved without reading the id.
+/// An element of the hash table, in five bytes. The tag avoids most reads of other accounts' ids.
 #[derive(Clone, Copy, Debug)]
+#[repr(C, packed)]
 struct Entry {
-    tag: NonZeroU32,
+    tag: NonZeroU8,
     index: u32,
 }
 
-impl Entry {
-    fn get_hash(&self) -> u64 {
-        u64::from(self.tag.get()) << u32::BITS
-    }
-}
-
+/// Returns bits of `hash` that select neither the shard nor the slot.
 #[inline]
-fn get_tag(hash: u64) -> NonZeroU32 {
-    NonZeroU32::new((hash >> u32::BITS) as u32).expect("hash_id sets a bit of the tag")
+fn get_tag(hash: u64) -> NonZeroU8 {
+    NonZeroU8::new((hash >> 16) as u8).unwrap_or(NonZeroU8::MIN)
 }
 
 /// A bijection between the ids of one worker's accounts and their local indexes.
@@ -92,7 +88,7 @@ impl AccountDirectory {
 
     #[inline]
     fn hash_id(&self, id: u64) -> u64 {
-        self.hasher.hash_one(id) | 1 << u32::BITS
+        self.hasher.hash_one(id)
     }
 
     #[inline]
@@ -150,24 +146,26 @@ impl AccountDirectory {
     }
 
     fn rebuild_order(&mut self) {
-        let mut accounts = Vec::with_capacity(self.account_count());
+        let mut accounts = LargeArray::new();
         let all_accounts = self.ids.iter().copied().zip(0..);
         accounts.extend(all_accounts.filter(|account| self.is_assigned(account.1)));
-        self.order = AccountOrder::from_accounts(accounts);
+        self.order = AccountOrder::from_accounts(&mut accounts);
     }
 
     fn insert(&mut self, index: u32, id: u64) {
         self.ids[index as usize] = id;
         let hash = self.hash_id(id);
         let tag = get_tag(hash);
-        (self.entries).insert(hash, Entry { tag, index }, Entry::get_hash);
+        let get_hash = |entry: &Entry| self.hasher.hash_one(self.ids[entry.index as usize]);
+        self.entries.insert(hash, Entry { tag, index }, get_hash);
     }
 
     /// Makes `index`, which must be assigned, available to another account.
     pub fn release_index(&mut self, index: u32) {
         self.update_order();
         let hash = self.hash_id(self.ids[index as usize]);
-        let entry = (self.entries).remove(hash, |entry| entry.index == index, Entry::get_hash);
+        let get_hash = |entry: &Entry| self.hasher.hash_one(self.ids[entry.index as usize]);
+        let entry = (self.entries).remove(hash, |entry| entry.index == index, get_hash);
         assert!(entry.is_some(), "index {index} is not assigned");
         self.order.remove(index, &self.ids);
         self.free_indexes.insert(index);

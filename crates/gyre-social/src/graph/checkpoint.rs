@@ -1,24 +1,24 @@
 //! The checkpoint encoding of neighbor lists and of their recent changes.
 
+use gyre_dataflow::growth::assert_array_length;
 use gyre_dataflow::{DecodeError, Epoch, TableDelta};
 
-use super::adjacency::{Adjacency, Assignment};
-use super::{EdgeChanges, GraphChanges, ListChange, Vertex};
+use super::column::{read_column, write_column};
+use super::{GraphChanges, Vertex};
 use crate::state::{
-    Decoder, LogScope, RollingSnapshot, SnapshotRecord, grow_to, read_gaps, write_ascending,
-    write_list, write_varint,
+    Assignment, Decoder, PackedLists, RollingSnapshot, SnapshotRecord, append_list,
+    sort_with_buffer, write_ascending, write_list, write_varint,
 };
 
 /// The number of neighbor lists in one block.
-const BLOCK_LENGTH: usize = 256;
+const BLOCK_LENGTH: usize = 512;
 
-/// Replaying a change costs far more than loading a neighbor, so the log is kept short.
-const REWRITE_RATIO: u32 = 4;
+const REWRITE_RATIO: u32 = 2;
 
-/// The checkpoint of the neighbor lists of one direction.
-pub(super) struct ListSnapshot {
+/// The checkpoint of one [`PackedLists`], in one table.
+pub(crate) struct ListSnapshot {
     snapshot: RollingSnapshot,
-    /// The logs restored so far, by block. They are applied together, so that a list moves once.
+    /// The logs restored so far, by block. They are applied together, so that a list is encoded once.
     restored_assignments: Vec<Vec<Assignment>>,
 }
 
@@ -32,31 +32,34 @@ impl Default for ListSnapshot {
 }
 
 impl ListSnapshot {
-    /// Records `changes`, which `adjacency` already reflects.
-    pub fn record_changes(&mut self, adjacency: &Adjacency, changes: &EdgeChanges) {
-        self.snapshot.record_changes(
-            changes.neighbor_count(),
-            adjacency.neighbor_count(),
-            |log| {
-                encode_edge_changes(changes, log);
-            },
-        );
+    /// Records `change_count` `changes`, which `lists` already reflects, in ascending order of index.
+    /// The first changes of empty lists are never read.
+    pub fn record_changes(
+        &mut self,
+        lists: &PackedLists,
+        change_count: usize,
+        changes: impl Iterator<Item = Assignment>,
+    ) {
+        self.snapshot
+            .record_changes(change_count, lists.element_count(), |log| {
+                encode_assignments(changes, log)
+            });
     }
 
-    pub fn write(&mut self, table: &mut TableDelta, adjacency: &Adjacency) {
-        let block_count = adjacency.list_count().div_ceil(BLOCK_LENGTH);
+    pub fn write(&mut self, table: &mut TableDelta, lists: &PackedLists) {
+        let block_count = lists.list_count().div_ceil(BLOCK_LENGTH);
         self.snapshot.write(table, block_count, |block, buffer| {
-            write_varint(buffer, adjacency.list_count() as u64);
-            write_varint(buffer, adjacency.neighbor_count() as u64);
-            for index in (block * BLOCK_LENGTH..adjacency.list_count()).take(BLOCK_LENGTH) {
-                write_list(&adjacency.neighbors(index as u32), buffer);
-            }
+            let indexes = (block * BLOCK_LENGTH..lists.list_count()).take(BLOCK_LENGTH);
+            indexes
+                .clone()
+                .for_each(|index| lists.prefetch_list(index as u32));
+            indexes.for_each(|index| lists.encode_list(index as u32, buffer));
         });
     }
 
     pub fn restore(
         &mut self,
-        adjacency: &mut Adjacency,
+        lists: &mut PackedLists,
         key: &[u8],
         value: &[u8],
     ) -> Result<(), DecodeError> {
@@ -64,53 +67,56 @@ impl ListSnapshot {
         match self.snapshot.restore(key, value)? {
             SnapshotRecord::Progress => {}
             SnapshotRecord::Block(block) => {
-                let (list_count, neighbor_count) = (decoder.read_u32()?, decoder.read_u32()?);
-                adjacency.reserve_totals(list_count as usize, neighbor_count as usize);
                 let mut index = (block * BLOCK_LENGTH) as u32;
                 while !decoder.is_empty() {
-                    let degree = decoder.read_u32()?;
-                    read_gaps(&mut decoder, adjacency.allocate_list(index, degree))?;
+                    lists.decode_list(index, &mut decoder)?;
                     index += 1;
                 }
             }
             SnapshotRecord::Log(scope) => {
                 while !decoder.is_empty() {
-                    decode_edge_changes(&mut decoder, |change| self.restore_change(scope, change))?;
+                    for assignment in decode_assignments(&mut decoder)? {
+                        let (blocks, block) = (
+                            &mut self.restored_assignments,
+                            assignment.index as usize / BLOCK_LENGTH,
+                        );
+                        if block >= blocks.len() {
+                            assert_array_length::<u64>(assignment.index as usize);
+                            blocks.resize(block + 1, Vec::new());
+                        }
+                        blocks[block].extend(scope.contains(block).then_some(assignment));
+                    }
                 }
             }
         }
         Ok(())
     }
 
-    pub fn finish_restore(&mut self, adjacency: &mut Adjacency) {
+    pub fn finish_restore(&mut self, lists: &mut PackedLists) {
+        let mut sort_buffer = Vec::new();
         for mut assignments in std::mem::take(&mut self.restored_assignments) {
-            assignments.sort_by_key(|it| u64::from(it.index) << 32 | u64::from(it.neighbor.0));
-            Assignment::keep_last(&mut assignments);
-            adjacency.apply_assignments(&assignments, |_, _| {});
-        }
-    }
-
-    #[inline]
-    fn restore_change(&mut self, scope: LogScope, change: ListChange) {
-        let (index, block) = (change.index, change.index as usize / BLOCK_LENGTH);
-        if !scope.contains(block) {
-            return;
-        }
-        grow_to(&mut self.restored_assignments, block + 1);
-        for (neighbors, is_present) in [(change.added, true), (change.removed, false)] {
-            let assign = |&neighbor| Assignment {
-                index,
-                neighbor,
-                is_present,
-            };
-            self.restored_assignments[block].extend(neighbors.iter().map(assign));
+            // The sorts are stable, and `dedup` keeps the first of equal elements.
+            assignments.reverse();
+            sort_with_buffer(&mut assignments, &mut sort_buffer, |assignment| {
+                assignment.element.0
+            });
+            sort_with_buffer(&mut assignments, &mut sort_buffer, |assignment| {
+                assignment.index % BLOCK_LENGTH as u32
+            });
+            assignments.dedup_by_key(|assignment| (assignment.index, assignment.element));
+            // Setting a tag also counts a list whose changes have cancelled out.
+            lists.apply_assignments(&assignments, |lists, edit| {
+                _ = lists.replace_tag(edit.index, lists.get_tag(edit.index))
+            });
         }
     }
 }
 
+/// Encodes `changes` without what [`derive_degrees`](super::EdgeChanges::derive_degrees) restores.
 pub(super) fn encode_changes(changes: &GraphChanges, buffer: &mut Vec<u8>) {
     for edges in &changes.edges {
-        encode_edge_changes(edges, buffer);
+        write_varint(buffer, edges.is_load.into());
+        encode_assignments(edges.iterate_assignments(), buffer);
     }
     for seeds in [&changes.added_seeds, &changes.removed_seeds] {
         write_ascending(buffer, seeds.iter().copied());
@@ -121,15 +127,21 @@ pub(super) fn encode_changes(changes: &GraphChanges, buffer: &mut Vec<u8>) {
 pub(super) fn decode_changes(
     bytes: &[u8],
     epoch: Epoch,
-    adjacency: &mut [Adjacency; 2],
+    lists: &mut [PackedLists; 2],
 ) -> Result<GraphChanges, DecodeError> {
     let mut decoder = Decoder::new(bytes);
-    let mut changes = GraphChanges::default();
-    for (edges, adjacency) in changes.edges.iter_mut().zip(adjacency) {
-        decode_edge_changes(&mut decoder, |change| {
-            edges.push(change, epoch, adjacency);
-        })?;
-        edges.shrink_to_fit();
+    let (mut changes, mut neighbors) = (GraphChanges::new(epoch), Vec::new());
+    for (edges, lists) in changes.edges.iter_mut().zip(lists) {
+        edges.is_load = decoder.read_varint()? != 0;
+        for list in
+            decode_assignments(&mut decoder)?.chunk_by(|left, right| left.index == right.index)
+        {
+            neighbors.clear();
+            neighbors.extend(list.iter().map(|assignment| assignment.element));
+            let (added, removed) =
+                neighbors.split_at(list.partition_point(|assignment| assignment.is_present));
+            edges.push(lists, list[0].index, added, removed);
+        }
     }
     for seeds in [&mut changes.added_seeds, &mut changes.removed_seeds] {
         decoder.read_ascending(|index| seeds.push(index))?;
@@ -137,43 +149,31 @@ pub(super) fn decode_changes(
     Ok(changes)
 }
 
-fn encode_edge_changes(changes: &EdgeChanges, buffer: &mut Vec<u8>) {
-    write_varint(buffer, changes.len() as u64);
-    let mut previous_index = 0;
-    for change in changes.iter() {
-        write_varint(buffer, (change.index - previous_index).into());
-        write_varint(buffer, change.previous_degree.into());
-        encode_vertices(change.added, buffer);
-        encode_vertices(change.removed, buffer);
-        previous_index = change.index;
-    }
+fn encode_assignments(assignments: impl Iterator<Item = Assignment>, buffer: &mut Vec<u8>) {
+    let (indexes, values): (Vec<_>, Vec<_>) = assignments
+        .map(
+            |Assignment {
+                 index,
+                 element,
+                 is_present,
+             }| (index, u64::from(element.0) << 1 | u64::from(is_present)),
+        )
+        .unzip();
+    write_list(&indexes, buffer);
+    write_column(&values, buffer);
 }
 
-fn decode_edge_changes(
-    decoder: &mut Decoder,
-    mut visit: impl FnMut(ListChange),
-) -> Result<(), DecodeError> {
-    let (mut index, mut added, mut removed) = (0, Vec::new(), Vec::new());
-    for _ in 0..decoder.read_varint()? {
-        index = decoder.read_gap(index)?;
-        let previous_degree = decoder.read_u32()?;
-        decode_vertices(decoder, &mut added)?;
-        decode_vertices(decoder, &mut removed)?;
-        visit(ListChange {
-            index,
-            previous_degree,
-            added: &added,
-            removed: &removed,
-        });
-    }
-    Ok(())
-}
-
-fn encode_vertices(vertices: &[Vertex], buffer: &mut Vec<u8>) {
-    write_ascending(buffer, vertices.iter().map(|vertex| vertex.0));
-}
-
-fn decode_vertices(decoder: &mut Decoder, vertices: &mut Vec<Vertex>) -> Result<(), DecodeError> {
-    vertices.clear();
-    decoder.read_ascending(|value| vertices.push(Vertex(value)))
+fn decode_assignments(decoder: &mut Decoder) -> Result<Vec<Assignment>, DecodeError> {
+    let mut indexes = Vec::new();
+    append_list(decoder, &mut indexes)?;
+    let create_assignment = |(index, value): (u32, u64)| Assignment {
+        index,
+        element: Vertex((value >> 1) as u32),
+        is_present: value & 1 == 1,
+    };
+    Ok(indexes
+        .into_iter()
+        .zip(read_column(decoder)?)
+        .map(create_assignment)
+        .collect())
 }

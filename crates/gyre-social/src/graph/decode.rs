@@ -11,6 +11,7 @@ use gyre_dataflow::{Context, Dataflow, DecodeError, InputBatch, Partitioner, Str
 use gyre_model::{AccountId, EventBatch, GraphEvent};
 
 use super::column::{read_column, write_column};
+use super::digests::{hash_edge, hash_source};
 use super::packet::Packet;
 use super::resolve::ResolvedEndpoint;
 use super::{Direction, VertexSpace};
@@ -51,11 +52,16 @@ pub(super) struct Endpoint {
 }
 
 /// Returns each edge event of `input` on the workers of both its accounts, and each seed event on
-/// the worker of its account. [`read_endpoints`] decodes the packets.
-pub(super) fn build(dataflow: &Dataflow, input: &Stream<InputBatch>) -> Stream<Packet> {
+/// the worker of its account. [`read_endpoints`] decodes the packets. The second stream has the
+/// changes of the [edge digest](super::digests) if all events are effective.
+pub(super) fn build(
+    dataflow: &Dataflow,
+    input: &Stream<InputBatch>,
+) -> (Stream<Packet>, Stream<u64>) {
     let mut builder = dataflow.root().new_operator("graph.decode");
     let input = builder.new_input(input);
     let (output, packets) = builder.new_output();
+    let (sum_output, event_sums) = builder.new_output();
     let (worker, partitioner) = (dataflow.worker_index(), dataflow.partitioner());
     let event_limit = dataflow.root().part_bytes().div_ceil(BYTES_PER_EVENT)
         * VertexSpace::new(partitioner.worker_count()).get_round_scale();
@@ -72,11 +78,14 @@ pub(super) fn build(dataflow: &Dataflow, input: &Stream<InputBatch>) -> Stream<P
         output.send_all(writer.take_packets(worker));
         if pending_batches.is_empty() {
             writer.shrink_buffers();
+            if writer.event_sum != 0 {
+                sum_output.send(std::mem::take(&mut writer.event_sum));
+            }
         } else {
             context.resume_next_round();
         }
     });
-    Packet::exchange(&packets)
+    (Packet::exchange(&packets), event_sums)
 }
 
 /// Writes the endpoints of `batch` to `writer`, and returns its event count.
@@ -106,6 +115,13 @@ fn write_batch(
         writer.write_endpoint(source_worker, source, target_worker, Direction::Out, flags);
         if source != target {
             writer.write_endpoint(target_worker, target, source_worker, Direction::In, flags);
+            let hash = hash_edge(hash_source(source), target);
+            let difference = if flags == REMOVAL {
+                hash.wrapping_neg()
+            } else {
+                hash
+            };
+            writer.event_sum = writer.event_sum.wrapping_add(difference);
         }
     }
     event_count
@@ -127,6 +143,8 @@ struct EndpointWriter {
     flag_shift: u32,
     /// The section of the current batch.
     section: u16,
+    /// The wrapping sum of the hashes of the epoch's follows, less those of its unfollows.
+    event_sum: u64,
 }
 
 impl EndpointWriter {
@@ -135,6 +153,7 @@ impl EndpointWriter {
             contents: vec![PacketContent::default(); worker_count],
             flag_shift: get_flag_shift(worker_count),
             section: 0,
+            event_sum: 0,
         }
     }
 

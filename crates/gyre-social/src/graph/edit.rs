@@ -4,19 +4,23 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use gyre_dataflow::{
-    Context, Dataflow, DecodeError, Epoch, Input, Iteration, Operator, Output, StateMap,
-    StateWriter, Stream, codec,
+    Context, Dataflow, DecodeError, Epoch, Input, Iteration, Operator, Output, StateWriter, Stream,
+    codec,
 };
 
-use super::adjacency::{Adjacency, Assignment};
-use super::checkpoint::{ListSnapshot, decode_changes, encode_changes};
+use super::checkpoint::{decode_changes, encode_changes};
 use super::column::read_column;
 use super::decode::RETAINED_CAPACITY;
+use super::digests::IneffectiveEvents;
 use super::event_sorter::EventSorter;
 use super::packet::Packet;
 use super::resolve::{ResolvedEndpoint, ResolvedStreams};
-use super::{Direction, EdgeChanges, Graph, GraphChanges, SharedGraph, Vertex};
-use crate::state::{Decoder, Lookahead};
+use super::{Direction, EdgeChanges, Graph, GraphChanges, ListSnapshot, SharedGraph, Vertex};
+use crate::state::{Assignment, Decoder, LargeArray, ListEdit, Lookahead, PackedLists};
+
+/// The bytes of a [part](gyre_dataflow::Scope::part_bytes) per event of a sorted run.
+const BYTES_PER_RUN_EVENT: usize = 8;
+const MIN_RUN_LENGTH: usize = 256;
 
 const OUT_LISTS_TABLE: u8 = Direction::Out as u8;
 const IN_LISTS_TABLE: u8 = Direction::In as u8;
@@ -24,29 +28,33 @@ const SEEDS_TABLE: u8 = 2;
 const IDLE_TABLE: u8 = 3;
 const HISTORY_TABLE: u8 = 4;
 
-/// Applies the `resolved` events to `graph`, and returns the changes of each epoch that has any.
+/// Applies the `resolved` events to `graph`, and returns the changes and the ineffective events of
+/// each epoch that has any.
 pub(super) fn build(
     dataflow: &Dataflow,
     graph: &SharedGraph,
     resolved: &ResolvedStreams,
-) -> Stream<Rc<GraphChanges>> {
+) -> (Stream<Rc<GraphChanges>>, Stream<IneffectiveEvents>) {
     let mut builder = dataflow.root().new_operator("graph.edit");
     let endpoints = builder.new_input(&resolved.endpoints);
     let neighbors = builder.new_input(&resolved.neighbors);
     let (output, changes) = builder.new_output();
+    let (ineffective_output, ineffective_events) = builder.new_output();
+    let run_length = (dataflow.root().part_bytes() / BYTES_PER_RUN_EVENT).max(MIN_RUN_LENGTH);
     builder.run_eagerly();
     builder.build(Edit {
         endpoints,
         neighbors,
         output,
+        ineffective_output,
         graph: graph.clone(),
         unpaired_endpoints: vec![VecDeque::new(); dataflow.worker_count()],
-        edge_events: Default::default(),
-        seed_events: EventSorter::default(),
-        idle_epochs: StateMap::default(),
+        edge_events: Direction::BOTH.map(|_| EventSorter::new(run_length)),
+        seed_events: EventSorter::new(run_length),
         snapshots: Default::default(),
+        restored_history: Vec::new(),
     });
-    changes
+    (changes, ineffective_events)
 }
 
 /// The only operator that modifies the neighbor lists and the seed set.
@@ -54,44 +62,69 @@ struct Edit {
     endpoints: Input<ResolvedEndpoint>,
     neighbors: Input<Packet>,
     output: Output<Rc<GraphChanges>>,
+    ineffective_output: Output<IneffectiveEvents>,
     graph: SharedGraph,
     /// The endpoints whose neighbors have not arrived, by peer.
     unpaired_endpoints: Vec<VecDeque<ResolvedEndpoint>>,
     /// The events of the current epoch so far, by direction.
     edge_events: [EventSorter; 2],
     seed_events: EventSorter,
-    /// The epoch of the last event of each account that has no edge and is no seed.
-    idle_epochs: StateMap<u32, Epoch>,
     snapshots: [ListSnapshot; 2],
+    /// Oldest first. These changes lack their degrees until the lists are restored.
+    restored_history: Vec<(Epoch, GraphChanges)>,
 }
 
-/// Applies `events` to `adjacency`, and appends the indexes of their lists to `referenced_indexes`.
-fn apply_edge_events(
-    adjacency: &mut Adjacency,
-    events: &mut EventSorter,
-    epoch: Epoch,
-    referenced_indexes: &mut Vec<u32>,
-) -> EdgeChanges {
-    let mut changes = EdgeChanges::with_capacity(events.event_count());
-    adjacency.prepare_additions(events.addition_count());
-    events.drain(|assignments| {
-        adjacency.apply_assignments(assignments, |adjacency, change| {
-            changes.push(change, epoch, adjacency);
+/// What the edits of one epoch yield besides its changes.
+#[derive(Default)]
+struct EditEffects {
+    ineffective_events: IneffectiveEvents,
+    /// The accounts with an event that may have been idle before the epoch, or may be after it.
+    idle_candidates: LargeArray<u32>,
+}
+
+impl EditEffects {
+    /// Applies `events` to the `lists` of `direction`.
+    fn apply_edge_events(
+        &mut self,
+        direction: Direction,
+        events: &mut EventSorter,
+        lists: &mut PackedLists,
+        changes: &mut EdgeChanges,
+    ) {
+        changes.is_load = lists.list_count() == 0;
+        events.drain(|assignments, superseded| {
+            if direction == Direction::Out {
+                self.ineffective_events.extend_from_slice(superseded);
+            }
+            lists.apply_assignments(assignments, |lists, edit| {
+                let change_count = edit.added.len() + edit.removed.len();
+                if change_count > 0 {
+                    changes.push(lists, edit.index, edit.added, edit.removed);
+                }
+                if change_count < edit.assignments.len() && direction == Direction::Out {
+                    self.record_ineffective_assignments(edit);
+                }
+                if lists.get_length(edit.index) as usize == edit.added.len() {
+                    self.idle_candidates.push(edit.index);
+                }
+            });
         });
-        let lists = assignments.chunk_by(|left, right| left.index == right.index);
-        referenced_indexes.extend(lists.map(|list| list[0].index));
-    });
-    changes.shrink_to_fit();
-    changes
-}
-
-/// Appends to the queue of idle accounts. Doubling its capacity could exceed the memory limit.
-fn push_idle_account(graph: &mut Graph, epoch: Epoch, index: u32) {
-    let queue = &mut graph.idle_accounts;
-    if queue.len() == queue.capacity() {
-        queue.reserve_exact(queue.len() / 8 + 16);
+        changes.is_load &= !changes.is_empty();
+        changes.finish();
     }
-    queue.push_back((epoch, index));
+
+    fn record_ineffective_assignments(&mut self, edit: ListEdit) {
+        let is_ineffective = |assignment: &&Assignment| {
+            let changed = if assignment.is_present {
+                edit.added
+            } else {
+                edit.removed
+            };
+            changed.binary_search(&assignment.element).is_err()
+        };
+        self.ineffective_events
+            .extend(edit.assignments.iter().filter(is_ineffective).copied());
+    }
 }
 
 impl Edit {
@@ -126,15 +159,20 @@ impl Edit {
             );
             endpoints.shrink_to(RETAINED_CAPACITY);
         }
-        let mut changes = GraphChanges::default();
-        let mut referenced_indexes = Vec::new();
-        for side in Direction::BOTH.map(|direction| direction as usize) {
-            let (adjacency, events) = (&mut graph.adjacency[side], &mut self.edge_events[side]);
-            changes.edges[side] =
-                apply_edge_events(adjacency, events, epoch, &mut referenced_indexes);
-            self.snapshots[side].record_changes(adjacency, &changes.edges[side]);
+        let (mut changes, mut effects) = (GraphChanges::new(epoch), EditEffects::default());
+        for (side, direction) in Direction::BOTH.into_iter().enumerate() {
+            let (lists, edges) = (&mut graph.lists[side], &mut changes.edges[side]);
+            effects.apply_edge_events(direction, &mut self.edge_events[side], lists, edges);
+            self.snapshots[side].record_changes(
+                lists,
+                edges.neighbor_count(),
+                edges.iterate_assignments(),
+            );
         }
-        self.seed_events.drain(|assignments| {
+        if !effects.ineffective_events.is_empty() {
+            self.ineffective_output.send(effects.ineffective_events);
+        }
+        self.seed_events.drain(|assignments, _| {
             for &Assignment {
                 index, is_present, ..
             } in assignments
@@ -144,24 +182,21 @@ impl Edit {
                 } else if !is_present && graph.seeds.remove(&index).is_some() {
                     changes.removed_seeds.push(index);
                 }
-                referenced_indexes.push(index);
+                effects.idle_candidates.push(index);
             }
         });
 
-        graph.newest_epoch = epoch;
-        let mut lookahead = Lookahead::new(&referenced_indexes);
-        for &index in &referenced_indexes {
-            lookahead.advance(|&later| graph.prefetch_degree(Direction::Out, later));
-            if graph.has_edges(index, epoch) || graph.seeds.get(&index).is_some() {
-                self.idle_epochs.remove(&index);
-            } else if self.idle_epochs.insert(index, epoch) != Some(epoch) {
-                push_idle_account(graph, epoch, index);
-            }
-        }
-        // An entry that precedes a later event of its account releases nothing.
-        if graph.idle_accounts.len() > 2 * self.idle_epochs.len() {
-            (graph.idle_accounts)
-                .retain(|(epoch, index)| self.idle_epochs.get(index) == Some(epoch));
+        graph.set_newest_epoch(epoch);
+        let mut lookahead = Lookahead::new(effects.idle_candidates.iter());
+        for &index in effects.idle_candidates.iter() {
+            lookahead.advance(|&later| {
+                graph
+                    .lists
+                    .iter()
+                    .for_each(|lists| lists.prefetch_header(later))
+            });
+            let is_idle = !graph.has_edges(index, epoch) && graph.seeds.get(&index).is_none();
+            graph.idle_accounts.set_idle(index, epoch, is_idle);
         }
         changes
     }
@@ -177,6 +212,7 @@ impl Operator for Edit {
         }
         let changes = Rc::new(self.apply_epoch(graph, context.epoch()));
         if !changes.is_empty() {
+            graph.record_load_epoch(context.epoch(), &changes);
             graph.history.insert(context.epoch(), changes.clone());
             self.output.send(changes);
         }
@@ -186,14 +222,15 @@ impl Operator for Edit {
         let graph = &mut *self.graph.borrow_mut();
         for table in [OUT_LISTS_TABLE, IN_LISTS_TABLE] {
             let side = usize::from(table);
-            self.snapshots[side].write(writer.table(table), &graph.adjacency[side]);
+            self.snapshots[side].write(writer.table(table), &graph.lists[side]);
         }
         graph.seeds.checkpoint(writer.table(SEEDS_TABLE));
-        self.idle_epochs.checkpoint(writer.table(IDLE_TABLE));
+        graph.idle_accounts.checkpoint(writer.table(IDLE_TABLE));
         graph.history.expire_history(writer.epoch());
         (graph.history).checkpoint_with(writer.table(HISTORY_TABLE), |changes, buffer| {
             encode_changes(changes, buffer)
         });
+        graph.history.declare_expiry(writer.table(HISTORY_TABLE));
     }
 
     fn restore(
@@ -207,32 +244,49 @@ impl Operator for Edit {
         match table {
             OUT_LISTS_TABLE | IN_LISTS_TABLE => {
                 let side = usize::from(table);
-                self.snapshots[side].restore(&mut graph.adjacency[side], key, value)
+                self.snapshots[side].restore(&mut graph.lists[side], key, value)
             }
             SEEDS_TABLE => graph.seeds.restore(key, value),
-            IDLE_TABLE => {
-                push_idle_account(graph, codec::decode(value)?, codec::decode(key)?);
-                self.idle_epochs.restore(key, value)
+            IDLE_TABLE => graph.idle_accounts.restore(key, value),
+            HISTORY_TABLE => {
+                let epoch = Epoch::from_be_bytes(codec::decode(key)?);
+                self.restored_history
+                    .push((epoch, decode_changes(value, epoch, &mut graph.lists)?));
+                Ok(())
             }
-            HISTORY_TABLE => graph.history.restore_with(key, |epoch| {
-                decode_changes(value, epoch, &mut graph.adjacency).map(Rc::new)
-            }),
             _ => Err(DecodeError::new(format!("the graph has no table {table}"))),
         }
     }
 
     fn finish_restore(&mut self, epoch: Epoch) {
         let graph = &mut *self.graph.borrow_mut();
-        for (snapshot, adjacency) in self.snapshots.iter_mut().zip(&mut graph.adjacency) {
-            snapshot.finish_restore(adjacency);
+        for (side, lists) in graph.lists.iter_mut().enumerate() {
+            self.snapshots[side].finish_restore(lists);
+            let mut degrees = LargeArray::from_iter(
+                (0..lists.list_count() as u32).map(|index| lists.get_length(index)),
+            );
+            for (_, changes) in self.restored_history.iter_mut().rev() {
+                changes.edges[side].derive_degrees(&mut degrees);
+            }
         }
-        graph.idle_accounts.make_contiguous().sort_unstable();
-        graph.newest_epoch = epoch;
+        for (epoch, changes) in std::mem::take(&mut self.restored_history) {
+            graph.record_load_epoch(epoch, &changes);
+            (graph
+                .history
+                .restore_with(&epoch.to_be_bytes(), |_| Ok(Rc::new(changes))))
+            .expect("the key is an epoch");
+        }
+        graph.idle_accounts.finish_restore();
+        graph.set_newest_epoch(epoch);
     }
 
     fn retire_epoch(&mut self, epoch: Epoch) {
         let mut graph = self.graph.borrow_mut();
         graph.history.expire_history(epoch);
+        graph
+            .lists
+            .iter_mut()
+            .for_each(PackedLists::advance_compaction);
         graph.export_copies.expire_copies(epoch);
     }
 }

@@ -1,134 +1,252 @@
-//! The events of one epoch for one kind of list, sorted in ranges that fit in the cache.
+//! The events of one epoch for one kind of list, sorted by account and neighbor.
+//!
+//! A large epoch is kept as compressed runs of about 5 bytes per event. They are merged in ranges of
+//! indexes that fit in the cache, and shrink while the lists grow.
 
 use super::Vertex;
-use super::adjacency::Assignment;
+use super::column::{read_column, write_column};
 use super::resolve::ResolvedEndpoint;
-use crate::state::{prefetch, sort_with_buffer};
+use crate::state::{Assignment, Decoder, LargeArray, append_list, sort_with_buffer, write_list};
 
-/// The number of low bits in which the local indexes of one bucket differ.
-const BUCKET_BITS: u32 = 12;
-const INDEX_SHIFT: u32 = u64::BITS - BUCKET_BITS;
-const NEIGHBOR_SHIFT: u32 = INDEX_SHIFT - u32::BITS;
-/// The reader of all events outside section 0, which follows every real one.
-const DEFERRED_READER: u64 = 1 << u16::BITS;
+/// The number of events that are encoded together.
+const BLOCK_LENGTH: usize = 128;
+/// The number of blocks that start in one merged range, unless they all belong to one list.
+const RANGE_BLOCK_COUNT: usize = 128;
+/// A shorter list is sorted faster by comparisons.
+const MIN_RADIX_SORT_LENGTH: usize = 512;
+/// The capacity that the buffers keep between epochs.
+const RETAINED_CAPACITY: usize = 1 << 14;
 
-/// Buckets are passed on together until they have this many assignments.
-const MIN_GROUP_LENGTH: usize = 1 << 14;
-/// A shorter bucket is sorted faster by comparisons.
-const MIN_RADIX_SORT_LENGTH: usize = 1 << 10;
-/// The capacity that a bucket keeps between epochs.
-const RETAINED_CAPACITY: usize = 256;
+#[derive(Clone, Copy, Debug)]
+struct Event {
+    index: u32,
+    neighbor: Vertex,
+    /// From the high bits down: the section, 15 bits of the reader, and 1 for a removal.
+    attributes: u32,
+}
 
-/// Collects events in 8 bytes each, and selects the last one for each account and neighbor.
-#[derive(Debug, Default)]
+impl From<&Event> for Assignment {
+    fn from(event: &Event) -> Self {
+        Self {
+            index: event.index,
+            element: event.neighbor,
+            is_present: event.attributes & 1 == 0,
+        }
+    }
+}
+
+/// Events in a stable order by index.
+struct Run {
+    /// The blocks in reverse order, so that reading them releases the end of the array.
+    bytes: LargeArray<u8>,
+    /// The first index and the offset of each block of `bytes`.
+    blocks: Vec<(u32, u32)>,
+    /// The unread events of the block that was decoded last.
+    decoded_events: Vec<Event>,
+}
+
+impl Run {
+    fn new(events: &[Event]) -> Self {
+        let (mut bytes, mut blocks, mut values) = (Vec::new(), Vec::new(), Vec::new());
+        for block in events.chunks(BLOCK_LENGTH).rev() {
+            let first_index = block[0].index;
+            blocks.push((first_index, bytes.len() as u32));
+            values.clear();
+            values.extend(block.iter().map(|event| event.index - first_index));
+            values.extend(block.iter().map(|event| event.neighbor.0));
+            values.extend(block.iter().map(|event| event.attributes));
+            let (indexes, columns) = values.split_at(block.len());
+            write_list(indexes, &mut bytes);
+            columns
+                .chunks(block.len())
+                .for_each(|column| write_column(column, &mut bytes));
+        }
+        let mut run = Self {
+            bytes: LargeArray::new(),
+            blocks,
+            decoded_events: Vec::new(),
+        };
+        run.bytes.extend_from_slice(&bytes);
+        run.bytes.shrink_to_fit();
+        run
+    }
+
+    /// Moves the events whose index is at most `last_index` to `events`.
+    fn take_events(&mut self, last_index: u32, events: &mut Vec<Event>) {
+        loop {
+            let count = self
+                .decoded_events
+                .partition_point(|event| event.index <= last_index);
+            events.extend(self.decoded_events.drain(..count));
+            let Some((first_index, offset)) = self.blocks.pop_if(|block| block.0 <= last_index)
+            else {
+                return;
+            };
+            let (mut decoder, mut indexes) = (
+                Decoder::new(&self.bytes[offset as usize..]),
+                Vec::<u32>::new(),
+            );
+            append_list(&mut decoder, &mut indexes).expect("a run is valid");
+            let [neighbors, attributes] =
+                [(); 2].map(|()| read_column(&mut decoder).expect("a run is valid"));
+            let create_event = |(&index, (neighbor, attributes))| Event {
+                index: first_index + index,
+                neighbor: Vertex(neighbor as u32),
+                attributes: attributes as u32,
+            };
+            self.decoded_events.extend(
+                indexes
+                    .iter()
+                    .zip(neighbors.zip(attributes))
+                    .map(create_event),
+            );
+            self.bytes.truncate(offset as usize);
+        }
+    }
+}
+
+/// Collects events, and selects the last one for each account and neighbor.
 pub(super) struct EventSorter {
-    /// From the high bits down, an element holds the low bits of the index, the neighbor, the
-    /// reader, and one bit that is set for an addition.
-    buckets: Vec<Vec<u64>>,
-    /// The events outside section 0, whose order does not fit in an element of `buckets`.
-    deferred_events: Vec<(ResolvedEndpoint, Vertex)>,
-    event_count: usize,
-    addition_count: usize,
+    run_length: usize,
+    /// Oldest first.
+    runs: Vec<Run>,
+    /// The events after the last run.
+    events: Vec<Event>,
+    sort_buffer: Vec<Event>,
 }
 
 impl EventSorter {
-    pub fn event_count(&self) -> usize {
-        self.event_count
-    }
-
-    pub fn addition_count(&self) -> usize {
-        self.addition_count
+    /// Creates a sorter that compresses every `run_length` events.
+    pub fn new(run_length: usize) -> Self {
+        Self {
+            run_length,
+            runs: Vec::new(),
+            events: Vec::new(),
+            sort_buffer: Vec::new(),
+        }
     }
 
     /// Adds an event. Those of one reader must be added in the order of the log.
     #[inline]
-    pub fn push(&mut self, resolved: ResolvedEndpoint, neighbor: Vertex) {
-        match resolved.endpoint.section {
-            0 => self.push_to_bucket(resolved, neighbor, resolved.endpoint.reader.into()),
-            _ => self.deferred_events.push((resolved, neighbor)),
-        }
-        self.event_count += 1;
-        self.addition_count += usize::from(resolved.endpoint.is_addition);
-    }
-
-    #[inline]
-    fn push_to_bucket(
+    pub fn push(
         &mut self,
         ResolvedEndpoint { index, endpoint }: ResolvedEndpoint,
         neighbor: Vertex,
-        reader: u64,
     ) {
-        let bucket = (index >> BUCKET_BITS) as usize;
-        if bucket >= self.buckets.len() {
-            self.buckets.resize(bucket + 1, Vec::new());
+        let attributes = u32::from(endpoint.section) << u16::BITS
+            | u32::from(endpoint.reader) << 1
+            | u32::from(!endpoint.is_addition);
+        self.events.push(Event {
+            index,
+            neighbor,
+            attributes,
+        });
+        if self.events.len() >= self.run_length {
+            self.compress_events();
         }
-        let events = &mut self.buckets[bucket];
-        // A load appends to more buckets than the hardware prefetcher follows.
-        prefetch(events, events.len() + 16);
-        events.push(
-            u64::from(index) << INDEX_SHIFT
-                | u64::from(neighbor.0) << NEIGHBOR_SHIFT
-                | reader << 1
-                | u64::from(endpoint.is_addition),
-        );
     }
 
-    /// Removes all events, and passes the last one for each index and neighbor to `visit`, in that
-    /// order. Each call gets all assignments of its indexes.
-    pub fn drain(&mut self, mut visit: impl FnMut(&[Assignment])) {
-        let mut deferred_events = std::mem::take(&mut self.deferred_events);
-        deferred_events.sort_by_key(|(it, _)| (it.endpoint.section, it.endpoint.reader));
-        for (resolved, neighbor) in deferred_events {
-            self.push_to_bucket(resolved, neighbor, DEFERRED_READER);
+    #[cold]
+    fn compress_events(&mut self) {
+        sort_with_buffer(&mut self.events, &mut self.sort_buffer, |event| event.index);
+        self.runs.push(Run::new(&self.events));
+        self.events.clear();
+    }
+
+    /// Removes all events, and passes them to `visit` in ascending ranges of indexes: the last one for
+    /// each index and neighbor, in that order, and the events that those supersede.
+    pub fn drain(&mut self, mut visit: impl FnMut(&[Assignment], &[Assignment])) {
+        if self.runs.is_empty() {
+            self.sort_sparse_events();
+            self.drain_sorted_events(&mut visit);
+        } else {
+            self.compress_events();
+            let mut runs = std::mem::take(&mut self.runs);
+            let mut block_indexes =
+                Vec::from_iter(runs.iter().flat_map(|run| &run.blocks).map(|block| block.0));
+            block_indexes.sort_unstable();
+            let mut base_index = 0;
+            for last_index in block_indexes
+                .into_iter()
+                .step_by(RANGE_BLOCK_COUNT)
+                .chain([u32::MAX])
+            {
+                runs.iter_mut()
+                    .for_each(|run| run.take_events(last_index, &mut self.events));
+                sort_with_buffer(&mut self.events, &mut self.sort_buffer, |event| {
+                    event.neighbor.0
+                });
+                sort_with_buffer(&mut self.events, &mut self.sort_buffer, |event| {
+                    event.index - base_index
+                });
+                self.drain_sorted_events(&mut visit);
+                base_index = last_index;
+            }
         }
-        let mut assignments = Vec::with_capacity(self.event_count.min(MIN_GROUP_LENGTH));
-        let mut sort_buffer = Vec::new();
-        for (bucket, events) in (0..).zip(&mut self.buckets) {
-            if events.len() < MIN_RADIX_SORT_LENGTH {
-                events.sort_by_key(|event| event >> NEIGHBOR_SHIFT);
+        for buffer in [&mut self.events, &mut self.sort_buffer] {
+            buffer.truncate(RETAINED_CAPACITY);
+            buffer.shrink_to(RETAINED_CAPACITY);
+        }
+    }
+
+    /// Sorts events of which most are alone in their list.
+    fn sort_sparse_events(&mut self) {
+        sort_with_buffer(&mut self.events, &mut self.sort_buffer, |event| event.index);
+        for list in self
+            .events
+            .chunk_by_mut(|left, right| left.index == right.index)
+        {
+            if list.len() < MIN_RADIX_SORT_LENGTH {
+                list.sort_by_key(|event| event.neighbor);
             } else {
-                sort_with_buffer(events, &mut sort_buffer, |it| (it >> NEIGHBOR_SHIFT) as u32);
-                sort_with_buffer(events, &mut sort_buffer, |it| (it >> INDEX_SHIFT) as u32);
-            }
-            let edges = events.chunk_by(|left, right| (left ^ right) >> NEIGHBOR_SHIFT == 0);
-            assignments.extend(edges.map(|events| {
-                // The sorts are stable, so one reader's events are still in offset order.
-                let event = events.iter().max_by_key(|&event| event >> 1);
-                let event = event.expect("a chunk is not empty");
-                Assignment {
-                    index: bucket << BUCKET_BITS | (event >> INDEX_SHIFT) as u32,
-                    neighbor: Vertex((event >> NEIGHBOR_SHIFT) as u32),
-                    is_present: event & 1 == 1,
-                }
-            }));
-            events.clear();
-            events.shrink_to(RETAINED_CAPACITY);
-            if assignments.len() >= MIN_GROUP_LENGTH {
-                visit(&assignments);
-                assignments.clear();
+                let mut events = list.to_vec();
+                sort_with_buffer(&mut events, &mut self.sort_buffer, |event| event.neighbor.0);
+                list.copy_from_slice(&events);
             }
         }
-        visit(&assignments);
-        (self.event_count, self.addition_count) = (0, 0);
+    }
+
+    fn drain_sorted_events(&mut self, visit: impl FnOnce(&[Assignment], &[Assignment])) {
+        let (mut assignments, mut superseded) = (Vec::with_capacity(self.events.len()), Vec::new());
+        let has_same_edge = |left: &Event, right: &Event| {
+            (left.neighbor, left.index) == (right.neighbor, right.index)
+        };
+        for events in self.events.chunk_by_mut(has_same_edge) {
+            // All sorts are stable, so one reader's events are still in offset order.
+            events.sort_by_key(|event| event.attributes >> 1);
+            let (last, earlier) = events.split_last().expect("a chunk is not empty");
+            assignments.push(last.into());
+            earlier
+                .iter()
+                .for_each(|event| superseded.push(event.into()));
+        }
+        self.events.clear();
+        visit(&assignments, &superseded);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::prelude::*;
+
     use super::*;
     use crate::graph::decode::Endpoint;
 
     #[test]
-    fn last_event_is_that_of_the_last_section_and_then_of_the_last_reader() {
-        let positions = [(0, 0), (0, u16::MAX), (1, 0), (1, 5), (u16::MAX, 2)];
-        for (index, &later) in positions.iter().enumerate() {
-            for &earlier in &positions[..=index] {
-                let mut events = [(earlier, false), (later, true)];
-                if earlier != later {
-                    events.reverse();
-                }
-                let mut sorter = EventSorter::default();
-                for ((section, reader), is_addition) in events {
+    fn last_event_is_that_of_the_last_section_then_of_the_last_reader_and_then_the_newest() {
+        let mut random = StdRng::seed_from_u64(1);
+        let positions = [(0, 0), (0, u16::MAX / 2), (1, 0), (1, 5), (u16::MAX, 2)];
+        for run_length in [1, 300, 20_000, usize::MAX] {
+            let mut sorter = EventSorter::new(run_length);
+            for event_count in [run_length.clamp(20, 600) * 100, 50] {
+                let mut expected = BTreeMap::new();
+                for number in 0..event_count {
+                    let index = random.random_range(0..u32::MAX) >> random.random_range(0..32);
+                    let element = Vertex(u32::MAX - random.random_range(0..300));
+                    let (&(section, reader), is_addition) =
+                        (positions.choose(&mut random).unwrap(), random.random());
                     let endpoint = Endpoint {
                         peer: 0,
                         reader,
@@ -136,16 +254,28 @@ mod tests {
                         direction: None,
                         is_addition,
                     };
-                    sorter.push(ResolvedEndpoint { index: 3, endpoint }, Vertex(9));
+                    sorter.push(ResolvedEndpoint { index, endpoint }, element);
+                    let outcome = expected.entry((index, element)).or_default();
+                    *outcome = (section, reader, number, is_addition).max(*outcome);
                 }
-                let mut outcomes = Vec::new();
-                sorter.drain(|all| {
-                    outcomes.extend(
-                        all.iter()
-                            .map(|it| (it.index, it.neighbor.0, it.is_present)),
-                    )
+                let (mut outcomes, mut superseded_count) = (Vec::<Assignment>::new(), 0);
+                sorter.drain(|assignments, superseded| {
+                    assert!(
+                        (outcomes.last().zip(assignments.first()))
+                            .is_none_or(|(last, first)| last.index < first.index)
+                    );
+                    outcomes.extend(assignments);
+                    superseded_count += superseded.len();
                 });
-                assert_eq!(outcomes, [(3, 9, true)], "{events:?}");
+                assert_eq!(outcomes.len() + superseded_count, event_count);
+                let expected = expected
+                    .into_iter()
+                    .map(|((index, element), (.., is_present))| Assignment {
+                        index,
+                        element,
+                        is_present,
+                    });
+                assert!(expected.eq(outcomes), "run_length {run_length}");
             }
         }
     }

@@ -7,16 +7,15 @@
 
 mod account_order;
 mod accounts;
-mod adjacency;
 mod capacity;
 mod changes;
 mod checkpoint;
 pub(crate) mod column;
-mod compaction;
 mod decode;
 pub(crate) mod digests;
 mod edit;
 mod event_sorter;
+mod idle_accounts;
 pub(crate) mod packet;
 mod resolve;
 mod store;
@@ -29,6 +28,7 @@ use std::rc::Rc;
 use gyre_dataflow::{Dataflow, InputBatch, Stream};
 
 pub use changes::{EdgeChanges, GraphChanges, ListChange};
+pub(crate) use checkpoint::ListSnapshot;
 pub use store::Graph;
 pub use totals::GraphTotals;
 pub use vertex::{Vertex, VertexSpace};
@@ -66,6 +66,7 @@ pub struct GraphOutput {
     pub changes: Stream<Rc<GraphChanges>>,
     /// One record on every worker if any worker's accounts changed, one round after `changes`.
     pub totals: Stream<GraphTotals>,
+    pub(crate) digest_changes: Stream<digests::DigestChange>,
 }
 
 /// Builds the operators that apply the edge and seed events of `input`.
@@ -77,11 +78,12 @@ pub fn build(dataflow: &Dataflow, input: &Stream<InputBatch>) -> GraphOutput {
         dataflow.worker_index(),
         dataflow.worker_count(),
     )));
-    let packets = decode::build(dataflow, input);
+    let (packets, event_sums) = decode::build(dataflow, input);
     let resolved = resolve::build(dataflow, &graph, &packets);
-    let changes = edit::build(dataflow, &graph, &resolved);
+    let (changes, ineffective_events) = edit::build(dataflow, &graph, &resolved);
     let totals = totals::build(&changes);
     GraphOutput {
+        digest_changes: digests::build(&graph, &event_sums, &ineffective_events, &changes),
         graph,
         changes,
         totals,

@@ -1,28 +1,19 @@
 //! The operator that assigns handles to accounts, and reclaims them.
 
 use gyre_dataflow::{
-    Context, Dataflow, DecodeError, Epoch, HISTORY_EPOCHS, Input, Iteration, MAX_EPOCHS_IN_FLIGHT,
-    Operator, Output, StateWriter, Stream,
+    Context, Dataflow, DecodeError, Epoch, Input, Iteration, Operator, Output, StateWriter, Stream,
 };
 use gyre_model::AccountId;
 
 use super::accounts::AccountDirectory;
-use super::adjacency::Adjacency;
 use super::capacity::check_capacity;
 use super::column::write_column;
 use super::decode::{Endpoint, RETAINED_CAPACITY, read_endpoints};
 use super::packet::Packet;
 use super::{Graph, SharedGraph};
 use crate::state::{
-    Decoder, Lookahead, RollingSnapshot, SnapshotRecord, grow_to, prefetch, write_varint,
+    Decoder, LargeArray, Lookahead, PackedLists, RollingSnapshot, SnapshotRecord, write_varint,
 };
-
-/// The number of epochs without an edge or an event after which an account loses its index.
-///
-/// By then no query can see the account's edges, and every operator has long finished the epoch
-/// that removed them, so the decision does not depend on timing.
-const IDLE_EPOCHS: Epoch = 2 * HISTORY_EPOCHS;
-const _: () = assert!(IDLE_EPOCHS > HISTORY_EPOCHS + MAX_EPOCHS_IN_FLIGHT as Epoch);
 
 /// The number of endpoints whose hash table slots stay in the cache until new accounts are inserted.
 const CHUNK_LENGTH: usize = 2048;
@@ -65,9 +56,8 @@ pub(super) fn build(
         worker: dataflow.worker_index(),
         neighbor_indexes: vec![Vec::new(); dataflow.worker_count()],
         graph: graph.clone(),
-        referenced_epochs: Vec::new(),
         snapshot: RollingSnapshot::new(2),
-        restored_ids: Vec::new(),
+        restored_ids: LargeArray::new(),
     });
     ResolvedStreams {
         endpoints,
@@ -84,21 +74,14 @@ struct Resolve {
     /// By peer; empty between runs.
     neighbor_indexes: Vec<Vec<u32>>,
     graph: SharedGraph,
-    /// The newest epoch with an event for each account; 0 if that precedes the last restore.
-    referenced_epochs: Vec<Epoch>,
     snapshot: RollingSnapshot,
-    restored_ids: Vec<Option<AccountId>>,
+    restored_ids: LargeArray<Option<AccountId>>,
 }
 
 impl Resolve {
     fn release_idle_accounts(&mut self, graph: &mut Graph, epoch: Epoch) {
-        while let Some((idle_epoch, index)) = graph
-            .idle_accounts
-            .pop_front_if(|(idle_epoch, _)| *idle_epoch + IDLE_EPOCHS <= epoch)
-        {
-            if graph.accounts.is_assigned(index)
-                && self.referenced_epochs[index as usize] <= idle_epoch
-            {
+        while let Some(index) = graph.idle_accounts.pop_expired(epoch) {
+            if graph.accounts.is_assigned(index) {
                 graph.accounts.release_index(index);
                 self.record_change(&graph.accounts, index);
             }
@@ -112,7 +95,6 @@ impl Resolve {
             u64::from(index) < index_capacity,
             "index {index} exceeds the {index_capacity} accounts that one worker can hold",
         );
-        grow_to(&mut self.referenced_epochs, index as usize + 1);
         self.record_change(&graph.accounts, index);
         index
     }
@@ -124,19 +106,15 @@ impl Resolve {
         graph: &mut Graph,
         accounts: &[AccountId],
         endpoints: &mut [ResolvedEndpoint],
-        epoch: Epoch,
     ) {
         let indexes = graph.accounts.list_probable_indexes(accounts);
         let mut lookahead = Lookahead::new(&indexes);
         for ((resolved, &account), index) in endpoints.iter_mut().zip(accounts).zip(&indexes) {
-            lookahead.advance(|later| {
-                graph.accounts.prefetch_id(later.unwrap_or(0));
-                prefetch(&self.referenced_epochs, later.unwrap_or(0) as usize);
-            });
+            lookahead.advance(|later| graph.accounts.prefetch_id(later.unwrap_or(0)));
             resolved.index = (index.filter(|&index| graph.accounts.has_id(index, account)))
                 .or_else(|| graph.find_index(account))
                 .unwrap_or_else(|| self.assign_index(graph, account));
-            self.referenced_epochs[resolved.index as usize] = epoch;
+            graph.idle_accounts.record_reference(resolved.index);
         }
     }
 
@@ -172,7 +150,7 @@ impl Resolve {
     }
 
     fn restore_id(&mut self, index: usize, decoder: &mut Decoder) -> Result<(), DecodeError> {
-        grow_to(&mut self.restored_ids, index + 1);
+        self.restored_ids.grow_to(index + 1);
         let is_assigned = decoder.read_varint()? != 0;
         self.restored_ids[index] = is_assigned.then(|| decoder.read_varint()).transpose()?;
         Ok(())
@@ -205,7 +183,7 @@ impl Operator for Resolve {
         }
         let chunks = (accounts.chunks(CHUNK_LENGTH)).zip(endpoints.chunks_mut(CHUNK_LENGTH));
         for (accounts, endpoints) in chunks {
-            self.resolve_indexes(graph, accounts, endpoints, context.epoch());
+            self.resolve_indexes(graph, accounts, endpoints);
         }
         let packets = self.encode_neighbors(&endpoints);
         if context.is_complete() {
@@ -216,9 +194,9 @@ impl Operator for Resolve {
         self.endpoint_output.send_all(endpoints);
 
         let neighbor_count = graph
-            .adjacency
+            .lists
             .iter()
-            .map(Adjacency::neighbor_count)
+            .map(PackedLists::element_count)
             .fold(0, usize::max);
         if let Err(reason) = check_capacity(
             graph.space(),
@@ -271,7 +249,6 @@ impl Operator for Resolve {
 
     fn finish_restore(&mut self, _: Epoch) {
         let ids = std::mem::take(&mut self.restored_ids);
-        grow_to(&mut self.referenced_epochs, ids.len());
         self.graph.borrow_mut().accounts = AccountDirectory::from_ids(&ids);
     }
 }

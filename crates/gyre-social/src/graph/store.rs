@@ -1,16 +1,21 @@
 //! The graph of one worker, readable as of any recent epoch.
 
-use std::borrow::Cow;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use gyre_dataflow::{Epoch, EpochMap, StateMap};
+use gyre_dataflow::{Epoch, EpochMap, HISTORY_EPOCHS, MAX_EPOCHS_IN_FLIGHT, StateMap};
+use smallvec::SmallVec;
 
 use super::accounts::AccountDirectory;
-use super::adjacency::Adjacency;
-use super::{Direction, GraphChanges, ListChange, Vertex, VertexSpace};
+use super::changes::{UndoRecord, get_epoch_tag};
+use super::idle_accounts::IdleAccounts;
+use super::{Direction, GraphChanges, Vertex, VertexSpace};
 use crate::export_copy::CopyTable;
-use crate::state::append_toggled;
+use crate::state::{PackedLists, append_toggled, insert_sorted, remove_sorted, seek_vertex};
+
+// The readable epochs have distinct tags.
+const _: () =
+    assert!(HISTORY_EPOCHS as usize + MAX_EPOCHS_IN_FLIGHT < PackedLists::MAX_TAG as usize);
 
 /// The most seeds or local indexes that one page of seeds visits.
 const SEED_PAGE_LENGTH: usize = 1 << 16;
@@ -30,13 +35,15 @@ pub struct Graph {
     space: VertexSpace,
     worker: usize,
     pub(super) accounts: AccountDirectory,
-    pub(super) adjacency: [Adjacency; 2],
+    pub(super) lists: [PackedLists; 2],
+    /// By direction, an epoch before which all lists were empty.
+    load_epochs: [Epoch; 2],
     pub(super) seeds: StateMap<u32, ()>,
     pub(super) history: EpochMap<Rc<GraphChanges>>,
-    /// Accounts that an epoch left without edges and outside the seed set, oldest epoch first.
-    pub(super) idle_accounts: VecDeque<(Epoch, u32)>,
-    /// The newest epoch whose events have been applied.
-    pub(super) newest_epoch: Epoch,
+    pub(super) idle_accounts: IdleAccounts,
+    /// The newest epoch whose events have been applied, and its [tag](get_epoch_tag).
+    newest_epoch: Epoch,
+    newest_tag: u16,
     /// They expire together with `history`.
     pub(crate) export_copies: CopyTable,
 }
@@ -47,12 +54,27 @@ impl Graph {
             space: VertexSpace::new(worker_count),
             worker,
             accounts: AccountDirectory::default(),
-            adjacency: Default::default(),
+            lists: Default::default(),
+            load_epochs: [0; 2],
             seeds: StateMap::default(),
             history: EpochMap::default(),
-            idle_accounts: VecDeque::new(),
+            idle_accounts: IdleAccounts::default(),
             newest_epoch: 0,
+            newest_tag: get_epoch_tag(0),
             export_copies: CopyTable::default(),
+        }
+    }
+
+    pub(super) fn set_newest_epoch(&mut self, epoch: Epoch) {
+        (self.newest_epoch, self.newest_tag) = (epoch, get_epoch_tag(epoch));
+    }
+
+    /// Makes the lists empty before `epoch` in each direction in which `changes` are a load.
+    pub(super) fn record_load_epoch(&mut self, epoch: Epoch, changes: &GraphChanges) {
+        for (load_epoch, edges) in self.load_epochs.iter_mut().zip(&changes.edges) {
+            if edges.is_load {
+                *load_epoch = epoch;
+            }
         }
     }
 
@@ -101,15 +123,16 @@ impl Graph {
     /// Returns the number of neighbors of the account at `index` at the end of `epoch`.
     #[inline]
     pub fn degree(&self, direction: Direction, index: u32, epoch: Epoch) -> u32 {
-        let header = self.adjacency[direction as usize].header(index);
-        if self
-            .widen_epoch_after(header.newest_change.epoch, epoch)
-            .is_none()
-        {
-            return header.degree;
+        if epoch < self.load_epochs[direction as usize] {
+            return 0;
         }
-        let oldest_change = self.iterate_changes_after(direction, index, epoch).last();
-        oldest_change.map_or(header.degree, |change| change.previous_degree)
+        let degree = self.lists[direction as usize].get_length(index);
+        if !self.may_change_after(direction, index, epoch) {
+            return degree;
+        }
+        (self.iterate_changes_after(direction, index, epoch)).fold(degree, |degree, change| {
+            degree + change.removed.len() as u32 - change.added.len() as u32
+        })
     }
 
     /// Returns whether the account at `index` has an edge in either direction at the end of `epoch`.
@@ -128,15 +151,15 @@ impl Graph {
         epoch: Epoch,
         visit: impl FnMut(Vertex),
     ) {
-        let adjacency = &self.adjacency[direction as usize];
-        let neighbors =
-            match self.widen_epoch_after(adjacency.header(index).newest_change.epoch, epoch) {
-                None => adjacency.neighbors(index),
-                Some(_) => {
-                    Cow::Owned(self.list_neighbors(direction, index, epoch, Vertex(0), usize::MAX))
-                }
-            };
-        neighbors.iter().copied().for_each(visit);
+        if epoch < self.load_epochs[direction as usize]
+            || self.may_change_after(direction, index, epoch)
+        {
+            self.neighbors(direction, index, epoch)
+                .into_iter()
+                .for_each(visit);
+        } else {
+            self.lists[direction as usize].for_each(index, visit);
+        }
     }
 
     /// Appends the vertices of [`Self::for_each_neighbor`] to `neighbors`.
@@ -148,7 +171,18 @@ impl Graph {
         epoch: Epoch,
         neighbors: &mut Vec<Vertex>,
     ) {
-        self.for_each_neighbor(direction, index, epoch, |neighbor| neighbors.push(neighbor));
+        if epoch < self.load_epochs[direction as usize] {
+            return;
+        }
+        let start = neighbors.len();
+        self.lists[direction as usize].append_to(index, neighbors);
+        if self.may_change_after(direction, index, epoch) {
+            undo_changes(
+                self.iterate_changes_after(direction, index, epoch),
+                neighbors,
+                start,
+            );
+        }
     }
 
     /// Returns the vertices of [`Self::for_each_neighbor`].
@@ -168,34 +202,32 @@ impl Graph {
         mut start: Vertex,
         limit: usize,
     ) -> Vec<Vertex> {
-        let (slot, deferred) = self.adjacency[direction as usize].neighbor_parts(index);
-        // Effective changes of one edge alternate, so the list at `epoch` is the symmetric
-        // difference of the newest list and all later changes.
-        let iterate_lists = |start: Vertex| {
-            let later_changes = (self.iterate_changes_after(direction, index, epoch))
-                .flat_map(|change| [change.added, change.removed]);
-            ([slot, deferred].into_iter().chain(later_changes))
-                .map(move |list| &list[list.partition_point(|&neighbor| neighbor < start)..])
-        };
-        let mut neighbors = Vec::with_capacity(limit.min(slot.len()));
+        let mut neighbors = Vec::new();
+        if epoch < self.load_epochs[direction as usize] {
+            return neighbors;
+        }
         loop {
+            let newest_page =
+                self.lists[direction as usize].read_page(index, start, limit.saturating_add(1));
+            let iterate_lists = |start: Vertex| {
+                let later_changes = (self.iterate_changes_after(direction, index, epoch))
+                    .flat_map(|change| [change.added, change.removed]);
+                ([&newest_page[..]].into_iter().chain(later_changes))
+                    .map(move |list| &list[list.partition_point(|&neighbor| neighbor < start)..])
+            };
             // A pass ends where the first list has supplied `limit` elements.
-            let end = (limit < usize::MAX)
-                .then(|| {
-                    iterate_lists(start)
-                        .filter_map(|list| list.get(limit))
-                        .min()
-                })
-                .flatten();
+            let end = iterate_lists(start)
+                .filter_map(|list| list.get(limit))
+                .min();
             let mut lists = iterate_lists(start).map(|list| match end {
                 Some(end) => &list[..list.partition_point(|neighbor| neighbor < end)],
                 None => list,
             });
-            let slot_part = lists.next().unwrap_or_default();
+            let newest_part = lists.next().unwrap_or_default();
             let mut toggled = Vec::new();
             lists.for_each(|list| toggled.extend_from_slice(list));
             toggled.sort();
-            append_toggled(slot_part, &toggled, limit, &mut neighbors);
+            append_toggled(newest_part, &toggled, limit, &mut neighbors);
             match end {
                 Some(&end) if neighbors.len() < limit => start = end,
                 _ => return neighbors,
@@ -252,45 +284,80 @@ impl Graph {
     /// Prefetches what [`Self::degree`] reads.
     #[inline]
     pub fn prefetch_degree(&self, direction: Direction, index: u32) {
-        self.adjacency[direction as usize].prefetch_header(index);
+        self.lists[direction as usize].prefetch_header(index);
     }
 
     /// Prefetches the first neighbors. It reads what [`Self::prefetch_degree`] prefetches.
     #[inline]
     pub fn prefetch_neighbors(&self, direction: Direction, index: u32) {
-        self.adjacency[direction as usize].prefetch_neighbors(index);
+        self.lists[direction as usize].prefetch_list(index);
     }
 
-    /// Returns the epoch in `epoch + 1..=newest_epoch` whose low 32 bits are `low_bits`, if any.
+    /// Returns the epoch in `epoch + 1..=newest_epoch` that has `tag`, if any.
     #[inline]
-    fn widen_epoch_after(&self, low_bits: u32, epoch: Epoch) -> Option<Epoch> {
-        let age = u64::from((self.newest_epoch as u32).wrapping_sub(low_bits));
-        (age < self.newest_epoch.saturating_sub(epoch)).then(|| self.newest_epoch - age)
+    fn find_tagged_epoch(&self, tag: u16, epoch: Epoch) -> Option<Epoch> {
+        let period = if tag > self.newest_tag {
+            PackedLists::MAX_TAG
+        } else {
+            0
+        };
+        let age = Epoch::from(self.newest_tag + period - tag);
+        ((tag != 0) & (age < self.newest_epoch.saturating_sub(epoch)))
+            .then(|| self.newest_epoch - age)
     }
 
-    /// Iterates over the changes to one list after `epoch`, newest first.
+    #[inline]
+    fn may_change_after(&self, direction: Direction, index: u32, epoch: Epoch) -> bool {
+        self.find_tagged_epoch(self.lists[direction as usize].get_tag(index), epoch)
+            .is_some()
+    }
+
+    /// Iterates over the changes to one list after `epoch` and after the load, newest first.
     fn iterate_changes_after(
         &self,
         direction: Direction,
         index: u32,
         epoch: Epoch,
-    ) -> impl Iterator<Item = ListChange<'_>> {
-        let mut link = self.adjacency[direction as usize]
-            .header(index)
-            .newest_change;
-        let mut upper_bound = Epoch::MAX;
-        // A link from 2^32 epochs ago, or of a list that never changed, leads to an epoch that has
-        // no entry for the list or is not older, and ends the chain.
+    ) -> impl Iterator<Item = UndoRecord<'_>> {
+        let (mut tag, mut upper_bound) =
+            (self.lists[direction as usize].get_tag(index), Epoch::MAX);
         std::iter::from_fn(move || {
             upper_bound = self
-                .widen_epoch_after(link.epoch, epoch)
-                .filter(|&it| it < upper_bound)?;
-            let change;
-            (change, link) = self
-                .changes(upper_bound)?
-                .edges(direction)
-                .get_linked(link.position)?;
-            (change.index == index).then_some(change)
+                .find_tagged_epoch(tag, epoch)
+                .filter(|&found| found < upper_bound)?;
+            let change = self.changes(upper_bound)?.edges(direction).find(index)?;
+            tag = change.previous_tag;
+            Some(change)
         })
     }
+}
+
+/// Undoes `changes` in the list `neighbors[start..]`.
+///
+/// Effective changes of one edge alternate, so the result is the symmetric difference of the list and all changes.
+#[inline(never)]
+fn undo_changes<'a>(
+    changes: impl Iterator<Item = UndoRecord<'a>>,
+    neighbors: &mut Vec<Vertex>,
+    start: usize,
+) {
+    let [mut toggled, mut present, mut absent] =
+        [const { SmallVec::<[Vertex; 32]>::new_const() }; 3];
+    changes.for_each(|change| toggled.extend(change.added.iter().chain(change.removed).copied()));
+    toggled.sort();
+    let mut remainder = &neighbors[start..];
+    for repeats in toggled
+        .chunk_by(PartialEq::eq)
+        .filter(|repeats| repeats.len() % 2 == 1)
+    {
+        if seek_vertex(&mut remainder, repeats[0]) {
+            &mut present
+        } else {
+            &mut absent
+        }
+        .push(repeats[0]);
+    }
+    remove_sorted(&mut neighbors[start..], &present);
+    neighbors.resize(neighbors.len() - present.len() + absent.len(), Vertex(0));
+    insert_sorted(&mut neighbors[start..], &absent);
 }

@@ -27,7 +27,7 @@ struct Differences {
 pub(super) fn build(changes: &Stream<Rc<GraphChanges>>) -> Stream<GraphTotals> {
     let differences = changes.map(|changes| Differences {
         edge_count: (changes.edges(Direction::Out).iter())
-            .map(|change| change.added.len() as i64 - change.removed.len() as i64)
+            .map(|change| i64::from(change.degree()) - i64::from(change.previous_degree))
             .sum(),
         seed_count: changes.added_seeds.len() as i64 - changes.removed_seeds.len() as i64,
     });

@@ -75,8 +75,11 @@ impl<T> TableShard<T> {
     fn resize(&mut self, get_hash: impl Fn(&T) -> u64) {
         let slots = (0..2 * self.element_count + 2).map(|_| None).collect();
         let previous_slots = std::mem::replace(&mut self.slots, slots);
-        for element in previous_slots.into_iter().flatten() {
-            self.store_element(get_hash(&element), element);
+        // `get_hash` may miss the cache, and those misses overlap only in a loop of their own.
+        let elements = Vec::from_iter(previous_slots.into_iter().flatten());
+        let hashes = Vec::from_iter(elements.iter().map(get_hash));
+        for (hash, element) in hashes.into_iter().zip(elements) {
+            self.store_element(hash, element);
         }
     }
 }
