@@ -21,7 +21,7 @@ pub(super) const RESUME_PERCENT: u64 = 95;
 /// pairs or one long chain, take up to 3,000 bytes each.
 const MAX_BYTES_PER_INPUT_BYTE: u64 = 200;
 
-/// One worker may gather a part of all input, as the social job's forest does. It then grows as fast
+/// One worker may gather a part of all input, as the social job's contraction does. It then grows as fast
 /// as a worker in a base group of this size.
 const GATHERING_SHARE_COUNT: u64 = 5;
 

@@ -153,7 +153,8 @@ impl<'a, T: QueryTransport> Feed<'a, T> {
         let moves: Vec<_> = (pages.iter_mut())
             .flat_map(|page| std::mem::take(&mut page.moves))
             .collect();
-        let counts = renames::count_transitions(&moves, &pages[0].renamed_clusters);
+        let renamed_clusters = pages.iter().flat_map(|page| &page.renamed_clusters);
+        let counts = renames::count_transitions(&moves, renamed_clusters.copied());
         let known_sizes = pages.iter().flat_map(|page| &page.previous_sizes).copied();
         let sizes =
             (self.get_previous_sizes(&counts.list_communities(), known_sizes.collect())).await?;

@@ -35,10 +35,10 @@ impl TransitionCounts {
 
 pub(super) fn count_transitions(
     moves: &[AccountMove],
-    renamed_clusters: &[(Transition, u64)],
+    renamed_clusters: impl Iterator<Item = (Transition, u64)>,
 ) -> TransitionCounts {
     let mut counts = TransitionCounts::default();
-    for &(Transition { previous, current }, size) in renamed_clusters {
+    for (Transition { previous, current }, size) in renamed_clusters {
         counts.get_mut(previous, previous).unlisted -= size as i64;
         counts.get_mut(previous, current).unlisted += size as i64;
     }

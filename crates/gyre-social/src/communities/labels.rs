@@ -3,28 +3,28 @@
 use gyre_model::AccountId;
 use serde::{Deserialize, Serialize};
 
+use crate::graph::Vertex;
+
 pub(super) const MAX_CORE_COUNT: u8 = 4;
 
-/// The identity of a cluster: a core, or a large tree of the forest.
+/// The identity of a cluster: a core, or the small children of a large node of the contraction.
 ///
 /// It does not depend on the name of the cluster's community.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ClusterId(u64);
+pub struct ClusterId(pub(super) u64);
 
 impl ClusterId {
-    pub(super) const MIN: Self = Self(0);
-    pub(super) const MAX: Self = Self(u64::MAX);
-
     pub(super) const fn for_core(core: u8) -> Self {
         Self(core as u64)
     }
 
-    pub(super) fn for_tree(number: u64) -> Self {
-        Self(u64::from(MAX_CORE_COUNT) + number)
+    /// `level` must be positive.
+    pub(super) fn for_node(level: u8, vertex: Vertex) -> Self {
+        Self(u64::from(level) << u32::BITS | u64::from(vertex.0))
     }
 
-    pub(super) fn is_core(self) -> bool {
-        self.0 < MAX_CORE_COUNT.into()
+    pub(super) fn to_core(self) -> Option<u8> {
+        (self.0 < MAX_CORE_COUNT.into()).then_some(self.0 as u8)
     }
 }
 
@@ -41,19 +41,49 @@ impl CoreSet {
         self.0 == 0
     }
 
+    pub fn intersects(self, other: Self) -> bool {
+        self.0 & other.0 != 0
+    }
+
     pub fn iter(self) -> impl Iterator<Item = u8> {
         (0..MAX_CORE_COUNT).filter(move |core| self.0 >> core & 1 == 1)
+    }
+}
+
+impl FromIterator<u8> for CoreSet {
+    fn from_iter<I: IntoIterator<Item = u8>>(cores: I) -> Self {
+        Self(cores.into_iter().fold(0, |bits, core| bits | 1 << core))
     }
 }
 
 /// The label of an account, which determines its community.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Group {
-    /// A whole community of fewer than about two thousand accounts, by name. An account without
-    /// edges is in the group of its own id.
+    /// A whole small community, by name. An account without edges is in the group of its own id.
     Small(#[serde(with = "postcard::fixint::le")] AccountId),
     /// A part of a large community.
     Large(ClusterId),
+}
+
+impl Group {
+    /// Returns the kind and the id of `group`, as two columns of a table.
+    #[inline]
+    pub(super) fn encode_columns(group: Option<Self>) -> [u64; 2] {
+        match group {
+            None => [0, 0],
+            Some(Self::Small(name)) => [1, name],
+            Some(Self::Large(cluster)) => [2, cluster.0],
+        }
+    }
+
+    #[inline]
+    pub(super) fn decode_columns([kind, id]: [u64; 2]) -> Option<Self> {
+        match kind {
+            0 => None,
+            1 => Some(Self::Small(id)),
+            _ => Some(Self::Large(ClusterId(id))),
+        }
+    }
 }
 
 /// A change of an account's group.

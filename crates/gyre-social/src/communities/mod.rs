@@ -1,14 +1,13 @@
 //! Weakly connected components, maintained exactly under edge insertions and deletions.
 //!
 //! ```text
-//! graph changes ──► core loop ──► (contraction) ──► forest ──► result store ──► trending, summary
-//!                       └──────────────────────────────────────────┘
+//! graph changes ──► core loop ──► contraction ──► result store ──► trending, summary
+//!                       └─────────────────────────────┘
 //! ```
 //!
 //! The core loop (`cores`) handles the dense part of the largest communities with a few counters
 //! per account and no state per edge. Each of its iterations needs only the same iteration of the
-//! previous epoch, so epochs overlap. A spanning `forest` on one worker handles whatever remains,
-//! of any shape. While that is too large for one worker, a `contraction` shrinks it first.
+//! previous epoch, so epochs overlap. The `contraction` handles whatever remains, of any shape.
 //!
 //! An account is not labeled with its community's name but with a [`Group`]. A large community
 //! consists of a few *clusters*, which a table on every worker maps to its name. Merging or
@@ -16,17 +15,14 @@
 //! most a bounded number of accounts.
 
 mod aggregate;
-mod change;
 mod contraction;
 mod cores;
-mod forest;
 mod labels;
 mod pages;
 mod parameters;
 mod query;
-mod reports;
-mod residual;
 mod results;
+mod tables;
 #[cfg(test)]
 mod tests;
 
@@ -44,16 +40,16 @@ pub(crate) use self::results::{
 pub use self::results::{CommunityIndex, CommunitySummary};
 use crate::graph::GraphOutput;
 
-/// The region of the forest. It uses one worker.
+/// The region of the contraction's gathered levels. It uses one worker.
 pub const REGION_NAME: &str = "communities";
 
 /// The communities on one worker, as streams of the root scope and as an index.
 pub struct Communities {
-    /// The changes of this worker's accounts, in order of id. Epoch 0 has none.
+    /// The changes of this worker's accounts, in order of local index. Epoch 0 has none.
     pub group_changes: Stream<GroupChange>,
-    /// The changes of all clusters, in order of cluster.
+    /// The changes of all clusters, in order of cluster, one round after `group_changes`.
     pub cluster_changes: Stream<ClusterChange>,
-    /// One record on every worker if the graph changed, one round after the other streams.
+    /// One record on every worker if the graph changed, together with `cluster_changes`.
     pub summary: Stream<CommunitySummary>,
     /// The result as of recent epochs, and the handler of this module's queries.
     pub index: CommunityIndex,
@@ -65,7 +61,10 @@ pub struct Communities {
 pub fn build(dataflow: &Dataflow, graph: &GraphOutput, top_k: usize) -> Communities {
     let parameters = Parameters {
         // This is the default, unless a test lowers `part_bytes` to treat a small graph as large.
-        max_forest_volume: dataflow.root().part_bytes().div_ceil(8) as u64,
+        max_gathered_volume: dataflow.root().part_bytes().div_ceil(32) as u64,
+        // The table of all clusters then stays a small fraction of a worker's share of the graph.
+        min_cluster_size: (Parameters::default().min_cluster_size)
+            .max(32 * dataflow.worker_count() as u32),
         ..Parameters::default()
     };
     build_with_parameters(dataflow, graph, top_k, parameters)
@@ -76,23 +75,13 @@ pub fn build_with_parameters(
     dataflow: &Dataflow,
     graph: &GraphOutput,
     top_k: usize,
-    mut parameters: Parameters,
+    parameters: Parameters,
 ) -> Communities {
     let region = dataflow.new_region(REGION_NAME);
-    // The start of the contraction then takes memory for the forest, its relay and level 0 on one node.
-    if region.is_on_base_group() {
-        parameters.max_forest_volume = parameters.max_forest_volume.div_ceil(4);
-    }
     let index = CommunityIndex::new(dataflow, graph.graph.clone(), top_k);
     let cores = cores::build(dataflow, graph, &index, parameters);
-    let space = graph.graph.borrow().space();
-    let contraction = contraction::build(&cores.large_residual, space, parameters);
-    let residual = cores.residual.concat(&contraction.residual);
-    let reports = forest::build(dataflow, &region, &residual, parameters);
-    let mut reports = reports::split_reports(&reports.concat(&contraction.reports));
-    let groups = contraction::expand_groups(&reports.node_groups, &contraction.child_keys, space);
-    reports.groups = reports.groups.concat(&groups);
-    results::build(dataflow, &cores.groups, &cores.cores, &reports, index)
+    let contraction = contraction::build(&cores, &graph.graph, &region, parameters);
+    results::build(&cores, &contraction, index)
 }
 
 /// Returns the error for a checkpoint `table` that an operator of this module does not write.

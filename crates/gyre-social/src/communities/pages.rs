@@ -10,7 +10,7 @@ use crate::accounts::Chunk;
 use crate::remote::query_worker;
 
 /// The number of candidates that one request examines at most, which bounds its time.
-const MAX_CANDIDATE_COUNT: usize = if cfg!(test) { 8 } else { 2048 };
+pub(super) const MAX_CANDIDATE_COUNT: usize = if cfg!(test) { 8 } else { 2048 };
 
 /// A request for one worker's `limit` smallest ids from `start`.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -20,18 +20,14 @@ pub struct Parameters {
     /// Another core is grown only for at least `1 / core_volume_divisor` of all degrees.
     pub core_volume_divisor: u64,
     /// Another core is also grown if the degrees outside the earlier cores exceed `hub_degree` by
-    /// `hub_degree` in all. That should be well before such a hub reaches `max_forest_volume`, because
-    /// one worker would handle all of its edges in the forest, and at each level of the contraction.
+    /// `hub_degree` in all. One worker would hold about half of a hub's edges at each level of the
+    /// contraction.
     pub hub_degree: u64,
-    /// The sum of degrees at which a tree of the forest becomes a cluster. It bounds the number of
-    /// accounts that change their group when two communities merge.
-    pub min_cluster_volume: u64,
-    /// The sum of degrees at which the graph outside the cores is contracted before it reaches the
-    /// forest, which bounds the memory of that one worker. On the base group, a quarter applies.
-    pub max_forest_volume: u64,
-    /// The contraction also waits for `1 / forest_share_divisor` of a base worker's share of all
-    /// degrees, so that the remainder of a large social graph does not pay for its rounds.
-    pub forest_share_divisor: u64,
+    /// The number of accounts at which a node of the contraction is large. Moving a smaller node
+    /// relabels its accounts, and every worker stores a row per large one. It must exceed 1.
+    pub min_cluster_size: u32,
+    /// One worker runs the levels of the contraction above the first with a lower sum of degrees.
+    pub max_gathered_volume: u64,
 }
 
 impl Default for Parameters {
@@ -44,9 +40,8 @@ impl Default for Parameters {
             min_core_volume: 1 << 14,
             core_volume_divisor: 64,
             hub_degree: 1 << 15,
-            min_cluster_volume: 2048,
-            max_forest_volume: 1 << 18,
-            forest_share_divisor: 32,
+            min_cluster_size: 1024,
+            max_gathered_volume: 1 << 16,
         }
     }
 }

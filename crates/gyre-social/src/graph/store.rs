@@ -103,6 +103,18 @@ impl Graph {
         self.accounts.find_index(account_id)
     }
 
+    /// Returns [`Self::find_index`] of each of `account_ids`, with overlapping cache misses.
+    pub fn find_indexes(&self, account_ids: &[u64]) -> Vec<Option<u32>> {
+        let mut indexes = self.accounts.list_probable_indexes(account_ids);
+        (indexes.iter().flatten()).for_each(|&index| self.prefetch_account_id(index));
+        for (index, &id) in indexes.iter_mut().zip(account_ids) {
+            if index.is_some_and(|index| self.account_id(index) != id) {
+                *index = self.find_index(id);
+            }
+        }
+        indexes
+    }
+
     /// Returns the id of the account at `index`.
     #[inline]
     pub fn account_id(&self, index: u32) -> u64 {

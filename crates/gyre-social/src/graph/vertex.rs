@@ -52,14 +52,6 @@ impl VertexSpace {
         self.index_capacity() - RESERVED_INDEX_COUNT
     }
 
-    /// Returns a handle on `worker` that no account has. `number` must be below 16.
-    pub(crate) fn get_reserved_vertex(self, worker: usize, number: u8) -> Vertex {
-        self.vertex(
-            worker,
-            self.count_assignable_indexes() as u32 + u32::from(number),
-        )
-    }
-
     /// Returns the factor by which this cluster raises the limits on one round's records: 1 up to
     /// 16 workers, and 4 from 33.
     ///
@@ -106,11 +98,6 @@ mod tests {
                 for index in [0, (space.index_capacity() - 1) as u32] {
                     let vertex = space.vertex(worker, index);
                     assert_eq!((space.worker(vertex), space.index(vertex)), (worker, index));
-                }
-                for number in [0, 15] {
-                    let vertex = space.get_reserved_vertex(worker, number);
-                    assert_eq!(space.worker(vertex), worker);
-                    assert!(u64::from(space.index(vertex)) >= space.count_assignable_indexes());
                 }
             }
         }

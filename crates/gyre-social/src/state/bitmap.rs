@@ -20,16 +20,27 @@ impl Bitmap {
         !self.0.put(index)
     }
 
+    /// Returns whether the set has `index`.
+    #[inline]
+    pub fn contains(&self, index: u32) -> bool {
+        self.0.contains(index as usize)
+    }
+
+    /// Adds or removes `index`, and returns whether it was present.
+    #[inline]
+    pub fn replace(&mut self, index: u32, is_present: bool) -> bool {
+        let was_present = self.contains(index);
+        if is_present {
+            self.insert(index);
+        } else if was_present {
+            self.remove(index);
+        }
+        was_present
+    }
+
     /// Removes `index`, which must have been added at some time.
     #[inline]
     pub fn remove(&mut self, index: u32) {
         self.0.remove(index as usize);
-    }
-
-    /// Empties the set, and passes its elements to `visit` in ascending order.
-    #[inline]
-    pub fn drain(&mut self, mut visit: impl FnMut(u32)) {
-        self.0.ones().for_each(|index| visit(index as u32));
-        self.0.clear();
     }
 }

@@ -69,11 +69,6 @@ impl<K: Copy + Ord> KeyIndex<K> {
         }
     }
 
-    /// Returns `false` if `key` was certainly absent at the end of `epoch`.
-    pub fn may_contain(&self, key: K, epoch: Epoch) -> bool {
-        (self.end_epochs.get(&key)).is_some_and(|&end_epoch| epoch < end_epoch)
-    }
-
     /// Iterates in ascending order over the keys in `range` of all retained epochs.
     pub fn iterate_keys(&self, range: impl RangeBounds<K>) -> impl Iterator<Item = K> {
         self.end_epochs.range(range).map(|(&key, _)| key)

@@ -7,13 +7,7 @@ use serde_json::json;
 use crate::memory::{NO_RESERVE_OPTION, assert_load_completes_or_is_refused};
 use crate::support::*;
 
-/// Admission charges an initial load per event, but a graph without a dense part needs 20 times more.
-#[test]
-#[should_panic(expected = "the accepted load waits for memory")]
-fn initial_load_of_a_chain_completes_or_is_refused() {
-    assert_load_completes_or_is_refused(NO_RESERVE_OPTION, |index| (index, index + 1));
-}
-
+/// Admission charges an initial load per event, but each edge of a pair also creates two accounts.
 #[test]
 #[should_panic(expected = "the accepted load waits for memory")]
 fn initial_load_of_pairs_completes_or_is_refused() {
@@ -86,13 +80,4 @@ fn prune_frees_a_disk_that_other_files_have_filled() {
         reply.text.contains("is nearly full")
     });
     cluster.run_client(0, &format!("prune --before-epoch {epoch}"));
-}
-
-/// The epoch that starts a level of the contraction relabels the whole chain, however small its
-/// input is. Admission plans up to 85% of the limit, and workers pause at 93%.
-#[test]
-#[cfg(target_os = "linux")]
-#[should_panic(expected = "a small epoch can exceed the margin")]
-fn small_epoch_of_a_growing_chain_fits_in_the_margin_of_a_small_node() {
-    crate::memory::assert_small_epochs_fit_in_margin(|index| (index, index + 1));
 }

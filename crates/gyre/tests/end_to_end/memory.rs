@@ -257,10 +257,15 @@ fn initial_load_of_a_dense_graph_completes_or_is_refused() {
     assert_load_completes_or_is_refused("", |index| (index % 1000, 1000 + index / 1000));
 }
 
+#[test]
+fn initial_load_of_a_chain_completes_or_is_refused() {
+    assert_load_completes_or_is_refused(NO_RESERVE_OPTION, |index| (index, index + 1));
+}
+
 /// Sends 300,000 edges in epochs of 500, and asserts that none raises the peak of a small node from the
 /// 85% of its limit that admission plans for to the 93% at which workers pause.
 #[cfg(target_os = "linux")]
-pub fn assert_small_epochs_fit_in_margin(create_edge: fn(u64) -> (u64, u64)) {
+fn assert_small_epochs_fit_in_margin(create_edge: fn(u64) -> (u64, u64)) {
     let cluster = Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], "--job job.toml");
     let (api, pid) = (cluster.get_api(0), cluster.get_pid(0));
     let margin_bytes = LIMIT_BYTES / 100 * (93 - 85);
@@ -281,6 +286,12 @@ pub fn assert_small_epochs_fit_in_margin(create_edge: fn(u64) -> (u64, u64)) {
 #[cfg(target_os = "linux")]
 fn small_epoch_of_a_growing_star_fits_in_the_margin_of_a_small_node() {
     assert_small_epochs_fit_in_margin(|index| (index + 1, 0));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn small_epoch_of_a_growing_chain_fits_in_the_margin_of_a_small_node() {
+    assert_small_epochs_fit_in_margin(|index| (index, index + 1));
 }
 
 /// Sends `edges` as batch `sequence` of an initial load until it is saved, and returns its receipt.

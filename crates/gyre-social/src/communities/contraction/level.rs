@@ -1,286 +1,298 @@
-//! One worker's nodes at one level of the contraction.
+//! One worker's nodes at one level above level 0, and their update on the way up.
 
-use gyre_dataflow::codec::decode;
-use gyre_dataflow::{DecodeError, Partitioner, StateMap, StateWriter};
-use gyre_model::AccountId;
+use std::collections::BTreeMap;
+
+use gyre_dataflow::{DecodeError, Epoch, StateWriter};
 use itertools::Itertools;
 
-use super::multimap::Multimap;
-use super::{Child, MAX_LEVEL};
-use crate::communities::change::{Change, consolidate};
-use crate::communities::labels::{CoreSet, Group};
-use crate::communities::parameters::{Parameters, reaches_with_hysteresis};
-use crate::communities::reject_table;
-use crate::communities::reports::{Reports, get_group_key};
-use crate::communities::residual::{Node, ResidualUpdate};
-use crate::graph::{Vertex, VertexSpace};
+use super::Environment;
+use super::children::Children;
+use super::output::{LevelOutput, Parent, consolidate_edges};
+use super::priority::Priorities;
+use super::records::{ChildChange, EdgeChange, LabelChange, Node, RootChange};
+use crate::communities::tables::StoredMap;
+use crate::graph::Vertex;
 
-const NODE_TABLE: u8 = 0;
-const CHILD_TABLE: u8 = 1;
-const NEIGHBOR_TABLE: u8 = 2;
-const CONTACT_TABLE: u8 = 3;
-const DECISION_TABLE: u8 = 4;
+/// The number of checkpoint tables of one level.
+pub(super) const TABLE_COUNT: u8 = 2;
 
-/// What becomes of a node.
-#[derive(Clone, Copy, PartialEq)]
-enum NodeRole {
-    /// It is a whole small community.
-    Finished,
-    /// It goes to the forest.
-    Forwarded,
-    /// It is a child of the node with this vertex at the next level.
-    Child(Vertex),
-}
-
-/// The records that leave one worker's level in one epoch.
+/// What an epoch in flight changed. The later steps of an epoch read the level as of that epoch, by
+/// undoing these.
 #[derive(Default)]
-pub(super) struct LevelOutput {
-    /// The children of the next level's nodes, by parent.
-    pub children: Vec<Change<Child>>,
-    /// The parent of each local node.
-    pub parents: Vec<Change<Vertex>>,
-    /// The parent of each local node, keyed by each of the node's neighbors.
-    pub neighbor_parents: Vec<Change<Vertex>>,
-    /// The level of each local node and the group key of each of its children.
-    pub child_keys: Vec<Change<(u8, u64)>>,
-    pub forest_update: ResidualUpdate,
-    pub reports: Reports,
+pub(super) struct EpochDelta {
+    /// Whether the level was empty before the epoch. The lists below then stay empty, so that a load
+    /// keeps no copy of its records.
+    pub is_initial: bool,
+    /// Ordered by parent once they are applied.
+    pub children: Vec<ChildChange>,
+    /// The old parent of each node whose parent changed, in order of vertex.
+    old_parents: Vec<(Vertex, Option<Vertex>)>,
 }
 
-impl LevelOutput {
-    fn add_node(&mut self, vertex: Vertex, (node, role): (Node, NodeRole), difference: i64) {
-        match role {
-            NodeRole::Finished => {
-                let name = node.smallest_account;
-                (self.reports).push_group(vertex, node, Group::Small(name), difference);
-                let change = Change::new(name, node.get_accounts(), difference);
-                self.reports.small_communities.push(change);
-            }
-            NodeRole::Forwarded => {
-                (self.forest_update.nodes).push(Change::for_vertex(vertex, node, difference));
-            }
-            NodeRole::Child(parent) => {
-                (self.children).push(Change::for_vertex(parent, (vertex, node), difference));
-                (self.parents).push(Change::for_vertex(vertex, parent, difference));
-            }
-        }
+impl EpochDelta {
+    pub fn get_child_changes(&self, parent: Vertex) -> &[ChildChange] {
+        let start = self
+            .children
+            .partition_point(|change| change.parent < parent);
+        split_off_prefix(&mut &self.children[start..], |change| {
+            change.parent == parent
+        })
     }
 
-    fn add_edge(&mut self, edge: (Vertex, Vertex), role: Option<NodeRole>, difference: i64) {
-        match role {
-            None | Some(NodeRole::Finished) => {}
-            Some(NodeRole::Forwarded) => self.forest_update.select_edges(difference).push(edge),
-            Some(NodeRole::Child(parent)) => {
-                (self.neighbor_parents).push(Change::for_vertex(edge.1, parent, difference));
-            }
+    /// Returns the parent of `vertex` before the epoch, or `None` if the epoch did not change it.
+    fn find_old_parent(&self, vertex: Vertex) -> Option<Option<Vertex>> {
+        match self
+            .old_parents
+            .binary_search_by_key(&vertex, |entry| entry.0)
+        {
+            Ok(position) => Some(self.old_parents[position].1),
+            Err(_) => self.is_initial.then_some(None),
         }
     }
+}
+
+/// Removes and returns the first `items` that satisfy `predicate`.
+fn split_off_prefix<'a, T>(items: &mut &'a [T], predicate: impl Fn(&T) -> bool) -> &'a [T] {
+    let length = items.iter().take_while(|item| predicate(item)).count();
+    items.split_off(..length).unwrap_or_default()
+}
+
+fn sort_children(changes: &mut [ChildChange]) {
+    changes.sort_unstable_by_key(|change| {
+        (change.parent, change.node.smallest_account, change.is_added)
+    });
 }
 
 pub(super) struct Level {
-    level: u8,
-    space: VertexSpace,
-    partitioner: Partitioner,
-    parameters: Parameters,
-    nodes: StateMap<Vertex, Node>,
-    /// The smallest account of each child of each node. Level 0 has none.
-    child_accounts: Multimap<AccountId>,
-    /// Likewise each core that a child is connected to.
-    child_contacts: Multimap<u8>,
-    /// In order of priority. At level 0, the members of cores have residual neighbors here too.
-    neighbors: Multimap<(u32, Vertex)>,
-    /// An upper bound on the sum of degrees at this level, on all workers.
-    volume: u64,
-    /// Whether the nodes go to the next level instead of the forest.
-    is_contracted: bool,
-}
-
-/// Removes and returns the first `changes`, if their key is `vertex`.
-fn split_off_changes<'a, T>(changes: &mut &'a [Change<T>], vertex: Vertex) -> &'a [Change<T>] {
-    let length = (changes.iter().take_while(|it| it.get_vertex() == vertex)).count();
-    changes.split_off(..length).unwrap_or_default()
+    pub(super) level: u8,
+    pub(super) children: Children,
+    /// A node, the priority of a neighbor, and their number of edges on the previous level.
+    edges: StoredMap<3, 2>,
+    priorities: Priorities,
+    pub(super) deltas: BTreeMap<Epoch, EpochDelta>,
+    // The remaining fields are empty between epochs.
+    pending_children: Vec<ChildChange>,
+    pending_edges: Vec<EdgeChange>,
+    /// The last node that an initial epoch has reported.
+    last_reported_vertex: Option<Vertex>,
 }
 
 impl Level {
-    pub fn new(
-        level: u8,
-        space: VertexSpace,
-        partitioner: Partitioner,
-        parameters: Parameters,
-    ) -> Self {
+    pub fn new(level: u8, environment: &Environment) -> Self {
+        let range_bits = environment.get_range_bits(level);
         Self {
             level,
-            space,
-            partitioner,
-            parameters,
-            nodes: StateMap::default(),
-            child_accounts: Multimap::default(),
-            child_contacts: Multimap::default(),
-            neighbors: Multimap::default(),
-            volume: 0,
-            is_contracted: level == 0,
+            children: Children::new(range_bits, environment.parameters.min_cluster_size),
+            edges: StoredMap::new(range_bits),
+            priorities: Priorities::new(environment.partitioner, level),
+            deltas: BTreeMap::new(),
+            pending_children: Vec::new(),
+            pending_edges: Vec::new(),
+            last_reported_vertex: None,
         }
     }
 
-    /// Applies the changes to the `children` and the `edges` of local nodes. At level 0 each node is
-    /// its own child.
-    pub fn apply_changes(
+    /// Receives a part of the input of `epoch`.
+    pub fn receive_changes(
         &mut self,
-        mut children: Vec<Change<Child>>,
-        mut edges: Vec<Change<Vertex>>,
-        volume_difference: i64,
-    ) -> LevelOutput {
-        consolidate(&mut children);
-        consolidate(&mut edges);
-        let was_contracted = self.is_contracted;
-        self.volume = self.volume.strict_add_signed(volume_difference);
-        if (1..MAX_LEVEL).contains(&self.level) {
-            let max_volume = self.parameters.max_forest_volume;
-            self.is_contracted = reaches_with_hysteresis(self.volume, max_volume, was_contracted);
-        }
-        let mut redirected_vertices = Vec::new();
-        if self.is_contracted != was_contracted {
-            redirected_vertices.extend(self.nodes.iter().map(|(&vertex, _)| vertex));
-            redirected_vertices.sort_unstable();
-        }
-
-        let mut output = LevelOutput::default();
-        let (mut children, mut edges) = (&children[..], &edges[..]);
-        let vertices = (children.iter().map(Change::get_vertex))
-            .merge(edges.iter().map(Change::get_vertex))
-            .merge(redirected_vertices);
-        let mut changed_neighbors = Vec::new();
-        for vertex in vertices.dedup() {
-            let old = self.describe_node(vertex, was_contracted);
-            let child_changes = split_off_changes(&mut children, vertex);
-            self.edit_children(vertex, child_changes, &mut output);
-            changed_neighbors.clear();
-            for change in split_off_changes(&mut edges, vertex) {
-                let item = self.prioritize_vertex(change.value);
-                let difference = self.neighbors.add_item(vertex, item, change.difference);
-                changed_neighbors.extend(difference.map(|it| (change.value, it)));
+        epoch: Epoch,
+        mut children: Vec<ChildChange>,
+        mut edges: Vec<EdgeChange>,
+    ) {
+        let delta = self.deltas.entry(epoch).or_insert_with(|| EpochDelta {
+            is_initial: self.children.is_empty(),
+            ..EpochDelta::default()
+        });
+        if delta.is_initial {
+            sort_children(&mut children);
+            for changes in children.chunk_by(|left, right| left.parent == right.parent) {
+                self.children.apply_changes(changes);
             }
-            let new = self.describe_node(vertex, self.is_contracted);
-            if old != new {
-                old.inspect(|&it| output.add_node(vertex, it, -1));
-                new.inspect(|&it| output.add_node(vertex, it, 1));
+            consolidate_edges(&mut edges);
+            for change in &edges {
+                self.apply_edge_change(change);
             }
-            let roles = [old, new].map(|it| it.map(|(_, role)| role));
-            self.report_edges(vertex, roles, &changed_neighbors, &mut output);
-        }
-        output
-    }
-
-    /// Returns `vertex` after its priority as a parent, where lower is better.
-    fn prioritize_vertex(&self, vertex: Vertex) -> (u32, Vertex) {
-        let key = u64::from(self.level) << u32::BITS | u64::from(vertex.0);
-        (self.partitioner.hash(key) as u32, vertex)
-    }
-
-    fn describe_node(&self, vertex: Vertex, is_contracted: bool) -> Option<(Node, NodeRole)> {
-        let node = *self.nodes.get(&vertex)?;
-        let neighbor = self.neighbors.find_first_item(vertex);
-        let size_factor = (node.get_size() / self.parameters.min_cluster_volume) as usize;
-        let is_small_and_isolated = size_factor == 0 && neighbor.is_none();
-        let has_few_edges = || {
-            self.neighbors
-                .iterate_items(vertex)
-                .nth(size_factor)
-                .is_none()
-        };
-        let role = if is_small_and_isolated && node.contacts.is_empty() {
-            NodeRole::Finished
-        } else if !is_contracted {
-            NodeRole::Forwarded
-        } else if is_small_and_isolated {
-            let worker = self.space.worker(vertex);
-            NodeRole::Child(self.space.get_reserved_vertex(worker, node.contacts.0))
-        } else if size_factor > 0 && has_few_edges() {
-            NodeRole::Child(vertex)
         } else {
-            let own = self.prioritize_vertex(vertex);
-            NodeRole::Child(neighbor.map_or(own, |it| it.min(own)).1)
-        };
-        Some((node, role))
+            self.pending_children.extend(children);
+            self.pending_edges.extend(edges);
+        }
     }
 
-    fn edit_children(
+    /// Reports the changes of `epoch`, all of whose input has been received. `is_gathered` is the
+    /// [`Parent::is_gathered`] of all nodes before and after the epoch.
+    ///
+    /// Returns `false` if it stopped at about `max_record_count` records, and must be called again.
+    pub fn finish_epoch(
         &mut self,
+        epoch: Epoch,
+        is_gathered: [bool; 2],
+        max_record_count: usize,
+        output: &mut LevelOutput,
+    ) -> bool {
+        if !self.deltas[&epoch].is_initial {
+            let delta = self.apply_pending_changes(is_gathered, output);
+            self.deltas.insert(epoch, delta);
+            return true;
+        }
+        while output.count_records() < max_record_count {
+            self.last_reported_vertex = self.children.find_next_parent(self.last_reported_vertex);
+            let Some(vertex) = self.last_reported_vertex else {
+                return true;
+            };
+            let parents = [None, self.select_parent(vertex, is_gathered[1])];
+            let nodes = [None, self.children.compute_node(vertex)];
+            self.report_node(vertex, nodes, parents, output);
+            self.report_edges(vertex, parents, &[], output);
+        }
+        false
+    }
+
+    fn apply_pending_changes(
+        &mut self,
+        is_gathered: [bool; 2],
+        output: &mut LevelOutput,
+    ) -> EpochDelta {
+        let mut children = std::mem::take(&mut self.pending_children);
+        let mut edges = std::mem::take(&mut self.pending_edges);
+        sort_children(&mut children);
+        consolidate_edges(&mut edges);
+        let mut redirected_vertices = Vec::new();
+        if is_gathered[0] != is_gathered[1] {
+            let rows = self.edges.iterate_from([0, 0]);
+            redirected_vertices.extend(rows.map(|row| Vertex(row[0] as u32)).dedup());
+        }
+
+        let vertices = (children.iter().map(|change| change.parent))
+            .merge(edges.iter().map(|change| change.vertex))
+            .merge(redirected_vertices);
+        let (mut remaining_children, mut remaining_edges) = (&children[..], &edges[..]);
+        let (mut old_parents, mut edited_neighbors) = (Vec::new(), Vec::new());
+        for vertex in vertices.dedup() {
+            let old_parent = self.select_parent(vertex, is_gathered[0]);
+            edited_neighbors.clear();
+            for change in split_off_prefix(&mut remaining_edges, |change| change.vertex == vertex) {
+                if self.apply_edge_change(change) {
+                    edited_neighbors.push((change.neighbor, change.difference > 0));
+                }
+            }
+            let mut parents = [old_parent; 2];
+            if !edited_neighbors.is_empty() || is_gathered[0] != is_gathered[1] {
+                parents[1] = self.select_parent(vertex, is_gathered[1]);
+            }
+            self.report_edges(vertex, parents, &edited_neighbors, output);
+            if parents[0] != parents[1] {
+                old_parents.push((vertex, old_parent.map(|parent| parent.vertex)));
+            }
+
+            let changes =
+                split_off_prefix(&mut remaining_children, |change| change.parent == vertex);
+            if parents[0] != parents[1] || !changes.is_empty() {
+                let old_node = self.children.compute_node(vertex);
+                self.children.apply_changes(changes);
+                let nodes = [old_node, self.children.compute_node(vertex)];
+                self.report_node(vertex, nodes, parents, output);
+            }
+        }
+        EpochDelta {
+            is_initial: false,
+            children,
+            old_parents,
+        }
+    }
+
+    /// Returns whether the edge appeared or disappeared.
+    fn apply_edge_change(&mut self, change: &EdgeChange) -> bool {
+        let priority = self.priorities.get_priority(change.neighbor);
+        (self.edges).add_count(
+            [change.vertex.0, priority].map(u64::from),
+            change.difference,
+        )
+    }
+
+    /// Returns `None` if `vertex` has no neighbor.
+    fn select_parent(&self, vertex: Vertex, is_gathered: bool) -> Option<Parent> {
+        let [_, least_priority, _] = self.edges.iterate_prefix(vertex.0.into()).next()?;
+        let priority = self
+            .priorities
+            .get_priority(vertex)
+            .min(least_priority as u32);
+        Some(Parent {
+            vertex: self.priorities.get_vertex(priority),
+            is_gathered,
+        })
+    }
+
+    /// Returns the parent of `vertex` before and after `epoch`, which must be finished and in flight.
+    pub fn get_parents(&self, vertex: Vertex, epoch: Epoch) -> [Option<Vertex>; 2] {
+        let parent = (self.deltas.range(epoch + 1..))
+            .find_map(|(_, delta)| delta.find_old_parent(vertex))
+            .unwrap_or_else(|| Some(self.select_parent(vertex, false)?.vertex));
+        let old_parent = (self.deltas.get(&epoch)).and_then(|delta| delta.find_old_parent(vertex));
+        [old_parent.unwrap_or(parent), parent]
+    }
+
+    fn report_node(
+        &self,
         vertex: Vertex,
-        changes: &[Change<Child>],
+        nodes: [Option<Node>; 2],
+        parents: [Option<Parent>; 2],
         output: &mut LevelOutput,
     ) {
-        if changes.is_empty() {
-            return;
+        for ((node, parent), is_added) in nodes.into_iter().zip(parents).zip([false, true]) {
+            let Some(node) = node else { continue };
+            if let Some(parent) = parent {
+                output.push_child(vertex, node, parent, is_added);
+                continue;
+            }
+            let (group, is_large) = (node.get_root_group(), self.children.is_large(node));
+            (output.labels).push(LabelChange::new(vertex, group, is_large, is_added));
+            if nodes[0] != nodes[1] || parents[0] != parents[1] {
+                output.roots.push(RootChange { node, is_added });
+            }
         }
-        let node = if self.level == 0 {
-            (changes.iter().find(|it| it.difference > 0)).map(|it| it.value.1)
-        } else {
-            let node = self.nodes.get(&vertex);
-            let mut accounts = node.map(|it| it.get_accounts()).unwrap_or_default();
-            for change in changes {
-                let ((child_vertex, child), difference) = (change.value, change.difference);
-                accounts.count_accounts(child.get_accounts(), difference);
-                (self.child_accounts).add_item(vertex, child.smallest_account, difference);
-                for core in child.contacts.iter() {
-                    self.child_contacts.add_item(vertex, core, difference);
-                }
-                let key = (self.level, get_group_key(child_vertex, child));
-                (output.child_keys).push(Change::for_vertex(vertex, key, difference));
-            }
-            accounts.smallest_account = self.child_accounts.find_first_item(vertex);
-            let mut contacts = CoreSet::default();
-            for (core, _) in self.child_contacts.iterate_items(vertex) {
-                contacts.set(core, true);
-            }
-            Node::from_accounts(accounts, self.level, contacts)
-        };
-        match node {
-            Some(node) => self.nodes.insert(vertex, node),
-            None => self.nodes.remove(&vertex),
-        };
     }
 
-    /// Reports the edges of `vertex`, given the neighbors that appeared (1) or disappeared (-1) in
-    /// ascending order.
+    /// `edited_neighbors` ascends, and tells whether each neighbor was added or removed.
     fn report_edges(
         &self,
         vertex: Vertex,
-        [old_role, role]: [Option<NodeRole>; 2],
-        changed_neighbors: &[(Vertex, i64)],
+        parents @ [old_parent, new_parent]: [Option<Parent>; 2],
+        edited_neighbors: &[(Vertex, bool)],
         output: &mut LevelOutput,
     ) {
-        for &(neighbor, difference) in changed_neighbors {
-            let role = if difference > 0 { role } else { old_role };
-            output.add_edge((vertex, neighbor), role, difference);
+        for &(neighbor, is_added) in edited_neighbors {
+            let parents = if is_added {
+                [None, new_parent]
+            } else {
+                [old_parent, None]
+            };
+            output.push_edge(neighbor, parents, true);
         }
-        if old_role != role {
-            for ((_, neighbor), _) in self.neighbors.iterate_items(vertex) {
-                if changed_neighbors.binary_search(&(neighbor, 1)).is_err() {
-                    output.add_edge((vertex, neighbor), old_role, -1);
-                    output.add_edge((vertex, neighbor), role, 1);
+        if old_parent != new_parent {
+            for [_, priority, _] in self.edges.iterate_prefix(vertex.0.into()) {
+                let neighbor = self.priorities.get_vertex(priority as u32);
+                if edited_neighbors.binary_search(&(neighbor, true)).is_err() {
+                    // An initial epoch lists no edits, but a node without a parent had no edge.
+                    output.push_edge(neighbor, parents, old_parent.is_none());
                 }
             }
         }
     }
 
-    pub fn checkpoint(&mut self, writer: &mut StateWriter<'_>) {
-        self.nodes.checkpoint(writer.table(NODE_TABLE));
-        self.child_accounts.checkpoint(writer.table(CHILD_TABLE));
-        self.child_contacts.checkpoint(writer.table(CONTACT_TABLE));
-        self.neighbors.checkpoint(writer.table(NEIGHBOR_TABLE));
-        let decision = (self.volume, self.is_contracted);
-        (writer.table(DECISION_TABLE)).set_encoded(&(), Some(&decision));
+    pub fn retire_epoch(&mut self, epoch: Epoch) {
+        self.deltas.retain(|&delta_epoch, _| delta_epoch > epoch);
+    }
+
+    /// Writes [`TABLE_COUNT`] tables from `first_table`, which must be a multiple of that count.
+    pub fn checkpoint(&mut self, first_table: u8, writer: &mut StateWriter<'_>) {
+        self.children.checkpoint(writer.table(first_table));
+        self.edges.checkpoint(writer.table(first_table + 1));
     }
 
     pub fn restore(&mut self, table: u8, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
-        match table {
-            NODE_TABLE => self.nodes.restore(key, value),
-            CHILD_TABLE => self.child_accounts.restore(key, value),
-            CONTACT_TABLE => self.child_contacts.restore(key, value),
-            NEIGHBOR_TABLE => self.neighbors.restore(key, value),
-            DECISION_TABLE => decode(value).map(|it| (self.volume, self.is_contracted) = it),
-            _ => reject_table(table),
+        match table % TABLE_COUNT {
+            0 => self.children.restore(key, value),
+            _ => self.edges.restore(key, value),
         }
     }
 }

@@ -12,29 +12,29 @@ const INDEXES_PER_RETAINED_ID: usize = 256;
 /// Maintains an [`Aggregate`] under removals, by keeping the smallest ids.
 #[derive(Default)]
 pub(super) struct Members {
-    aggregate: Aggregate,
+    count: u64,
     /// Every member up to the last of these.
     smallest_ids: BTreeSet<AccountId>,
     max_retained_count: usize,
 }
 
 impl Members {
-    /// Returns the state of the distinct `accounts`.
-    pub fn from_accounts(accounts: impl Iterator<Item = AccountId>) -> Self {
+    /// Returns the state of `count` members.
+    pub fn with_count(count: u64) -> Self {
         Self {
-            aggregate: accounts.collect(),
+            count,
             ..Self::default()
         }
     }
 
     pub fn count(&self) -> u64 {
-        self.aggregate.size
+        self.count
     }
 
     /// Adds `account` if `difference` is 1, and removes it if that is -1.
     pub fn count_account(&mut self, account: AccountId, difference: i64) {
         let is_complete = self.smallest_ids.len() as u64 == self.count();
-        self.aggregate.count_account(account, difference);
+        self.count = self.count.strict_add_signed(difference);
         let is_in_range = self.smallest_ids.last() >= Some(&account);
         if difference > 0 && (is_complete || is_in_range) {
             self.smallest_ids.insert(account);
@@ -62,8 +62,10 @@ impl Members {
             }
             self.smallest_ids = ids.into_iter().collect();
         }
-        self.aggregate.smallest_account = self.smallest_ids.first().copied();
-        self.aggregate
+        Aggregate {
+            size: self.count,
+            smallest_account: self.smallest_ids.first().copied(),
+        }
     }
 }
 
@@ -84,11 +86,9 @@ mod tests {
                     let is_added = !expected.remove(&account) && expected.insert(account);
                     members.count_account(account, if is_added { 1 } else { -1 });
                 }
-                let accounts = expected.iter().copied();
-                assert_eq!(
-                    members.get_aggregate(accounts.clone(), 300),
-                    accounts.collect()
-                );
+                let aggregate = members.get_aggregate(expected.iter().copied(), 300);
+                assert_eq!(aggregate.size, expected.len() as u64);
+                assert_eq!(aggregate.smallest_account, expected.first().copied());
             }
         }
     }

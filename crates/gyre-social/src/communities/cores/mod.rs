@@ -7,14 +7,14 @@
 //!
 //! | Stage of a core | Does |
 //! |---|---|
-//! | 0 | Elects the root, or passes the remaining accounts to the forest and ends the loop |
+//! | 0 | Elects the root, or passes the remaining accounts to the contraction and ends the loop |
 //! | 1 | Makes the root a member |
 //! | 2 to `core_depth + 1` | Admits the accounts with enough support |
 //!
 //! Another core follows while the remaining accounts hold a significant part of all edges or
 //! include a hub. If the previous core was still growing, the next one has no root and starts from
 //! its neighbors. If it stayed small, the next root is drawn at random, so that isolated hubs cannot
-//! take all cores. Cores need not be whole communities: the forest joins them with each other and
+//! take all cores. Cores need not be whole communities: the result store joins them with each other and
 //! with the rest.
 
 mod election;
@@ -26,6 +26,8 @@ mod stage;
 mod totals;
 mod update;
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use gyre_dataflow::{
@@ -33,28 +35,33 @@ use gyre_dataflow::{
     StateWriter, Stream,
 };
 
-use self::output::{StageEnvironment, StageOutput};
+pub(super) use self::output::{ContactChange, ResidualChange, ResidualChanges};
+use self::output::{StageEnvironment, SupportChanges};
 use self::rule::Rule;
-use self::stage::{Stage, StageInput};
+use self::stage::Stage;
 use self::totals::{Coverage, StageTotals};
+pub(super) use self::update::get_degree;
 use self::update::{AccountUpdate, list_updates};
 use super::aggregate::Aggregate;
-use super::change::Change;
+use super::contraction::LabelChange;
 use super::parameters::Parameters;
-use super::residual::ResidualUpdate;
-use super::{ClusterId, CommunityIndex, Group};
-use crate::graph::{Graph, GraphChanges, GraphOutput, GraphTotals, SharedGraph, Vertex};
+use super::{CommunityIndex, DEFAULT_GROUP};
+use crate::graph::{Graph, GraphChanges, GraphOutput, SharedGraph, Vertex};
+use crate::state::Bitmap;
 
-/// The streams that leave the core loop.
+/// The streams that leave the core loop. Their records stay on their worker.
 pub(super) struct CoreStreams {
-    /// Changes to the members of the cores, by account id, on the account's worker.
-    pub groups: Stream<Change<Group>>,
+    /// Adds the accounts that joined a core, and removes those that left one or ceased to be residual.
+    /// The group of a removal has no meaning.
+    pub labels: Stream<LabelChange>,
     /// The members of each core, on every worker, in each epoch that changed the graph.
-    pub cores: Stream<(ClusterId, Aggregate)>,
-    /// Changes to the graph of the remaining accounts and the cores.
-    pub residual: Stream<ResidualUpdate>,
-    /// Carries the remaining accounts instead while they are too many for the forest.
-    pub large_residual: Stream<ResidualUpdate>,
+    pub members: Stream<(u8, Aggregate)>,
+    pub contacts: Stream<ContactChange>,
+    /// At most one record per epoch.
+    pub residual: Stream<Rc<ResidualChanges>>,
+    /// The residual accounts while they are not gathered. A restore fills this set, and the reader of
+    /// `residual` maintains it.
+    pub distributed_indexes: Rc<RefCell<Bitmap>>,
 }
 
 /// Builds the core loop over the accounts of `graph`.
@@ -74,7 +81,6 @@ pub(super) fn build(
     let mut builder = scope.new_operator("core stage");
     let inputs = Inputs {
         graph_changes: builder.new_input(&graph.changes.enter(&scope)),
-        graph_totals: builder.new_input(&graph.totals.enter(&scope)),
         totals: builder.new_input(&totals_stream),
         coverage: builder.new_input(&coverages),
         updates: builder.new_input(&updates),
@@ -86,10 +92,12 @@ pub(super) fn build(
     let (updates, update_stream) = builder.new_output();
     let (gained_support, gains) = builder.new_output();
     let (lost_support, losses) = builder.new_output();
-    let (groups, group_stream) = builder.new_output();
-    let (cores, core_stream) = builder.new_output();
+    let (labels, label_stream) = builder.new_output();
+    let (members, member_stream) = builder.new_output();
+    let (contacts, contact_stream) = builder.new_output();
     let (residual, residual_stream) = builder.new_output();
-    let (large_residual, large_residual_stream) = builder.new_output();
+    let (space, distributed_indexes) = (graph.graph.borrow().space(), Rc::default());
+    builder.run_eagerly();
     builder.build(CoreOperator {
         inputs,
         outputs: Outputs {
@@ -98,37 +106,41 @@ pub(super) fn build(
             updates,
             gained_support,
             lost_support,
-            groups,
-            cores,
+            labels,
+            members,
+            contacts,
             residual,
-            large_residual,
         },
         graph: graph.graph.clone(),
         index: index.clone(),
+        distributed_indexes: Rc::clone(&distributed_indexes),
         worker: dataflow.worker_index(),
         partitioner: dataflow.partitioner(),
         parameters,
+        max_support_count: scope.part_bytes().div_ceil(size_of::<Vertex>())
+            * space.get_round_scale(),
         stages: Vec::new(),
+        unsent_support: BTreeMap::new(),
+        residual_changes: BTreeMap::new(),
     });
 
-    let space = graph.graph.borrow().space();
+    let first_coverages = graph.totals.map(|totals| Coverage::new(totals.edge_count));
     totals_feedback.connect(&totals_stream.all_reduce(StageTotals::merge));
-    coverage_feedback.connect(&coverages);
+    coverage_feedback.connect(&coverages.concat(&first_coverages.enter(&scope)));
     update_feedback.connect(&update_stream);
     gain_feedback.connect(&gains.send_to(move |&vertex| space.worker(vertex)));
     loss_feedback.connect(&losses.send_to(move |&vertex| space.worker(vertex)));
     CoreStreams {
-        groups: group_stream.leave(),
-        cores: core_stream.leave(),
+        labels: label_stream.leave(),
+        members: member_stream.leave(),
+        contacts: contact_stream.leave(),
         residual: residual_stream.leave(),
-        large_residual: large_residual_stream.leave(),
+        distributed_indexes,
     }
 }
 
 struct Inputs {
     graph_changes: Input<Rc<GraphChanges>>,
-    /// Starts the loop on every worker if any worker has changes.
-    graph_totals: Input<GraphTotals>,
     totals: Input<StageTotals>,
     coverage: Input<Coverage>,
     updates: Input<AccountUpdate>,
@@ -142,10 +154,10 @@ struct Outputs {
     updates: Output<AccountUpdate>,
     gained_support: Output<Vertex>,
     lost_support: Output<Vertex>,
-    groups: Output<Change<Group>>,
-    cores: Output<(ClusterId, Aggregate)>,
-    residual: Output<ResidualUpdate>,
-    large_residual: Output<ResidualUpdate>,
+    labels: Output<LabelChange>,
+    members: Output<(u8, Aggregate)>,
+    contacts: Output<ContactChange>,
+    residual: Output<Rc<ResidualChanges>>,
 }
 
 struct CoreOperator {
@@ -153,11 +165,18 @@ struct CoreOperator {
     outputs: Outputs,
     graph: SharedGraph,
     index: CommunityIndex,
+    distributed_indexes: Rc<RefCell<Bitmap>>,
     worker: usize,
     partitioner: Partitioner,
     parameters: Parameters,
+    /// The number of support messages after which a stage continues in the next round.
+    max_support_count: usize,
     /// The state of each iteration.
     stages: Vec<Stage>,
+    /// The stages that continue in the next round.
+    unsent_support: BTreeMap<Iteration, SupportChanges>,
+    /// The changes of the epochs that are in the loop.
+    residual_changes: BTreeMap<Epoch, ResidualChanges>,
 }
 
 impl CoreOperator {
@@ -171,71 +190,97 @@ impl CoreOperator {
         &mut self.stages[iteration.counter() as usize]
     }
 
-    fn take_input(&self, context: &Context, graph: &Graph) -> StageInput {
-        let inputs = &self.inputs;
-        let mut updates = inputs.updates.take(context);
-        let mut coverage = inputs.coverage.take(context).pop().unwrap_or_default();
-        for totals in inputs.graph_totals.take(context) {
-            coverage.total_volume = 2 * totals.edge_count;
+    fn receive_input(&mut self, context: &Context, graph: &Graph) {
+        self.get_stage(context.iteration());
+        let (inputs, stage) = (
+            &self.inputs,
+            &mut self.stages[context.iteration().counter() as usize],
+        );
+        let updates = match inputs.graph_changes.take(context).pop() {
+            Some(changes) => list_updates(&changes, graph, context.epoch()),
+            None => inputs.updates.take(context),
+        };
+        if !updates.is_empty() {
+            stage.input.updates = updates;
         }
-        if let Some(changes) = inputs.graph_changes.take(context).pop() {
-            updates = list_updates(&changes, graph, context.epoch());
+        if let Some(coverage) = inputs.coverage.take(context).pop() {
+            stage.input.coverage = coverage;
         }
-        // Only the first stage has no totals.
-        StageInput {
-            totals: inputs.totals.take(context).pop().unwrap_or_default(),
-            coverage,
-            updates,
-            gained_support: inputs.gained_support.take(context),
-            lost_support: inputs.lost_support.take(context),
+        if let Some(totals) = inputs.totals.take(context).pop() {
+            stage.input.totals = totals;
         }
+        stage.receive_support(&inputs.gained_support.take(context), 1, graph.space());
+        stage.receive_support(&inputs.lost_support.take(context), -1, graph.space());
     }
 
-    fn send_output(&self, output: StageOutput) {
-        let outputs = &self.outputs;
-        if let Some((totals, coverage)) = output.totals {
-            outputs.totals.send(totals);
-            outputs.coverage.send(coverage);
+    /// Runs the stage of `context`, and sends all of its output but the support.
+    fn run_stage(&mut self, context: &Context, graph: &Graph) -> SupportChanges {
+        let (epoch, iteration) = (context.epoch(), context.iteration());
+        let environment = StageEnvironment {
+            graph,
+            changes: graph.changes(epoch).map(Rc::as_ref),
+            epoch,
+            worker: self.worker,
+            partitioner: self.partitioner,
+            parameters: self.parameters,
+        };
+        let stage = &mut self.stages[iteration.counter() as usize];
+        let mut progress = self.index.progress.borrow_mut();
+        if iteration.counter() > 0 {
+            progress.record_core_stage(
+                epoch,
+                stage.get_previous_core(),
+                stage.input.totals.members,
+            );
         }
+        let (output, outputs) = (stage.run(&environment), &self.outputs);
+        let mut residual = self.residual_changes.remove(&epoch).unwrap_or_default();
+        residual.merge(output.residual);
+        if output.totals.is_some() {
+            self.residual_changes.insert(epoch, residual);
+        } else {
+            progress.record_last_stage(epoch);
+            for change in residual
+                .accounts
+                .iter()
+                .filter(|change| change.contacts[1].is_none())
+            {
+                let vertex = graph.vertex(change.index);
+                outputs
+                    .labels
+                    .send(LabelChange::new(vertex, DEFAULT_GROUP, false, false));
+            }
+            if !residual.accounts.is_empty() {
+                outputs.residual.send(Rc::new(residual));
+            }
+        }
+        outputs.totals.buffer().extend(output.totals);
+        outputs.coverage.buffer().extend(output.coverage);
         outputs.updates.send_all(output.updates);
-        outputs.gained_support.send_all(output.gained_support);
-        outputs.lost_support.send_all(output.lost_support);
-        outputs.groups.send_all(output.groups);
-        outputs.cores.buffer().extend(output.finished_core);
-        if !output.residual.is_empty() {
-            outputs.residual.send(output.residual);
-        }
-        if !output.large_residual.is_empty() {
-            outputs.large_residual.send(output.large_residual);
-        }
+        outputs.labels.send_all(output.labels);
+        outputs.members.buffer().extend(output.finished_core);
+        outputs.contacts.send_all(output.contacts);
+        output.support
     }
 }
 
 impl Operator for CoreOperator {
     fn run(&mut self, context: &mut Context) {
-        let (epoch, iteration) = (context.epoch(), context.iteration());
-        let graph = self.graph.clone();
-        let graph = graph.borrow();
-        let environment = StageEnvironment {
-            graph: &graph,
-            changes: graph.changes(epoch).map(Rc::as_ref),
-            epoch,
-            worker: self.worker,
-
-            partitioner: self.partitioner,
-            parameters: self.parameters,
-        };
-        let input = self.take_input(context, environment.graph);
-        if iteration.counter() > 0 {
-            let core = ClusterId::for_core(self.get_stage(iteration).get_previous_core());
-            let mut progress = self.index.progress.borrow_mut();
-            progress.record_core_stage(epoch, core, input.totals.members);
+        let (graph, iteration) = (self.graph.clone(), context.iteration());
+        let graph = &*graph.borrow();
+        self.receive_input(context, graph);
+        if !context.is_complete() {
+            return;
         }
-        let output = self.get_stage(iteration).run(input, &environment);
-        if output.totals.is_none() {
-            self.index.progress.borrow_mut().record_last_stage(epoch);
+        let mut support = (self.unsent_support.remove(&iteration))
+            .unwrap_or_else(|| self.run_stage(context, graph));
+        let [losses, gains] = support.take_part(graph, context.epoch(), self.max_support_count);
+        self.outputs.lost_support.send_all(losses);
+        self.outputs.gained_support.send_all(gains);
+        if !support.is_empty() {
+            self.unsent_support.insert(iteration, support);
+            context.resume_next_round();
         }
-        self.send_output(output);
     }
 
     fn checkpoint(&mut self, iteration: Iteration, writer: &mut StateWriter<'_>) {
@@ -249,14 +294,16 @@ impl Operator for CoreOperator {
         key: &[u8],
         value: &[u8],
     ) -> Result<(), DecodeError> {
-        let index_count = self.graph.borrow().index_count();
-        self.get_stage(iteration)
-            .restore(table, key, value, index_count)
+        self.get_stage(iteration).restore(table, key, value)
     }
 
     fn finish_restore(&mut self, epoch: Epoch) {
+        let mut distributed_indexes = self.distributed_indexes.borrow_mut();
         for stage in &mut self.stages {
             stage.finish_restore(&self.graph.borrow(), epoch, &self.parameters);
+            for index in stage.iterate_distributed_indexes() {
+                distributed_indexes.insert(index);
+            }
         }
     }
 }

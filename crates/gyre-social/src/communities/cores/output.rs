@@ -5,12 +5,11 @@ use gyre_dataflow::{Epoch, Partitioner};
 use super::rule::Rule;
 use super::slots::{AccountRole, Slot};
 use super::totals::{Coverage, StageTotals};
-use super::update::AccountUpdate;
+use super::update::{AccountUpdate, ChangePositions};
 use crate::communities::aggregate::Aggregate;
-use crate::communities::change::Change;
+use crate::communities::contraction::LabelChange;
 use crate::communities::labels::CoreSet;
 use crate::communities::parameters::Parameters;
-use crate::communities::residual::{Node, ResidualUpdate};
 use crate::communities::{ClusterId, Group};
 use crate::graph::{Direction, Graph, GraphChanges, Vertex};
 
@@ -22,7 +21,6 @@ pub(super) struct StageEnvironment<'a> {
     pub changes: Option<&'a GraphChanges>,
     pub epoch: Epoch,
     pub worker: usize,
-
     pub partitioner: Partitioner,
     pub parameters: Parameters,
 }
@@ -52,40 +50,107 @@ impl Transition {
         (difference != 0).then_some(difference)
     }
 
-    /// Iterates over the changes to the contacts of the accounts in `role`.
-    fn iterate_contact_changes(&self, role: AccountRole) -> impl Iterator<Item = (CoreSet, i64)> {
-        let [old, new] =
-            [self.old_slot, self.slot].map(|slot| (slot.role == role).then_some(slot.contacts));
-        let changes = [old.zip(Some(-1)), new.zip(Some(1))];
-        changes.into_iter().flatten().filter(move |_| old != new)
+    /// Returns the account's contacts before and after the epoch, while the account has `role`.
+    #[inline]
+    fn get_contacts(&self, role: AccountRole) -> [Option<CoreSet>; 2] {
+        [self.old_slot, self.slot].map(|slot| (slot.role == role).then_some(slot.contacts))
     }
 
-    /// Calls `visit(neighbors, difference)` with the changes to the edges of the accounts in `role`.
-    fn visit_edge_changes(
-        &self,
-        role: AccountRole,
-        environment: &StageEnvironment<'_>,
-        mut visit: impl FnMut(&[Vertex], i64),
-    ) {
-        let StageEnvironment { graph, epoch, .. } = *environment;
-        let index = self.update.index;
-        for direction in Direction::BOTH {
-            match (self.old_slot.role == role, self.slot.role == role) {
-                (false, false) => {}
-                (false, true) => visit(&graph.neighbors(direction, index, epoch), 1),
-                (true, false) => visit(&graph.neighbors(direction, index, epoch - 1), -1),
-                (true, true) => {
-                    if let Some(position) = self.update.change_positions[direction as usize] {
-                        let change = environment
-                            .changes
-                            .and_then(|it| it.edges(direction).get(position as usize));
-                        let change = change.expect("the position is that of a changed list");
-                        visit(change.get_added(graph, &mut Vec::new()), 1);
-                        visit(change.removed, -1);
-                    }
+    /// Returns the update for the next stage, if the account is or was passed on.
+    #[inline]
+    pub fn pass_update(&self, rule: Rule) -> Option<AccountUpdate> {
+        let is_outside = |slot: Slot| slot.role == AccountRole::Outside;
+        let get_passed_support =
+            |slot: Slot| slot.support * u32::from(is_outside(slot) && rule.passes_support());
+        let [old_support, support] = [self.old_slot, self.slot].map(get_passed_support);
+        (is_outside(self.old_slot) || is_outside(self.slot)).then_some(AccountUpdate {
+            is_eligible: is_outside(self.slot),
+            contacts: self.slot.contacts,
+            support_difference: support.wrapping_sub(old_support) as i32,
+            ..self.update
+        })
+    }
+}
+
+/// An account that is or was residual, and may have changed.
+#[derive(Clone, Copy)]
+pub(in crate::communities) struct ResidualChange {
+    pub index: u32,
+    pub change_positions: ChangePositions,
+    /// The cores that have an edge to the account before and after the epoch, while it is residual.
+    pub contacts: [Option<CoreSet>; 2],
+}
+
+/// The changes of one epoch to one worker's residual accounts.
+#[derive(Default)]
+pub(in crate::communities) struct ResidualChanges {
+    /// In order of index. They are all residual accounts if `is_large` changes.
+    pub accounts: Vec<ResidualChange>,
+    /// Whether the residual accounts are too many to be gathered, before and after the epoch.
+    pub is_large: [bool; 2],
+}
+
+impl ResidualChanges {
+    /// Adds the changes of another stage. If the number of cores changes, one stage removes the
+    /// accounts and another one adds them.
+    pub(super) fn merge(&mut self, other: Self) {
+        self.is_large = [0, 1].map(|time| self.is_large[time] || other.is_large[time]);
+        if self.accounts.is_empty() {
+            self.accounts = other.accounts;
+        } else if !other.accounts.is_empty() {
+            self.accounts.extend(other.accounts);
+            self.accounts.sort_by_key(|change| change.index);
+            self.accounts.dedup_by(|later, first| {
+                let is_repeated = later.index == first.index;
+                if is_repeated {
+                    first.contacts =
+                        [0, 1].map(|time| first.contacts[time].or(later.contacts[time]));
+                }
+                is_repeated
+            });
+        }
+    }
+}
+
+/// Changes the number of members of the first of `cores` that have an edge to the second.
+#[derive(Clone, Copy)]
+pub(in crate::communities) struct ContactChange {
+    pub cores: (u8, u8),
+    pub difference: i64,
+}
+
+/// The support that a stage has yet to send to the next one.
+#[derive(Default)]
+pub(super) struct SupportChanges {
+    /// The accounts that lost and that gained an edge to a member, once per edge.
+    vertices: [Vec<Vertex>; 2],
+    /// The members that left and that joined, whose neighbors `vertices` lacks.
+    member_indexes: [Vec<u32>; 2],
+}
+
+impl SupportChanges {
+    pub fn is_empty(&self) -> bool {
+        self.vertices.iter().all(Vec::is_empty) && self.member_indexes.iter().all(Vec::is_empty)
+    }
+
+    /// Removes and returns about `max_count` each of the accounts that lost and that gained support.
+    pub fn take_part(&mut self, graph: &Graph, epoch: Epoch, max_count: usize) -> [Vec<Vertex>; 2] {
+        [0, 1].map(|time| {
+            let mut vertices = std::mem::take(&mut self.vertices[time]);
+            while vertices.len() < max_count
+                && let Some(index) = self.member_indexes[time].pop()
+            {
+                for direction in Direction::BOTH {
+                    graph.append_neighbors(
+                        direction,
+                        index,
+                        epoch + time as u64 - 1,
+                        &mut vertices,
+                    );
                 }
             }
-        }
+            vertices
+        })
     }
 }
 
@@ -93,139 +158,72 @@ impl Transition {
 #[derive(Default)]
 pub(super) struct StageOutput {
     /// `None` if the loop ends with this stage.
-    pub totals: Option<(StageTotals, Coverage)>,
+    pub totals: Option<StageTotals>,
+    pub coverage: Option<Coverage>,
     /// The members of the core that ends before this stage.
-    pub finished_core: Option<(ClusterId, Aggregate)>,
+    pub finished_core: Option<(u8, Aggregate)>,
     pub updates: Vec<AccountUpdate>,
-    pub gained_support: Vec<Vertex>,
-    pub lost_support: Vec<Vertex>,
-    /// Changes to the groups of this worker's accounts, by account id.
-    pub groups: Vec<Change<Group>>,
-    pub residual: ResidualUpdate,
-    pub large_residual: ResidualUpdate,
+    pub support: SupportChanges,
+    /// See [`CoreStreams::labels`](super::CoreStreams::labels).
+    pub labels: Vec<LabelChange>,
+    pub contacts: Vec<ContactChange>,
+    pub residual: ResidualChanges,
+    neighbor_buffer: Vec<Vertex>,
 }
 
 impl StageOutput {
-    /// Appends the records that follow from `transition` at a stage of `core`. `was_large` and
-    /// `is_large` select [`Self::large_residual`] before and after the epoch.
+    /// Appends the records that follow from `transition` at a stage of `core`.
+    #[inline]
     pub fn add_transition(
         &mut self,
         transition: &Transition,
         core: u8,
-        rule: Rule,
-        [was_large, is_large]: [bool; 2],
         environment: &StageEnvironment<'_>,
     ) {
-        let roles = [transition.old_slot.role, transition.slot.role];
-        if roles.contains(&AccountRole::Outside) {
-            self.add_outside_transition(transition, rule);
-        }
-        if roles.contains(&AccountRole::Member) {
-            self.add_member_transition(transition, core, environment);
-        }
-        if roles.contains(&AccountRole::Residual) {
-            if was_large == is_large {
-                self.add_residual_transition(transition, is_large, environment);
-            } else {
-                let (mut removal, mut insertion) = (*transition, *transition);
-                (removal.slot, insertion.old_slot) = (Slot::default(), Slot::default());
-                self.add_residual_transition(&removal, was_large, environment);
-                self.add_residual_transition(&insertion, is_large, environment);
+        let (graph, update) = (environment.graph, &transition.update);
+        let contacts = transition.get_contacts(AccountRole::Member);
+        match contacts.map(|cores| cores.is_some()) {
+            [false, false] => {}
+            [true, true] => {
+                let [losses, gains] = &mut self.support.vertices;
+                for direction in Direction::BOTH {
+                    if let Some(change) = update
+                        .change_positions
+                        .find_change(environment.changes, direction)
+                    {
+                        gains.extend(change.get_added(graph, &mut self.neighbor_buffer));
+                        losses.extend(change.removed);
+                    }
+                }
+            }
+            [_, is_member] => {
+                self.support.member_indexes[usize::from(is_member)].push(update.index);
+                let group = Group::Large(ClusterId::for_core(core));
+                self.labels.push(LabelChange::new(
+                    graph.vertex(update.index),
+                    group,
+                    false,
+                    is_member,
+                ));
             }
         }
-    }
-
-    fn add_outside_transition(&mut self, transition: &Transition, rule: Rule) {
-        let get_passed_support = |slot: Slot| {
-            if slot.role == AccountRole::Outside && rule.passes_support() {
-                slot.support
-            } else {
-                0
+        if contacts[0] != contacts[1] {
+            for (cores, difference) in contacts.into_iter().zip([-1, 1]) {
+                let create_change = |other_core| ContactChange {
+                    cores: (core, other_core),
+                    difference,
+                };
+                (self.contacts).extend(cores.unwrap_or_default().iter().map(create_change));
             }
-        };
-        let Transition {
-            update,
-            old_slot,
-            slot,
-        } = *transition;
-        self.updates.push(AccountUpdate {
-            is_eligible: slot.role == AccountRole::Outside,
-            contacts: slot.contacts,
-            support_difference: get_passed_support(slot).wrapping_sub(get_passed_support(old_slot))
-                as i32,
-            ..update
-        });
-    }
-
-    fn add_member_transition(
-        &mut self,
-        transition: &Transition,
-        core: u8,
-        environment: &StageEnvironment<'_>,
-    ) {
-        transition.visit_edge_changes(AccountRole::Member, environment, |neighbors, difference| {
-            let support = if difference > 0 {
-                &mut self.gained_support
-            } else {
-                &mut self.lost_support
-            };
-            support.extend_from_slice(neighbors);
-        });
-        if let Some(difference) = transition.get_role_difference(AccountRole::Member) {
-            let cluster = ClusterId::for_core(core);
-            let account = environment.graph.account_id(transition.update.index);
-            self.groups
-                .push(Change::new(account, Group::Large(cluster), difference));
         }
-        for (contacts, difference) in transition.iterate_contact_changes(AccountRole::Member) {
-            let create_change = |other_core| Change::new(core.into(), other_core, difference);
-            (self.residual.core_contacts).extend(contacts.iter().map(create_change));
-        }
-    }
 
-    /// Reports the `members` of `core`.
-    pub fn add_finished_core(
-        &mut self,
-        core: u8,
-        members: Aggregate,
-        was_present: bool,
-        environment: &StageEnvironment<'_>,
-    ) {
-        let cluster = ClusterId::for_core(core);
-        self.finished_core = Some((cluster, members));
-        let difference = i64::from(members.size > 0) - i64::from(was_present);
-        // All workers have the same totals.
-        if difference != 0 && environment.worker == 0 {
-            let change = Change::new(core.into(), core, difference);
-            self.residual.core_contacts.push(change);
-        }
-    }
-
-    /// Passes on all edges of a residual account. This worker cannot tell which neighbors are in a core.
-    fn add_residual_transition(
-        &mut self,
-        transition: &Transition,
-        is_large: bool,
-        environment: &StageEnvironment<'_>,
-    ) {
-        let update = if is_large {
-            &mut self.large_residual
-        } else {
-            &mut self.residual
-        };
-        let (graph, index) = (environment.graph, transition.update.index);
-        let vertex = graph.vertex(index);
-        transition.visit_edge_changes(
-            AccountRole::Residual,
-            environment,
-            |neighbors, difference| {
-                let edges = neighbors.iter().map(|&neighbor| (vertex, neighbor));
-                update.select_edges(difference).extend(edges);
-            },
-        );
-        for (contacts, difference) in transition.iterate_contact_changes(AccountRole::Residual) {
-            let node = Node::for_account(graph.account_id(index), contacts);
-            (update.nodes).push(Change::for_vertex(vertex, node, difference));
+        let contacts = transition.get_contacts(AccountRole::Residual);
+        if contacts != [None; 2] {
+            self.residual.accounts.push(ResidualChange {
+                index: update.index,
+                change_positions: update.change_positions,
+                contacts,
+            });
         }
     }
 }

@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::election::Nomination;
 use super::slots::AccountRole;
 use super::totals::{Coverage, StageTotals, Volume};
 use crate::communities::labels::MAX_CORE_COUNT;
@@ -22,7 +21,7 @@ const GROWTH_DIVISOR: u64 = 8;
 /// What an election stage decides about the core that follows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum CoreKind {
-    /// There is none, and the remaining accounts go to the forest.
+    /// There is none, and the remaining accounts go to the contraction.
     Disabled,
     /// It grows from the account with the highest score.
     Rooted,
@@ -55,10 +54,12 @@ impl Rule {
         }
     }
 
-    /// Adds the previous stage's `totals` to `coverage`, and returns this stage's new rule.
+    /// Adds the previous stage's `totals` to `coverage`, and returns this stage's new rule. `root` is
+    /// the winner of the previous stage's election.
     pub fn apply_totals(
         self,
         totals: &StageTotals,
+        root: Option<Vertex>,
         coverage: &mut Coverage,
         core: u8,
         parameters: &Parameters,
@@ -74,8 +75,7 @@ impl Rule {
                 Self::Election(kind)
             }
             Self::Root(_) | Self::Extension => {
-                coverage.start_core(totals);
-                let root = totals.candidate.map(Nomination::get_vertex);
+                coverage.start_core();
                 if coverage.is_extension {
                     Self::Extension
                 } else {
@@ -101,17 +101,18 @@ impl Rule {
         degree: u32,
         support: u32,
         old_role: AccountRole,
-        join_divisor: u64,
+        select_join_divisor: impl FnOnce() -> u64,
     ) -> AccountRole {
         let is_member = match self {
             Self::Election(CoreKind::Disabled) => return AccountRole::Residual,
             Self::Election(_) => false,
             Self::Root(root) => root == Some(vertex),
+            _ if support == 0 => false,
             Self::Extension | Self::Growth => {
                 let divisor = if old_role == AccountRole::Member {
                     STAY_DIVISOR
                 } else {
-                    join_divisor
+                    select_join_divisor()
                 };
                 u64::from(support) * divisor >= degree.into()
             }
@@ -130,7 +131,7 @@ impl Rule {
     }
 }
 
-/// Returns the `join_divisor` of [`Rule::decide_role`] for the stage after `coverage`.
+/// Returns the join divisor of [`Rule::decide_role`] for the stage after `coverage`.
 pub(super) fn compute_join_divisor(coverage: &Coverage) -> u64 {
     coverage
         .estimate_growth(MIN_JOIN_DIVISOR)
@@ -147,7 +148,7 @@ pub(super) fn compute_root_neighbor_limit(outside: Volume) -> u64 {
 }
 
 /// Returns the `join_divisor` for a *promotion*: the admission of an account that a later stage or
-/// the forest already holds. `random` must be uniform and independent of the input.
+/// the contraction already holds. `random` must be uniform and independent of the input.
 ///
 /// The account joins with a probability of `promotion_factor * support / degree` at most. With a
 /// fixed threshold, one edge could draw in a tree whose degrees match each stage's threshold, and

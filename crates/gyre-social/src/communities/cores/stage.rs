@@ -1,9 +1,11 @@
 //! One iteration of the core loop.
 
+use std::collections::BTreeMap;
+
 use gyre_dataflow::codec::decode;
 use gyre_dataflow::{DecodeError, Epoch, StateWriter};
 
-use super::election::Candidates;
+use super::election::{Candidates, Nomination};
 use super::members::Members;
 use super::output::{StageEnvironment, StageOutput, Transition};
 use super::rule::{
@@ -14,30 +16,24 @@ use super::totals::{Coverage, StageTotals, Volume};
 use super::update::{AccountUpdate, get_degree};
 use crate::communities::parameters::{Parameters, reaches_with_hysteresis};
 use crate::communities::reject_table;
-use crate::graph::{Graph, Vertex};
-use crate::state::{Bitmap, Lookahead};
+use crate::graph::{Graph, Vertex, VertexSpace};
+use crate::state::{Lookahead, PREFETCH_DISTANCE, sort_by_radix};
 
 const SLOT_TABLE: u8 = 0;
 const DECISION_TABLE: u8 = 1;
 const CANDIDATE_TABLE: u8 = 2;
 
-/// The records that reach one worker's stage in one epoch.
+/// The records that have reached one worker's stage in the current epoch.
+#[derive(Default)]
 pub(super) struct StageInput {
     /// The totals of the previous stage.
     pub totals: StageTotals,
     /// The totals of the stages before that one.
     pub coverage: Coverage,
+    /// In order of index.
     pub updates: Vec<AccountUpdate>,
-    /// The accounts that gained a neighbor among the previous stage's members, once per edge.
-    pub gained_support: Vec<Vertex>,
-    /// The accounts that lost one.
-    pub lost_support: Vec<Vertex>,
-}
-
-/// An account whose role the stage must decide again.
-struct Visit {
-    update: AccountUpdate,
-    old_slot: Slot,
+    /// The eligible accounts whose role must be decided again, with support that their slots lack.
+    visits: Vec<(u32, i32)>,
 }
 
 /// One worker's state of one iteration.
@@ -52,30 +48,30 @@ pub(super) struct Stage {
     outside: Volume,
     /// Empty except at an election stage.
     candidates: Candidates,
-    /// Whether the core that ends before this stage has members.
-    is_finished_core_present: bool,
-    /// Whether the residual accounts go to the contraction instead of the forest.
+    /// By worker. Empty except at the stage after an election.
+    nominations: BTreeMap<usize, Option<Nomination>>,
+    /// Whether the residual accounts are too many to be gathered on one worker.
     is_residual_large: bool,
-    /// The accounts that have a [`Visit`] in the current run.
-    visited: Bitmap,
+    pub input: StageInput,
 }
 
-/// A smaller base group gets the threshold of this size. The start of the contraction takes about 40
-/// times the usual memory per edge, in one epoch that admission does not foresee. That must fit
-/// between the use at which input is refused and the use at which workers pause.
-const MIN_SHARE_COUNT: usize = 32;
+/// The standard graph leaves 1/4,700 of all degrees outside its core. A larger share is not gathered,
+/// because the epoch that ends the gathering handles all of it.
+const MIN_GATHERED_DIVISOR: u64 = 1024;
 
-/// Returns whether the accounts outside `coverage` are too many for the forest.
-fn exceeds_forest(
+/// Nor is more than this fraction of a base worker's share of all degrees.
+const GATHERED_SHARE_DIVISOR: u64 = 4;
+
+/// Returns whether the accounts outside `coverage` are too many to be gathered on one worker.
+fn is_residual_large(
     coverage: &Coverage,
     was_large: bool,
     environment: &StageEnvironment<'_>,
 ) -> bool {
-    let parameters = &environment.parameters;
-    let share_count = environment.partitioner.worker_count().max(MIN_SHARE_COUNT);
-    let worker_volume = coverage.total_volume / share_count as u64;
+    let worker_count = environment.partitioner.worker_count() as u64;
+    let divisor = (GATHERED_SHARE_DIVISOR * worker_count).max(MIN_GATHERED_DIVISOR);
     let max_volume =
-        (parameters.max_forest_volume).max(worker_volume / parameters.forest_share_divisor);
+        (environment.parameters.max_gathered_volume).max(coverage.total_volume / divisor);
     reaches_with_hysteresis(coverage.outside_volume, max_volume, was_large)
 }
 
@@ -88,9 +84,9 @@ impl Stage {
             members: Members::default(),
             outside: Volume::default(),
             candidates: Candidates::default(),
-            is_finished_core_present: false,
+            nominations: BTreeMap::new(),
             is_residual_large: false,
-            visited: Bitmap::default(),
+            input: StageInput::default(),
         }
     }
 
@@ -106,137 +102,84 @@ impl Stage {
             .filter(|_| matches!(self.rule, Rule::Election(_)))
     }
 
-    /// Applies `input` and returns the resulting changes.
-    pub fn run(&mut self, input: StageInput, environment: &StageEnvironment<'_>) -> StageOutput {
-        let (old_rule, mut coverage) = (self.rule, input.coverage);
-        self.rule = old_rule.apply_totals(
-            &input.totals,
-            &mut coverage,
-            self.core,
-            &environment.parameters,
-        );
-        coverage.has_new_rule |= self.rule != old_rule;
-        let was_large = self.is_residual_large;
-        self.is_residual_large = self.rule == Rule::Election(CoreKind::Disabled)
-            && exceeds_forest(&coverage, was_large, environment);
-        self.slots.grow_to(environment.graph.index_count());
-
-        let mut visits = Vec::with_capacity(input.updates.len());
-        self.apply_updates(input.updates, &mut visits);
-        self.apply_support(&input.gained_support, 1, environment, &mut visits);
-        self.apply_support(&input.lost_support, -1, environment, &mut visits);
-        for index in self.list_affected_indexes(old_rule, was_large, environment.graph) {
-            self.add_visit(index, environment, &mut visits);
-        }
-
-        let mut output = StageOutput::default();
-        output.updates.reserve(visits.len());
-        let join_divisor = compute_join_divisor(&coverage);
-        let is_after_root = coverage.members.size == 1;
-        for visit in visits {
-            self.visited.remove(visit.update.index);
-            let is_full =
-                is_after_root && self.members.count() >= compute_root_neighbor_limit(self.outside);
-            let join_divisor = if is_full {
-                0
-            } else if visit.old_slot.role == AccountRole::Outside && !coverage.has_new_rule {
-                let random = environment.draw_random(visit.update.index);
-                draw_promotion_divisor(join_divisor, random, &environment.parameters)
-            } else {
-                join_divisor
-            };
-            let transition = self.decide_role(visit, join_divisor, environment.graph);
-            self.count_transition(&transition, environment);
-            if matches!(self.rule, Rule::Election(_)) {
-                (self.candidates).apply_update(
-                    &transition.update,
-                    coverage.total_volume,
-                    environment,
-                );
-            }
-            let is_large = [was_large, self.is_residual_large];
-            output.add_transition(&transition, self.core, self.rule, is_large, environment);
-        }
-        let graph = environment.graph;
-        let all_members =
-            (self.slots.list_indexes(AccountRole::Member)).map(|it| graph.account_id(it));
-        let members = self.members.get_aggregate(all_members, graph.index_count());
-
-        if let Some(core) = self.get_finished_core() {
-            let was_present = std::mem::replace(
-                &mut self.is_finished_core_present,
-                coverage.members.size > 0,
-            );
-            output.add_finished_core(core, coverage.members, was_present, environment);
-        }
-        // A core that has just been disabled still has members to remove.
-        if [old_rule, self.rule] != [Rule::Election(CoreKind::Disabled); 2] {
-            let candidate = match self.rule {
-                Rule::Election(CoreKind::Rooted) => self.candidates.nominate_by_score(),
-                Rule::Election(CoreKind::Sampled) => self.candidates.nominate_by_draw(),
-                _ => None,
-            };
-            let totals = StageTotals {
-                candidate,
-                outside: self.outside,
-                members,
-            };
-            output.totals = Some((totals, coverage));
-        }
-        output
-    }
-
-    fn apply_updates(&mut self, updates: Vec<AccountUpdate>, visits: &mut Vec<Visit>) {
-        let mut lookahead = Lookahead::new(&updates);
-        for &update in &updates {
-            lookahead.advance(|later| self.slots.prefetch(later.index));
-            self.visited.insert(update.index);
-            visits.push(Visit {
-                update,
-                old_slot: self.slots.get(update.index),
-            });
-            if update.support_difference != 0 {
-                self.slots
-                    .add_support(update.index, update.support_difference);
-            }
-        }
-    }
-
-    fn apply_support(
-        &mut self,
-        vertices: &[Vertex],
-        difference: i32,
-        environment: &StageEnvironment<'_>,
-        visits: &mut Vec<Visit>,
-    ) {
-        let space = environment.graph.space();
+    /// Adds `difference` to the support of each of `vertices`, which gained or lost an edge to a
+    /// member of the previous stage. The sum wraps, because an epoch's differences apply in any order.
+    pub fn receive_support(&mut self, vertices: &[Vertex], difference: i32, space: VertexSpace) {
         let mut lookahead = Lookahead::new(vertices);
         for &vertex in vertices {
             lookahead.advance(|&later| self.slots.prefetch(space.index(later)));
             let index = space.index(vertex);
-            // More support cannot change the role of a member.
-            if difference < 0 || self.slots.get(index).role != AccountRole::Member {
-                self.add_visit(index, environment, visits);
+            let mut slot = self.slots.get(index);
+            if matches!(slot.role, AccountRole::Outside | AccountRole::Residual) {
+                self.input.visits.push((index, difference));
+                continue;
             }
-            self.slots.add_support(index, difference);
+            // More support cannot change the role of a member.
+            if slot.role == AccountRole::Member && difference < 0 {
+                self.input.visits.push((index, 0));
+            }
+            slot.support = slot.support.wrapping_add_signed(difference);
+            self.slots.set(index, slot);
         }
     }
 
-    /// Adds a visit to the account at `index` if it is eligible and has none. The previous stage
-    /// sent no update for such an account, so its edges did not change.
-    #[inline]
-    fn add_visit(
-        &mut self,
-        index: u32,
-        environment: &StageEnvironment<'_>,
-        visits: &mut Vec<Visit>,
-    ) {
-        let old_slot = self.slots.get(index);
-        if old_slot.role != AccountRole::Ineligible && self.visited.insert(index) {
-            let StageEnvironment { graph, epoch, .. } = *environment;
-            let update =
-                AccountUpdate::for_unchanged_account(graph, index, epoch, old_slot.contacts);
-            visits.push(Visit { update, old_slot });
+    /// Applies [`Self::input`], which must be complete, and returns the resulting changes.
+    pub fn run(&mut self, environment: &StageEnvironment<'_>) -> StageOutput {
+        let StageEnvironment {
+            graph, parameters, ..
+        } = environment;
+        let mut input = std::mem::take(&mut self.input);
+        let (old_rule, old_nomination, mut coverage) =
+            (self.rule, self.nominate_root(), input.coverage);
+        self.nominations.extend(input.totals.nominations.drain(..));
+        let root = (self.nominations.values().flatten().max()).map(|winner| winner.get_vertex());
+        self.rule =
+            old_rule.apply_totals(&input.totals, root, &mut coverage, self.core, parameters);
+        coverage.has_new_rule |= self.rule != old_rule;
+        let is_first = self.core == 0 && matches!(self.rule, Rule::Election(_));
+        if is_first {
+            // Waiting for the exact total would cost a round.
+            let local_volume = (input.updates.iter()).fold(self.outside.total, |sum, update| {
+                sum + u64::from(update.degree) - u64::from(update.previous_degree)
+            });
+            coverage.total_volume = local_volume * environment.partitioner.worker_count() as u64;
+        }
+        let was_large = self.is_residual_large;
+        let is_last = self.rule == Rule::Election(CoreKind::Disabled);
+        self.is_residual_large = is_last && is_residual_large(&coverage, was_large, environment);
+
+        let affected_indexes = self.list_affected_indexes(old_rule, was_large, graph);
+        (input.visits).extend(affected_indexes.into_iter().map(|index| (index, 0)));
+        self.merge_visits(input.visits, &mut input.updates, environment);
+        let mut output = self.apply_updates(input.updates, &coverage, environment);
+        output.residual.is_large = [was_large, self.is_residual_large];
+        output.finished_core = self
+            .get_finished_core()
+            .map(|core| (core, coverage.members));
+
+        // A core that has just been disabled still has members to remove.
+        if !is_last || old_rule != self.rule {
+            let member_indexes = self
+                .slots
+                .iterate_indexes(|role| role == AccountRole::Member);
+            let all_members = member_indexes.map(|index| graph.account_id(index));
+            let nomination = self.nominate_root();
+            let is_changed = nomination != old_nomination;
+            output.totals = Some(StageTotals {
+                nominations: Vec::from_iter(is_changed.then_some((environment.worker, nomination))),
+                outside: self.outside,
+                members: self.members.get_aggregate(all_members, graph.index_count()),
+            });
+            output.coverage = (!is_first).then_some(coverage);
+        }
+        output
+    }
+
+    fn nominate_root(&self) -> Option<Nomination> {
+        match self.rule {
+            Rule::Election(CoreKind::Rooted) => self.candidates.nominate_by_score(),
+            Rule::Election(CoreKind::Sampled) => self.candidates.nominate_by_draw(),
+            _ => None,
         }
     }
 
@@ -251,29 +194,120 @@ impl Stage {
                 .map(|vertex| (vertex, graph.space().index(vertex)))
                 .filter_map(|(vertex, index)| (graph.vertex(index) == vertex).then_some(index))
                 .collect(),
-            _ => self.slots.iter_eligible().map(|(index, _)| index).collect(),
+            _ => self.slots.iterate_indexes(|_| true).collect(),
         }
     }
 
+    /// Adds `visits` to `updates`. The edges of an eligible account without an update did not change.
+    fn merge_visits(
+        &self,
+        mut visits: Vec<(u32, i32)>,
+        updates: &mut Vec<AccountUpdate>,
+        &StageEnvironment { graph, epoch, .. }: &StageEnvironment<'_>,
+    ) {
+        sort_by_radix(&mut visits, |visit| visit.0);
+        let (update_count, mut position) = (updates.len(), 0);
+        for visits in visits.chunk_by(|left, right| left.0 == right.0) {
+            let (index, difference) = (visits[0].0, visits.iter().map(|visit| visit.1).sum());
+            while position < update_count && updates[position].index < index {
+                position += 1;
+            }
+            if position < update_count && updates[position].index == index {
+                updates[position].support_difference += difference;
+            } else if let slot = self.slots.get(index)
+                && slot.role != AccountRole::Ineligible
+            {
+                updates.push(AccountUpdate {
+                    support_difference: difference,
+                    ..AccountUpdate::for_unchanged_account(graph, index, epoch, slot.contacts)
+                });
+            }
+        }
+        if updates.len() > update_count {
+            updates.sort_by_key(|update| update.index);
+        }
+    }
+
+    /// Decides the role of each of `updates`, and turns that list into the next stage's.
+    fn apply_updates(
+        &mut self,
+        mut updates: Vec<AccountUpdate>,
+        coverage: &Coverage,
+        environment: &StageEnvironment<'_>,
+    ) -> StageOutput {
+        let (mut output, mut passed_count) = (StageOutput::default(), 0);
+        let join_divisor = compute_join_divisor(coverage);
+        for position in 0..updates.len() {
+            if let Some(later) = updates.get(position + PREFETCH_DISTANCE) {
+                self.slots.prefetch(later.index);
+            }
+            let transition =
+                self.decide_role(updates[position], join_divisor, coverage, environment);
+            self.count_transition(&transition, environment);
+            if matches!(self.rule, Rule::Election(_)) {
+                (self.candidates).apply_update(
+                    &transition.update,
+                    coverage.total_volume,
+                    environment,
+                );
+            }
+            output.add_transition(&transition, self.core, environment);
+            if let Some(update) = transition.pass_update(self.rule) {
+                updates[passed_count] = update;
+                passed_count += 1;
+            }
+        }
+        updates.truncate(passed_count);
+        output.updates = updates;
+        output
+    }
+
     #[inline]
-    fn decide_role(&mut self, visit: Visit, join_divisor: u64, graph: &Graph) -> Transition {
-        let Visit { update, old_slot } = visit;
-        let support = self.slots.get(update.index).support;
+    fn decide_role(
+        &mut self,
+        update: AccountUpdate,
+        join_divisor: u64,
+        coverage: &Coverage,
+        environment: &StageEnvironment<'_>,
+    ) -> Transition {
+        let old_slot = self.slots.get(update.index);
+        let support = old_slot
+            .support
+            .wrapping_add_signed(update.support_difference);
         let mut slot = Slot {
             support,
             ..Slot::default()
         };
         if update.is_eligible {
-            let vertex = graph.vertex(update.index);
-            slot.role =
-                self.rule
-                    .decide_role(vertex, update.degree, support, old_slot.role, join_divisor);
+            let select_join_divisor = || {
+                let is_after_root = coverage.members.size == 1;
+                if is_after_root
+                    && self.members.count() >= compute_root_neighbor_limit(self.outside)
+                {
+                    0
+                } else if old_slot.role == AccountRole::Outside && !coverage.has_new_rule {
+                    let random = environment.draw_random(update.index);
+                    draw_promotion_divisor(join_divisor, random, &environment.parameters)
+                } else {
+                    join_divisor
+                }
+            };
+            let (vertex, degree) = (environment.graph.vertex(update.index), update.degree);
+            slot.role = (self.rule).decide_role(
+                vertex,
+                degree,
+                support,
+                old_slot.role,
+                select_join_divisor,
+            );
             slot.contacts = update.contacts;
             if let Some(core) = self.get_finished_core() {
                 slot.contacts.set(core, support > 0);
             }
         }
-        self.slots.set(update.index, slot);
+        if slot != old_slot {
+            self.slots.set(update.index, slot);
+        }
         Transition {
             update,
             old_slot,
@@ -303,38 +337,31 @@ impl Stage {
         }
     }
 
+    /// Iterates over the residual accounts, unless they are gathered.
+    pub fn iterate_distributed_indexes(&self) -> impl Iterator<Item = u32> {
+        let indexes = self
+            .slots
+            .iterate_indexes(|role| role == AccountRole::Residual);
+        self.is_residual_large
+            .then_some(indexes)
+            .into_iter()
+            .flatten()
+    }
+
     pub fn checkpoint(&mut self, writer: &mut StateWriter<'_>) {
         self.slots.checkpoint(writer.table(SLOT_TABLE));
-        let decisions = (
-            self.rule,
-            self.is_finished_core_present,
-            self.is_residual_large,
-        );
+        let decisions = (self.rule, &self.nominations, self.is_residual_large);
         writer
             .table(DECISION_TABLE)
             .set_encoded(&(), Some(&decisions));
         self.candidates.checkpoint(writer.table(CANDIDATE_TABLE));
     }
 
-    /// Loads one record. The graph's `index_count` sizes the slots at once.
-    pub fn restore(
-        &mut self,
-        table: u8,
-        key: &[u8],
-        value: &[u8],
-        index_count: usize,
-    ) -> Result<(), DecodeError> {
+    pub fn restore(&mut self, table: u8, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
         match table {
-            SLOT_TABLE => {
-                self.slots.grow_to(index_count);
-                self.slots.restore(key, value)
-            }
+            SLOT_TABLE => self.slots.restore(key, value),
             DECISION_TABLE => {
-                (
-                    self.rule,
-                    self.is_finished_core_present,
-                    self.is_residual_large,
-                ) = decode(value)?;
+                (self.rule, self.nominations, self.is_residual_large) = decode(value)?;
                 Ok(())
             }
             CANDIDATE_TABLE => self.candidates.restore(key, value),
@@ -344,9 +371,14 @@ impl Stage {
 
     /// Derives the state that is not checkpointed from the slots and from `graph` as of `epoch`.
     pub fn finish_restore(&mut self, graph: &Graph, epoch: Epoch, parameters: &Parameters) {
-        let member_indexes = self.slots.list_indexes(AccountRole::Member);
-        self.members = Members::from_accounts(member_indexes.map(|index| graph.account_id(index)));
-        for index in self.slots.list_indexes(AccountRole::Outside) {
+        let member_indexes = self
+            .slots
+            .iterate_indexes(|role| role == AccountRole::Member);
+        self.members = Members::with_count(member_indexes.count() as u64);
+        for index in self
+            .slots
+            .iterate_indexes(|role| role == AccountRole::Outside)
+        {
             self.outside
                 .add_account(get_degree(graph, index, epoch), parameters);
         }

@@ -30,12 +30,12 @@ impl Volume {
 
 /// The totals of one stage, summed over all workers.
 ///
-/// Every worker sends its part in each stage of an epoch that changed the graph, so all stages run, and
-/// the loop ends in the same round, in each such epoch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// In an epoch that changed the graph, every worker sends its part in each stage but the first, so
+/// the loop ends in the same round on all of them. Of the first stage, only `nominations` is complete.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct StageTotals {
-    /// The best candidate for root. Only an election stage sets it.
-    pub candidate: Option<Nomination>,
+    /// The workers whose proposal for root changed, with the new one. Only an election stage has any.
+    pub nominations: Vec<(usize, Option<Nomination>)>,
     /// The accounts that the stage passes on.
     pub outside: Volume,
     /// The accounts that are members at this stage.
@@ -45,7 +45,7 @@ pub(super) struct StageTotals {
 impl StageTotals {
     /// Adds the totals of other workers.
     pub fn merge(&mut self, other: Self) {
-        self.candidate = self.candidate.max(other.candidate);
+        self.nominations.extend(other.nominations);
         self.outside.total += other.outside.total;
         self.outside.hub_excess += other.outside.hub_excess;
         self.members = self.members.merge(other.members);
@@ -74,6 +74,15 @@ pub(super) struct Coverage {
 }
 
 impl Coverage {
+    /// Returns the coverage before the first core of a graph with `edge_count` edges.
+    pub fn new(edge_count: u64) -> Self {
+        Self {
+            total_volume: 2 * edge_count,
+            outside_volume: 2 * edge_count,
+            ..Self::default()
+        }
+    }
+
     /// Adds the `totals` of a stage that admits members.
     pub fn add_stage(&mut self, totals: &StageTotals) {
         self.added_volume = self.outside_volume - totals.outside.total;
@@ -82,9 +91,8 @@ impl Coverage {
         self.members = self.members.merge(totals.members);
     }
 
-    /// Starts the next core, given the `totals` of its election stage.
-    pub fn start_core(&mut self, totals: &StageTotals) {
-        self.outside_volume = totals.outside.total;
+    /// Starts the next core.
+    pub fn start_core(&mut self) {
         self.members = Aggregate::default();
         if !self.is_extension {
             (self.reached_volume, self.added_volume) = (0, 0);

@@ -1,10 +1,29 @@
 //! The record that carries an account from one stage to the next on the same worker.
 
+use std::num::NonZeroU32;
+
 use gyre_dataflow::Epoch;
 
 use crate::communities::labels::CoreSet;
-use crate::graph::{Direction, Graph, GraphChanges};
+use crate::graph::{Direction, Graph, GraphChanges, ListChange};
 use crate::state::Lookahead;
+
+/// By [`Direction`], one more than the position of an account's list among an epoch's changed lists.
+#[derive(Clone, Copy, Debug, Default)]
+pub(in crate::communities) struct ChangePositions([Option<NonZeroU32>; 2]);
+
+impl ChangePositions {
+    /// Returns the change to the account's list of `direction`, given the epoch's `changes`.
+    #[inline]
+    pub fn find_change(
+        self,
+        changes: Option<&GraphChanges>,
+        direction: Direction,
+    ) -> Option<ListChange<'_>> {
+        let position = self.0[direction as usize]?.get() - 1;
+        changes?.edges(direction).get(position as usize)
+    }
+}
 
 /// Tells a stage about an account that the previous stage passes or passed on, and that may have
 /// changed. Degrees count edges in both directions.
@@ -14,8 +33,7 @@ pub(super) struct AccountUpdate {
     /// The degree at the end of the previous epoch.
     pub previous_degree: u32,
     pub degree: u32,
-    /// By [`Direction`], the position of the account's list among the epoch's changed lists.
-    pub change_positions: [Option<u32>; 2],
+    pub change_positions: ChangePositions,
     /// Whether the previous stage now passes the account on.
     pub is_eligible: bool,
     pub contacts: CoreSet,
@@ -36,7 +54,7 @@ impl AccountUpdate {
             index,
             previous_degree: degree,
             degree,
-            change_positions: [None; 2],
+            change_positions: ChangePositions::default(),
             is_eligible: true,
             contacts,
             support_difference: 0,
@@ -70,7 +88,7 @@ pub(super) fn list_updates(
                 lookaheads[side].advance(|later| graph.prefetch_degree(direction.reverse(), later));
                 previous_degree += change.previous_degree;
                 degree += change.degree();
-                change_positions[side] = Some(positions[side] as u32);
+                change_positions[side] = NonZeroU32::new(positions[side] as u32 + 1);
                 positions[side] += 1;
             } else {
                 let unchanged_degree = graph.degree(direction, index, epoch);
@@ -82,7 +100,7 @@ pub(super) fn list_updates(
             index,
             previous_degree,
             degree,
-            change_positions,
+            change_positions: ChangePositions(change_positions),
             is_eligible: degree > 0,
             contacts: CoreSet::default(),
             support_difference: 0,
@@ -92,7 +110,7 @@ pub(super) fn list_updates(
 
 /// Returns the number of edges of the account at `index` at the end of `epoch`.
 #[inline]
-pub(super) fn get_degree(graph: &Graph, index: u32, epoch: Epoch) -> u32 {
+pub(in crate::communities) fn get_degree(graph: &Graph, index: u32, epoch: Epoch) -> u32 {
     Direction::BOTH
         .iter()
         .map(|&direction| graph.degree(direction, index, epoch))

@@ -1,6 +1,6 @@
 //! The changes of one epoch to one worker's communities, derived from the undo logs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gyre_dataflow::Epoch;
 use gyre_model::AccountId;
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::state::ResultState;
 use super::{CommunityIndex, DEFAULT_GROUP};
 use crate::accounts::Chunk;
-use crate::communities::Group;
+use crate::communities::ClusterChange;
 use crate::graph::Direction;
 
 /// The most undo entries or local indexes that one page visits.
@@ -37,13 +37,6 @@ pub(crate) struct AccountMove {
 }
 
 impl ResultState {
-    fn get_group_name(&self, group: Group, epoch: Epoch) -> Option<AccountId> {
-        match group {
-            Group::Small(name) => Some(name),
-            Group::Large(cluster) => self.get_cluster_community(cluster, epoch),
-        }
-    }
-
     fn get_transition(&self, account: AccountId, epoch: Epoch) -> Transition {
         let [previous, current] = [epoch - 1, epoch].map(|it| self.get_community(account, it));
         Transition { previous, current }
@@ -71,14 +64,12 @@ impl CommunityIndex {
         let state = self.state.borrow();
         let graph = state.graph.borrow();
         let (page, mut moves) = (start..start + PAGE_LENGTH, Vec::new());
-        let labels = state.groups.get_changes(epoch);
-        for &(account, _) in labels.iter().skip(start).take(PAGE_LENGTH) {
-            let index = (graph.find_index(account)).expect("a labeled account has an index");
-            let it = state.describe_move(index, epoch);
+        for (index, _) in state.groups.iterate_changes(epoch, start).take(PAGE_LENGTH) {
+            let it = state.describe_move(index as u32, epoch);
             let has_left = it.transition.current != it.group_name;
             moves.extend((it.had_edges && it.has_edges && has_left).then_some(it));
         }
-        let mut has_more = page.end < labels.len();
+        let mut has_more = page.end < state.groups.count_changes(epoch);
         for direction in Direction::BOTH {
             let Some(lists) = graph.changes(epoch).map(|it| it.edges(direction)) else {
                 break;
@@ -111,34 +102,30 @@ impl CommunityIndex {
                 .map_or(0, |it| it.edges(direction).len())
         };
         let list_count: usize = Direction::BOTH.into_iter().map(count_lists).sum();
-        state.groups.get_changes(epoch).len() + list_count
+        state.groups.count_changes(epoch) + list_count
     }
 
-    /// Returns the transition and the previous size of each cluster that `epoch` renamed. All
-    /// workers give the same answer.
+    /// Returns the transitions of the clusters that `epoch` renamed, in ascending order, each with the
+    /// previous number of local accounts in those clusters. All workers list the same transitions.
     pub(crate) fn list_renamed_clusters(&self, epoch: Epoch) -> Vec<(Transition, u64)> {
-        let state = self.state.borrow();
-        let describe_cluster = |&(cluster, previous): &(_, Option<AccountId>)| {
-            let transition = Transition {
-                previous: previous?,
-                current: state.names.get(cluster, epoch)?,
-            };
-            Some((transition, state.cluster_sizes.get(cluster, epoch - 1)?))
-        };
-        let changes = state.names.get_changes(epoch).iter();
-        changes.filter_map(describe_cluster).collect()
+        let (state, mut sizes) = (self.state.borrow(), BTreeMap::new());
+        for ClusterChange { cluster, old, new } in state.list_cluster_changes(epoch) {
+            if let Some((previous, current)) = old.zip(new) {
+                *sizes.entry(Transition { previous, current }).or_default() +=
+                    state.clusters.count_local_members(cluster, epoch - 1);
+            }
+        }
+        sizes.into_iter().collect()
     }
 
-    /// Returns the previous size of up to a page of the local communities that `epoch` changed.
+    /// Returns the previous size of the cores' communities, and of up to a page of the local
+    /// communities that `epoch` changed.
     pub(crate) fn list_previous_sizes(&self, epoch: Epoch) -> Vec<(AccountId, u64)> {
         let state = self.state.borrow();
-        let changes = state
-            .communities
-            .get_changes(epoch)
-            .iter()
-            .take(PAGE_LENGTH);
-        (changes.filter(|(name, _)| state.is_local(*name)))
-            .filter_map(|&(name, members)| Some((name, members?.size)))
+        let roots = state.roots.iterate_replaced_roots(epoch).take(PAGE_LENGTH);
+        (roots.filter_map(|root| root?.to_community()))
+            .chain(state.iterate_local_core_communities(epoch - 1))
+            .map(|row| (row.community, row.size))
             .collect()
     }
 
@@ -151,7 +138,8 @@ impl CommunityIndex {
     /// `transitions`, which must ascend, and the `start` of the next page.
     ///
     /// No undo log lists the accounts that stayed in their groups, so this searches the labels.
-    /// `start` is a local index if the search includes the default group, and otherwise an account.
+    /// `start` is a local index if the search includes the default group, and otherwise a position
+    /// among the candidates.
     pub(crate) fn search_accounts(
         &self,
         epoch: Epoch,
@@ -168,7 +156,7 @@ impl CommunityIndex {
             false => (it.current, epoch),
         };
         let sides: BTreeSet<_> = transitions.iter().map(select_side).collect();
-        let list_groups = |(name, epoch)| state.list_community_groups(name, epoch);
+        let list_groups = |(name, epoch)| state.iterate_community_groups(name, epoch);
         let groups: Vec<_> = sides.into_iter().flat_map(list_groups).collect();
         let select_index = |index| {
             let account = graph.account_id(index);
@@ -177,9 +165,20 @@ impl CommunityIndex {
                 .filter(|(_, transition)| transitions.binary_search(transition).is_ok())
         };
         if !groups.contains(&DEFAULT_GROUP) {
-            let mut candidates = state.iterate_candidates(&groups, start);
-            let accounts = (candidates.by_ref().take(PAGE_LENGTH))
-                .filter_map(|account| select_index(graph.find_index(account)?))
+            let mut candidates = state.groups.iterate_positions(&groups, start);
+            // An account can be a candidate of several groups, but is returned for only one.
+            let is_own_position = |position, account, transition: &Transition| {
+                let group = state.get_group(account, select_side(transition).1);
+                state.groups.is_position_of_group(position, group)
+            };
+            let select_position = |position| {
+                select_index(position as u32)
+                    .filter(|(account, transition)| is_own_position(position, *account, transition))
+            };
+            let accounts = candidates
+                .by_ref()
+                .take(PAGE_LENGTH)
+                .filter_map(select_position)
                 .collect();
             return (accounts, candidates.next());
         }

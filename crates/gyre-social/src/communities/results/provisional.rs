@@ -9,10 +9,11 @@ use gyre_dataflow::Epoch;
 use gyre_model::AccountId;
 use gyre_model::api::CommunitySize;
 
+use super::clusters::RootGroup;
+use super::core_communities::{CoreMembers, sum_core_members};
 use super::state::ResultState;
 use super::summary::retain_largest;
 use crate::communities::aggregate::Aggregate;
-use crate::communities::{ClusterId, Group};
 
 /// An estimate with its epoch and its last finished iteration.
 type Labeled<T> = (Epoch, u32, T);
@@ -21,7 +22,7 @@ type Labeled<T> = (Epoch, u32, T);
 #[derive(Default)]
 struct EpochProgress {
     /// The core and the members of each finished stage.
-    stages: Vec<(ClusterId, Aggregate)>,
+    stages: Vec<(u8, Aggregate)>,
     has_finished_cores: bool,
     /// The largest communities, once they are final.
     top_communities: Option<Vec<CommunitySize>>,
@@ -33,14 +34,14 @@ pub(in crate::communities) struct Progress {
     /// Only the epochs that changed an edge.
     epochs: BTreeMap<Epoch, EpochProgress>,
     /// The stages of the newest retired epoch that changed an edge.
-    retired_stages: Vec<(ClusterId, Aggregate)>,
+    retired_stages: Vec<(u8, Aggregate)>,
     /// The largest communities of the newest summary.
     top_communities: Vec<CommunitySize>,
 }
 
 impl Progress {
     /// Records that `epoch` has finished its next stage, which gave `core` these `members`.
-    pub fn record_core_stage(&mut self, epoch: Epoch, core: ClusterId, members: Aggregate) {
+    pub fn record_core_stage(&mut self, epoch: Epoch, core: u8, members: Aggregate) {
         self.epochs
             .entry(epoch)
             .or_default()
@@ -76,12 +77,13 @@ impl Progress {
             if let Some(top_communities) = &progress.top_communities {
                 return top_communities.clone();
             }
-            let (estimates, replaced_names): (Vec<_>, Vec<_>) = cores
-                .iter()
-                .map(|&(core, _)| state.clusters.estimate_community(core, cores))
-                .unzip();
+            let estimates = state.cores.estimate_communities(cores);
+            let replaced_names = state
+                .cores
+                .get_newest()
+                .map(|members| members.smallest_account);
             let mut communities = self.top_communities.clone();
-            communities.retain(|it| !replaced_names.contains(&Some(it.community)));
+            communities.retain(|row| !replaced_names.contains(&Some(row.community)));
             for estimate in estimates.into_iter().filter_map(Aggregate::to_community) {
                 communities.retain(|it| it.community != estimate.community);
                 communities.push(estimate);
@@ -100,22 +102,24 @@ impl Progress {
         self.label_estimates(|epoch, _, cores| match state.newest_epoch {
             None => account,
             Some(newest_epoch) if epoch <= newest_epoch => state.get_community(account, epoch),
-            Some(newest_epoch) => match state.get_group(account, newest_epoch) {
-                Group::Small(name) => name,
-                Group::Large(cluster) => {
-                    let (members, _) = state.clusters.estimate_community(cluster, cores);
-                    members
-                        .smallest_account
-                        .map_or(account, |name| name.min(account))
-                }
-            },
+            Some(newest_epoch) => {
+                let group = state.get_group(account, newest_epoch);
+                let name = match state.clusters.find_root_group(group, newest_epoch) {
+                    Some(RootGroup::Named(name)) => Some(name),
+                    Some(RootGroup::Core(core)) => {
+                        state.cores.estimate_communities(cores)[core].smallest_account
+                    }
+                    None => None,
+                };
+                name.map_or(account, |name| name.min(account))
+            }
         })
     }
 
     /// Calls `estimate(epoch, progress, estimated_cores)` for each epoch in flight.
     fn label_estimates<T>(
         &self,
-        estimate: impl Fn(Epoch, &EpochProgress, &[(ClusterId, Aggregate)]) -> T,
+        estimate: impl Fn(Epoch, &EpochProgress, &CoreMembers) -> T,
     ) -> Vec<Labeled<T>> {
         let mut stages = self.retired_stages.clone();
         let label = |(&epoch, progress): (&Epoch, &EpochProgress)| {
@@ -128,17 +132,8 @@ impl Progress {
                 ..replaced_count.min(stages.len()),
                 progress.stages.iter().copied(),
             );
-            let cores: Vec<_> = (stages.chunk_by(|left, right| left.0 == right.0))
-                .map(|all| {
-                    (
-                        all[0].0,
-                        all.iter()
-                            .map(|it| it.1)
-                            .fold(Aggregate::default(), Aggregate::merge),
-                    )
-                })
-                .collect();
-            // The forest counts as one iteration after the stages.
+            let cores = sum_core_members(&stages);
+            // The contraction counts as one iteration after the stages.
             let iteration =
                 progress.stages.len() as u32 - u32::from(progress.top_communities.is_none());
             (epoch, iteration, estimate(epoch, progress, &cores))

@@ -1,13 +1,9 @@
 //! The communities' part of an epoch's summary.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 
-use gyre_model::AccountId;
 use gyre_model::api::CommunitySize;
 use serde::{Deserialize, Serialize};
-
-use crate::communities::aggregate::Aggregate;
 
 /// The totals of the communities of accounts with edges.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,42 +31,6 @@ impl CommunitySummary {
 
 /// Sorts `communities` by decreasing size and then by name, and keeps the first `top_k`.
 pub(super) fn retain_largest(communities: &mut Vec<CommunitySize>, top_k: usize) {
-    communities.sort_unstable_by_key(|it| (Reverse(it.size), it.community));
+    communities.sort_unstable_by_key(|row| (Reverse(row.size), row.community));
     communities.truncate(top_k);
-}
-
-/// The running totals of the communities that one worker owns.
-#[derive(Default)]
-pub(super) struct CommunityTotals {
-    account_count: u64,
-    digest: u64,
-    by_size: BTreeSet<(Reverse<u64>, AccountId)>,
-}
-
-impl CommunityTotals {
-    pub fn add_community(&mut self, name: AccountId, members: Aggregate) {
-        self.account_count += members.size;
-        self.digest = self.digest.wrapping_add(members.compute_digest());
-        self.by_size.insert((Reverse(members.size), name));
-    }
-
-    pub fn remove_community(&mut self, name: AccountId, members: Aggregate) {
-        self.account_count -= members.size;
-        self.digest = self.digest.wrapping_sub(members.compute_digest());
-        self.by_size.remove(&(Reverse(members.size), name));
-    }
-
-    pub fn summarize(&self, top_k: usize) -> CommunitySummary {
-        let top_communities = (self.by_size.iter().take(top_k))
-            .map(|&(Reverse(size), community)| CommunitySize { community, size })
-            .collect();
-        let (account_count, digest) = (self.account_count, self.digest);
-        let community_count = self.by_size.len() as u64;
-        CommunitySummary {
-            account_count,
-            community_count,
-            digest,
-            top_communities,
-        }
-    }
 }

@@ -1,6 +1,7 @@
 //! A cluster that runs only the graph store and the communities, and compares them with the oracle.
 
 use std::collections::BTreeSet;
+use std::num::NonZero;
 
 use futures::executor::block_on;
 use gyre_dataflow::testing::{TestCluster, job_from_fn};
@@ -36,11 +37,24 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new(parameters: Parameters, dimensions: &[usize], schedule_seed: u64) -> Self {
-        Self::with_layout(parameters, Grid::new(dimensions).into(), schedule_seed)
+        Self::with_layout(
+            parameters,
+            Grid::new(dimensions).into(),
+            None,
+            schedule_seed,
+        )
     }
 
-    pub fn with_layout(parameters: Parameters, layout: WorkerLayout, schedule_seed: u64) -> Self {
-        let job = job_from_fn(move |dataflow| build_job(dataflow, parameters));
+    pub fn with_layout(
+        parameters: Parameters,
+        layout: WorkerLayout,
+        part_bytes: Option<NonZero<usize>>,
+        schedule_seed: u64,
+    ) -> Self {
+        let job = job_from_fn(move |dataflow| {
+            part_bytes.inspect(|&part_bytes| dataflow.set_part_bytes(part_bytes));
+            build_job(dataflow, parameters)
+        });
         Self {
             worker_count: layout.worker_count(),
             cluster: TestCluster::new(job, layout, schedule_seed),
@@ -195,7 +209,7 @@ fn check_streams(
     let cluster_input = builder.new_input(&communities.cluster_changes);
     let (output, counts) = builder.new_output();
     builder.build(move |context: &mut Context| {
-        let (group_changes, cluster_changes) =
+        let (mut group_changes, cluster_changes) =
             (group_input.take(context), cluster_input.take(context));
         output.send(group_changes.len());
         let epochs = [context.epoch().saturating_sub(1), context.epoch()];
@@ -216,6 +230,7 @@ fn check_streams(
                 );
             }
         }
+        group_changes.sort_by_key(|change| change.account);
         assert_eq!(group_changes, expected_changes);
     });
     counts

@@ -1,7 +1,9 @@
 //! Random streams under random thresholds, grids, schedules and worker failures.
 
+use std::num::NonZero;
+
 use futures::executor::block_on;
-use gyre_dataflow::{Epoch, HISTORY_EPOCHS};
+use gyre_dataflow::{Epoch, Grid, HISTORY_EPOCHS};
 use gyre_model::api::{ProvisionalAccountValue, ProvisionalResult};
 use gyre_model::mix;
 use proptest::prelude::*;
@@ -23,24 +25,22 @@ const SMALL_PARAMETERS: Parameters = Parameters {
     min_core_volume: 12,
     core_volume_divisor: 8,
     hub_degree: 6,
-    min_cluster_volume: 8,
-    max_forest_volume: 40,
-    forest_share_divisor: 32,
+    min_cluster_size: 4,
+    max_gathered_volume: 40,
 };
 
 prop_compose! {
     fn generate_parameters()(
         core_depth in 0..4_u32,
-        // The class 20 leaves the whole graph to the forest.
+        // The class 20 leaves the whole graph to the contraction.
         unsampled_score_class in prop_oneof![4 => 1..3_u32, 1 => Just(20)],
         max_score_class in 1..4_u32,
         promotion_factor in 0..8_u64,
         min_core_volume in 1..200_u64,
         core_volume_divisor in 2..32_u64,
         hub_degree in 2..20_u64,
-        min_cluster_volume in 1..24_u64,
-        max_forest_volume in prop_oneof![1..8_u64, 8..200_u64, Just(u64::MAX)],
-        forest_share_divisor in 1..64_u64,
+        min_cluster_size in 2..16_u32,
+        max_gathered_volume in prop_oneof![1..8_u64, 8..200_u64, Just(u64::MAX)],
     ) -> Parameters {
         Parameters {
             core_depth,
@@ -50,9 +50,8 @@ prop_compose! {
             min_core_volume,
             core_volume_divisor,
             hub_degree,
-            min_cluster_volume,
-            max_forest_volume,
-            forest_share_divisor,
+            min_cluster_size,
+            max_gathered_volume,
         }
     }
 }
@@ -108,7 +107,10 @@ fn run_random_stream(
     stream_seed: u64,
     schedule_seed: u64,
 ) -> Fixture {
-    let mut fixture = Fixture::new(parameters, dimensions, schedule_seed);
+    // Half of the streams split their large epochs into many rounds.
+    let part_bytes = NonZero::new(stream_seed as usize % 2 * 256);
+    let layout = Grid::new(dimensions).into();
+    let mut fixture = Fixture::with_layout(parameters, layout, part_bytes, schedule_seed);
     let [mut random, mut schedule] = [stream_seed, schedule_seed].map(StdRng::seed_from_u64);
     let block_size = random.random_range(2..40);
     for _ in 0..24 {

@@ -164,7 +164,7 @@ fn merging_two_meshes_does_not_cost_their_size() {
 fn hubs_change_edges_without_visiting_their_followers() {
     let mut edges = generate_social_graph(100_000, 1);
     let member = edges[0].1;
-    // More stars than there are cores, so that some hubs are left to the forest.
+    // More stars than there are cores, so that some hubs are left to the contraction.
     let hubs = [2, 4, 6, 8, 10, 12];
     edges.extend(
         hubs.iter()
@@ -227,7 +227,7 @@ fn toggling_the_edge_of_a_tuned_tree_does_not_move_the_tree() {
 fn cutting_a_tree_that_grew_gradually_relabels_a_small_part_of_it() {
     let parameters = Parameters {
         min_core_volume: u64::MAX,
-        min_cluster_volume: 32,
+        min_cluster_size: 16,
         ..Parameters::default()
     };
     let mut fixture = Fixture::new(parameters, &[2], 1);
@@ -266,7 +266,7 @@ fn isolated_hub_gets_a_core_however_small_its_share_of_all_edges() {
     fixture.run_epoch(&generate_social_graph(100_000, 1), &[]);
     let star: Vec<Edge> = (1..200).map(|fan| (2 * fan, 0)).collect();
     let cost = fixture.run_epoch(&star, &[]);
-    // The forest would send several records of 17 bytes for each edge.
+    // The contraction would send several records for each edge.
     assert!(cost.byte_count < 60 * star.len() as u64, "{cost:?}");
 }
 
@@ -281,7 +281,7 @@ fn sparse_random_graph_is_covered_by_extended_cores() {
 }
 
 #[test]
-fn isolated_hubs_do_not_push_a_social_graph_into_the_forest() {
+fn isolated_hubs_do_not_push_a_social_graph_into_the_contraction() {
     let graph = generate_social_graph(200_000, 1);
     let hubs = [2, 4, 6, 8, 10];
     let list_fans = |&hub: &u64| (1..4200).map(move |fan| (fan * 16 + hub, hub));
@@ -296,7 +296,7 @@ fn isolated_hubs_do_not_push_a_social_graph_into_the_forest() {
     // Hubs that come first keep the first core, and the social graph gets a later one.
     let (mut fixture, _) = start_fixture(&stars);
     let cost = fixture.run_epoch(&graph, &[]);
-    // The stars are relabeled once. A graph in the forest would add 280 bytes per edge of the stars.
+    // The stars are relabeled once. A graph in the contraction would add far more.
     assert!(
         cost.byte_count < load.byte_count + 19 * stars.len() as u64,
         "{cost:?} against {load:?}"
@@ -308,23 +308,23 @@ fn isolated_hubs_do_not_push_a_social_graph_into_the_forest() {
     );
 }
 
-/// Loads `edges` with no core but the first, and with a small forest on the last worker.
+/// Loads `edges` with no core but the first, and with few gathered nodes on the last worker.
 fn start_contracted_fixture(edges: &[Edge]) -> (Fixture, EpochCost) {
     let parameters = Parameters {
         min_core_volume: u64::MAX,
         hub_degree: u64::MAX,
-        min_cluster_volume: 256,
-        max_forest_volume: 512,
+        min_cluster_size: 128,
+        max_gathered_volume: 512,
         ..Parameters::default()
     };
     let layout = WorkerLayout::from(Grid::new(&[4])).with_region(REGION_NAME, 1, 1);
-    let mut fixture = Fixture::with_layout(parameters, layout, 1);
+    let mut fixture = Fixture::with_layout(parameters, layout, None, 1);
     let cost = fixture.run_epoch(edges, &[]);
     (fixture, cost)
 }
 
 #[test]
-fn forest_gets_a_small_part_of_a_large_graph_of_any_shape() {
+fn gathering_worker_gets_a_small_part_of_a_large_graph_of_any_shape() {
     const SIZE: u64 = 1 << 15;
     let pairs = (0..SIZE / 2).map(|it| (2 * it, 2 * it + 1)).collect();
     let binary_tree = (2..=SIZE).map(|child| (child, child / 2)).collect();
@@ -343,7 +343,7 @@ fn forest_gets_a_small_part_of_a_large_graph_of_any_shape() {
         deep_fans.chain(root_fans).collect(),
     ] {
         let (mut fixture, _) = start_contracted_fixture(&edges);
-        // The forest reports over 10 bytes for each of its nodes.
+        // That worker reports over 10 bytes for each of its nodes.
         let byte_count = fixture.cluster.statistics(4).data_bytes;
         assert!(byte_count < SIZE / 2, "byte_count is {byte_count}");
         fixture.run_epoch(&[], &edges[100..]);
@@ -354,10 +354,10 @@ fn forest_gets_a_small_part_of_a_large_graph_of_any_shape() {
 }
 
 #[test]
-fn contraction_on_few_workers_starts_with_a_thousandth_of_the_graph() {
+fn gathering_on_few_workers_ends_with_a_thousandth_of_the_graph() {
     const FIRST_PAIR_ID: AccountId = 1 << 20;
     let parameters = Parameters {
-        max_forest_volume: 4,
+        max_gathered_volume: 4,
         ..Parameters::default()
     };
     let mut fixture = Fixture::new(parameters, &[3], 1);
@@ -368,10 +368,10 @@ fn contraction_on_few_workers_starts_with_a_thousandth_of_the_graph() {
         let create_pair = |it| (FIRST_PAIR_ID + 2 * it, FIRST_PAIR_ID + 2 * it + 1);
         (fixture.run_epoch(&Vec::from_iter(indexes.map(create_pair)), &[])).round_count
     };
-    let [forest_round_count, round_count] = [0..15, 15..25].map(&mut add_pairs);
+    let [gathered_round_count, round_count] = [0..15, 15..25].map(&mut add_pairs);
     assert!(
-        round_count > forest_round_count,
-        "round_count {round_count} shows no contraction; the forest took {forest_round_count}"
+        round_count > gathered_round_count,
+        "round_count {round_count} shows no distributed level; gathering took {gathered_round_count}"
     );
 }
 

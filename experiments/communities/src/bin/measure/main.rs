@@ -19,10 +19,10 @@ use rayon::prelude::*;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Variant {
-    /// Cores, then forest.
+    /// Cores, then contraction.
     Product,
-    /// No account is a candidate for root, so the forest gets every edge.
-    ForestOnly,
+    /// No account is a candidate for root, so the contraction gets every edge.
+    ContractionOnly,
     /// The graph store without communities.
     GraphOnly,
 }
@@ -46,11 +46,11 @@ struct Arguments {
     variant: Variant,
     #[arg(long, default_value_t = Parameters::default().core_depth)]
     core_depth: u32,
-    #[arg(long, default_value_t = Parameters::default().min_cluster_volume)]
-    min_cluster_volume: u64,
-    /// A value above the sum of all degrees disables the contraction.
-    #[arg(long, default_value_t = Parameters::default().max_forest_volume)]
-    max_forest_volume: u64,
+    #[arg(long, default_value_t = Parameters::default().min_cluster_size)]
+    min_cluster_size: u32,
+    /// A value above the sum of all degrees gathers all levels on one worker.
+    #[arg(long, default_value_t = Parameters::default().max_gathered_volume)]
+    max_gathered_volume: u64,
     /// The seed of the partitioner.
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -64,20 +64,19 @@ fn create_job(arguments: &Arguments) -> Arc<dyn Job> {
     let Arguments {
         variant,
         core_depth,
-        min_cluster_volume,
-        max_forest_volume,
+        min_cluster_size,
+        max_gathered_volume,
         ..
     } = *arguments;
     let mut parameters = Parameters {
         core_depth,
-        min_cluster_volume,
-        max_forest_volume,
+        min_cluster_size,
+        max_gathered_volume,
         ..Parameters::default()
     };
-    if variant == Variant::ForestOnly {
+    if variant == Variant::ContractionOnly {
         (parameters.unsampled_score_class, parameters.core_depth) = (u32::MAX, 0);
         (parameters.min_core_volume, parameters.hub_degree) = (u64::MAX, u64::MAX);
-        parameters.max_forest_volume = u64::MAX;
     }
     job_from_fn(move |dataflow| {
         usage::register_worker();
