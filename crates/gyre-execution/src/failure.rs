@@ -142,7 +142,8 @@ pub enum FailureState {
     #[default]
     Healthy,
     /// An operator failed in this epoch. One restore rules out a fault of the hardware.
-    Retrying(Epoch),
+    /// The second field is the last epoch that the failed instance had retired.
+    Retrying(Epoch, Option<Epoch>),
     /// The worker has stopped, until the node restarts.
     Stopped {
         failure: JobFailure,
@@ -207,18 +208,23 @@ impl FailureState {
     ) {
         let is_first = match *self {
             Self::Healthy => true,
-            Self::Retrying(epoch) => retired_epoch >= Some(epoch) && failure.epoch != epoch,
+            Self::Retrying(epoch, _) => retired_epoch >= Some(epoch) && failure.epoch != epoch,
             Self::Stopped { limits: None, .. } => return,
             Self::Stopped { .. } => false,
         };
         if is_first && failure.reason == BlockReason::OperatorFailed {
-            *self = Self::Retrying(failure.epoch);
+            *self = Self::Retrying(failure.epoch, retired_epoch);
             return;
         }
         let previous_limits = self.get_limits();
         let mut limits = previous_limits;
         if failure.is_in_checkpoint {
             // A checkpoint is written after its epoch, so the epochs in flight by then may be complete.
+            let retired_epoch = match *self {
+                // The first instance may have run further before its failure was reported.
+                Self::Retrying(_, earlier_epoch) => retired_epoch.max(earlier_epoch),
+                _ => retired_epoch,
+            };
             let last_epoch = retired_epoch.unwrap_or(0).max(failure.epoch);
             let end_epoch = last_epoch + 1 + max_epochs_in_flight as Epoch;
             limits.end_epoch = limits.end_epoch.min(end_epoch);
