@@ -38,6 +38,11 @@ fn join_at_an_awaited_address_names_the_removal_that_restores_the_quorum() {
     deployment.join_node(3);
     apis[3].wait_until_ready();
     apis[1].wait_until_healthy(4);
+    // A draining node does not become a witness, and the replicas then have no reason to await it.
+    wait_until("a fourth witness", || {
+        let view = gyre_cluster::DataDirectory::read_view(&deployment.get_path("node-1")).unwrap();
+        (view.witness_record).is_some_and(|record| record.witnesses.nodes.len() == 4)
+    });
     deployment.run_client("drain 3").unwrap();
     (1..3).for_each(|index| deployment.kill_node(index));
     deployment.wipe_node(0);
