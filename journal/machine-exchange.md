@@ -1,0 +1,73 @@
+# The machine as the unit of communication
+
+## Problem
+
+In a profile of release 0.3.0, transport, wakeups and rounds took 9 of 23 µs per event. Each copy of a worker received from both
+copies of each sender, so a payload crossed the network four times. Every batch woke its receiver, and a worker that still had
+work wrote to the sockets without waiting for the other workers of its node.
+
+The floor for six nodes of two workers, with two copies and 340 rounds a second, is one write per pair of nodes within a copy and one wakeup
+per worker: 4,080 of each per second.
+
+## Options for two copies
+
+| Option | Assessment |
+|---|---|
+| Both copies send everything | Rank alone would take 300 bytes per event, which is the whole budget |
+| The second copy sends a hash per batch | Halves the bytes, but no packet or wakeup. Not built. |
+| Follow whichever copy is ahead | Both copies would come to depend on the same machines, which would send twice as much. Not built. |
+| **One source, and the other on demand** | Chosen. While the roles lie on different machines, a failure stops only one of two dataflows. |
+
+The other copy is added at a disconnect, after a stall, or when a receiver waits for one node for a quarter of the time. It is dropped once the
+preferred copy delivers a quarter of its batches in time. A busy key makes both copies late, so a substitution without gain doubles a backoff.
+A lagging sender omits the rounds that its receiver has passed. The copies compare one digest per epoch, which also covers large batches; those were never compared before.
+
+**The cost:** a hop waits for the slowest machine of one copy, not for the faster of each pair. On 400 one-core machines, a fixed pairing [cost 65 ms](worker-groups.md).
+
+## Measurements
+
+All are from a shared 32-core virtual machine at a load average of 8 to 40, on loopback.
+
+One source, one wakeup per hop and shared writes were built together, and not timed apart. Six nodes, two copies, 10 million edges and
+60,000 events/s; two pairs of simultaneous 10 s runs. Bytes and packets include the log and the clients.
+
+| | Before | After |
+|---|---|---|
+| Workers, ms/s | 1,360; 1,347 | 1,140; 1,162 |
+| Network threads, ms/s | 431; 445 | 283; 278 |
+| Wakeups of workers per second | 8,552; 8,593 | 5,240; 5,234 |
+| Packets per second | 19,655; 20,176 | 10,493; 10,625 |
+| MB/s | 24.3; 25.0 | 15.8; 15.9 |
+| Freshness p99, ms | 139; 136 | 140; 136 |
+
+An earlier pair at 150,000 events/s ran two minutes apart, and had a p99 of 142 ms before and 578 ms after. The machine's load had risen, which
+may or may not explain it.
+
+One node of 8 workers, 5 million edges and 375-event epochs in a closed loop, one pair each:
+
+| Change | Workers' processor time |
+|---|---|
+| One wakeup per hop: 37% fewer wakeups | -10%, in consecutive runs |
+| Credit released in passes, tables indexed by worker, inline fragments, a search without branches | -7%, in simultaneous runs |
+
+A round still costs such a worker about 55 µs, of which the job's own functions take a quarter. The profile is flat: searches in
+`SortedMap` have 7% of the samples and allocation 6.5%. Indexing by epoch would remove most of the former.
+
+## Decided by a count
+
+- **Flat grids.** A hop within a node decodes and encodes every record again, and no longer saves a write. It did combine records before they left the node.
+- **Separate writes per epoch, with few peers.** If all epochs in flight share each write, nothing computes during a transfer. An epoch then takes
+  `L / (1 - W / 100 ms)`, where `L` is the latency of its hops and `W` its computation plus transfers. For six four-core machines I estimate `L` = 100 ms
+  and `W` = 50 + 30 ms: 500 ms, against about 250 ms with separate writes, which cost half a core. The kernel here cannot delay packets, so this is unmeasured.
+  `max_pipelined_peers=0` restores the shared tick.
+- **Workers that poll the sockets** would save about 3% of the six nodes' samples, and need another reader during long computations. Not built.
+- **Local batches stay encoded,** because a receiver that moves needs the retained bytes. They are passed by reference.
+
+## Faults that the new timing exposed
+
+After two failures of a checkpoint, a worker was limited by the progress of its second instance. If the first had run further, a complete epoch stayed unreadable.
+
+The new timing made an injected sync failure stop a process seconds later. The operator took an isolated zone with one stopped process for a stopped zone, and
+waited for a status that listed the isolated processes as up. It now tests the zone's own machines.
+
+The flat grids, the cheaper bookkeeping and the separate writes per epoch are [not merged yet](redesign-state.md).

@@ -1,0 +1,27 @@
+# What the redesign for cost still lacks
+
+## Unmerged changes
+
+`experiments/pending/` holds changes that have not passed the whole test suite. Apply each with `git apply --3way`, test it, and delete the file.
+
+| Patch | Content |
+|---|---|
+| `rank` | Packed lists for a rank group's replica; a bound on the load's array of sums, which can exhaust memory in wide groups; a planner for one group, with estimated budgets |
+| `runtime` | Flat grids, cheaper bookkeeping, separate writes per epoch (unmeasured), and the internals' manual pages |
+| `snapshots` | Snapshots by a merge in bounded memory. Its base is `51f48aa2`, before the compact state. |
+
+## Simulator tests that depend on the schedule
+
+Each of these failed on an intermediate commit, and passes now without a fix:
+
+- Seed 17, and seed 7 with limits: the [crash beside a corrupt checkpoint](bug-corrupt-twin-loses-its-checkpoint.md).
+- Seed 3 with limits: a `WriteSnapshot` for epoch 10 got a base that ends at epoch 20. That is undiagnosed, and has no test.
+- `takeover_does_not_wait_for_a_slow_copy`: the copy lagged too little for the test's precondition.
+- Zone seed 9 drew no zone fault, and the test of a log leader's slow disk once had a gap of 1.33 s.
+
+## Leads
+
+- Rank is 3% to 10% slower than in 0.3.0. With a mapping threshold of 5 MiB in `LargeArray`, one run was as fast.
+- `MAX_BYTES_PER_INPUT_BYTE` still assumes the former communities, and by a count refuses a threefold burst at the full load.
+- Trending takes 10 µs per event on the sparse load with 80% messages.
+- Log copies and checkpoint transfers do not share one budget.
