@@ -191,7 +191,7 @@ impl FailureState {
                 break;
             }
             if matches!(state, Self::Healthy) {
-                state = Self::Retrying(epoch);
+                state = Self::Retrying(epoch, None);
             }
             state.record_failure(now, failure, None, settings.max_epochs_in_flight);
         }
