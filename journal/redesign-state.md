@@ -19,6 +19,11 @@ Each of these failed on an intermediate commit, and passes now without a fix:
 - `takeover_does_not_wait_for_a_slow_copy`: the copy lagged too little for the test's precondition.
 - Zone seed 9 drew no zone fault, and the test of a log leader's slow disk once had a gap of 1.33 s.
 
+## Open failures without a test
+
+- At `d959f748`, `--zones --seed 34000010` cannot restore `trending.totals`: a log record names a topic that the dictionary lacks. The interned topics or the expiring runs cause it.
+- In `--deploy --seed 33000068`, the copies never catch up with epochs of 20 ms.
+
 ## Leads
 
 - Rank is 3% to 10% slower than in 0.3.0. With a mapping threshold of 5 MiB in `LargeArray`, one run was as fast.
