@@ -21,7 +21,6 @@ Each of these failed on an intermediate commit, and passes now without a fix:
 
 ## Open failures without a test
 
-- At `d959f748`, `--zones --seed 34000010` cannot restore `trending.totals`: a log record names a topic that the dictionary lacks. The interned topics or the expiring runs cause it.
 - In `--deploy --seed 33000068`, the copies never catch up with epochs of 20 ms.
 
 ## Leads

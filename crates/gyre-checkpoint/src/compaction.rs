@@ -47,6 +47,9 @@ impl Compaction {
         let directories = inputs.iter().map(|input| input.directory());
         writer.declared_expiry = (directories.clone().map(|run| &run.declared_expiry)).collect();
         writer.applied_expiry = (directories.clone().map(|run| &run.applied_expiry)).collect();
+        // An input that was trimmed lacks the deletions of records in the earlier inputs. Those
+        // records would be live again in the output, which ends at a later epoch.
+        let expiry = Expiry::from_iter([&expiry, &writer.applied_expiry]);
         for run in directories {
             let epoch = run.id.checkpoint.epoch;
             for (table, _) in run.iterate_table_lengths() {

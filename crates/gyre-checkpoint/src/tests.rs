@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gyre_dataflow::CheckpointReader;
+use gyre_dataflow::{CheckpointMode, CheckpointReader, TableDelta};
 use gyre_service::checkpoint::RunInfo;
 use gyre_storage::{FileSystem, SimulatedFileSystem};
 use proptest::collection::vec;
@@ -11,8 +11,9 @@ use proptest::prelude::*;
 
 use super::SLICE_LENGTH;
 use super::client::MergedRuns;
+use super::compaction::Compaction;
 use super::directory::{MAX_OPEN_RUNS, RunDirectory};
-use super::run::{MAX_FRAME_LENGTH, RunError, RunVerifier};
+use super::run::{Expiry, MAX_FRAME_LENGTH, RunError, RunVerifier};
 use super::testing::*;
 
 type State = BTreeMap<(u8, Vec<u8>), Vec<u8>>;
@@ -64,6 +65,44 @@ proptest! {
         assert_state(&directory, &runs, &expected);
         // A download that changes its source relies on this.
         prop_assert_eq!(read_file(merge_runs(&directory, &runs, slice_length)), merged_at_once);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn expired_records_stay_deleted_after_any_merges(
+        window_length in 1..5u8,
+        merges in vec((any::<prop::sample::Index>(), 1..4usize, any::<bool>()), 0..5),
+    ) {
+        let (directory, mut runs) = (create_directory(SimulatedFileSystem::new(0)), Vec::new());
+        let (mut expected, mut expiry) = (State::new(), Expiry::default());
+        for epoch in 0..9_u8 {
+            let mut delta = build_delta(epoch.into(), [(0, vec![epoch], Some(vec![]))]);
+            let id = delta.tables[0].id.clone();
+            let mut table = TableDelta::for_checkpoint(id, epoch.into(), CheckpointMode::Complete);
+            table.put(&[epoch], &[]);
+            expected.insert((0, vec![epoch]), vec![]);
+            if let Some(expired_epoch) = epoch.checked_sub(window_length) {
+                table.delete(&[expired_epoch]);
+                table.expire_before((expired_epoch + 1).into());
+                expiry.raise_epoch(&table.id, (expired_epoch + 1).into());
+                expected.remove(&(0, vec![expired_epoch]));
+            }
+            delta.tables = vec![table];
+            save_delta(&directory, &mut runs, &delta, SLICE_LENGTH);
+        }
+        let checkpoint = runs[runs.len() - 1].id.checkpoint;
+        for (start, run_count, may_trim) in merges {
+            let start = start.index(runs.len());
+            let range = start..runs.len().min(start + run_count);
+            let expiry = if may_trim { expiry.clone() } else { Expiry::default() };
+            let mut merge = Compaction::new(&directory, &runs[range.clone()], checkpoint, expiry).unwrap();
+            while !merge.merge_slice(SLICE_LENGTH).unwrap() {}
+            runs.splice(range, [merge.commit().unwrap()]);
+            assert_state(&directory, &runs, &expected);
+        }
     }
 }
 
