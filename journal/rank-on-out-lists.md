@@ -26,6 +26,18 @@ Release 0.3.0 has (b) and (c) without compression; their compressed forms were n
 `benchmark --only-rank`, which includes the graph store and the runtime. Each figure is one run on a virtual machine with 32 cores and a load average of 15 to 40.
 Processor times are comparable only within a pair that ran at the same time.
 
+With 40 million edges, 8 workers, 3,000 events per epoch and no checkpoints, each cell has release 0.3.0 and then (a), whose results equaled the reference.
+Its columns were in small pages. **(a) saves memory, but takes more processor time and sends more bytes at this width.**
+
+| Other options | CPU ms per worker and epoch | kB sent per worker and epoch | Heap bytes per edge | Load, CPU s per worker |
+|---|---|---|---|---|
+| None | 4.4; 4.8 | 17.6; 34.6 | 27.0; 19.8 | 4.0; 3.7 |
+| `--events-per-epoch 30000 --epochs 200` | 13.6; 13.9 | 108.3; 181.3 | 41.6; 34.0 | 4.1; 3.8 |
+| `--shape clustered` | 3.9; 4.0 | 19.5; 33.4 | 26.9; 19.5 | 3.9; 3.7 |
+| `--shape hot-lists` | 4.9; 5.2 | 25.1; 53.0 | 27.2; 20.2 | 4.0; 3.7 |
+| `--grid 16` | 3.6; 3.9 | 17.2; 24.7 | 29.5; 22.9 | 2.3; 2.0 |
+| `--rank-groups 1,4` | 1.8; 2.3 | 20.4; 31.3 | 26.2; 25.6 | 2.1; 2.3 |
+
 ### Each change
 
 On 31 million edges and 4 workers.
@@ -48,7 +60,7 @@ Updates of random two-byte cells in 372 MB, in ns each, over three runs:
 ## Wrong guesses
 
 - I expected (a) to halve the processor time. Sorting, routing, encoding and decoding a message cost about 18 ns on this machine, twice my estimate, and use up what the
-  prefetches and the removed sort of mass changes save. The gains are memory, and a cost per message that does not grow with the width.
+  prefetches and the removed sort of mass changes save. The gain is memory.
 - Rounding each small column up to a huge page cost 5.5 bytes per edge and gained about 5%. The columns had grown gradually, so most of their pages were probably small already.
 
 ## Distance from the roofline

@@ -18,6 +18,9 @@ const CACHED_MESSAGE_COUNT: usize = 1 << 15;
 /// then no larger than the messages, so it grows only with the worker's own edges.
 const MAX_HANDLES_PER_MESSAGE: usize = 4;
 
+/// Limits that array to 512 MiB, since a separate rank worker has little other memory per edge.
+const MAX_DENSE_HANDLE_COUNT: usize = 1 << 28;
+
 /// The batches that one round sends.
 pub(super) type Part = Vec<MessageBatch>;
 
@@ -165,7 +168,8 @@ impl MessageWriter {
         let degrees =
             (remaining_shares.iter()).map(|share| sources.get_source(share.index).1 as usize);
         let message_count = self.messages.len() + degrees.sum::<usize>();
-        max_handle.is_some_and(|handle| (handle as usize) < MAX_HANDLES_PER_MESSAGE * message_count)
+        let max_count = MAX_DENSE_HANDLE_COUNT.min(MAX_HANDLES_PER_MESSAGE * message_count);
+        max_handle.is_some_and(|handle| (handle as usize) < max_count)
     }
 
     /// Orders the messages to each worker by rank index.
