@@ -84,11 +84,16 @@ impl WorkerLayout {
 
     /// Gives the region `name` its own `group_count` groups of `width` workers.
     #[must_use]
-    pub fn with_region(mut self, name: &str, group_count: usize, width: usize) -> Self {
+    pub fn with_region(self, name: &str, group_count: usize, width: usize) -> Self {
+        self.with_region_grid(name, group_count, Grid::for_worker_count(width))
+    }
+
+    /// Like [`Self::with_region`], with the workers of each group on `grid`.
+    pub fn with_region_grid(mut self, name: &str, group_count: usize, grid: Grid) -> Self {
         self.regions.push(RegionLayout {
             name: name.to_owned(),
             group_count,
-            grid: Grid::for_worker_count(width),
+            grid,
         });
         self
     }

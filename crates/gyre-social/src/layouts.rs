@@ -1,4 +1,5 @@
-//! The layouts that suit a graph of a given size. See `journal/worker-groups.md`.
+//! The layouts that suit a graph of a given size. See `journal/worker-groups.md` and
+//! `journal/rank-on-out-lists.md`.
 
 use std::cmp::Reverse;
 
@@ -6,25 +7,42 @@ use gyre_dataflow::{Grid, LayoutRequest, WorkerLayout};
 
 use crate::{communities, rank};
 
+/// What one worker is planned for.
+#[derive(Clone, Copy)]
+struct Budget {
+    /// Its memory for each of its edges. Input is refused from about three quarters of that.
+    bytes_per_edge: u64,
+    /// Its part of the event rate, at which it computes for about a quarter of the time.
+    events_per_second: u64,
+}
+
+/// A base worker that also runs rank, and one that does not.
+const SINGLE_GROUP_BUDGET: Budget = Budget {
+    bytes_per_edge: 56,
+    events_per_second: 55_000,
+};
+const BASE_BUDGET: Budget = Budget {
+    bytes_per_edge: 48,
+    events_per_second: 55_000,
+};
+
+/// A worker of the only rank group, and one of a ring, which has only some of the iterations.
+const RANK_BUDGET: Budget = Budget {
+    bytes_per_edge: 12,
+    events_per_second: 100_000,
+};
+const RING_BUDGET: Budget = Budget {
+    bytes_per_edge: 12,
+    events_per_second: 200_000,
+};
+
 /// The peak memory of the base group during a load, if it also runs rank and if it does not.
-const SINGLE_GROUP_PEAK_BYTES_PER_EDGE: u64 = 100;
-const BASE_PEAK_BYTES_PER_EDGE: u64 = 60;
+const SINGLE_GROUP_PEAK_BYTES_PER_EDGE: u64 = 38;
+const BASE_PEAK_BYTES_PER_EDGE: u64 = 32;
 
-/// The memory that a base worker is given per edge, and the least where hosts are few.
-const BASE_BYTES_PER_EDGE: [u64; 2] = [
-    2 * BASE_PEAK_BYTES_PER_EDGE,
-    3 * BASE_PEAK_BYTES_PER_EDGE / 2,
-];
-
-/// The same for a rank worker, which holds about 60% of it.
-const RANK_BYTES_PER_EDGE: u64 = 15;
-
-/// The same for a single rank group, which holds the masses of all iterations.
-const SINGLE_RANK_GROUP_BYTES_PER_EDGE: u64 = 19;
-
-/// The event rate at which a worker computes for about a quarter of the time.
-const BASE_EVENTS_PER_SECOND: u64 = 50_000;
-const RANK_EVENTS_PER_SECOND: u64 = 200_000;
+/// A base group on more nodes leaves rank to narrower groups, since each iteration costs a packet per
+/// pair of nodes and waits for the slowest.
+const MAX_SINGLE_GROUP_NODE_COUNT: usize = 12;
 
 /// The event rate per rank worker of all groups beyond which packets saturate a machine of one core,
 /// with one copy and with two.
@@ -33,36 +51,40 @@ const MAX_RING_EVENTS_PER_SECOND: [u64; 2] = [40_000, 32_000];
 /// Two copies double the writes of a hop but not its wait, which favors more hops.
 const HOP_COST: usize = 3;
 
-/// Returns layouts for `request`, fastest first. They differ in the number of rank groups, which
-/// matters most, and in the size of the base group.
+/// Returns layouts for `request`, best first.
 ///
 /// Packets limit the latency, so every group is as narrow as its memory and the event rate allow.
+/// A single group is also the smallest layout, because it stores no further copy of the edges.
 pub fn list_layouts(request: &LayoutRequest) -> Vec<WorkerLayout> {
-    let min_width = count_workers(request, RANK_BYTES_PER_EDGE, RANK_EVENTS_PER_SECOND);
-    let width = round_up_width(min_width, request.workers_per_node);
-    let bases = BASE_BYTES_PER_EDGE.map(|it| select_base_grid(request, it, width).into());
-    let single_width = count_workers(
-        request,
-        SINGLE_RANK_GROUP_BYTES_PER_EDGE,
-        RANK_EVENTS_PER_SECOND,
-    );
-    if single_width == request.workers_per_node && width > 1 {
-        // A group within one machine sends no packet between its iterations.
-        let add_group = |base: WorkerLayout| base.with_region(rank::REGION_NAME, 1, width);
-        return bases.map(add_group).into();
+    let workers_per_node = request.workers_per_node;
+    let single_group = select_base_grid(request, SINGLE_GROUP_BUDGET, workers_per_node);
+    if single_group.worker_count() <= MAX_SINGLE_GROUP_NODE_COUNT * workers_per_node {
+        return vec![single_group.into()];
     }
-    let add_groups = |base: WorkerLayout, group_count| {
-        let layout = base.with_region(rank::REGION_NAME, group_count, width);
-        match request.workers_per_node {
+    let select_width = |budget| round_up_width(count_workers(request, budget), workers_per_node);
+    let create_layout = |group_count, width| {
+        let base = WorkerLayout::from(select_base_grid(request, BASE_BUDGET, width));
+        let grid = Grid::for_nodes(width / workers_per_node, workers_per_node);
+        let layout = base.with_region_grid(rank::REGION_NAME, group_count, grid);
+        match workers_per_node {
             1 => layout.with_region(communities::REGION_NAME, 1, 1),
             _ => layout,
         }
     };
-    let max_rate = MAX_RING_EVENTS_PER_SECOND[usize::from(request.copy_count > 1)];
-    ([8, 6, 5, 4, 3, 2].into_iter())
-        .filter(|count| (count * width) as u64 * max_rate >= request.events_per_second)
-        .flat_map(|count| bases.clone().map(|base| add_groups(base, count)))
-        .collect()
+    // A ring of groups divides the packets, which saturate only machines of one core.
+    let (ring_width, max_rate) = (
+        select_width(RING_BUDGET),
+        MAX_RING_EVENTS_PER_SECOND[usize::from(request.copy_count > 1)],
+    );
+    let mut layouts = match workers_per_node {
+        1 => ([8, 6, 5, 4, 3, 2].into_iter())
+            .filter(|count| (count * ring_width) as u64 * max_rate >= request.events_per_second)
+            .map(|count| create_layout(count, ring_width))
+            .collect(),
+        _ => vec![create_layout(1, select_width(RANK_BUDGET))],
+    };
+    layouts.push(single_group.into());
+    layouts
 }
 
 /// Returns the peak memory per edge that the base group of `layout` needs during a load.
@@ -78,11 +100,11 @@ pub fn estimate_base_bytes_per_edge(layout: &WorkerLayout) -> u64 {
     }
 }
 
-/// Returns the number of workers that hold `bytes_per_edge` and get at most `events_per_second` each.
-fn count_workers(request: &LayoutRequest, bytes_per_edge: u64, events_per_second: u64) -> usize {
-    let byte_count = request.edge_count.saturating_mul(bytes_per_edge);
+/// Returns the number of workers, on whole nodes, that keeps each within `budget`.
+fn count_workers(request: &LayoutRequest, budget: Budget) -> usize {
+    let byte_count = request.edge_count.saturating_mul(budget.bytes_per_edge);
     let count = (byte_count.div_ceil(request.worker_memory_bytes))
-        .max(request.events_per_second.div_ceil(events_per_second));
+        .max(request.events_per_second.div_ceil(budget.events_per_second));
     (count.clamp(1, u16::MAX.into()) as usize).next_multiple_of(request.workers_per_node)
 }
 
@@ -101,23 +123,47 @@ fn round_up_width(min_width: usize, workers_per_node: usize) -> usize {
     node_count.expect("every power of 2 qualifies") * workers_per_node
 }
 
-/// Returns the cheapest grid that holds `bytes_per_edge` and whose size is a multiple of `rank_width`.
-fn select_base_grid(request: &LayoutRequest, bytes_per_edge: u64, rank_width: usize) -> Grid {
-    let min_count =
-        count_workers(request, bytes_per_edge, BASE_EVENTS_PER_SECOND).next_multiple_of(rank_width);
-    let create_grid = |worker_count| match request.workers_per_node {
-        1 => Grid::with_hop_cost(worker_count, HOP_COST),
-        length => Grid::for_nodes(worker_count / length, length),
-    };
-    ((min_count..=min_count + min_count / 6).step_by(rank_width))
-        .map(create_grid)
+/// Returns the cheapest grid that meets `budget` and whose size is a multiple of `rank_width`.
+fn select_base_grid(request: &LayoutRequest, budget: Budget, rank_width: usize) -> Grid {
+    let min_count = count_workers(request, budget).next_multiple_of(rank_width);
+    let workers_per_node = request.workers_per_node;
+    let smallest_grid = Grid::for_nodes(min_count / workers_per_node, workers_per_node);
+    if smallest_grid.hop_count() == 1 {
+        return smallest_grid;
+    }
+    let node_grid = ((min_count..=min_count + min_count / 6).step_by(rank_width))
+        .map(|worker_count| Grid::with_hop_cost(worker_count / workers_per_node, HOP_COST))
         .min_by_key(|grid| (grid.compute_cost(HOP_COST), Reverse(grid.worker_count())))
-        .expect("the range contains min_count")
+        .expect("the range contains min_count");
+    match workers_per_node {
+        1 => node_grid,
+        _ => Grid::for_nodes(node_grid.worker_count(), workers_per_node),
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn rank_leaves_the_base_group_only_on_many_machines() {
+        let count_group_nodes = |edge_count, events_per_second| {
+            let layouts = list_layouts(&LayoutRequest {
+                workers_per_node: 4,
+                worker_memory_bytes: 4 << 30,
+                edge_count,
+                events_per_second,
+                copy_count: 2,
+            });
+            Vec::from_iter(
+                layouts[0]
+                    .groups()
+                    .map(|group| group.grid.worker_count() / 4),
+            )
+        };
+        assert_eq!(count_group_nodes(2_000_000_000, 1_500_000), [7]);
+        assert_eq!(count_group_nodes(20_000_000_000, 5_000_000), [56, 14]);
+    }
 
     #[test]
     fn only_several_rank_workers_lower_the_estimate_for_the_base_group() {
@@ -130,6 +176,6 @@ mod tests {
             base.with_region(rank::REGION_NAME, 2, 2),
         ];
         let estimates = layouts.each_ref().map(estimate_base_bytes_per_edge);
-        assert_eq!(estimates, [100, 100, 100, 100, 60]);
+        assert_eq!(estimates, [38, 38, 38, 38, 32]);
     }
 }

@@ -195,12 +195,10 @@ mod tests {
         };
         let job = configure_job(&Application::social(), None).unwrap();
         let plan = plan_layout(&*job, resources, None)?;
-        let [base, rank, ..] = plan.layout.regions() else {
-            panic!("{plan:?} has no rank group")
-        };
+        let regions = plan.layout.regions();
         Some((
-            base.grid.dimensions().to_vec(),
-            [rank.group_count, rank.grid.worker_count()],
+            regions[0].grid.dimensions().to_vec(),
+            (regions.get(1)).map_or([0, 0], |rank| [rank.group_count, rank.grid.worker_count()]),
             plan.copy_count,
         ))
     }
@@ -208,23 +206,15 @@ mod tests {
     #[test]
     fn layout_follows_the_machines_and_the_expected_graph() {
         let full_size = Some(2_000_000_000);
-        assert_eq!(plan_shape(400, 1, None), Some((vec![4, 4, 4], [8, 8], 2)));
-        assert_eq!(
-            plan_shape(128, 1, full_size),
-            Some((vec![4, 4, 3], [5, 8], 1))
-        );
-        assert_eq!(
-            plan_shape(200, 1, full_size),
-            Some((vec![4, 4, 4], [8, 8], 1))
-        );
-        assert_eq!(plan_shape(12, 8, full_size), Some((vec![8, 6], [6, 8], 1)));
-        assert_eq!(
-            plan_shape(12, 8, Some(1_000_000_000)),
-            Some((vec![8, 4], [1, 8], 2))
-        );
+        let grid = gyre_dataflow::Grid::for_nodes(7, 4).dimensions().to_vec();
+        assert_eq!(plan_shape(15, 4, full_size), Some((grid, [0, 0], 2)));
+        assert_eq!(plan_shape(400, 1, None), Some((vec![8, 4], [8, 8], 2)));
+        assert_eq!(plan_shape(200, 1, full_size), Some((vec![8, 4], [6, 8], 2)));
+        assert_eq!(plan_shape(100, 1, full_size), Some((vec![6, 5], [0, 0], 2)));
+        assert_eq!(plan_shape(70, 1, full_size), Some((vec![6, 5], [0, 0], 1)));
         assert_eq!(
             plan_shape(1000, 1, Some(5_000_000_000)),
-            Some((vec![7, 5, 4], [8, 20], 2))
+            Some((vec![5, 4, 4], [8, 20], 2))
         );
         assert_eq!(plan_shape(32, 1, full_size), None);
         assert_eq!(plan_shape(3, 8, None), None);
@@ -240,7 +230,8 @@ mod tests {
         for (node_count, workers_per_node, edge_count) in [
             (128, 1, 2_000_000_000),
             (400, 1, 2_000_000_000),
-            (12, 8, 2_000_000_000),
+            (15, 4, 2_000_000_000),
+            (12, 8, 2_500_000_000),
             (1000, 1, 5_000_000_000),
         ] {
             let mut cluster =
