@@ -21,7 +21,6 @@ mod masses;
 mod message_writer;
 mod messages;
 mod placement;
-mod plain_lists;
 mod plan;
 mod propagate;
 mod provisional;

@@ -6,12 +6,11 @@ use gyre_dataflow::{DecodeError, Epoch, TableDelta};
 use gyre_model::AccountId;
 
 use super::delta::{SourceChange, read_source_changes};
-use super::plain_lists::{Assignment, PackedLists};
 use super::sources::{EpochEdits, SourceEdit, Sources};
 use crate::graph::Vertex;
 use crate::state::{
-    Decoder, LargeArray, Lookahead, RollingSnapshot, SnapshotRecord, apply_toggles, prefetch,
-    write_varint,
+    Assignment, Decoder, LargeArray, Lookahead, PackedLists, RollingSnapshot, SnapshotRecord,
+    apply_toggles, prefetch, write_varint,
 };
 
 const BLOCK_LENGTH: usize = 2048;
