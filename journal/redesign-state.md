@@ -6,7 +6,6 @@
 
 | Patch | Content |
 |---|---|
-| `rank` | Packed lists for a rank group's replica; a bound on the load's array of sums, which can exhaust memory in wide groups; a planner for one group, with estimated budgets |
 | `runtime` | Flat grids, cheaper bookkeeping, separate writes per epoch (unmeasured), and the internals' manual pages |
 | `snapshots` | Snapshots by a merge in bounded memory. Its base is `51f48aa2`, before the compact state. |
 
