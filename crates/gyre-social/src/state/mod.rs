@@ -5,7 +5,6 @@
 
 mod bitmap;
 mod key_index;
-mod memory;
 mod packed_list;
 mod packed_lists;
 mod probe_table;
@@ -19,7 +18,6 @@ pub use gyre_dataflow::LargeArray;
 pub use gyre_dataflow::codec::{Decoder, write_ascending, write_varint};
 pub use gyre_dataflow::prefetch::{Lookahead, PREFETCH_DISTANCE, prefetch};
 pub use key_index::KeyIndex;
-pub use memory::grow_to;
 pub use packed_list::{append_list, write_list};
 pub use packed_lists::{Assignment, ListEdit, PackedLists};
 pub use probe_table::ProbeTable;
