@@ -93,7 +93,7 @@ impl InputFeed {
             input.checkpoint |= delivery.checkpoint;
             input.batches.extend(
                 (delivery.batches.into_iter()).map(|batch| match batch.kind {
-                    BatchKind::Events | BatchKind::SnapshotPart => {
+                    BatchKind::Events | BatchKind::SnapshotPart | BatchKind::Definitions => {
                         InputBatch::new(batch.offset, batch.event_count, batch.payload)
                     }
                     BatchKind::Hint => InputBatch::new_hint(batch.payload),

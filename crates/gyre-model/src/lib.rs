@@ -22,6 +22,7 @@ mod settings;
 mod summary;
 mod summary_payload;
 pub mod text_format;
+mod views;
 
 pub use arithmetic::{dither, fnv1a_64, mix, normalize_rank, weight};
 pub use batch::{
@@ -43,3 +44,7 @@ pub use settings::{
 };
 pub use summary::{CommunityRow, Digests, RankRow, Summary, SummaryContent, TopicCount};
 pub use summary_payload::{StateDigest, StateDigests, SummaryDecodeError, SummaryPayload};
+pub use views::{
+    BinaryOperator, Column, ConditionError, Expression, MAX_DEGREE_SUM_LIMIT, MAX_VIEW_COUNT,
+    ViewCatalog, ViewDefinition, ViewRule, ViewSummary, ViewTotals, parse_condition,
+};

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, CommunityRow, Digests, RankRow, SummaryContent, TopicCount};
+use crate::{AccountId, CommunityRow, Digests, RankRow, SummaryContent, TopicCount, ViewSummary};
 
 const FORMAT_VERSION: u8 = 2;
 
@@ -32,6 +32,8 @@ pub struct SummaryPayload {
     pub content: SummaryContent,
     /// The digests.
     pub state_digests: StateDigests,
+    /// The views that are defined at the epoch, in order of name.
+    pub views: Vec<ViewSummary>,
 }
 
 /// A stored summary cannot be decoded.
@@ -56,6 +58,7 @@ struct Columns<'a> {
     #[serde(borrow)]
     community_topics: Vec<(AccountId, Vec<&'a str>)>,
     state_digests: StateDigests,
+    views: Vec<ViewSummary>,
 }
 
 /// Version 1, which releases up to 0.3.0 stored.
@@ -141,6 +144,7 @@ impl SummaryPayload {
             accounts,
             community_topics,
             state_digests: self.state_digests,
+            views: self.views,
         };
         postcard::to_vec(&(FORMAT_VERSION, columns)).expect("a summary must be serializable")
     }
@@ -158,7 +162,7 @@ impl SummaryPayload {
                     (rows.top_ranks.into_iter()).map(|(account, units, _)| (account, units));
                 Ok(Self {
                     content: build_content(rows.totals, ranks, rows.top_communities.into_iter()),
-                    state_digests: StateDigests::new(),
+                    ..Self::default()
                 })
             }
             [FORMAT_VERSION, body @ ..] => {
@@ -173,6 +177,7 @@ impl SummaryPayload {
                 Ok(Self {
                     content: build_content(columns.totals, ranks, communities),
                     state_digests: columns.state_digests,
+                    views: columns.views,
                 })
             }
             _ => Err(SummaryDecodeError::UnsupportedVersion(
@@ -181,11 +186,18 @@ impl SummaryPayload {
         }
     }
 
-    /// Returns whether every state digest that both this payload and `other` have is equal.
+    /// Returns the digest of the views' definitions. It is 0 without views.
+    pub fn sum_view_definitions(&self) -> u64 {
+        (self.views.iter().map(|view| view.definition_hash)).fold(0, u64::wrapping_add)
+    }
+
+    /// Returns whether the views' definitions, and every state digest that both this payload and
+    /// `other` have, are equal.
     pub fn has_same_state(&self, other: &Self) -> bool {
-        (self.state_digests.iter()).all(|(subject, digest)| {
-            (other.state_digests.get(subject)).is_none_or(|other_digest| other_digest == digest)
-        })
+        self.sum_view_definitions() == other.sum_view_definitions()
+            && (self.state_digests.iter()).all(|(subject, digest)| {
+                (other.state_digests.get(subject)).is_none_or(|other_digest| other_digest == digest)
+            })
     }
 }
 
@@ -194,7 +206,7 @@ impl SummaryContent {
     pub fn encode(&self) -> Vec<u8> {
         let payload = SummaryPayload {
             content: self.clone(),
-            state_digests: StateDigests::new(),
+            ..SummaryPayload::default()
         };
         payload.encode()
     }

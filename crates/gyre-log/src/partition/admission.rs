@@ -111,7 +111,12 @@ impl AppendRequest {
         let cursor = producer.and_then(|producer| producer.cursor.as_ref());
         check_length("batch", self.payload.len(), MAX_PAYLOAD_LENGTH)?;
         validate_producer_name(producer.map_or("", |producer| &producer.name))?;
-        check_length("cursor", cursor.map_or(0, String::len), MAX_CURSOR_LENGTH)
+        // The only producer of definitions keeps the current ones in its cursor.
+        let max_cursor_length = match self.kind {
+            BatchKind::Definitions => MAX_PAYLOAD_LENGTH,
+            _ => MAX_CURSOR_LENGTH,
+        };
+        check_length("cursor", cursor.map_or(0, String::len), max_cursor_length)
     }
 }
 

@@ -30,6 +30,8 @@ pub enum BatchKind {
     SnapshotPart,
     /// Advice from the server to the job, which affects no result.
     Hint,
+    /// Settings of the job that take effect with the batch's epoch, such as its views.
+    Definitions,
 }
 
 /// Events to save atomically, in one epoch.

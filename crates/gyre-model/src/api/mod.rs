@@ -11,6 +11,7 @@ mod provisional;
 mod results;
 mod settings;
 mod status;
+mod views;
 
 pub use activation::*;
 pub use changes::*;
@@ -23,3 +24,4 @@ pub use provisional::*;
 pub use results::*;
 pub use settings::*;
 pub use status::*;
+pub use views::*;

@@ -56,6 +56,11 @@ fn load_padded<const N: usize>(bytes: &[u8]) -> [u8; N] {
     })
 }
 
+/// Returns the bytes after the header of `payload`, if that is the header of a batch without events.
+pub(crate) fn find_trailer(payload: &[u8]) -> Option<&[u8]> {
+    (payload.strip_prefix(&[FORMAT_VERSION])?).strip_prefix(&[0; HEADER_BYTES - 1])
+}
+
 fn count_order_bytes(graph_event_count: usize, message_count: usize) -> usize {
     if graph_event_count == 0 || message_count == 0 {
         0

@@ -121,6 +121,7 @@ fn build_payload(results: &Results) -> SummaryPayload {
     SummaryPayload {
         content: results.summary().content.clone(),
         state_digests: results.get_state_digests().clone(),
+        views: Vec::new(),
     }
 }
 
