@@ -72,6 +72,13 @@ pub enum Event {
         #[schema(value_type = String)]
         source: AccountId,
     },
+    /// Removes every edge to or from an account, and removes it from the seeds. Its messages stay.
+    DeleteAccount {
+        /// The account.
+        #[serde(with = "id")]
+        #[schema(value_type = String)]
+        source: AccountId,
+    },
 }
 
 impl Event {
@@ -83,7 +90,8 @@ impl Event {
             }
             Self::Message { source, .. }
             | Self::AddSeed { source }
-            | Self::RemoveSeed { source } => source == account,
+            | Self::RemoveSeed { source }
+            | Self::DeleteAccount { source } => source == account,
         }
     }
 }
@@ -106,12 +114,15 @@ pub enum GraphEvent {
     RemoveSeed {
         source: AccountId,
     },
+    DeleteAccount {
+        source: AccountId,
+    },
 }
 
 impl GraphEvent {
-    /// Returns whether the event changes the seed set.
+    /// Returns whether the event can change the seed set.
     pub fn is_seed_event(self) -> bool {
-        matches!(self, Self::AddSeed { .. } | Self::RemoveSeed { .. })
+        !matches!(self, Self::Follow { .. } | Self::Unfollow { .. })
     }
 }
 
@@ -122,6 +133,7 @@ impl From<GraphEvent> for Event {
             GraphEvent::Unfollow { source, target } => Self::Unfollow { source, target },
             GraphEvent::AddSeed { source } => Self::AddSeed { source },
             GraphEvent::RemoveSeed { source } => Self::RemoveSeed { source },
+            GraphEvent::DeleteAccount { source } => Self::DeleteAccount { source },
         }
     }
 }

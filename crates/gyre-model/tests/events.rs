@@ -13,12 +13,13 @@ fn generate_id() -> impl Strategy<Value = u64> {
 
 fn generate_event() -> impl Strategy<Value = Event> {
     let topics = vec(prop_oneof!["[ab]", "(?s).{1,64}"], 0..6);
-    (0..5, generate_id(), generate_id(), topics).prop_map(|(kind, source, target, topics)| {
+    (0..6, generate_id(), generate_id(), topics).prop_map(|(kind, source, target, topics)| {
         match kind {
             0 => Event::Follow { source, target },
             1 => Event::Unfollow { source, target },
             2 => Event::AddSeed { source },
             3 => Event::RemoveSeed { source },
+            4 => Event::DeleteAccount { source },
             _ => Event::Message { source, topics },
         }
     })
@@ -249,8 +250,8 @@ fn errors_name_the_line_and_the_field() {
 }
 
 #[test]
-fn seed_event_may_have_only_the_fields_of_a_download() {
-    for event_type in ["add_seed", "remove_seed"] {
+fn seed_event_or_deletion_may_have_only_the_fields_of_a_download() {
+    for event_type in ["add_seed", "remove_seed", "delete_account"] {
         let parse_event = |fields: &str| {
             let line = format!(r#"{{"type":"{event_type}","source":7{fields}}}"#);
             parse_json_lines(line.as_bytes()).map(BatchWriter::finish)
@@ -271,4 +272,24 @@ fn seed_event_may_have_only_the_fields_of_a_download() {
             );
         }
     }
+}
+
+#[test]
+fn deletion_is_decoded_only_under_its_version_flag() {
+    let encode_event = |event| {
+        let mut writer = BatchWriter::new();
+        writer.push_event(&event).unwrap();
+        writer.finish()
+    };
+    let decode_events = |payload| Vec::from_iter(EventBatch::validate(payload).unwrap().events());
+    let (deletion, removal) = (
+        Event::DeleteAccount { source: 7 },
+        Event::RemoveSeed { source: 7 },
+    );
+    let payload = encode_event(deletion.clone());
+    assert_eq!((payload[0], encode_event(removal.clone())[0]), (129, 1));
+    assert_eq!(decode_events(&payload), [deletion]);
+    // A client's encoder may have set the unused bits of a saved seed event.
+    let unflagged_payload = [&[1], &payload[1..]].concat();
+    assert_eq!(decode_events(&unflagged_payload), [removal]);
 }

@@ -13,6 +13,8 @@ use crate::trending::{MentionSource, Mentions};
 #[derive(Default)]
 pub struct EventChunk {
     pub(crate) edge_changes: Vec<EdgeChange>,
+    /// Each deleted account, after the number of `edge_changes` that precede its deletion.
+    pub(crate) deletions: Vec<(usize, AccountId)>,
     /// Each changed account, and whether it is a seed afterwards.
     pub(crate) seed_changes: Vec<(AccountId, bool)>,
     mentions: Mentions,
@@ -75,6 +77,10 @@ impl EventChunk {
             Event::Message { source, ref topics } => self.mentions.add_message(source, topics),
             Event::AddSeed { source } => self.seed_changes.push((source, true)),
             Event::RemoveSeed { source } => self.seed_changes.push((source, false)),
+            Event::DeleteAccount { source } => {
+                self.deletions.push((self.edge_changes.len(), source));
+                self.seed_changes.push((source, false));
+            }
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
 
 use crate::adjacency::{AdjacencyBlock, BLOCK_SIZE, Edge};
@@ -59,6 +59,26 @@ impl EdgeSet {
                 }
             }
         });
+    }
+
+    /// Removes every edge to or from one of `vertices`. It reads all edges.
+    pub fn remove_vertices(&mut self, vertices: &HashSet<usize>) {
+        if vertices.is_empty() {
+            return;
+        }
+        self.collect_blocks();
+        self.blocks
+            .par_iter_mut()
+            .with_max_len(1)
+            .for_each(|block| {
+                let mut removed_edges = Vec::new();
+                block.lists.visit_edges(|edge| {
+                    if vertices.contains(&edge.source()) || vertices.contains(&edge.target()) {
+                        removed_edges.push(edge);
+                    }
+                });
+                block.merge_changes(removed_edges, |_| false);
+            });
     }
 
     pub fn count_edges(&mut self) -> u64 {

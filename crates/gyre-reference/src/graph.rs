@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use gyre_model::AccountId;
 use rayon::prelude::*;
 
@@ -22,6 +23,8 @@ pub(crate) struct GraphBuilder {
     edges: EdgeSet,
     pending_chunks: Vec<Vec<EdgeChange>>,
     pending_change_count: usize,
+    /// For each deleted account, the number of pending changes before its last deletion.
+    pending_deletions: HashMap<AccountId, usize>,
 }
 
 impl GraphBuilder {
@@ -31,10 +34,15 @@ impl GraphBuilder {
             edges: EdgeSet::default(),
             pending_chunks: Vec::new(),
             pending_change_count: 0,
+            pending_deletions: HashMap::default(),
         }
     }
 
-    pub fn push_changes(&mut self, changes: Vec<EdgeChange>) {
+    /// Each of `deletions` is the number of `changes` that precede it, and the account.
+    pub fn push_changes(&mut self, changes: Vec<EdgeChange>, deletions: &[(usize, AccountId)]) {
+        for &(change_count, account) in deletions {
+            (self.pending_deletions).insert(account, self.pending_change_count + change_count);
+        }
         self.pending_change_count += changes.len();
         self.pending_chunks.push(changes);
         if self.pending_change_count >= MAX_PENDING_CHANGES {
@@ -73,7 +81,26 @@ impl GraphBuilder {
         }
     }
 
+    /// Removes the applied edges of the deleted accounts, and their changes before the deletions.
+    fn apply_pending_deletions(&mut self) {
+        let deletions = std::mem::take(&mut self.pending_deletions);
+        if deletions.is_empty() {
+            return;
+        }
+        let mut change_count = 0;
+        for chunk in &mut self.pending_chunks {
+            chunk.retain(|(ids, _)| {
+                change_count += 1;
+                (ids.iter()).all(|id| deletions.get(id) < Some(&change_count))
+            });
+        }
+        let vertices = (deletions.keys()).filter_map(|&id| self.accounts.find_vertex(id));
+        self.edges
+            .remove_vertices(&vertices.map(|vertex| vertex as usize).collect());
+    }
+
     fn apply_pending_changes(&mut self) {
+        self.apply_pending_deletions();
         let chunks = std::mem::take(&mut self.pending_chunks);
         self.pending_change_count = 0;
         let find_known_vertices = |changes: &Vec<EdgeChange>| {

@@ -76,7 +76,8 @@ impl Reference {
         let mut chunk = std::mem::take(&mut self.open_chunk);
         self.open_event_count += chunk.event_count();
         self.open_mentions.extend(chunk.take_mentions());
-        self.graph.push_changes(chunk.edge_changes);
+        self.graph
+            .push_changes(chunk.edge_changes, &chunk.deletions);
         for (account, is_seed) in chunk.seed_changes {
             if is_seed {
                 self.seeds.insert(account);

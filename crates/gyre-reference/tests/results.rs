@@ -172,6 +172,7 @@ fn generate_event() -> impl Strategy<Value = Event> {
     prop_oneof![
         (0..10u64, 0..10u64).prop_map(|(source, target)| follow(source, target)),
         (0..10u64, 0..10u64).prop_map(|(source, target)| Event::Unfollow { source, target }),
+        (0..40u64).prop_map(|source| Event::DeleteAccount { source }),
         (0..12u64, topics).prop_map(|(source, topics)| Event::Message { source, topics }),
     ]
 }
@@ -197,6 +198,10 @@ proptest! {
                 match *event {
                     Event::Follow { source, target } if source != target => edges.insert((source, target)),
                     Event::Unfollow { source, target } => edges.remove(&(source, target)),
+                    Event::DeleteAccount { source } => {
+                        edges.retain(|edge| edge.0 != source && edge.1 != source);
+                        true
+                    }
                     _ => false,
                 };
             }

@@ -66,6 +66,7 @@ impl InputFolding for GraphFolding {
                 GraphEvent::Unfollow { source, target } => (source, Some(target), false),
                 GraphEvent::AddSeed { source } => (source, None, true),
                 GraphEvent::RemoveSeed { source } => (source, None, false),
+                GraphEvent::DeleteAccount { .. } => unimplemented!("deletions are not folded"),
             };
             buffer.clear();
             encode_into(&change, &mut buffer);

@@ -89,6 +89,41 @@ impl ResultStreams {
         })
     }
 
+    /// Returns each edge with +1 when it appears and -1 when it disappears.
+    pub fn list_edge_changes(&self) -> Stream<((AccountId, AccountId), i64)> {
+        let (graph, space) = (self.graph.clone(), self.graph.borrow().space());
+        let edges = self.graph_changes.flat_map(move |changes| {
+            let (graph, mut edges, mut buffer) = (graph.borrow(), Vec::new(), Vec::new());
+            for change in changes.edges(Direction::Out).iter() {
+                let source = graph.account_id(change.index);
+                let added = change.get_added(&graph, &mut buffer);
+                for (targets, count) in [(added, 1), (change.removed, -1)] {
+                    edges.extend(targets.iter().map(|&target| (source, target, count)));
+                }
+            }
+            edges
+        });
+        let graph = self.graph.clone();
+        let edges = edges.send_to(move |&(_, target, _)| space.worker(target));
+        edges.map(move |(source, target, count)| {
+            let target = graph.borrow().account_id(space.index(target));
+            ((AccountId(source), AccountId(target)), count)
+        })
+    }
+
+    /// Returns each account with +1 when it becomes a seed and -1 when it ceases to be one.
+    pub fn list_seed_changes(&self) -> Stream<(AccountId, i64)> {
+        let graph = self.graph.clone();
+        self.graph_changes.flat_map(move |changes| {
+            let (graph, mut seeds) = (graph.borrow(), Vec::new());
+            for (indexes, count) in [(&changes.added_seeds, 1), (&changes.removed_seeds, -1)] {
+                let ids = indexes.iter().map(|&index| graph.account_id(index));
+                seeds.extend(ids.map(|id| (AccountId(id), count)));
+            }
+            seeds
+        })
+    }
+
     /// Returns the accounts that gain their first edge, in each epoch after epoch 0.
     pub fn list_new_accounts(&self) -> Stream<AccountId> {
         let graph = self.graph.clone();

@@ -7,7 +7,7 @@ use gyre_collections::Data;
 use gyre_dataflow::{Dataflow, DecodeError, Epoch, InputBatch, Job, Stream};
 use gyre_job::{BaseJob, BaseOperators, JobBuilder, upsert};
 use gyre_model::text_format::AccountId;
-use gyre_model::{EventBatch, EventFormat, GraphEvent};
+use gyre_model::{EventBatch, EventFormat};
 use gyre_social::{Account, ResultStreams, SocialJob};
 
 pub(crate) fn define_social_job() -> gyre_job::Application {
@@ -70,31 +70,17 @@ impl Social {
 
     /// Returns each `(source, target)` edge with +1 when it appears and -1 when it disappears.
     ///
-    /// It is the set that the built-in results use: the last event of an edge decides, and a
-    /// repeated follow or a self-follow changes nothing.
+    /// It is the set that the built-in results use: the last event of an edge decides, a repeated
+    /// follow or a self-follow changes nothing, and an account's deletion removes its edges.
     pub fn follows(&self) -> Stream<((AccountId, AccountId), i64)> {
-        let select_edge = |event| match event {
-            GraphEvent::Follow { source, target } => {
-                Some(((AccountId(source), AccountId(target)), true))
-            }
-            GraphEvent::Unfollow { source, target } => {
-                Some(((AccountId(source), AccountId(target)), false))
-            }
-            _ => None,
-        };
-        let is_not_self_follow = |((source, target), _): &(_, bool)| source != target;
-        let build = || self.build_set(move |event| select_edge(event).filter(is_not_self_follow));
+        let build = || self.read_set(ResultStreams::list_edge_changes);
         self.follows.get_or_init(build).clone()
     }
 
     /// Returns each account with +1 when it becomes a seed and -1 when it ceases to be one.
     pub fn seeds(&self) -> Stream<(AccountId, i64)> {
-        let select_seed = |event| match event {
-            GraphEvent::AddSeed { source } => Some((AccountId(source), true)),
-            GraphEvent::RemoveSeed { source } => Some((AccountId(source), false)),
-            _ => None,
-        };
-        (self.seeds.get_or_init(|| self.build_set(select_seed))).clone()
+        let build = || self.read_set(ResultStreams::list_seed_changes);
+        self.seeds.get_or_init(build).clone()
     }
 
     /// Returns the author and the topics of each message.
@@ -165,16 +151,17 @@ impl Social {
         self.results.as_ref().map_or_else(create_placeholder, read)
     }
 
-    /// Returns the changes of a set. `select` gives an event's member and whether it is present.
-    fn build_set<T: Data>(
+    /// Like [`Self::read_results`], for the changes of a set.
+    fn read_set<T: Data>(
         &self,
-        select: impl Fn(GraphEvent) -> Option<(T, bool)> + 'static,
+        read: impl FnOnce(&ResultStreams) -> Stream<(T, i64)>,
     ) -> Stream<(T, i64)> {
-        let assignments = self.input.flat_map(move |input| {
-            let selected = open_batch(&input).graph_events().filter_map(&select);
-            Vec::from_iter(selected.map(|(member, is_present)| (member, is_present.then_some(()))))
-        });
-        upsert(&assignments).map(|((member, ()), count)| (member, count))
+        // The stored identities of jobs include these operators, with which 0.3.0 computed the set.
+        let create_placeholder = || {
+            let assignments = self.input.flat_map(|_| None::<(T, Option<()>)>);
+            upsert(&assignments).map(|((member, ()), count)| (member, count))
+        };
+        self.results.as_ref().map_or_else(create_placeholder, read)
     }
 }
 

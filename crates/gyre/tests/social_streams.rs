@@ -39,6 +39,7 @@ fn generate_events(seed: u64, epoch: u64) -> Vec<Event> {
             0 => Event::AddSeed { source },
             1..=2 => Event::RemoveSeed { source },
             3..=8 => Event::Follow { source, target },
+            9 => Event::DeleteAccount { source },
             _ => Event::Unfollow { source, target },
         }
     });
@@ -128,6 +129,19 @@ fn social_streams_follow_the_built_in_semantics() {
         edge("follow", 4, 5),
         json!({"type": "message", "source": 4, "topics": ["é"]}),
     ]);
+    job.push_epoch([
+        json!({"type": "add_seed", "source": 5}),
+        edge("follow", 5, 6),
+    ]);
+    job.push_epoch([
+        json!({"type": "delete_account", "source": 5}),
+        edge("follow", 7, 5),
+    ]);
+    assert_eq!(job.get_rows("follows", 4), [(json!("7"), json!("5"))]);
+    assert_eq!(
+        [3, 4].map(|epoch| job.get_rows("seeds", epoch)),
+        [vec![(json!("5"), ())], vec![]]
+    );
 
     let expected_follows = [
         vec![(json!("1"), json!("2"))],

@@ -16,7 +16,16 @@ from gyre.changes import (
 )
 from gyre.client import Client
 from gyre.errors import ApiError, GyreError, HistoryChangedError, UnavailableError
-from gyre.events import AddSeed, Event, Follow, JsonEvent, Message, RemoveSeed, Unfollow
+from gyre.events import (
+    AddSeed,
+    DeleteAccount,
+    Event,
+    Follow,
+    JsonEvent,
+    Message,
+    RemoveSeed,
+    Unfollow,
+)
 from gyre.named_result import NamedResult
 from gyre.producer import Producer
 from gyre.results import (
@@ -51,6 +60,7 @@ __all__ = [
     "CommunitiesEstimate",
     "Community",
     "CommunitySize",
+    "DeleteAccount",
     "Digests",
     "EpochChanges",
     "Estimate",

@@ -52,6 +52,10 @@ class RemoveSeed(_AccountEvent, tag="remove_seed"):
     """Removes `source` from the seeds. It needs the admin token."""
 
 
+class DeleteAccount(_AccountEvent, tag="delete_account"):
+    """Removes all edges of `source`, and removes it from the seeds. It needs the admin token."""
+
+
 class Message(_AccountEvent, tag="message"):
     """A message by `source` with up to 64 `topics` of 1 to 256 bytes each."""
 
@@ -75,7 +79,7 @@ class Message(_AccountEvent, tag="message"):
                 )
 
 
-Event = Follow | Unfollow | Message | AddSeed | RemoveSeed
+Event = Follow | Unfollow | Message | AddSeed | RemoveSeed | DeleteAccount
 
 JsonEvent = dict[str, Any]
 """An event of a user-defined job. Only the cluster validates it."""

@@ -14,7 +14,8 @@ pub(super) fn get_own_source(event: &Event) -> Option<AccountId> {
     | Event::Unfollow { source, .. }
     | Event::Message { source, .. }
     | Event::AddSeed { source }
-    | Event::RemoveSeed { source }) = *event;
+    | Event::RemoveSeed { source }
+    | Event::DeleteAccount { source }) = *event;
     OWN_ACCOUNTS.contains(&source).then_some(source)
 }
 
@@ -38,6 +39,11 @@ impl OwnGraph {
             Event::Unfollow { target, .. } => _ = self.edges.remove(&(source, target)),
             Event::AddSeed { .. } => _ = self.seeds.insert(source),
             Event::RemoveSeed { .. } => _ = self.seeds.remove(&source),
+            Event::DeleteAccount { .. } => {
+                self.edges
+                    .retain(|edge| edge.0 != source && edge.1 != source);
+                self.seeds.remove(&source);
+            }
             Event::Message { ref topics, .. } => self
                 .topics_by_author
                 .entry(source)

@@ -147,6 +147,13 @@ fn build_batch(recorder: &Recorder, name: String) -> SentBatch {
             },
         }
     }));
+    if recorder.options.extended && random_bool(0.05) {
+        let source = random_range(OWN_ACCOUNTS);
+        events.insert(
+            random_range(1..=events.len()),
+            Event::DeleteAccount { source },
+        );
+    }
     if recorder.options.extended && random_bool(0.02) {
         let source = random_range(OWN_ACCOUNTS) / SEED_SPACING * SEED_SPACING;
         events.push(match random_bool(0.7) {

@@ -14,6 +14,9 @@
 //! width minus one in bits 5-7. An id is stored without its leading zero bytes, and a source of
 //! width 0 repeats the previous source, so an edge list sorted by source takes at most 9 bytes
 //! per edge. Version 2 is a [sorted batch](encode_sorted_batch).
+//!
+//! A deletion has the kind of a seed's removal and 1 in bits 5-7. Releases before 0.4.0 ignore those bits
+//! in a seed event, so they count only if the version has [`DELETION_FLAG`], which those releases refuse.
 
 mod reader;
 mod sorted;
@@ -27,6 +30,8 @@ pub use writer::BatchWriter;
 pub const BATCH_CONTENT_TYPE: &str = "application/vnd.gyre.batch";
 
 const FORMAT_VERSION: u8 = 1;
+/// Set in the version of a batch that has a deletion.
+const DELETION_FLAG: u8 = 1 << 7;
 const HEADER_BYTES: usize = 13;
 const SOURCE_WIDTHS: [usize; 8] = [0, 1, 2, 3, 4, 5, 6, 8];
 
@@ -34,12 +39,13 @@ const FOLLOW: u8 = 0;
 const UNFOLLOW: u8 = 1;
 const ADD_SEED: u8 = 2;
 const REMOVE_SEED: u8 = 3;
+const DELETE_ACCOUNT: u8 = REMOVE_SEED | 1 << 5;
 
 /// A payload is not a valid encoded batch.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BatchError {
     /// The payload has a format version that this build cannot read.
-    #[error("batch format version is {0}, expected 1 or 2")]
+    #[error("batch format version is {0}, expected 1, 2 or 129")]
     UnsupportedVersion(u8),
     /// The payload is truncated or inconsistent.
     #[error("malformed batch: {0}")]

@@ -2,8 +2,8 @@
 
 use super::sorted::{self, SortedDecoder};
 use super::{
-    ADD_SEED, BatchError, FOLLOW, FORMAT_VERSION, HEADER_BYTES, SOURCE_WIDTHS, UNFOLLOW,
-    count_order_bytes, load_padded,
+    ADD_SEED, BatchError, DELETE_ACCOUNT, DELETION_FLAG, FOLLOW, FORMAT_VERSION, HEADER_BYTES,
+    SOURCE_WIDTHS, UNFOLLOW, count_order_bytes, load_padded,
 };
 use crate::{AccountId, Event, GraphEvent, MAX_TOPICS_PER_MESSAGE};
 
@@ -14,6 +14,7 @@ const UNVALIDATED: &str = "payload must come from BatchWriter or pass Batch::val
 pub struct EventBatch<'a> {
     graph_event_count: usize,
     message_count: usize,
+    may_have_deletions: bool,
     order: &'a [u8],
     graph: &'a [u8],
     messages: &'a [u8],
@@ -37,6 +38,7 @@ impl<'a> EventBatch<'a> {
             return Ok(Self {
                 graph_event_count,
                 message_count: 0,
+                may_have_deletions: false,
                 order: &[],
                 graph,
                 messages: &[],
@@ -46,7 +48,7 @@ impl<'a> EventBatch<'a> {
         let (header, body) = payload
             .split_first_chunk::<HEADER_BYTES>()
             .ok_or(BatchError::Malformed("the header is truncated"))?;
-        if header[0] != FORMAT_VERSION {
+        if header[0] & !DELETION_FLAG != FORMAT_VERSION {
             return Err(BatchError::UnsupportedVersion(header[0]));
         }
         let (fields, _) = header[1..].as_chunks::<4>();
@@ -61,6 +63,7 @@ impl<'a> EventBatch<'a> {
         Ok(Self {
             graph_event_count,
             message_count,
+            may_have_deletions: header[0] & DELETION_FLAG != 0,
             order,
             graph,
             messages,
@@ -111,12 +114,18 @@ impl<'a> EventBatch<'a> {
         self.graph_event_count + self.message_count
     }
 
-    /// Iterates over the edge and seed events, in order.
+    /// Returns `false` if the header shows that no event is a [`GraphEvent::DeleteAccount`].
+    pub fn may_have_deletions(&self) -> bool {
+        self.may_have_deletions
+    }
+
+    /// Iterates over the events that are no messages, in order.
     pub fn graph_events(&self) -> GraphEvents<'a> {
         GraphEvents {
             bytes: self.graph,
             remaining_count: self.graph_event_count,
             previous_source: 0,
+            may_have_deletions: self.may_have_deletions,
             sorted_decoder: self.sorted_decoder,
         }
     }
@@ -180,6 +189,7 @@ pub struct GraphEvents<'a> {
     bytes: &'a [u8],
     remaining_count: usize,
     previous_source: AccountId,
+    may_have_deletions: bool,
     sorted_decoder: Option<SortedDecoder>,
 }
 
@@ -211,6 +221,9 @@ impl GraphEvents<'_> {
                 target: self.read_id(target_width)?,
             },
             ADD_SEED => GraphEvent::AddSeed { source },
+            _ if self.may_have_deletions && tag & !(7 << 2) == DELETE_ACCOUNT => {
+                GraphEvent::DeleteAccount { source }
+            }
             _ => GraphEvent::RemoveSeed { source },
         })
     }

@@ -1,8 +1,8 @@
 //! Encoding of batches.
 
 use super::{
-    ADD_SEED, FOLLOW, FORMAT_VERSION, HEADER_BYTES, REMOVE_SEED, SOURCE_WIDTHS, Topics, UNFOLLOW,
-    count_order_bytes,
+    ADD_SEED, DELETE_ACCOUNT, DELETION_FLAG, FOLLOW, FORMAT_VERSION, HEADER_BYTES, REMOVE_SEED,
+    SOURCE_WIDTHS, Topics, UNFOLLOW, count_order_bytes,
 };
 use crate::{AccountId, Event, GraphEvent, MAX_TOPIC_BYTES, MAX_TOPICS_PER_MESSAGE, TopicError};
 
@@ -16,6 +16,8 @@ pub struct BatchWriter {
     message_count: u32,
     previous_source: AccountId,
     has_seed_events: bool,
+    /// [`DELETION_FLAG`] or 0.
+    version_flags: u8,
 }
 
 impl BatchWriter {
@@ -34,7 +36,7 @@ impl BatchWriter {
         HEADER_BYTES + self.order_section().len() + self.graph.len() + self.messages.len()
     }
 
-    /// Returns whether any event changes the seed set.
+    /// Returns whether any event can change the seed set.
     pub fn has_seed_events(&self) -> bool {
         self.has_seed_events
     }
@@ -51,12 +53,13 @@ impl BatchWriter {
             Event::Unfollow { source, target } => GraphEvent::Unfollow { source, target },
             Event::AddSeed { source } => GraphEvent::AddSeed { source },
             Event::RemoveSeed { source } => GraphEvent::RemoveSeed { source },
+            Event::DeleteAccount { source } => GraphEvent::DeleteAccount { source },
         };
         self.push_graph_event(graph_event);
         Ok(())
     }
 
-    /// Appends an edge or seed event.
+    /// Appends an edge event, a seed event or a deletion.
     #[inline]
     pub fn push_graph_event(&mut self, event: GraphEvent) {
         let (kind, source, target) = match event {
@@ -64,6 +67,10 @@ impl BatchWriter {
             GraphEvent::Unfollow { source, target } => (UNFOLLOW, source, Some(target)),
             GraphEvent::AddSeed { source } => (ADD_SEED, source, None),
             GraphEvent::RemoveSeed { source } => (REMOVE_SEED, source, None),
+            GraphEvent::DeleteAccount { source } => {
+                self.version_flags = DELETION_FLAG;
+                (DELETE_ACCOUNT, source, None)
+            }
         };
         let source_code = if source == self.previous_source {
             0
@@ -119,7 +126,7 @@ impl BatchWriter {
         let graph_byte_count =
             u32::try_from(self.graph.len()).expect("graph section must be smaller than 4 GiB");
         let mut payload = Vec::with_capacity(self.byte_count());
-        payload.push(FORMAT_VERSION);
+        payload.push(FORMAT_VERSION | self.version_flags);
         for field in [self.graph_event_count, self.message_count, graph_byte_count] {
             payload.extend_from_slice(&field.to_le_bytes());
         }

@@ -29,7 +29,8 @@ pub struct LineError {
 
 /// Parses all lines of `body` into one batch.
 ///
-/// Blank lines, CRLF and a byte order mark are ignored. So are unknown fields, except in a seed event.
+/// Blank lines, CRLF and a byte order mark are ignored. So are unknown fields, except in a seed event
+/// or a deletion.
 ///
 /// # Errors
 ///
@@ -108,7 +109,9 @@ fn append_event(line: &str, writer: &mut BatchWriter) -> Result<(), String> {
     let event_type = require_field("type", fields.r#type)?;
     let source = || parse_id_field("source", fields.source);
     let target = || parse_id_field("target", fields.target);
-    let seed = || check_seed_fields(line).and_then(|()| source());
+    let only_source = |explanation| check_account_fields(line, explanation).and_then(|()| source());
+    let seed =
+        || only_source("a seed event has no options, because a job has one set of equal seeds");
     let graph_event = match parse_string(event_type).as_deref() {
         Some("message") => {
             return append_message(source()?, require_field("topics", fields.topics)?, writer);
@@ -123,9 +126,12 @@ fn append_event(line: &str, writer: &mut BatchWriter) -> Result<(), String> {
         },
         Some("add_seed") => GraphEvent::AddSeed { source: seed()? },
         Some("remove_seed") => GraphEvent::RemoveSeed { source: seed()? },
+        Some("delete_account") => GraphEvent::DeleteAccount {
+            source: only_source("a deletion has no options, and removes all edges of \"source\"")?,
+        },
         _ => {
             return Err(format!(
-                "\"type\" must be follow, unfollow, message, add_seed or remove_seed, got {}",
+                "\"type\" must be follow, unfollow, message, add_seed, remove_seed or delete_account, got {}",
                 Excerpt(event_type)
             ));
         }
@@ -134,11 +140,11 @@ fn append_event(line: &str, writer: &mut BatchWriter) -> Result<(), String> {
     Ok(())
 }
 
-/// All fields that a seed event may have. `GET /v1/events` adds the last three.
+/// All fields that a seed event or a deletion may have. `GET /v1/events` adds the last three.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 #[expect(dead_code, reason = "only the names are checked")]
-struct SeedFields {
+struct AccountFields {
     r#type: IgnoredAny,
     source: Option<IgnoredAny>,
     epoch: Option<IgnoredAny>,
@@ -146,17 +152,12 @@ struct SeedFields {
     offset: Option<IgnoredAny>,
 }
 
-/// Fails if the seed event on `line` has an unknown field. Its sender may expect that field to
-/// restrict the event's effect, but the account would become a seed like any other.
-fn check_seed_fields(line: &str) -> Result<(), String> {
-    serde_json::from_str::<SeedFields>(line)
+/// Fails with `explanation` if the event on `line` has an unknown field, because its sender may expect
+/// that field to restrict the event's effect.
+fn check_account_fields(line: &str, explanation: &str) -> Result<(), String> {
+    serde_json::from_str::<AccountFields>(line)
         .map(drop)
-        .map_err(|error| {
-            let reason = describe_json_error(&error);
-            format!(
-                "{reason}; a seed event has no options, because a job has one set of equal seeds"
-            )
-        })
+        .map_err(|error| format!("{}; {explanation}", describe_json_error(&error)))
 }
 
 fn require_field<'a>(name: &str, value: Option<&'a RawValue>) -> Result<&'a str, String> {

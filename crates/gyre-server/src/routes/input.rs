@@ -122,7 +122,7 @@ pub(super) async fn append_events(
         is_removal,
     } = encode_batch(&server, media_type, body.bytes, Arc::clone(&reservation)).await?;
     scope.require(required_scope, "an event of this batch")?;
-    // Only seed events require that scope.
+    // Only seed events and deletions require that scope.
     let mut _guard = None;
     if required_scope == TokenScope::Admin {
         let get_complete_epoch = || *server.node.watch_complete().borrow();

@@ -137,7 +137,12 @@ pub(crate) fn encode_batch(media_type: &str, body: Bytes) -> Result<EncodedBatch
     };
     let batch = EventBatch::new(&payload).map_err(reject_event)?;
     let is_removal = batch.messages().len() == 0
-        && (batch.graph_events()).all(|event| matches!(event, GraphEvent::Unfollow { .. }));
+        && (batch.graph_events()).all(|event| {
+            matches!(
+                event,
+                GraphEvent::Unfollow { .. } | GraphEvent::DeleteAccount { .. }
+            )
+        });
     Ok(EncodedBatch {
         is_removal,
         payload,

@@ -9,8 +9,10 @@ use std::collections::VecDeque;
 
 use gyre_dataflow::{Context, Dataflow, DecodeError, InputBatch, Partitioner, Stream};
 use gyre_model::{AccountId, EventBatch, GraphEvent};
+use serde::{Deserialize, Serialize};
 
 use super::column::{read_column, write_column};
+use super::deletion::LocalDeletions;
 use super::digests::{hash_edge, hash_source};
 use super::packet::Packet;
 use super::resolve::ResolvedEndpoint;
@@ -25,6 +27,8 @@ const BYTES_PER_EVENT: usize = 32;
 const REPEATED_ACCOUNT: u32 = 1;
 const REMOVAL: u32 = 2;
 const SEED: u32 = 4;
+/// The removal of a seed is part of the account's deletion.
+const DELETION: u32 = 8;
 
 /// The capacity that the buffers of each receiver keep between epochs.
 pub(super) const RETAINED_CAPACITY: usize = 256;
@@ -49,6 +53,24 @@ pub(super) struct Endpoint {
     /// The neighbor list that the event edits, or `None` for a seed event.
     pub direction: Option<Direction>,
     pub is_addition: bool,
+    /// Whether this removal of a seed is part of the account's [deletion](super::deletion).
+    pub is_deletion: bool,
+}
+
+/// The section of an event, above 15 bits of its reader plus one. The default precedes all events.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Position(pub u32);
+
+impl Position {
+    /// The least position of an event.
+    pub const FIRST: Self = Self(1);
+}
+
+impl Endpoint {
+    #[inline]
+    pub fn get_position(self) -> Position {
+        Position(u32::from(self.section) << 15 | (u32::from(self.reader) + 1))
+    }
 }
 
 /// Returns each edge event of `input` on the workers of both its accounts, and each seed event on
@@ -65,19 +87,23 @@ pub(super) fn build(
     let (worker, partitioner) = (dataflow.worker_index(), dataflow.partitioner());
     let event_limit = dataflow.root().part_bytes().div_ceil(BYTES_PER_EVENT)
         * VertexSpace::new(partitioner.worker_count()).get_round_scale();
-    let mut pending_batches = VecDeque::new();
+    let (mut pending_batches, mut deletions) = (VecDeque::new(), LocalDeletions::default());
     let mut writer = EndpointWriter::new(partitioner.worker_count());
     builder.build(move |context: &mut Context| {
-        pending_batches.extend(input.take(context));
+        for batch in input.take(context) {
+            deletions.scan_batch(&open_batch(&batch), batch.get_section());
+            pending_batches.push_back(batch);
+        }
         let mut event_count = 0;
         while event_count < event_limit
             && let Some(batch) = pending_batches.pop_front()
         {
-            event_count += write_batch(&batch, &partitioner, &mut writer);
+            event_count += write_batch(&batch, &partitioner, &mut deletions, &mut writer);
         }
         output.send_all(writer.take_packets(worker));
         if pending_batches.is_empty() {
             writer.shrink_buffers();
+            deletions = LocalDeletions::default();
             if writer.event_sum != 0 {
                 sum_output.send(std::mem::take(&mut writer.event_sum));
             }
@@ -88,18 +114,25 @@ pub(super) fn build(
     (Packet::exchange(&packets), event_sums)
 }
 
+fn open_batch(batch: &InputBatch) -> EventBatch<'_> {
+    EventBatch::new(&batch.payload)
+        .unwrap_or_else(|error| panic!("the batch at offset {} is invalid: {error}", batch.offset))
+}
+
 /// Writes the endpoints of `batch` to `writer`, and returns its event count.
 fn write_batch(
     batch: &InputBatch,
     partitioner: &Partitioner,
+    deletions: &mut LocalDeletions,
     writer: &mut EndpointWriter,
 ) -> usize {
-    let events = EventBatch::new(&batch.payload)
-        .unwrap_or_else(|error| panic!("the batch at offset {} is invalid: {error}", batch.offset))
-        .graph_events();
+    let events = open_batch(batch).graph_events();
     let event_count = events.len();
     writer.section = batch.get_section();
     for event in events {
+        if !deletions.is_empty() && deletions.cancel_event(event, writer.section) {
+            continue;
+        }
         let (source, target, flags) = match event {
             GraphEvent::Follow { source, target } | GraphEvent::Unfollow { source, target }
                 if source == target =>
@@ -110,6 +143,7 @@ fn write_batch(
             GraphEvent::Unfollow { source, target } => (source, target, REMOVAL),
             GraphEvent::AddSeed { source } => (source, source, SEED),
             GraphEvent::RemoveSeed { source } => (source, source, SEED | REMOVAL),
+            GraphEvent::DeleteAccount { source } => (source, source, SEED | REMOVAL | DELETION),
         };
         let [source_worker, target_worker] = [source, target].map(|it| partitioner.worker_for(it));
         writer.write_endpoint(source_worker, source, target_worker, Direction::Out, flags);
@@ -226,6 +260,7 @@ pub(super) fn read_endpoints(
             section: 0,
             direction: (flags & SEED == 0).then_some(Direction::BOTH[header as usize & 1]),
             is_addition: flags & REMOVAL == 0,
+            is_deletion: flags & DELETION != 0,
         };
         accounts.push(account);
         endpoints.push(ResolvedEndpoint { index: 0, endpoint });

@@ -10,7 +10,8 @@ use gyre_dataflow::{
 
 use super::checkpoint::{decode_changes, encode_changes};
 use super::column::read_column;
-use super::decode::RETAINED_CAPACITY;
+use super::decode::{Position, RETAINED_CAPACITY};
+use super::deletion::{Deletion, DeletionPositions, DeletionStreams, read_removals};
 use super::digests::IneffectiveEvents;
 use super::event_sorter::EventSorter;
 use super::packet::Packet;
@@ -34,10 +35,14 @@ pub(super) fn build(
     dataflow: &Dataflow,
     graph: &SharedGraph,
     resolved: &ResolvedStreams,
+    deletion_streams: &DeletionStreams,
 ) -> (Stream<Rc<GraphChanges>>, Stream<IneffectiveEvents>) {
     let mut builder = dataflow.root().new_operator("graph.edit");
     let endpoints = builder.new_input(&resolved.endpoints);
     let neighbors = builder.new_input(&resolved.neighbors);
+    let deletions = builder.new_input(&deletion_streams.deletions);
+    let removals = builder.new_input(&deletion_streams.removals);
+    builder.read_state(&deletion_streams.schedule);
     let (output, changes) = builder.new_output();
     let (ineffective_output, ineffective_events) = builder.new_output();
     let run_length = (dataflow.root().part_bytes() / BYTES_PER_RUN_EVENT).max(MIN_RUN_LENGTH);
@@ -45,12 +50,15 @@ pub(super) fn build(
     builder.build(Edit {
         endpoints,
         neighbors,
+        deletions,
+        removals,
         output,
         ineffective_output,
         graph: graph.clone(),
         unpaired_endpoints: vec![VecDeque::new(); dataflow.worker_count()],
         edge_events: Direction::BOTH.map(|_| EventSorter::new(run_length)),
         seed_events: EventSorter::new(run_length),
+        deletion_positions: DeletionPositions::default(),
         snapshots: Default::default(),
         restored_history: Vec::new(),
     });
@@ -61,6 +69,8 @@ pub(super) fn build(
 struct Edit {
     endpoints: Input<ResolvedEndpoint>,
     neighbors: Input<Packet>,
+    deletions: Input<Deletion>,
+    removals: Input<Packet>,
     output: Output<Rc<GraphChanges>>,
     ineffective_output: Output<IneffectiveEvents>,
     graph: SharedGraph,
@@ -69,6 +79,7 @@ struct Edit {
     /// The events of the current epoch so far, by direction.
     edge_events: [EventSorter; 2],
     seed_events: EventSorter,
+    deletion_positions: DeletionPositions,
     snapshots: [ListSnapshot; 2],
     /// Oldest first. These changes lack their degrees until the lists are restored.
     restored_history: Vec<(Epoch, GraphChanges)>,
@@ -88,11 +99,12 @@ impl EditEffects {
         &mut self,
         direction: Direction,
         events: &mut EventSorter,
+        get_first_valid_position: impl Fn(u32, Vertex) -> Position,
         lists: &mut PackedLists,
         changes: &mut EdgeChanges,
     ) {
         changes.is_load = lists.list_count() == 0;
-        events.drain(|assignments, superseded| {
+        events.drain(get_first_valid_position, |assignments, superseded| {
             if direction == Direction::Out {
                 self.ineffective_events.extend_from_slice(superseded);
             }
@@ -149,6 +161,14 @@ impl Edit {
                 self.edge_events[side].push(resolved, graph.space().vertex(sender, index as u32));
             }
         }
+        for deletion in self.deletions.take(context) {
+            self.deletion_positions.insert(deletion);
+        }
+        for packet in self.removals.take(context) {
+            read_removals(&packet, |direction, index, neighbor| {
+                self.edge_events[direction as usize].push_removal(index, neighbor);
+            });
+        }
     }
 
     fn apply_epoch(&mut self, graph: &mut Graph, epoch: Epoch) -> GraphChanges {
@@ -160,9 +180,20 @@ impl Edit {
             endpoints.shrink_to(RETAINED_CAPACITY);
         }
         let (mut changes, mut effects) = (GraphChanges::new(epoch), EditEffects::default());
+        let deletions = std::mem::take(&mut self.deletion_positions);
+        let (space, worker) = (graph.space(), graph.space().worker(graph.vertex(0)));
+        let get_first_valid_position = |index, neighbor| {
+            deletions.get_first_valid_position([space.vertex(worker, index), neighbor])
+        };
         for (side, direction) in Direction::BOTH.into_iter().enumerate() {
             let (lists, edges) = (&mut graph.lists[side], &mut changes.edges[side]);
-            effects.apply_edge_events(direction, &mut self.edge_events[side], lists, edges);
+            effects.apply_edge_events(
+                direction,
+                &mut self.edge_events[side],
+                get_first_valid_position,
+                lists,
+                edges,
+            );
             self.snapshots[side].record_changes(
                 lists,
                 edges.neighbor_count(),
@@ -172,19 +203,22 @@ impl Edit {
         if !effects.ineffective_events.is_empty() {
             self.ineffective_output.send(effects.ineffective_events);
         }
-        self.seed_events.drain(|assignments, _| {
-            for &Assignment {
-                index, is_present, ..
-            } in assignments
-            {
-                if is_present && graph.seeds.insert(index, ()).is_none() {
-                    changes.added_seeds.push(index);
-                } else if !is_present && graph.seeds.remove(&index).is_some() {
-                    changes.removed_seeds.push(index);
+        self.seed_events.drain(
+            |_, _| Position::FIRST,
+            |assignments, _| {
+                for &Assignment {
+                    index, is_present, ..
+                } in assignments
+                {
+                    if is_present && graph.seeds.insert(index, ()).is_none() {
+                        changes.added_seeds.push(index);
+                    } else if !is_present && graph.seeds.remove(&index).is_some() {
+                        changes.removed_seeds.push(index);
+                    }
+                    effects.idle_candidates.push(index);
                 }
-                effects.idle_candidates.push(index);
-            }
-        });
+            },
+        );
 
         graph.set_newest_epoch(epoch);
         let mut lookahead = Lookahead::new(effects.idle_candidates.iter());

@@ -5,6 +5,7 @@
 
 use super::Vertex;
 use super::column::{read_column, write_column};
+use super::decode::Position;
 use super::resolve::ResolvedEndpoint;
 use crate::state::{Assignment, Decoder, LargeArray, append_list, sort_with_buffer, write_list};
 
@@ -21,8 +22,14 @@ const RETAINED_CAPACITY: usize = 1 << 14;
 struct Event {
     index: u32,
     neighbor: Vertex,
-    /// From the high bits down: the section, 15 bits of the reader, and 1 for a removal.
+    /// The [`Position`], above a bit that is 1 for a removal.
     attributes: u32,
+}
+
+impl Event {
+    fn get_position(&self) -> Position {
+        Position(self.attributes >> 1)
+    }
 }
 
 impl From<&Event> for Assignment {
@@ -133,9 +140,18 @@ impl EventSorter {
         ResolvedEndpoint { index, endpoint }: ResolvedEndpoint,
         neighbor: Vertex,
     ) {
-        let attributes = u32::from(endpoint.section) << u16::BITS
-            | u32::from(endpoint.reader) << 1
-            | u32::from(!endpoint.is_addition);
+        let attributes = endpoint.get_position().0 << 1 | u32::from(!endpoint.is_addition);
+        self.push_event(index, neighbor, attributes);
+    }
+
+    /// Adds the removal of a stored edge of a deleted account. It precedes all events.
+    #[inline]
+    pub fn push_removal(&mut self, index: u32, neighbor: Vertex) {
+        self.push_event(index, neighbor, Position::default().0 << 1 | 1);
+    }
+
+    #[inline]
+    fn push_event(&mut self, index: u32, neighbor: Vertex, attributes: u32) {
         self.events.push(Event {
             index,
             neighbor,
@@ -155,10 +171,17 @@ impl EventSorter {
 
     /// Removes all events, and passes them to `visit` in ascending ranges of indexes: the last one for
     /// each index and neighbor, in that order, and the events that those supersede.
-    pub fn drain(&mut self, mut visit: impl FnMut(&[Assignment], &[Assignment])) {
+    ///
+    /// If that last event precedes `get_first_valid_position` of its index and neighbor, a deletion
+    /// supersedes it. The deletion appears as an addition and a later removal, which cancel in a digest.
+    pub fn drain(
+        &mut self,
+        get_first_valid_position: impl Fn(u32, Vertex) -> Position,
+        mut visit: impl FnMut(&[Assignment], &[Assignment]),
+    ) {
         if self.runs.is_empty() {
             self.sort_sparse_events();
-            self.drain_sorted_events(&mut visit);
+            self.drain_sorted_events(&get_first_valid_position, &mut visit);
         } else {
             self.compress_events();
             let mut runs = std::mem::take(&mut self.runs);
@@ -179,7 +202,7 @@ impl EventSorter {
                 sort_with_buffer(&mut self.events, &mut self.sort_buffer, |event| {
                     event.index - base_index
                 });
-                self.drain_sorted_events(&mut visit);
+                self.drain_sorted_events(&get_first_valid_position, &mut visit);
                 base_index = last_index;
             }
         }
@@ -206,19 +229,33 @@ impl EventSorter {
         }
     }
 
-    fn drain_sorted_events(&mut self, visit: impl FnOnce(&[Assignment], &[Assignment])) {
+    fn drain_sorted_events(
+        &mut self,
+        get_first_valid_position: impl Fn(u32, Vertex) -> Position,
+        visit: impl FnOnce(&[Assignment], &[Assignment]),
+    ) {
         let (mut assignments, mut superseded) = (Vec::with_capacity(self.events.len()), Vec::new());
         let has_same_edge = |left: &Event, right: &Event| {
             (left.neighbor, left.index) == (right.neighbor, right.index)
         };
         for events in self.events.chunk_by_mut(has_same_edge) {
             // All sorts are stable, so one reader's events are still in offset order.
-            events.sort_by_key(|event| event.attributes >> 1);
-            let (last, earlier) = events.split_last().expect("a chunk is not empty");
-            assignments.push(last.into());
-            earlier
-                .iter()
-                .for_each(|event| superseded.push(event.into()));
+            events.sort_by_key(Event::get_position);
+            let (last, mut earlier) = events.split_last().expect("a chunk is not empty");
+            let mut assignment = Assignment::from(last);
+            if last.get_position() < get_first_valid_position(last.index, last.neighbor) {
+                superseded.push(Assignment {
+                    is_present: true,
+                    ..assignment
+                });
+                (assignment.is_present, earlier) = (false, events);
+            }
+            assignments.push(assignment);
+            for event in earlier {
+                if event.get_position() >= Position::FIRST {
+                    superseded.push(event.into());
+                }
+            }
         }
         self.events.clear();
         visit(&assignments, &superseded);
@@ -237,7 +274,7 @@ mod tests {
     #[test]
     fn last_event_is_that_of_the_last_section_then_of_the_last_reader_and_then_the_newest() {
         let mut random = StdRng::seed_from_u64(1);
-        let positions = [(0, 0), (0, u16::MAX / 2), (1, 0), (1, 5), (u16::MAX, 2)];
+        let positions = [(0, 0), (0, u16::MAX / 2 - 1), (1, 0), (1, 5), (u16::MAX, 2)];
         for run_length in [1, 300, 20_000, usize::MAX] {
             let mut sorter = EventSorter::new(run_length);
             for event_count in [run_length.clamp(20, 600) * 100, 50] {
@@ -253,20 +290,24 @@ mod tests {
                         section,
                         direction: None,
                         is_addition,
+                        is_deletion: false,
                     };
                     sorter.push(ResolvedEndpoint { index, endpoint }, element);
                     let outcome = expected.entry((index, element)).or_default();
                     *outcome = (section, reader, number, is_addition).max(*outcome);
                 }
                 let (mut outcomes, mut superseded_count) = (Vec::<Assignment>::new(), 0);
-                sorter.drain(|assignments, superseded| {
-                    assert!(
-                        (outcomes.last().zip(assignments.first()))
-                            .is_none_or(|(last, first)| last.index < first.index)
-                    );
-                    outcomes.extend(assignments);
-                    superseded_count += superseded.len();
-                });
+                sorter.drain(
+                    |_, _| Position::FIRST,
+                    |assignments, superseded| {
+                        assert!(
+                            (outcomes.last().zip(assignments.first()))
+                                .is_none_or(|(last, first)| last.index < first.index)
+                        );
+                        outcomes.extend(assignments);
+                        superseded_count += superseded.len();
+                    },
+                );
                 assert_eq!(outcomes.len() + superseded_count, event_count);
                 let expected = expected
                     .into_iter()

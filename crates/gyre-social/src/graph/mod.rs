@@ -4,6 +4,7 @@
 //! An edge event takes two rounds. In the first, each account's worker receives the event and
 //! assigns the account a handle. In the second, each receives the other's handle and edits its own
 //! neighbor list. Both see the same events in the same order, so they agree without a reply.
+//! An epoch with a [deletion] of an account takes more rounds.
 
 mod account_order;
 mod accounts;
@@ -12,6 +13,7 @@ mod changes;
 mod checkpoint;
 pub(crate) mod column;
 mod decode;
+mod deletion;
 pub(crate) mod digests;
 mod edit;
 mod event_sorter;
@@ -80,7 +82,8 @@ pub fn build(dataflow: &Dataflow, input: &Stream<InputBatch>) -> GraphOutput {
     )));
     let (packets, event_sums) = decode::build(dataflow, input);
     let resolved = resolve::build(dataflow, &graph, &packets);
-    let (changes, ineffective_events) = edit::build(dataflow, &graph, &resolved);
+    let deletions = deletion::build(&graph, &resolved.deletions);
+    let (changes, ineffective_events) = edit::build(dataflow, &graph, &resolved, &deletions);
     let totals = totals::build(&changes);
     GraphOutput {
         digest_changes: digests::build(&graph, &event_sums, &ineffective_events, &changes),

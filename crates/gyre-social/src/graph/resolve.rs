@@ -9,6 +9,7 @@ use super::accounts::AccountDirectory;
 use super::capacity::check_capacity;
 use super::column::write_column;
 use super::decode::{Endpoint, RETAINED_CAPACITY, read_endpoints};
+use super::deletion::Deletion;
 use super::packet::Packet;
 use super::{Graph, SharedGraph};
 use crate::state::{
@@ -36,6 +37,8 @@ pub(super) struct ResolvedStreams {
     /// One round later, from each peer, a column with one value per edge endpoint with that peer and
     /// in their order: the local index of the neighbor.
     pub neighbors: Stream<Packet>,
+    /// The deletions of this worker's accounts.
+    pub deletions: Stream<Deletion>,
 }
 
 /// Assigns a local index to each account in `packets`.
@@ -48,11 +51,13 @@ pub(super) fn build(
     let input = builder.new_input(packets);
     let (endpoint_output, endpoints) = builder.new_output();
     let (neighbor_output, neighbors) = builder.new_output();
+    let (deletion_output, deletions) = builder.new_output();
     builder.run_eagerly();
     builder.build(Resolve {
         input,
         endpoint_output,
         neighbor_output,
+        deletion_output,
         worker: dataflow.worker_index(),
         neighbor_indexes: vec![Vec::new(); dataflow.worker_count()],
         graph: graph.clone(),
@@ -62,6 +67,7 @@ pub(super) fn build(
     ResolvedStreams {
         endpoints,
         neighbors: Packet::exchange(&neighbors),
+        deletions,
     }
 }
 
@@ -70,6 +76,7 @@ struct Resolve {
     input: Input<Packet>,
     endpoint_output: Output<ResolvedEndpoint>,
     neighbor_output: Output<Packet>,
+    deletion_output: Output<Deletion>,
     worker: usize,
     /// By peer; empty between runs.
     neighbor_indexes: Vec<Vec<u32>>,
@@ -115,6 +122,12 @@ impl Resolve {
                 .or_else(|| graph.find_index(account))
                 .unwrap_or_else(|| self.assign_index(graph, account));
             graph.idle_accounts.record_reference(resolved.index);
+            if resolved.endpoint.is_deletion {
+                self.deletion_output.send(Deletion {
+                    vertex: graph.vertex(resolved.index),
+                    position: resolved.endpoint.get_position(),
+                });
+            }
         }
     }
 

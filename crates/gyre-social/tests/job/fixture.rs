@@ -31,11 +31,23 @@ pub fn add_seed(source: AccountId) -> Event {
     Event::AddSeed { source }
 }
 
+pub fn delete_account(source: AccountId) -> Event {
+    Event::DeleteAccount { source }
+}
+
 pub fn post(source: AccountId, topics: &[&str]) -> Event {
     Event::Message {
         source,
         topics: topics.iter().map(|&topic| topic.to_owned()).collect(),
     }
+}
+
+fn encode_batch(events: &[Event]) -> InputBatch {
+    let mut writer = BatchWriter::new();
+    for event in events {
+        writer.push_event(event).unwrap();
+    }
+    InputBatch::new(0, writer.event_count(), writer.finish())
 }
 
 pub struct Fixture {
@@ -81,13 +93,6 @@ impl Fixture {
 
     /// Seals an epoch whose partitions hold consecutive parts of `events`, which keeps their order.
     pub fn push_unchecked_epoch(&mut self, events: &[Event]) -> Epoch {
-        let encode_batch = |events: &[Event]| {
-            let mut writer = BatchWriter::new();
-            events
-                .iter()
-                .for_each(|event| writer.push_event(event).unwrap());
-            InputBatch::new(0, writer.event_count(), writer.finish())
-        };
         let partitions = events.chunks(events.len().div_ceil(self.used_partition_count).max(1));
         let batches =
             partitions.map(|events| events.chunks(BATCH_LENGTH).map(encode_batch).collect());
@@ -105,6 +110,27 @@ impl Fixture {
         let epoch = self.push_unchecked_epoch(events);
         self.expected_results
             .insert(epoch, self.reference.compute_results());
+        epoch
+    }
+
+    /// Like [`Self::push_epoch`] for the events of several epochs, each as one section of a segment.
+    pub fn push_segment(&mut self, sections: &[Vec<Event>]) -> Epoch {
+        let mut batches = vec![Vec::new(); self.used_partition_count];
+        for (section, events) in (0..).zip(sections) {
+            let partitions = events.chunks(events.len().div_ceil(batches.len()).max(1));
+            for (batches, events) in batches.iter_mut().zip(partitions) {
+                let batch = encode_batch(events);
+                batches.push(InputBatch::new(
+                    0,
+                    batch.event_count,
+                    BatchWriter::new().finish(),
+                ));
+                batches.push(InputBatch::new_deferred(section, batch.payload));
+            }
+        }
+        self.cluster.push_epoch(batches);
+        let epoch = self.reference.apply_epoch(sections.concat());
+        (self.expected_results).insert(epoch, self.reference.compute_results());
         epoch
     }
 

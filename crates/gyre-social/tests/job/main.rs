@@ -3,6 +3,7 @@
 mod amplification;
 mod changes;
 mod datasets;
+mod deletions;
 mod example;
 mod fixture;
 mod large_epochs;

@@ -46,6 +46,7 @@ fn generate_case(random: &mut StdRng) -> Case {
             65..70 => unfollow(source, target),
             70..75 => add_seed(source),
             75..82 => Event::RemoveSeed { source },
+            82..86 => Event::DeleteAccount { source },
             _ => post(
                 source,
                 &["a", "b", "c", "d"][random.random_range(0..3)..random.random_range(2..5)],
