@@ -200,6 +200,7 @@ impl Reporter {
             unspilled_batch_bytes: report.unspilled_batch_bytes,
             refusal_reason: report.refusal_reason.clone(),
             base_bytes_per_event: report.base_bytes_per_event,
+            disk_bytes_per_event: report.disk_bytes_per_event,
             retired_epoch: report.retired_epoch,
             first_uncompared_epoch: report.first_uncompared_epoch,
             restored_byte_count: report.restored_byte_count,

@@ -38,6 +38,12 @@ pub trait Job: Send + Sync + 'static {
         DEFAULT_BYTES_PER_EVENT
     }
 
+    /// Returns the disk space that the base group needs per event of a bulk load, for the retained
+    /// batches and the first checkpoint together. By default, each is as large as the state.
+    fn estimate_disk_bytes_per_event(&self, layout: &WorkerLayout) -> u64 {
+        2 * self.estimate_base_bytes_per_event(layout)
+    }
+
     /// Returns how a snapshot can replace old input, unless the job needs it from epoch 0.
     fn get_snapshot_rule(&self) -> Option<SnapshotRule> {
         None

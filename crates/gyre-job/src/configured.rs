@@ -323,6 +323,12 @@ impl Job for ConfiguredJob {
         })
     }
 
+    fn estimate_disk_bytes_per_event(&self, layout: &WorkerLayout) -> u64 {
+        (self.base.as_ref()).map_or(2 * DEFAULT_BYTES_PER_EVENT, |base| {
+            base.as_job().estimate_disk_bytes_per_event(layout)
+        })
+    }
+
     fn get_snapshot_rule(&self) -> Option<SnapshotRule> {
         self.snapshot_rule.clone()
     }

@@ -169,6 +169,10 @@ impl Job for SocialJob {
         crate::layouts::estimate_base_bytes_per_edge(layout)
     }
 
+    fn estimate_disk_bytes_per_event(&self, _: &WorkerLayout) -> u64 {
+        crate::layouts::LOAD_DISK_BYTES_PER_EDGE
+    }
+
     fn build(&self, dataflow: &Dataflow) -> Box<dyn QueryHandler> {
         let operators = self.build_operators(dataflow);
         dataflow.output(&operators.summaries);

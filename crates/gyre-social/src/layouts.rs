@@ -40,6 +40,9 @@ const RING_BUDGET: Budget = Budget {
 const SINGLE_GROUP_PEAK_BYTES_PER_EDGE: u64 = 38;
 const BASE_PEAK_BYTES_PER_EDGE: u64 = 32;
 
+/// The retained batches of a load, and the checkpoints that their nodes hold.
+pub const LOAD_DISK_BYTES_PER_EDGE: u64 = 40;
+
 /// A base group on more nodes leaves rank to narrower groups, since each iteration costs a packet per
 /// pair of nodes and waits for the slowest.
 const MAX_SINGLE_GROUP_NODE_COUNT: usize = 12;

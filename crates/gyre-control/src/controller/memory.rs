@@ -41,7 +41,8 @@ pub(super) fn plan_input_limits(
     shared_at
         .extend((view.nodes.keys().filter(|&&node| view.is_shared(node))).map(|&node| (node, now)));
     shared_at.retain(|_, time| now - *time < RELEASE_DELAY);
-    let pending_bytes_per_worker = estimate_pending_bytes_per_worker(draft);
+    let pending_bytes_per_worker =
+        estimate_pending_bytes_per_worker(draft, |instance| instance.base_bytes_per_event);
     update_shortage(draft, shared_at, pending_bytes_per_worker);
     update_max_pending_bytes(draft);
     update_job_refusal(draft);
@@ -105,8 +106,7 @@ fn update_job_refusal(draft: &mut Draft) {
 }
 
 /// Refuses input whose retained batches would fit neither on some node's disk nor in its memory.
-///
-/// A worker's batches are estimated at `pending_bytes_per_worker`, like the growth of its state.
+/// Each worker's state will grow by `pending_bytes_per_worker`.
 fn update_disk_refusal(
     draft: &mut Draft,
     shared_at: &BTreeMap<NodeId, Instant>,
@@ -115,15 +115,20 @@ fn update_disk_refusal(
     let previous_reason = (draft.state.view.refusal_reason.clone())
         .filter(|reason| matches!(reason, RefusalReason::RetainedBatches(_)));
     let percent = previous_reason.as_ref().map_or(100, |_| RESUME_PERCENT);
+    let disk_bytes_per_worker =
+        estimate_pending_bytes_per_worker(draft, |instance| instance.disk_bytes_per_event);
     let is_short = |node| {
         let report = draft.observations.get_report(draft.state.now, node)?;
         let (usage, disk) = (report.memory?, report.disk?);
-        let batch_bytes = draft.view.hosted_workers(node).count() as u64 * pending_bytes_per_worker;
-        let memory_bytes = usage.projected_bytes() + batch_bytes;
-        // Spilling leaves twice `min_free_disk_bytes`, and the memory's size for checkpoints.
-        let spillable_bytes =
-            (disk.usable_bytes).saturating_sub(draft.settings.min_free_disk_bytes + memory_bytes);
-        let unspilled_bytes = batch_bytes.saturating_sub(spillable_bytes);
+        let worker_count = draft.view.hosted_workers(node).count() as u64;
+        let memory_bytes = usage.projected_bytes() + worker_count * pending_bytes_per_worker;
+        // Spilling leaves twice `min_free_disk_bytes`, and space for a checkpoint of the current state.
+        let spillable_bytes = (disk.usable_bytes)
+            .saturating_sub(draft.settings.min_free_disk_bytes + usage.projected_bytes());
+        // The batches are at most as large as the state's growth; the rest is the checkpoint.
+        let unspilled_bytes = (worker_count * disk_bytes_per_worker)
+            .saturating_sub(spillable_bytes)
+            .min(worker_count * pending_bytes_per_worker);
         Some(
             unspilled_bytes > draft.settings.max_resident_batch_bytes
                 && memory_bytes + unspilled_bytes >= usage.threshold_bytes() / 100 * percent,
@@ -173,15 +178,18 @@ fn update_max_pending_bytes(draft: &mut Draft) {
     }
 }
 
-/// Returns a worker's memory for the input that is saved but not yet processed. The initial load
+/// Returns a worker's bytes for the input that is saved but not yet processed. The initial load
 /// consists entirely of such input.
-fn estimate_pending_bytes_per_worker(draft: &Draft) -> u64 {
+fn estimate_pending_bytes_per_worker(
+    draft: &Draft,
+    get_bytes_per_event: fn(&InstanceReport) -> u64,
+) -> u64 {
     let reports = draft
         .observations
         .list_reports(draft.state.now)
         .filter(|report| draft.view.is_live(report.node));
     let pending_event_count: u64 = reports.map(|report| report.pending_event_count).sum();
-    let estimates = list_instance_reports(draft).map(|instance| instance.base_bytes_per_event);
+    let estimates = list_instance_reports(draft).map(get_bytes_per_event);
     let bytes_per_event = estimates.max().unwrap_or(0);
     pending_event_count * bytes_per_event / count_input_shares(draft)
 }

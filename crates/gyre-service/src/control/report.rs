@@ -34,6 +34,8 @@ pub struct WorkerReport {
     pub refusal_reason: Option<String>,
     /// See [`Job::estimate_base_bytes_per_event`](gyre_dataflow::Job::estimate_base_bytes_per_event).
     pub base_bytes_per_event: u64,
+    /// See [`Job::estimate_disk_bytes_per_event`](gyre_dataflow::Job::estimate_disk_bytes_per_event).
+    pub disk_bytes_per_event: u64,
     /// The last epoch that the instance has retired or restored.
     pub retired_epoch: Option<Epoch>,
     /// On worker 0, the first epoch whose output awaits its stored summary. A candidate always has one.
@@ -322,6 +324,7 @@ pub struct InstanceReport {
     pub unspilled_batch_bytes: u64,
     pub refusal_reason: Option<String>,
     pub base_bytes_per_event: u64,
+    pub disk_bytes_per_event: u64,
     pub retired_epoch: Option<Epoch>,
     /// See [`WorkerReport::first_uncompared_epoch`].
     pub first_uncompared_epoch: Option<Epoch>,

@@ -432,6 +432,11 @@ fn input_is_refused_if_its_batches_fit_neither_on_disk_nor_in_memory() {
     // The state and the batches take 95 MiB each on a node of 1 GiB, and then 477 MiB each.
     assert!(!is_refused(&mut model, 1_000_000));
     assert!(is_refused(&mut model, 5_000_000));
+    // Batches and a checkpoint of 238 MiB together fit in memory beside that state.
+    model.disk_bytes_per_event = 50;
+    assert!(!is_refused(&mut model, 5_000_000));
+    model.disk_bytes_per_event = 200;
+    assert!(is_refused(&mut model, 5_000_000));
     model.short_disk_nodes.clear();
     assert!(!is_refused(&mut model, 5_000_000));
 }

@@ -81,6 +81,7 @@ pub struct Model {
     pub pending_event_count: u64,
     /// What the job estimates.
     pub base_bytes_per_event: u64,
+    pub disk_bytes_per_event: u64,
     pub unspilled_batch_bytes: u64,
     /// What all workers of a rebuild report, by its generation.
     pub rebuild_reports: BTreeMap<u64, RebuildReport>,
@@ -180,6 +181,7 @@ impl Model {
             awaited_bytes: BTreeMap::new(),
             pending_event_count: 0,
             base_bytes_per_event: 100,
+            disk_bytes_per_event: 200,
             unspilled_batch_bytes: 0,
             rebuild_reports: BTreeMap::new(),
             job_builds: BTreeMap::new(),
@@ -669,6 +671,7 @@ impl Model {
                 .map(|it| it - self.retired_epoch_lag)
                 .or(lagging_epoch),
             base_bytes_per_event: self.base_bytes_per_event,
+            disk_bytes_per_event: self.disk_bytes_per_event,
             first_uncompared_epoch: None,
             restored_byte_count: 0,
             step_count: 0,
