@@ -8,13 +8,9 @@ use std::sync::OnceLock;
 
 use crate::growth::assert_array_length;
 
-/// A smaller array is cheap to copy, and lives in the global allocator.
-const MIN_MAPPED_BYTES: usize = 256 << 10;
-/// A multiple of every page size.
-const MAPPING_UNIT_BYTES: usize = 64 << 10;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// The size from which a partly used huge page wastes little.
-const MIN_HUGE_PAGE_ARRAY_BYTES: usize = 3 * HUGE_PAGE_BYTES;
+/// A smaller array lives in the global allocator, where it shares huge pages with other blocks.
+const MIN_MAPPED_BYTES: usize = 3 * HUGE_PAGE_BYTES;
 /// The most spare capacity that a growth adds to a mapping.
 const MAX_SPARE_BYTES: usize = 8 << 20;
 
@@ -36,7 +32,7 @@ pub fn set_mapping_hook(hook: fn(MappingEvent)) {
 
 /// A growable array for large operator state, and for the large buffers of a load.
 ///
-/// On Linux, an array of 256 KiB or more grows without a copy and by at most an eighth, asks for
+/// On Linux, an array of 6 MiB or more grows without a copy and by at most an eighth, asks for
 /// huge pages, and returns its pages to the operating system when it shrinks or is dropped.
 ///
 /// # Panics
@@ -59,11 +55,10 @@ fn is_mapped(byte_count: usize) -> bool {
 }
 
 fn round_capacity(byte_count: usize) -> usize {
-    byte_count.next_multiple_of(match byte_count {
-        ..MIN_MAPPED_BYTES => 1,
-        MIN_MAPPED_BYTES..MIN_HUGE_PAGE_ARRAY_BYTES => MAPPING_UNIT_BYTES,
-        _ => HUGE_PAGE_BYTES,
-    })
+    match is_mapped(byte_count) {
+        true => byte_count.next_multiple_of(HUGE_PAGE_BYTES),
+        false => byte_count,
+    }
 }
 
 /// Returns the spare capacity that an array of `byte_count` bytes gets when it grows.
@@ -246,7 +241,7 @@ unsafe fn resize_mapping(address: *mut u8, old_size: usize, size: usize) -> *mut
             report_event(MappingEvent::Failure);
             return std::ptr::null_mut();
         }
-        if (old_size + 1..=size).contains(&MIN_HUGE_PAGE_ARRAY_BYTES) {
+        if old_size == 0 {
             libc::madvise(address, size, libc::MADV_HUGEPAGE);
         }
         address.cast()

@@ -10,12 +10,9 @@ mod sparse_arena;
 use std::time::{Duration, Instant};
 
 use gyre_cluster::NodeHandle;
-use gyre_dataflow::growth::{MIN_HOOKED_BYTES, set_reallocation_hook};
 use gyre_service::WorkerId;
 use gyre_service::control::{MemoryUsage, RefusalReason};
-use mimalloc::sys::{
-    mi_option_arena_purge_min_size, mi_option_purge_delay, mi_option_remap_threshold,
-};
+use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
 use rlimit::Resource;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -34,9 +31,6 @@ const WORKER_RELEASE_TIME: Duration = Duration::from_secs(5);
 /// Keeps mimalloc's own timer from purging. Turning the timer off would disable forced purges too.
 const ALLOCATOR_PURGE_DELAY: Duration = Duration::from_hours(24);
 
-/// The size in KiB from which mimalloc gives any reallocated block its own address space by default.
-const DEFAULT_REMAP_KIBIBYTES: usize = 32 << 10;
-
 /// Runs before `main`, because the first allocation would map an arena of 1 GiB.
 #[cfg(target_os = "linux")]
 #[used]
@@ -53,7 +47,9 @@ fn get_mapping_limit() -> Option<u64> {
 /// freed. The mapped bytes then show how much the node can still allocate.
 #[cfg(target_os = "linux")]
 extern "C" fn conserve_address_space() {
-    use mimalloc::sys::{mi_option_arena_max_object_size, mi_option_arena_reserve};
+    use mimalloc::sys::{
+        mi_option_arena_max_object_size, mi_option_arena_reserve, mi_option_remap_threshold,
+    };
 
     let Some(limit_bytes) = get_mapping_limit() else {
         return;
@@ -153,7 +149,7 @@ impl PurgePolicy {
         let must_purge = now >= self.purge_deadline
             || now < self.release_end_time
             || is_near_limit(usage)
-            || (!is_bulk && resident_bytes > purged_bytes + purged_bytes / 8);
+            || resident_bytes > purged_bytes + purged_bytes / 8;
         if must_purge {
             self.purge_deadline = now + MAX_PURGE_INTERVAL;
             self.purged_bytes = None;
@@ -169,15 +165,6 @@ fn is_near_limit(usage: MemoryUsage) -> bool {
     usage.resident_bytes >= usage.threshold_bytes() / 4 * 3
 }
 
-/// Gives the long-lived array of `reallocate` its own address space, in which it grows without a copy.
-///
-/// The option is global, but a race with another thread only costs one block a copy or new pages.
-fn remap_array(reallocate: &mut dyn FnMut()) {
-    mimalloc::option_set(mi_option_remap_threshold, (MIN_HOOKED_BYTES >> 10) as _);
-    reallocate();
-    mimalloc::option_set(mi_option_remap_threshold, DEFAULT_REMAP_KIBIBYTES as _);
-}
-
 /// Applies the [`PurgePolicy`] to the process of `node`, forever.
 pub async fn manage_pages(node: NodeHandle) {
     // By default mimalloc purges only whole huge pages, and on a timer of its own.
@@ -188,7 +175,6 @@ pub async fn manage_pages(node: NodeHandle) {
     );
     gyre_dataflow::set_mapping_hook(gyre_service::guard_mapping);
     if get_mapping_limit().is_none() {
-        set_reallocation_hook(remap_array);
         gyre_service::set_release_hook(|| mimalloc::collect(true));
     }
     let mut policy = PurgePolicy::new(Instant::now());
@@ -231,24 +217,7 @@ fn allow_huge_pages(_: bool) {}
 
 #[cfg(test)]
 mod tests {
-    use gyre_dataflow::growth::reserve_array;
-
     use super::*;
-
-    #[test]
-    #[cfg(all(target_os = "linux", feature = "global-allocator"))]
-    fn long_lived_array_grows_in_place() {
-        set_reallocation_hook(remap_array);
-        let mut arrays = [(); 4].map(|()| Vec::<u32>::new());
-        for array in &mut arrays {
-            reserve_array(array, 600_000);
-        }
-        for array in &mut arrays {
-            let address = array.as_ptr();
-            reserve_array(array, 1_100_000);
-            assert_eq!(array.as_ptr(), address);
-        }
-    }
 
     fn create_usage(mebibytes: u64) -> MemoryUsage {
         MemoryUsage {
@@ -276,10 +245,10 @@ mod tests {
     }
 
     #[test]
-    fn load_uses_huge_pages_and_is_purged_once_after_it_ends() {
+    fn load_uses_huge_pages_and_is_purged_as_it_grows_and_after_it_ends() {
         let load = [(10, false), (300, false), (500, false), (500, true)];
         let observations = [&load[..], &[(300, true); 20]].concat();
-        assert_eq!(run_policy(&observations), (vec![3], vec![0, 1, 2]));
+        assert_eq!(run_policy(&observations), (vec![1, 3], vec![0, 1, 2]));
     }
 
     #[test]

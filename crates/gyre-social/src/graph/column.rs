@@ -11,38 +11,43 @@ use crate::state::{Decoder, write_varint};
 /// A shorter column has the base 0, because its minimum would cost more than it saves.
 const MIN_BASED_LENGTH: usize = 32;
 
-const WORD_BYTES: usize = size_of::<u128>();
+const WORD_BYTES: usize = size_of::<u64>();
+
+/// A value of at most this width lies within the word that starts at its first byte.
+const MAX_SINGLE_WORD_WIDTH: usize = 57;
 
 /// Appends the column of `values` to `bytes`.
-pub(crate) fn write_column<T: Copy + Into<u64>>(values: &[T], bytes: &mut Vec<u8>) {
+pub(crate) fn write_column<T: Copy + Ord + Into<u64>>(values: &[T], bytes: &mut Vec<u8>) {
     write_varint(bytes, values.len() as u64);
-    if values.is_empty() {
+    let Some(&first) = values.first() else {
         return;
-    }
-    let (min, max) = (values.iter()).fold((u64::MAX, 0), |(min, max), &value| {
-        (min.min(value.into()), max.max(value.into()))
+    };
+    let (min, max) = (values.iter()).fold((first, first), |(min, max), &value| {
+        (min.min(value), max.max(value))
     });
     let base = if values.len() < MIN_BASED_LENGTH {
         0
     } else {
-        min
+        min.into()
     };
     // A width of at least 1 bounds the length by the bytes.
-    let width = ((max - base) | 1).ilog2() + 1;
+    let width = ((max.into() - base) | 1).ilog2() as usize + 1;
     write_varint(bytes, base);
     bytes.push(width as u8);
 
     let start = bytes.len();
-    let end = start + (values.len() * width as usize).div_ceil(8);
+    let end = start + (values.len() * width).div_ceil(8);
     bytes.resize(end + WORD_BYTES, 0);
-    let (buffer, mut offset, mut word, mut bit_count) = (&mut bytes[..], start, 0_u128, 0);
+    let (words, _) = bytes[start..].as_chunks_mut::<WORD_BYTES>();
+    let (mut position, mut word) = (0, 0_u64);
     for &value in values {
-        word |= u128::from(value.into() - base) << (bit_count % 8);
-        buffer[offset..offset + WORD_BYTES].copy_from_slice(&word.to_le_bytes());
-        bit_count = bit_count % 8 + width;
-        offset += bit_count as usize / 8;
-        word >>= bit_count & !7;
+        let (bits, shift) = (value.into() - base, position % 64);
+        word |= bits << shift;
+        words[position / 64] = word.to_le_bytes();
+        word = std::hint::select_unpredictable(shift + width < 64, word, bits >> 1 >> (63 - shift));
+        position += width;
     }
+    words[position / 64] = word.to_le_bytes();
     bytes.truncate(end);
 }
 
@@ -82,29 +87,63 @@ impl<'a> Column<'a> {
     }
 
     /// Returns the value at `position`, which must be below the length.
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, position: usize) -> u64 {
         let Self {
             base, width, bytes, ..
         } = *self;
-        let mask = u64::MAX >> (u64::BITS as usize - width);
-        let remainder = &bytes[position * width / 8..];
-        let word = remainder.first_chunk().copied().unwrap_or_else(|| {
-            let mut padded = [0; WORD_BYTES];
-            padded[..remainder.len()].copy_from_slice(remainder);
-            padded
-        });
-        base.wrapping_add((u128::from_le_bytes(word) >> (position * width % 8)) as u64 & mask)
+        let (offset, shift) = (position * width / 8, position * width % 8);
+        let bits = match bytes.get(offset..offset + WORD_BYTES + 1) {
+            Some(&[ref low @ .., high]) => {
+                let word = u64::from_le_bytes(low.try_into().expect("low is a word")) >> shift;
+                match width {
+                    ..=MAX_SINGLE_WORD_WIDTH => word,
+                    _ => word | u64::from(high) << 1 << (63 - shift),
+                }
+            }
+            _ => read_last_word(&bytes[offset..]) >> shift,
+        };
+        base.wrapping_add(bits & u64::MAX >> (u64::BITS as usize - width))
     }
 }
 
+/// Returns the value of `bytes`, which must not be longer than a word.
+#[inline(never)]
+fn read_last_word(bytes: &[u8]) -> u64 {
+    (bytes.iter().rev()).fold(0, |word, &byte| word << 8 | u64::from(byte))
+}
+
+/// The remaining values of a column.
+pub(crate) struct ColumnValues<'a> {
+    column: Column<'a>,
+    position: usize,
+}
+
+impl Iterator for ColumnValues<'_> {
+    type Item = u64;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<u64> {
+        if self.position == self.column.length {
+            return None;
+        }
+        self.position += 1;
+        Some(self.column.get(self.position - 1))
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        let length = self.column.length - self.position;
+        (length, Some(length))
+    }
+}
+
+impl ExactSizeIterator for ColumnValues<'_> {}
+
 /// Reads a column, and iterates over its values.
 #[inline]
-pub(crate) fn read_column<'a>(
-    decoder: &mut Decoder<'a>,
-) -> Result<impl ExactSizeIterator<Item = u64> + use<'a>, DecodeError> {
-    let column = Column::read(decoder)?;
-    Ok((0..column.length).map(move |position| column.get(position)))
+pub(crate) fn read_column<'a>(decoder: &mut Decoder<'a>) -> Result<ColumnValues<'a>, DecodeError> {
+    let (column, position) = (Column::read(decoder)?, 0);
+    Ok(ColumnValues { column, position })
 }
 
 #[cfg(test)]

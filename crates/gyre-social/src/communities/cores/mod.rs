@@ -23,6 +23,7 @@ mod output;
 mod rule;
 mod slots;
 mod stage;
+mod support;
 mod totals;
 mod update;
 
@@ -35,10 +36,11 @@ use gyre_dataflow::{
     StateWriter, Stream,
 };
 
+use self::output::StageEnvironment;
 pub(super) use self::output::{ContactChange, ResidualChange, ResidualChanges};
-use self::output::{StageEnvironment, SupportChanges};
 use self::rule::Rule;
 use self::stage::Stage;
+use self::support::{SupportChanges, read_support};
 use self::totals::{Coverage, StageTotals};
 pub(super) use self::update::get_degree;
 use self::update::{AccountUpdate, list_updates};
@@ -46,6 +48,7 @@ use super::aggregate::Aggregate;
 use super::contraction::LabelChange;
 use super::parameters::Parameters;
 use super::{CommunityIndex, DEFAULT_GROUP};
+use crate::graph::packet::Packet;
 use crate::graph::{Graph, GraphChanges, GraphOutput, SharedGraph, Vertex};
 use crate::state::Bitmap;
 
@@ -75,8 +78,7 @@ pub(super) fn build(
     let (totals_feedback, totals_stream) = scope.feedback();
     let (coverage_feedback, coverages) = scope.feedback();
     let (update_feedback, updates) = scope.feedback();
-    let (gain_feedback, gains) = scope.feedback();
-    let (loss_feedback, losses) = scope.feedback();
+    let (support_feedback, support) = scope.feedback();
 
     let mut builder = scope.new_operator("core stage");
     let inputs = Inputs {
@@ -84,14 +86,12 @@ pub(super) fn build(
         totals: builder.new_input(&totals_stream),
         coverage: builder.new_input(&coverages),
         updates: builder.new_input(&updates),
-        gained_support: builder.new_input(&gains),
-        lost_support: builder.new_input(&losses),
+        support: builder.new_input(&support),
     };
     let (totals, totals_stream) = builder.new_output();
     let (coverage, coverages) = builder.new_output();
     let (updates, update_stream) = builder.new_output();
-    let (gained_support, gains) = builder.new_output();
-    let (lost_support, losses) = builder.new_output();
+    let (support, support_stream) = builder.new_output();
     let (labels, label_stream) = builder.new_output();
     let (members, member_stream) = builder.new_output();
     let (contacts, contact_stream) = builder.new_output();
@@ -104,8 +104,7 @@ pub(super) fn build(
             totals,
             coverage,
             updates,
-            gained_support,
-            lost_support,
+            support,
             labels,
             members,
             contacts,
@@ -128,8 +127,7 @@ pub(super) fn build(
     totals_feedback.connect(&totals_stream.all_reduce(StageTotals::merge));
     coverage_feedback.connect(&coverages.concat(&first_coverages.enter(&scope)));
     update_feedback.connect(&update_stream);
-    gain_feedback.connect(&gains.send_to(move |&vertex| space.worker(vertex)));
-    loss_feedback.connect(&losses.send_to(move |&vertex| space.worker(vertex)));
+    support_feedback.connect(&Packet::exchange(&support_stream));
     CoreStreams {
         labels: label_stream.leave(),
         members: member_stream.leave(),
@@ -144,16 +142,14 @@ struct Inputs {
     totals: Input<StageTotals>,
     coverage: Input<Coverage>,
     updates: Input<AccountUpdate>,
-    gained_support: Input<Vertex>,
-    lost_support: Input<Vertex>,
+    support: Input<Packet>,
 }
 
 struct Outputs {
     totals: Output<StageTotals>,
     coverage: Output<Coverage>,
     updates: Output<AccountUpdate>,
-    gained_support: Output<Vertex>,
-    lost_support: Output<Vertex>,
+    support: Output<Packet>,
     labels: Output<LabelChange>,
     members: Output<(u8, Aggregate)>,
     contacts: Output<ContactChange>,
@@ -209,8 +205,9 @@ impl CoreOperator {
         if let Some(totals) = inputs.totals.take(context).pop() {
             stage.input.totals = totals;
         }
-        stage.receive_support(&inputs.gained_support.take(context), 1, graph.space());
-        stage.receive_support(&inputs.lost_support.take(context), -1, graph.space());
+        let [losses, gains] = read_support(&inputs.support.take(context));
+        stage.receive_support(&gains, 1);
+        stage.receive_support(&losses, -1);
     }
 
     /// Runs the stage of `context`, and sends all of its output but the support.
@@ -274,9 +271,8 @@ impl Operator for CoreOperator {
         }
         let mut support = (self.unsent_support.remove(&iteration))
             .unwrap_or_else(|| self.run_stage(context, graph));
-        let [losses, gains] = support.take_part(graph, context.epoch(), self.max_support_count);
-        self.outputs.lost_support.send_all(losses);
-        self.outputs.gained_support.send_all(gains);
+        let packets = support.take_packets(graph, context.epoch(), self.max_support_count);
+        self.outputs.support.send_all(packets);
         if !support.is_empty() {
             self.unsent_support.insert(iteration, support);
             context.resume_next_round();

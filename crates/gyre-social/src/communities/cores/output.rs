@@ -4,6 +4,7 @@ use gyre_dataflow::{Epoch, Partitioner};
 
 use super::rule::Rule;
 use super::slots::{AccountRole, Slot};
+use super::support::SupportChanges;
 use super::totals::{Coverage, StageTotals};
 use super::update::{AccountUpdate, ChangePositions};
 use crate::communities::aggregate::Aggregate;
@@ -117,41 +118,6 @@ impl ResidualChanges {
 pub(in crate::communities) struct ContactChange {
     pub cores: (u8, u8),
     pub difference: i64,
-}
-
-/// The support that a stage has yet to send to the next one.
-#[derive(Default)]
-pub(super) struct SupportChanges {
-    /// The accounts that lost and that gained an edge to a member, once per edge.
-    vertices: [Vec<Vertex>; 2],
-    /// The members that left and that joined, whose neighbors `vertices` lacks.
-    member_indexes: [Vec<u32>; 2],
-}
-
-impl SupportChanges {
-    pub fn is_empty(&self) -> bool {
-        self.vertices.iter().all(Vec::is_empty) && self.member_indexes.iter().all(Vec::is_empty)
-    }
-
-    /// Removes and returns about `max_count` each of the accounts that lost and that gained support.
-    pub fn take_part(&mut self, graph: &Graph, epoch: Epoch, max_count: usize) -> [Vec<Vertex>; 2] {
-        [0, 1].map(|time| {
-            let mut vertices = std::mem::take(&mut self.vertices[time]);
-            while vertices.len() < max_count
-                && let Some(index) = self.member_indexes[time].pop()
-            {
-                for direction in Direction::BOTH {
-                    graph.append_neighbors(
-                        direction,
-                        index,
-                        epoch + time as u64 - 1,
-                        &mut vertices,
-                    );
-                }
-            }
-            vertices
-        })
-    }
 }
 
 /// The records that leave one worker's stage in one epoch.

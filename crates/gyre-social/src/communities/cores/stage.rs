@@ -16,7 +16,7 @@ use super::totals::{Coverage, StageTotals, Volume};
 use super::update::{AccountUpdate, get_degree};
 use crate::communities::parameters::{Parameters, reaches_with_hysteresis};
 use crate::communities::reject_table;
-use crate::graph::{Graph, Vertex, VertexSpace};
+use crate::graph::Graph;
 use crate::state::{Lookahead, PREFETCH_DISTANCE, sort_by_radix};
 
 const SLOT_TABLE: u8 = 0;
@@ -102,13 +102,12 @@ impl Stage {
             .filter(|_| matches!(self.rule, Rule::Election(_)))
     }
 
-    /// Adds `difference` to the support of each of `vertices`, which gained or lost an edge to a
+    /// Adds `difference` to the support of each of `indexes`, which gained or lost an edge to a
     /// member of the previous stage. The sum wraps, because an epoch's differences apply in any order.
-    pub fn receive_support(&mut self, vertices: &[Vertex], difference: i32, space: VertexSpace) {
-        let mut lookahead = Lookahead::new(vertices);
-        for &vertex in vertices {
-            lookahead.advance(|&later| self.slots.prefetch(space.index(later)));
-            let index = space.index(vertex);
+    pub fn receive_support(&mut self, indexes: &[u32], difference: i32) {
+        let mut lookahead = Lookahead::new(indexes);
+        for &index in indexes {
+            lookahead.advance(|&later| self.slots.prefetch(later));
             let mut slot = self.slots.get(index);
             if matches!(slot.role, AccountRole::Outside | AccountRole::Residual) {
                 self.input.visits.push((index, difference));
