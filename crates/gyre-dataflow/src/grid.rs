@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 /// and carries every record again; a neighbor adds one socket write.
 const HOP_COST: usize = 8;
 
+/// The most workers along a dimension that spans nodes of several workers. Each costs a batch per round.
+const MAX_LINE_LENGTH: usize = 128;
+
 /// A k-dimensional grid of workers. A record reaches any worker in one hop per dimension.
 ///
 /// Hop 0 runs along the least significant digit of the worker index.
@@ -54,15 +57,25 @@ impl Grid {
 
     /// Returns a grid for `node_count` nodes that each host `workers_per_node` consecutive workers.
     ///
-    /// Unless a single hop is cheapest, the first hop stays within a node and sends no packet.
+    /// Two nodes exchange one write per hop, whatever their worker counts. The workers of a node
+    /// therefore lie along the first dimension, and get a hop of their own only if that is too long.
     pub fn for_nodes(node_count: usize, workers_per_node: usize) -> Self {
-        let grid = Self::for_worker_count(node_count * workers_per_node);
-        if grid.hop_count() == 1 || node_count == 1 || workers_per_node == 1 {
-            return grid;
+        // Several cores make a node's writes cheaper, but do not add to its bandwidth.
+        let mut grid = Self::with_hop_cost(node_count, HOP_COST * workers_per_node.min(2));
+        match grid.dimensions[0] * workers_per_node {
+            length if length <= MAX_LINE_LENGTH || node_count == 1 || workers_per_node == 1 => {
+                grid.dimensions[0] = length;
+            }
+            _ => grid.dimensions.insert(0, workers_per_node),
         }
-        let mut grid = Self::for_worker_count(node_count);
-        grid.dimensions.insert(0, workers_per_node);
         grid
+    }
+
+    /// Like [`Self::for_nodes`] for `worker_count` workers, which need not fill their nodes.
+    pub fn for_workers(worker_count: usize, workers_per_node: usize) -> Self {
+        let length = (1..=workers_per_node).rfind(|&length| worker_count.is_multiple_of(length));
+        let length = length.unwrap_or(1);
+        Self::for_nodes(worker_count / length, length)
     }
 
     /// Returns the modeled cost of one round to one worker, in socket writes.
@@ -132,10 +145,11 @@ mod tests {
     }
 
     #[test]
-    fn first_hop_stays_within_a_node() {
-        assert_eq!(Grid::for_nodes(3, 2).dimensions(), [6]);
-        assert_eq!(Grid::for_nodes(13, 8).dimensions(), [8, 13]);
-        assert_eq!(Grid::for_nodes(49, 4).dimensions(), [4, 7, 7]);
+    fn workers_of_a_node_add_a_hop_only_to_a_long_line() {
+        assert_eq!(Grid::for_nodes(1, 16).dimensions(), [16]);
+        assert_eq!(Grid::for_nodes(16, 4).dimensions(), [64]);
+        assert_eq!(Grid::for_nodes(49, 4).dimensions(), [28, 7]);
+        assert_eq!(Grid::for_nodes(13, 16).dimensions(), [16, 13]);
     }
 
     #[test]

@@ -99,11 +99,7 @@ impl ClusterConfig {
             .iter()
             .filter(|initial_member| !initial_member.is_spare)
             .count();
-        let grid = if worker_count.is_multiple_of(active_count) {
-            Grid::for_nodes(active_count, worker_count / active_count)
-        } else {
-            Grid::for_worker_count(worker_count)
-        };
+        let grid = Grid::for_workers(worker_count, worker_count / active_count);
         let (cluster_id, seed) = (ClusterId(rand::random()), rand::random());
         Self {
             cluster_id,

@@ -162,8 +162,11 @@ impl DeployCommand {
         let copy_count = (self.group_options.copies).map_or(current.copy_count, usize::from);
         let workers_per_node = self.workers_per_node.map(usize::from);
         let worker_count = workers_per_node.map(|count| count * compute_node_count / copy_count);
-        let layout =
-            (self.group_options).change_layout(convert_regions(&regions)?, worker_count)?;
+        let layout = (self.group_options).change_layout(
+            convert_regions(&regions)?,
+            worker_count,
+            workers_per_node.unwrap_or(1),
+        )?;
 
         let instance_count = layout.worker_count() * copy_count;
         let current_count = convert_regions(&current.regions)?.worker_count() * current.copy_count;

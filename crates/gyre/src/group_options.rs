@@ -67,20 +67,28 @@ impl GroupOptions {
 
     /// Applies the overrides to a new `cluster`, whose workers so far stand for all copies.
     pub fn configure_cluster(&self, cluster: &mut ClusterConfig, job: &dyn Job) -> Result<()> {
-        cluster.copy_count =
-            self.get_copy_count(cluster.initial_members.len() - cluster.count_spares())?;
+        let node_count = cluster.initial_members.len() - cluster.count_spares();
+        cluster.copy_count = self.get_copy_count(node_count)?;
         if !self.groups.is_empty() || cluster.copy_count > 1 {
-            cluster.set_worker_layout(
-                &self.build_layout(job, cluster.worker_count() / cluster.copy_count)?,
-            );
+            cluster.set_worker_layout(&self.build_layout(
+                job,
+                cluster.worker_count() / cluster.copy_count,
+                cluster.worker_count() / node_count,
+            )?);
         }
         Ok(())
     }
 
     /// Returns the layout of `job` that `--group` describes. Unless it sets the base group, that gets
     /// what the others leave of `worker_count`.
-    pub fn build_layout(&self, job: &dyn Job, worker_count: usize) -> Result<WorkerLayout> {
-        let layout = self.change_layout(Grid::new(&[1]).into(), Some(worker_count))?;
+    pub fn build_layout(
+        &self,
+        job: &dyn Job,
+        worker_count: usize,
+        workers_per_node: usize,
+    ) -> Result<WorkerLayout> {
+        let layout =
+            self.change_layout(Grid::new(&[1]).into(), Some(worker_count), workers_per_node)?;
         layout
             .check_regions(job)
             .map_err(|error| anyhow!("--group {error}"))?;
@@ -93,6 +101,7 @@ impl GroupOptions {
         &self,
         layout: WorkerLayout,
         worker_count: Option<usize>,
+        workers_per_node: usize,
     ) -> Result<WorkerLayout> {
         let (base, regions) = (layout.regions()[0].clone(), layout.regions()[1..].iter());
         let kept_regions =
@@ -117,7 +126,10 @@ impl GroupOptions {
                 other_count < worker_count,
                 "--group takes {other_count} of the {worker_count} workers, and leaves none for the base group"
             );
-            base_grid = Some(Grid::for_worker_count(worker_count - other_count));
+            base_grid = Some(Grid::for_workers(
+                worker_count - other_count,
+                workers_per_node,
+            ));
         }
         Ok(WorkerLayout::new(
             base_grid.unwrap_or(base.grid),

@@ -111,8 +111,11 @@ impl InitCommand {
         let mut active_count = self.count_compute_nodes(node_count, workers_per_node)?;
         if !self.groups.groups.is_empty() && self.spares.is_none() && self.compute_nodes.is_none() {
             let copy_count = self.groups.get_copy_count(node_count)?;
-            let layout =
-                (self.groups).build_layout(&*job, active_count * workers_per_node / copy_count)?;
+            let layout = (self.groups).build_layout(
+                &*job,
+                active_count * workers_per_node / copy_count,
+                workers_per_node,
+            )?;
             active_count =
                 node_count.min(layout.worker_count().div_ceil(workers_per_node) * copy_count);
         }
@@ -167,7 +170,7 @@ impl InitCommand {
         if !is_planned {
             self.groups.configure_cluster(cluster, &*job)?;
             if self.groups.groups.is_empty()
-                && let Some(better_count) = find_cheaper_node_count(active_count, workers_per_node)
+                && let Some(better_count) = find_cheaper_node_count(active_count)
             {
                 print_diagnostic(format_args!(
                     "warning: {worker_count} workers form a grid with many neighbors per worker; --compute-nodes {better_count} would send far fewer packets"

@@ -17,13 +17,13 @@ pub fn choose_compute_node_count(node_count: usize, workers_per_node: usize) -> 
     }
     (node_count * 3 / 5..=node_count * 2 / 3)
         .rev()
-        .min_by_key(|&count| Grid::for_nodes(count, workers_per_node).round_cost())
+        .min_by_key(|&count| Grid::for_worker_count(count).round_cost())
         .expect("the range is not empty")
 }
 
 /// Returns a slightly lower number of active nodes whose grid is much cheaper, if there is one.
-pub fn find_cheaper_node_count(active_count: usize, workers_per_node: usize) -> Option<usize> {
-    let get_cost = |node_count| Grid::for_nodes(node_count, workers_per_node).round_cost();
+pub fn find_cheaper_node_count(active_count: usize) -> Option<usize> {
+    let get_cost = |node_count| Grid::for_worker_count(node_count).round_cost();
     let candidates = (active_count - active_count / 10..active_count).rev();
     let best_count = candidates.min_by_key(|&node_count| get_cost(node_count))?;
     (3 * get_cost(best_count) < 2 * get_cost(active_count)).then_some(best_count)
@@ -42,9 +42,9 @@ mod tests {
 
     #[test]
     fn only_a_poorly_factoring_worker_count_gets_a_suggestion() {
-        assert!(find_cheaper_node_count(397, 1).is_some_and(|count| (358..397).contains(&count)));
+        assert!(find_cheaper_node_count(397).is_some_and(|count| (358..397).contains(&count)));
         for active_count in [1, 3, 16, 392] {
-            assert_eq!(find_cheaper_node_count(active_count, 1), None);
+            assert_eq!(find_cheaper_node_count(active_count), None);
         }
     }
 }
