@@ -14,7 +14,7 @@ use crate::codec::{
     DecodeError, Decoder, decode, decode_next, encode_into, take_array, write_varint,
 };
 use crate::progress::Pointstamp;
-use crate::{Epoch, Iteration};
+use crate::{Epoch, Iteration, MAX_LOOP_DEPTH};
 
 const FORMAT_VERSION: u8 = 2;
 const LENGTH_BYTES: usize = size_of::<u32>();
@@ -193,10 +193,14 @@ impl<'a> Payload<'a> {
     ) -> Result<RoundHeader, DecodeError> {
         let mut bytes = self.progress;
         let (header, pointstamp_count): (RoundHeader, usize) = decode_next(&mut bytes)?;
+        let mut decoder = Decoder::new(bytes);
         for _ in 0..pointstamp_count {
-            visit(decode_next(&mut bytes)?)?;
+            visit(Pointstamp {
+                iteration: read_iteration(&mut decoder)?,
+                location: decoder.read_u32()? as usize,
+            })?;
         }
-        decode(bytes).map(|()| header)
+        decode(decoder.remainder()).map(|()| header)
     }
 
     /// Removes and returns the next section, if there is one.
@@ -205,8 +209,10 @@ impl<'a> Payload<'a> {
         if self.sections.is_empty() {
             return Ok(None);
         }
-        let (channel, iteration, length) = decode_next(&mut self.sections)?;
-        let length = u32::from_le_bytes(length) as usize;
+        let mut decoder = Decoder::new(self.sections);
+        let (channel, iteration) = (decoder.read_u32()? as usize, read_iteration(&mut decoder)?);
+        self.sections = decoder.remainder();
+        let length = u32::from_le_bytes(take_array(&mut self.sections)?) as usize;
         let records = (self.sections.split_off(..length)).ok_or_else(|| {
             DecodeError::new(format!("section length {length} exceeds the batch"))
         })?;
@@ -216,4 +222,17 @@ impl<'a> Payload<'a> {
             records,
         }))
     }
+}
+
+/// Decodes an [`Iteration`] without the calls that its `Deserialize` makes per counter.
+#[inline]
+fn read_iteration(decoder: &mut Decoder) -> Result<Iteration, DecodeError> {
+    let depth = decoder.read_bytes(1)?[0];
+    let mut iteration = Iteration::zero(depth);
+    let counters = (iteration.counters.get_mut(..usize::from(depth)))
+        .ok_or_else(|| DecodeError::new(format!("loop depth {depth} exceeds {MAX_LOOP_DEPTH}")))?;
+    for counter in counters {
+        *counter = decoder.read_u32()?;
+    }
+    Ok(iteration)
 }

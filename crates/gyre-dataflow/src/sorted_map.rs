@@ -4,6 +4,9 @@ use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::ops::{Bound, Range, RangeBounds};
 
+/// The entries at the end of a map among which most lookups end.
+const RECENT_ENTRY_COUNT: usize = 17;
+
 /// A map whose entries lie in key order in one ring buffer, which it keeps when it becomes empty.
 ///
 /// An insertion or removal moves the entries between its key and the nearer end. That beats a
@@ -90,6 +93,12 @@ impl<K: Ord, V> SortedMap<K, V> {
         entry.map(|(_, value)| value)
     }
 
+    /// Removes and returns the entry with the least key.
+    #[inline]
+    pub fn pop_first(&mut self) -> Option<(K, V)> {
+        self.entries.pop_front()
+    }
+
     /// Iterates over the keys in ascending order.
     #[inline]
     pub fn keys(&self) -> impl Iterator<Item = &K> {
@@ -125,17 +134,27 @@ impl<K: Ord, V> SortedMap<K, V> {
 
     #[inline]
     fn find_index(&self, key: &K) -> Result<usize, usize> {
-        // Most keys are near the end, so the search doubles its distance from there.
-        let (mut start, mut end, mut step) = (0, self.entries.len(), 1_usize);
-        while start < end {
-            let index = end.saturating_sub(step).max(start.midpoint(end));
-            match self.entries[index].0.cmp(key) {
-                Ordering::Less => start = index + 1,
-                Ordering::Equal => return Ok(index),
-                Ordering::Greater => (end, step) = (index, 2 * step),
-            }
+        let length = self.entries.len();
+        match self.entries.back().map(|entry| entry.0.cmp(key)) {
+            None | Some(Ordering::Less) => return Err(length),
+            Some(Ordering::Equal) => return Ok(length - 1),
+            Some(Ordering::Greater) => {}
         }
-        Err(end)
+        let mut start = length.saturating_sub(RECENT_ENTRY_COUNT);
+        if start > 0 && self.entries[start].0 > *key {
+            start = 0;
+        }
+        // Epochs in flight advance in no fixed order, so a branch on a key would be mispredicted.
+        let mut count = length - 1 - start;
+        while count > 1 {
+            let middle = start + count / 2;
+            start = std::hint::select_unpredictable(self.entries[middle].0 > *key, start, middle);
+            count -= count / 2;
+        }
+        match self.entries[start].0.cmp(key) {
+            Ordering::Equal => Ok(start),
+            ordering => Err(start + usize::from(ordering.is_lt())),
+        }
     }
 
     #[inline]

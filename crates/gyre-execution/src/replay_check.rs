@@ -21,8 +21,8 @@ use super::publisher::InstanceId;
 /// The digests of the batches that an instance has received since the released checkpoint.
 #[derive(Default)]
 pub struct ReceivedDigests {
-    /// By epoch and sender.
-    digests: SortedMap<(Epoch, usize), BatchDigest>,
+    /// Indexed by sender.
+    digests: Vec<SortedMap<Epoch, BatchDigest>>,
     /// Batches that overtook an earlier round's, as a small one can on a separate connection.
     early_batches: BTreeMap<(usize, RoundPosition), Bytes>,
 }
@@ -36,9 +36,10 @@ impl ReceivedDigests {
         payload: &Bytes,
     ) -> Result<(), DecodeError> {
         let RoundPosition { epoch, round } = position;
-        let digest = self
-            .digests
-            .get_or_insert_with((epoch, sender), BatchDigest::default);
+        if sender >= self.digests.len() {
+            self.digests.resize_with(sender + 1, SortedMap::default);
+        }
+        let digest = self.digests[sender].get_or_insert_with(epoch, BatchDigest::default);
         if round > digest.round_count() {
             self.early_batches
                 .insert((sender, position), payload.clone());
@@ -57,15 +58,18 @@ impl ReceivedDigests {
 
     /// Returns the digest of each epoch of `sender`.
     pub fn list_digests(&self, sender: usize) -> Vec<(Epoch, BatchDigest)> {
-        (self.digests.range(..))
-            .filter(|(key, digest)| key.1 == sender && digest.round_count() > 0)
-            .map(|(key, digest)| (key.0, digest.clone()))
+        (self.digests.get(sender).into_iter())
+            .flat_map(|digests| digests.range(..))
+            .filter(|(_, digest)| digest.round_count() > 0)
+            .cloned()
             .collect()
     }
 
     /// Forgets the epochs up to and including `epoch`, which no instance will replay.
     pub fn release_through(&mut self, epoch: Epoch) {
-        self.digests.drain(..(epoch + 1, 0)).for_each(drop);
+        for digests in &mut self.digests {
+            digests.drain(..=epoch).for_each(drop);
+        }
         self.early_batches.retain(|key, _| key.1.epoch > epoch);
     }
 }

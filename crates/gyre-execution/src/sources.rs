@@ -100,6 +100,8 @@ pub struct SourceSelector {
     senders: BTreeMap<usize, SenderSources>,
     evaluated_at: Instant,
     has_changed: bool,
+    /// Whether the last changed sources included a substitute. It only saves a lookup per batch.
+    has_substitutes: bool,
 }
 
 impl SourceSelector {
@@ -198,7 +200,8 @@ impl SourceSelector {
 
     /// Counts a batch from `node`. `is_timely` returns whether the receiver has yet to pass its round.
     pub fn record_batch(&mut self, (sender, node): InstanceId, is_timely: impl FnOnce() -> bool) {
-        if let Some(sources) = self.senders.get_mut(&sender)
+        if self.has_substitutes
+            && let Some(sources) = self.senders.get_mut(&sender)
             && let Some(substitution) = &mut sources.substitution
         {
             match node == sources.preferred_node {
@@ -233,6 +236,10 @@ impl SourceSelector {
     /// Returns each instance with whether it is a standby, if that has changed since the last call.
     pub fn take_changed_sources(&mut self) -> Option<impl Iterator<Item = (InstanceId, bool)>> {
         std::mem::take(&mut self.has_changed).then(|| {
+            self.has_substitutes = self
+                .senders
+                .values()
+                .any(|sources| sources.substitution.is_some());
             self.senders.iter().flat_map(|(&sender, sources)| {
                 let nodes = [sources.preferred_node].into_iter();
                 (nodes

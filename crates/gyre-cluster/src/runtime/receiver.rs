@@ -195,7 +195,7 @@ mod tests {
             (receiver.handle_packet(NodeId(1), packet, MAX_REMOTE_BYTES)).is_ok()
         };
         let create_batches = || ExchangeMessage::Batches {
-            fragments: Vec::new(),
+            fragments: Default::default(),
             needs_credit: false,
             arrival_time: None,
         };

@@ -110,8 +110,10 @@ impl BatchSequence {
 
 /// The batches of the grid neighbors, and the fingerprints of retired epochs.
 pub(super) struct Inbox {
-    /// The hop and the sender of each batch of a round, in the order of consumption.
-    senders: Vec<(usize, usize)>,
+    /// For each neighbor from `first_worker` on: its hop, and its position among the batches of a round.
+    senders: Vec<Option<(usize, usize)>>,
+    first_worker: usize,
+    sender_count: usize,
     epochs: SortedMap<Epoch, BatchSequence>,
     /// The fingerprints of recent epochs, by epoch and link sender; `None` is for the grid neighbors.
     retired_epochs: SortedMap<(Epoch, Option<usize>), BatchSequence>,
@@ -122,10 +124,20 @@ pub(super) struct Inbox {
 impl Inbox {
     /// Creates the inbox of the worker `own_index` of `group`.
     pub(super) fn new(group: &WorkerGroup, own_index: usize) -> Self {
-        let senders = (0..group.grid.hop_count())
-            .flat_map(|hop| group.line(own_index, hop).map(move |sender| (hop, sender)));
+        let (mut senders, mut sender_count) = (vec![None; group.workers().len()], 0);
+        for hop in 0..group.grid.hop_count() {
+            for sender in group
+                .line(own_index, hop)
+                .filter(|&sender| sender != own_index)
+            {
+                senders[sender - group.first_worker] = Some((hop, sender_count));
+                sender_count += 1;
+            }
+        }
         Self {
-            senders: senders.filter(|&(_, sender)| sender != own_index).collect(),
+            senders,
+            first_worker: group.first_worker,
+            sender_count,
             epochs: SortedMap::default(),
             retired_epochs: SortedMap::default(),
             spare_sequence: BatchSequence::default(),
@@ -133,8 +145,8 @@ impl Inbox {
     }
 
     fn find_position(&self, round: u32, hop: usize, sender: usize) -> Option<usize> {
-        let offset = self.senders.iter().position(|&it| it == (hop, sender))?;
-        Some(round as usize * self.senders.len() + offset)
+        let (sender_hop, offset) = (*self.senders.get(sender.checked_sub(self.first_worker)?)?)?;
+        (sender_hop == hop).then_some(round as usize * self.sender_count + offset)
     }
 
     /// Returns the batches of `epoch`, ordered by round, hop and sender.
@@ -153,11 +165,21 @@ impl Inbox {
             .insert(position, batch.payload)
     }
 
-    /// Returns whether the batch of `sender` has arrived and has not been read.
-    pub(super) fn contains(&self, (epoch, round, hop): HopId, sender: usize) -> bool {
-        (self.epochs.get(&epoch))
-            .zip(self.find_position(round, hop, sender))
-            .is_some_and(|(batches, position)| batches.payloads.iter().any(|it| it.0 == position))
+    /// Returns those of `senders` whose batches of an unread hop have not arrived.
+    pub(super) fn list_missing_senders(
+        &self,
+        (epoch, round, hop): HopId,
+        senders: impl Iterator<Item = usize>,
+    ) -> Vec<usize> {
+        let payloads = (self.epochs.get(&epoch)).map_or(&[][..], |batches| &batches.payloads);
+        let is_missing =
+            |position| (payloads.binary_search_by_key(&position, |entry| entry.0)).is_err();
+        let mut senders = Vec::from_iter(senders);
+        senders.retain(|&sender| {
+            self.find_position(round, hop, sender)
+                .is_some_and(is_missing)
+        });
+        senders
     }
 
     /// Returns whether all `sender_count` batches of the next hop of `epoch` have arrived.

@@ -10,7 +10,7 @@ use crate::progress::Pointstamp;
 use crate::{Batch, BatchDigest, DecodeError, Epoch};
 
 /// The lists of a hop need no allocation up to this length.
-const INLINE_COUNT: usize = 16;
+const INLINE_COUNT: usize = 32;
 
 /// The sections of one hop, each with its sender.
 type Sections<'a> = SmallVec<[(usize, Section<'a>); 2 * INLINE_COUNT]>;
@@ -187,14 +187,16 @@ impl Worker {
     pub(super) fn receive_hop(&mut self, index: usize, hop: usize) -> Result<bool, WorkerError> {
         let (grid, state) = (&self.group.grid, &mut self.epochs[index]);
         let (epoch, round) = (state.epoch, state.round);
-        let Some(payloads) = self
+        let Some(arrivals) = self
             .inbox
             .get_batches(epoch)
             .take_next(grid.dimensions()[hop] - 1)
         else {
             return Ok(false);
         };
-        let mut payloads: SmallVec<[_; INLINE_COUNT]> = payloads.collect();
+        // Collecting would copy the whole inline array.
+        let mut payloads = SmallVec::<[_; INLINE_COUNT]>::new();
+        payloads.extend(arrivals);
         let own_payload = std::mem::take(&mut state.own_payload);
         let own_coordinate = grid.coordinate(self.config.index - self.group.first_worker, hop);
         payloads.insert(own_coordinate, own_payload);

@@ -166,10 +166,9 @@ impl Worker {
                     .map_or(Waiting::Nothing, Waiting::EarlierEpoch),
             },
             Phase::Exchanging { hop } => {
-                let senders: Vec<usize> = (self.group.line(self.config.index, hop))
-                    .filter(|&sender| sender != self.config.index)
-                    .filter(|&sender| !self.inbox.contains((state.epoch, state.round, hop), sender))
-                    .collect();
+                let line = self.group.line(self.config.index, hop);
+                let senders =
+                    (self.inbox).list_missing_senders((state.epoch, state.round, hop), line);
                 Waiting::for_batches(hop, senders)
             }
         }

@@ -67,7 +67,7 @@ mod tests {
                 data: vec![0; 100_000].into(),
             };
             let message = WorkerMessage::Exchange(ExchangeMessage::Batches {
-                fragments: vec![fragment],
+                fragments: smallvec::smallvec![fragment],
                 needs_credit: false,
                 arrival_time: None,
             });

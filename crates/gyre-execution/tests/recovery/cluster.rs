@@ -64,7 +64,7 @@ pub struct Cluster {
     config: Arc<ClusterConfig>,
     settings: Arc<Settings>,
     metrics: Vec<Arc<Registry>>,
-    now: Instant,
+    pub now: Instant,
     services: BTreeMap<Address, ServiceHost<dyn Service>>,
     network: Network,
     inputs: BTreeMap<Address, InputSubscription>,

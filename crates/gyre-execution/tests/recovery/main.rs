@@ -2,6 +2,7 @@
 
 mod cluster;
 mod comparisons;
+mod copies;
 mod job;
 mod job_failures;
 mod long_replays;

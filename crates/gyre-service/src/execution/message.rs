@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use gyre_dataflow::{BatchDigest, Epoch, QueryError};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::checkpoint::StoreEvent;
 use crate::input::InputDelivery;
@@ -100,6 +101,9 @@ pub struct Fragment {
     pub data: Bytes,
 }
 
+/// The fragments of one message. Most messages need no allocation, which another thread would free.
+pub type Fragments = SmallVec<[Fragment; 2]>;
+
 /// Consecutive entries of a subscriber's digests. The list grows while no checkpoint is committed.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct DigestPage {
@@ -136,7 +140,7 @@ pub enum ExchangeMessage {
     /// Delivers batches.
     Batches {
         /// The batches. The fragments of one batch are consecutive.
-        fragments: Vec<Fragment>,
+        fragments: Fragments,
         /// Asks for another `Subscribe` once the subscriber's position has advanced.
         needs_credit: bool,
         /// When the message entered the receiver's mailbox, if the runtime records that.

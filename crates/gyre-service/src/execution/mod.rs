@@ -3,6 +3,6 @@
 mod message;
 
 pub use message::{
-    DigestPage, ExchangeMessage, ExchangeState, Fragment, RoundPosition, SentHop, WorkerMessage,
-    WorkerReply,
+    DigestPage, ExchangeMessage, ExchangeState, Fragment, Fragments, RoundPosition, SentHop,
+    WorkerMessage, WorkerReply,
 };
