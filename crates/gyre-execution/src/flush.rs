@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use gyre_dataflow::Epoch;
+use gyre_dataflow::{Epoch, SortedMap};
+use gyre_service::execution::SentHop;
 use gyre_service::{Instant, ServiceContext};
 
 /// The time after which a poll stops running operators, so that its replies leave.
@@ -16,6 +17,9 @@ const MAX_FLUSH_DELAY: Duration = Duration::from_millis(100);
 /// The limit of a poll if all nodes share a machine. Packets cost little there, so it pays to let
 /// neighbors start on one epoch while this worker computes the next.
 const MAX_LOOPBACK_RUN_TIME: Duration = Duration::from_micros(200);
+
+/// The limit of a poll if each epoch has its own writes. Epochs with less work than that share them.
+const MAX_PIPELINED_RUN_TIME: Duration = Duration::from_micros(500);
 
 /// When the queued batches for a worker on another node leave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +45,7 @@ impl FlushPolicy {
 }
 
 /// Chooses the [`FlushPolicy`] after each poll of one instance.
+#[derive(Default)]
 pub struct FlushScheduler {
     /// The time after which a poll is interrupted.
     pub max_run_time: Duration,
@@ -48,20 +53,55 @@ pub struct FlushScheduler {
     is_shared: bool,
     /// The start of the computation for which the flush is postponed.
     postponed_since: Option<Instant>,
+    /// The `oldest_epoch` of the last policy.
+    oldest_epoch: Epoch,
+    /// The last hop of each epoch, until [`Self::take_sent_hops`] returns it.
+    new_hops: SortedMap<Epoch, SentHop>,
 }
 
 impl FlushScheduler {
-    /// Returns the scheduler for the node of `context`.
-    pub fn new(context: &ServiceContext) -> Self {
-        let (max_run_time, max_delay) = match context.cluster.is_on_one_machine() {
-            true => (MAX_LOOPBACK_RUN_TIME, Duration::ZERO),
-            false => (MAX_RUN_TIME, MAX_FLUSH_DELAY),
+    /// Adapts to a node whose `worker_count` workers exchange batches with `peer_count` other nodes.
+    pub fn set_peer_count(
+        &mut self,
+        context: &ServiceContext,
+        peer_count: usize,
+        worker_count: usize,
+    ) {
+        let is_on_one_machine = context.cluster.is_on_one_machine();
+        // On one machine there is no transfer time for the computation to overlap with.
+        self.is_shared = context.settings.shared_tick
+            && (is_on_one_machine
+                || peer_count
+                    > context
+                        .settings
+                        .max_pipelined_peers
+                        .saturating_mul(worker_count));
+        (self.max_run_time, self.max_delay) = match (is_on_one_machine, self.is_shared) {
+            (true, _) => (MAX_LOOPBACK_RUN_TIME, Duration::ZERO),
+            (false, true) => (MAX_RUN_TIME, MAX_FLUSH_DELAY),
+            (false, false) => (MAX_PIPELINED_RUN_TIME, Duration::ZERO),
         };
-        Self {
-            max_run_time,
-            max_delay,
-            is_shared: context.settings.shared_tick,
-            postponed_since: None,
+    }
+
+    /// Records that the worker has queued a batch of `hop`.
+    pub fn record_hop(&mut self, hop: SentHop) {
+        self.new_hops.insert(hop.position.epoch, hop);
+    }
+
+    /// Forgets `epoch`.
+    pub fn retire_epoch(&mut self, epoch: Epoch) {
+        self.new_hops.remove(&epoch);
+    }
+
+    /// Appends the recorded hops that have started a write under the last policy to `hops`.
+    pub fn take_sent_hops(&mut self, hops: &mut Vec<SentHop>) {
+        if !self.is_postponed() {
+            let last_epoch = if self.is_shared {
+                self.oldest_epoch
+            } else {
+                Epoch::MAX
+            };
+            hops.extend(self.new_hops.drain(..=last_epoch).map(|(_, hop)| hop));
         }
     }
 
@@ -78,6 +118,7 @@ impl FlushScheduler {
         is_interrupted: bool,
         oldest_epoch: Epoch,
     ) -> FlushPolicy {
+        self.oldest_epoch = oldest_epoch;
         let busy_since = self.postponed_since.take().unwrap_or(start_time);
         if !self.is_shared {
             FlushPolicy::Always
@@ -100,7 +141,7 @@ mod tests {
             max_run_time: MAX_RUN_TIME,
             max_delay: MAX_FLUSH_DELAY,
             is_shared: true,
-            postponed_since: None,
+            ..FlushScheduler::default()
         };
         let mut choose_policy = |start_ms, end_ms, is_interrupted| {
             let [start_time, end_time] =

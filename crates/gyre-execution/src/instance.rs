@@ -1,5 +1,6 @@
 //! A restored worker, connected to its input, its neighbors and its store.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use gyre_dataflow::{
 };
 use gyre_service::control::{ClusterView, InputSnapshot, WorkerReport};
 use gyre_service::execution::{
-    ExchangeMessage, ExchangeState, RoundPosition, SentHop, WorkerMessage, WorkerReply,
+    ExchangeMessage, RoundPosition, SentHop, WorkerMessage, WorkerReply,
 };
 use gyre_service::input::{InputDelivery, LogError};
 use gyre_service::memory::MemoryLimit;
@@ -90,7 +91,6 @@ pub struct Instance {
     sources: SourceSelector,
     /// When the oldest epoch's wait makes the standby instances of its senders send too.
     substitution_time: Option<Instant>,
-    exchange_state: ExchangeState,
     /// The worker's other instance.
     other_instance: Option<Address>,
     /// The first epoch that `copy_check` covers.
@@ -204,7 +204,6 @@ impl Instance {
             subscriber: Subscriber::new(view.generation, store.session()),
             sources: SourceSelector::default(),
             substitution_time: None,
-            exchange_state: ExchangeState::default(),
             other_instance: None,
             first_checked_epoch: Epoch::MAX,
             copy_check: CopyCheck::default(),
@@ -212,7 +211,7 @@ impl Instance {
             expected_digests,
             failure: None,
             progress: ProgressMonitor::new(first_epoch, context.clock.now()),
-            flush_scheduler: FlushScheduler::new(context),
+            flush_scheduler: FlushScheduler::default(),
             unsaved_checkpoint_count: 0,
             spill_resume_time: Instant::ZERO,
             is_out_of_space: false,
@@ -251,6 +250,13 @@ impl Instance {
             &self.senders,
             has_permanent_copies,
             now,
+        );
+        let nodes = (self.senders.iter()).map(|&sender| self.sources.get_preferred_node(sender));
+        let peer_count = BTreeSet::from_iter(nodes.filter(|&peer| peer != node)).len();
+        (self.flush_scheduler).set_peer_count(
+            &self.context,
+            peer_count,
+            view.hosted_workers(node).count(),
         );
         let other_node = (view.workers[self.index].instances()).find(|&other| other != node);
         self.other_instance =
@@ -554,16 +560,6 @@ impl Instance {
             is_interrupted,
             exchanging_epoch,
         );
-        if !self.flush_scheduler.is_postponed()
-            && let Some((position, hop)) = self.progress.get_last_hop(exchanging_epoch)
-        {
-            self.exchange_state.flushed_hop = Some(SentHop {
-                group_start: self.worker.group().first_worker,
-                position,
-                hop,
-            });
-        }
-        self.exchange_state.awaited_message_count = self.worker.count_awaited_senders();
         self.metrics
             .sent_bytes
             .add(self.publisher.send_batches(flush_policy, outbox)?);
@@ -611,9 +607,14 @@ impl Instance {
         self.substitution_time
     }
 
-    /// See [`Service::get_exchange_state`](gyre_service::Service::get_exchange_state).
-    pub fn get_exchange_state(&self) -> ExchangeState {
-        self.exchange_state
+    /// See [`Service::count_awaited_messages`](gyre_service::Service::count_awaited_messages).
+    pub fn count_awaited_messages(&self) -> usize {
+        self.worker.count_awaited_senders()
+    }
+
+    /// See [`Service::take_sent_hops`](gyre_service::Service::take_sent_hops).
+    pub fn take_sent_hops(&mut self, hops: &mut Vec<SentHop>) {
+        self.flush_scheduler.take_sent_hops(hops);
     }
 
     /// Reviews the sources, and repeats the subscriptions to the neighbors that the oldest epoch has
@@ -722,6 +723,13 @@ impl Instance {
             }) => {
                 let position = RoundPosition { epoch, round };
                 self.progress.record_batch(position, hop);
+                if hop != Batch::LINK_HOP {
+                    self.flush_scheduler.record_hop(SentHop {
+                        group_start: self.worker.group().first_worker,
+                        position,
+                        hop: hop as u8,
+                    });
+                }
                 if epoch >= self.first_checked_epoch {
                     self.copy_check.add_batch(epoch, &payload);
                 }
@@ -731,6 +739,7 @@ impl Instance {
             WorkerEvent::Output { .. } => unreachable!("an output goes to handle_output"),
             WorkerEvent::Retired(epoch) => {
                 self.progress.retire_epoch(epoch);
+                self.flush_scheduler.retire_epoch(epoch);
                 self.metrics.retired_epochs.add(1);
                 if epoch >= self.first_checked_epoch {
                     let digest = self.copy_check.finish_epoch(epoch);

@@ -25,8 +25,8 @@ const MIN_REPORTED_LOOP_TIME: Duration = Duration::from_secs(2);
 
 /// Follows the position of the oldest epoch in flight.
 pub struct ProgressMonitor {
-    /// The last round and hop in which each epoch in flight has sent a batch.
-    rounds: SortedMap<Epoch, (u32, u8)>,
+    /// The last round in which each epoch in flight has sent a batch.
+    rounds: SortedMap<Epoch, u32>,
     position: RoundPosition,
     position_reached_at: Instant,
     /// Whether the oldest epoch has sent one since the last update, which is progress without a round.
@@ -70,15 +70,14 @@ impl ProgressMonitor {
     pub fn list_later_positions(&self, sender: usize, worker: &Worker) -> Vec<RoundPosition> {
         (self.rounds.range(self.position.epoch + 1..))
             .filter(|_| worker.group().workers().contains(&sender))
-            .map(|&(epoch, (round, _))| RoundPosition { epoch, round })
+            .map(|&(epoch, round)| RoundPosition { epoch, round })
             .collect()
     }
 
     /// Returns whether `worker` has yet to pass the batch of `sender` at `position`.
     pub fn is_timely(&self, sender: usize, position: RoundPosition, worker: &Worker) -> bool {
-        let is_passed = |&(round, _): &(u32, u8)| {
-            position.round < round && worker.group().workers().contains(&sender)
-        };
+        let is_passed =
+            |&round: &u32| position.round < round && worker.group().workers().contains(&sender);
         position >= self.get_position_for(sender, worker)
             && !self.rounds.get(&position.epoch).is_some_and(is_passed)
     }
@@ -88,20 +87,13 @@ impl ProgressMonitor {
         self.position
     }
 
-    /// Returns the last position and hop at which `epoch` has sent a batch to its neighbors.
-    pub fn get_last_hop(&self, epoch: Epoch) -> Option<(RoundPosition, u8)> {
-        let &(round, hop) = self.rounds.get(&epoch)?;
-        Some((RoundPosition { epoch, round }, hop))
-    }
-
     /// Records that the worker has sent a batch at `position`.
     pub fn record_batch(&mut self, position: RoundPosition, hop: usize) {
         if hop == Batch::LINK_HOP {
             self.has_sent_link_batch |= position.epoch == self.position.epoch;
         } else {
             self.has_sent_hop |= position.epoch == self.position.epoch;
-            self.rounds
-                .insert(position.epoch, (position.round, hop as u8));
+            self.rounds.insert(position.epoch, position.round);
         }
     }
 
@@ -122,7 +114,7 @@ impl ProgressMonitor {
         let epoch = worker.oldest_unretired_epoch();
         let position = RoundPosition {
             epoch,
-            round: self.rounds.get(&epoch).map_or(0, |&(round, _)| round),
+            round: self.rounds.get(&epoch).copied().unwrap_or(0),
         };
         let has_sent_hop = std::mem::take(&mut self.has_sent_hop);
         if epoch != self.position.epoch

@@ -13,7 +13,7 @@ use gyre_service::control::{
     ClusterView, ControlMessage, DeploymentRole, JobWindow, MemoryUsage, ReplayPlan, WorkerReport,
     count_epochs,
 };
-use gyre_service::execution::{ExchangeState, WorkerMessage, WorkerReply};
+use gyre_service::execution::{SentHop, WorkerMessage, WorkerReply};
 use gyre_service::input::LogMessage;
 use gyre_service::job_crash::WorkerScope;
 use gyre_service::memory::{MemoryGuard, MemoryLimit};
@@ -723,8 +723,14 @@ impl Service for WorkerService {
         self.instance.is_none()
     }
 
-    fn get_exchange_state(&self) -> ExchangeState {
-        (self.instance.as_deref().map(Instance::get_exchange_state)).unwrap_or_default()
+    fn count_awaited_messages(&self) -> usize {
+        (self.instance.as_deref()).map_or(0, Instance::count_awaited_messages)
+    }
+
+    fn take_sent_hops(&mut self, hops: &mut Vec<SentHop>) {
+        if let Some(instance) = &mut self.instance {
+            instance.take_sent_hops(hops);
+        }
     }
 
     fn stop(&mut self, _: Instant, outbox: &mut Outbox) -> Result<(), Fatal> {

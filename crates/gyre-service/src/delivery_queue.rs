@@ -8,7 +8,7 @@ use crate::{Delivery, Instant, Message};
 pub struct DeliveryQueue {
     deliveries: Vec<Delivery>,
     has_urgent_delivery: bool,
-    /// See [`ExchangeState`](crate::execution::ExchangeState).
+    /// See [`Service::count_awaited_messages`](crate::Service::count_awaited_messages).
     pub awaited_message_count: usize,
 }
 

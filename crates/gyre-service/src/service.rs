@@ -7,7 +7,7 @@ use gyre_archive::{Archive, DirectoryMarker};
 use gyre_log::LogOwner;
 use gyre_storage::FileSystem;
 
-use crate::execution::ExchangeState;
+use crate::execution::SentHop;
 use crate::metrics::Registry;
 use crate::{
     Address, Clock, ClusterConfig, Instant, MemoryReading, Message, NodeHistory, NodeId, Notice,
@@ -52,10 +52,14 @@ pub trait Service {
         false
     }
 
-    /// Returns the state of a worker service's exchange after the last poll.
-    fn get_exchange_state(&self) -> ExchangeState {
-        ExchangeState::default()
+    /// Returns a number of messages with batches below which a worker service cannot advance after
+    /// its last poll, so that they need not wake it.
+    fn count_awaited_messages(&self) -> usize {
+        0
     }
+
+    /// Appends the hops whose batches a worker service has released since the last call to `hops`.
+    fn take_sent_hops(&mut self, _hops: &mut Vec<SentHop>) {}
 
     /// Releases a worker service's files when the view no longer places it on this node.
     ///

@@ -63,6 +63,9 @@ pub struct Settings {
     pub max_repair_delay: Duration,
     /// Whether the batches of younger epochs wait to share a write with the oldest epoch's.
     pub shared_tick: bool,
+    /// `shared_tick` applies only if a node exchanges batches with more nodes than this, per worker
+    /// that it hosts. With fewer, it pays to compute one epoch while another is on the network.
+    pub max_pipelined_peers: usize,
     /// Whether workers have real-time priority while they are idle for much of the time. It has no
     /// effect if all nodes share a machine, or without the operating system's permission.
     pub realtime_workers: bool,
@@ -147,6 +150,7 @@ impl Default for Settings {
             move_stragglers: true,
             max_repair_delay: Duration::from_secs(30),
             shared_tick: true,
+            max_pipelined_peers: 2,
             realtime_workers: true,
             max_resident_batch_bytes: 32 << 20,
             min_discarded_batch_bytes: 64 << 20,

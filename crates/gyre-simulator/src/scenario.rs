@@ -150,6 +150,7 @@ impl Scenario {
         let copy_count = 1 + usize::from(random.random_bool(0.4) && node_count - spare_count > 1);
         let settings = Settings {
             shared_tick: random.random_bool(0.5),
+            max_pipelined_peers: 0,
             max_resident_batch_bytes: choose(random, &[1 << 10, 64 << 10, 64 << 20]),
             checkpoint_scrub_interval: Duration::from_secs(choose(random, &[2, 5])),
             archive_object_bytes: 2 << 10,

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use gyre_dataflow::{Epoch, MAX_EPOCHS_IN_FLIGHT, SortedMap};
 use gyre_service::execution::SentHop;
 use gyre_service::{Instant, NodeId, WorkerId};
 use parking_lot::Mutex;
@@ -17,8 +18,28 @@ struct State {
     /// In the order in which they were first added.
     peers: Vec<NodeId>,
     deadline: Option<Instant>,
-    /// The last hop of each worker.
-    hops: Vec<(WorkerId, SentHop)>,
+    /// The last hop of each worker in each recent epoch.
+    hops: SortedMap<WorkerId, SortedMap<Epoch, SentHop>>,
+}
+
+impl State {
+    /// Records `hop` of `worker`, and returns whether a worker that has kept pace so far has yet to send it.
+    fn record_hop(&mut self, worker: WorkerId, hop: SentHop) -> bool {
+        let epoch = hop.position.epoch;
+        let own_hops = self.hops.get_or_insert_with(worker, SortedMap::default);
+        let previous_hop = own_hops.insert(epoch, hop);
+        if own_hops.len() > MAX_EPOCHS_IN_FLIGHT {
+            own_hops.pop_first();
+        }
+        let is_awaited = |hops: &SortedMap<Epoch, SentHop>| match (previous_hop, hops.get(&epoch)) {
+            (Some(previous_hop), Some(other_hop)) => (previous_hop..hop).contains(other_hop),
+            (None, None) => (hops.get(&epoch.wrapping_sub(1)))
+                .is_some_and(|other_hop| other_hop.group_start == hop.group_start),
+            _ => false,
+        };
+        (self.hops.range(..))
+            .any(|(other, hops)| other.generation == worker.generation && is_awaited(hops))
+    }
 }
 
 /// The peers whose links hold records that no thread has tried to write yet.
@@ -26,34 +47,26 @@ struct State {
 pub struct DeferredWrites(Mutex<State>);
 
 impl DeferredWrites {
-    /// Records that `worker` has queued `hop` for `peers`, and replaces those with the peers to which
+    /// Records that `worker` has queued `hops` for `peers`, and replaces those with the peers to which
     /// the caller must write. Returns when it must call [`Self::take_due_peers`].
-    ///
-    /// The writes wait only for workers that have kept pace so far.
-    pub fn add_hop(
+    pub fn add_hops(
         &self,
         worker: WorkerId,
-        hop: SentHop,
+        hops: &[SentHop],
         peers: &mut Vec<NodeId>,
         now: Instant,
     ) -> Option<Instant> {
         let state = &mut *self.0.lock();
-        let previous_hop = match state.hops.iter_mut().find(|entry| entry.0 == worker) {
-            Some(entry) => std::mem::replace(&mut entry.1, hop),
-            None => {
-                state.hops.push((worker, hop));
-                hop
-            }
-        };
+        let mut can_wait = true;
+        for &hop in hops {
+            can_wait &= state.record_hop(worker, hop);
+        }
         for peer in peers.drain(..) {
             if !state.peers.contains(&peer) {
                 state.peers.push(peer);
             }
         }
-        let is_awaited = |(other, other_hop): &(WorkerId, SentHop)| {
-            other.generation == worker.generation && (previous_hop..hop).contains(other_hop)
-        };
-        if !state.peers.is_empty() && state.hops.iter().any(is_awaited) {
+        if can_wait && !state.peers.is_empty() {
             return Some(*state.deadline.get_or_insert(now + MAX_DELAY));
         }
         state.deadline = None;
@@ -72,7 +85,7 @@ impl DeferredWrites {
     /// Forgets `worker`, and returns the peers to which the caller must write.
     pub fn remove_worker(&self, worker: WorkerId) -> Vec<NodeId> {
         let mut state = self.0.lock();
-        state.hops.retain(|entry| entry.0 != worker);
+        state.hops.remove(&worker);
         state.deadline = None;
         std::mem::take(&mut state.peers)
     }
@@ -96,7 +109,7 @@ mod tests {
             hop: 0,
         };
         let mut peers = vec![NodeId(peer)];
-        let deadline = writes.add_hop(worker, hop, &mut peers, Instant::ZERO);
+        let deadline = writes.add_hops(worker, &[hop], &mut peers, Instant::ZERO);
         assert_eq!(deadline.is_some(), peers.is_empty());
         peers.iter().map(|peer| peer.0).collect()
     }

@@ -103,8 +103,6 @@ pub struct Dispatcher {
     writer: PacketWriter,
     /// When the first batch since the last flush was delivered.
     arrival_time: Option<Instant>,
-    /// The last `hop` of [`Self::flush_worker`].
-    flushed_hop: Option<SentHop>,
     /// When [`Self::flush_worker`] must be called again.
     write_deadline: Option<Instant>,
 }
@@ -116,7 +114,6 @@ impl Dispatcher {
             wakeups: Wakeups::default(),
             writer: PacketWriter::default(),
             arrival_time: None,
-            flushed_hop: None,
             write_deadline: None,
         }
     }
@@ -180,13 +177,13 @@ impl Dispatcher {
         self.arrival_time = None;
     }
 
-    /// Like [`Self::flush`] for `worker`, but leaves the writes of a new `hop` to the last of this
-    /// node's workers to send it. Returns the number of writes.
-    pub fn flush_worker(&mut self, worker: WorkerId, hop: Option<SentHop>, now: Instant) -> usize {
+    /// Like [`Self::flush`] for `worker`, but leaves the writes of new `hops` to the last of this
+    /// node's workers to send them. Returns the number of writes.
+    pub fn flush_worker(&mut self, worker: WorkerId, hops: &[SentHop], now: Instant) -> usize {
         let mut peers = self.writer.enqueue(&self.router.transport);
         let deferred_writes = &self.router.deferred_writes;
-        if let Some(hop) = hop.filter(|&hop| self.flushed_hop.replace(hop) != Some(hop)) {
-            self.write_deadline = deferred_writes.add_hop(worker, hop, &mut peers, now);
+        if !hops.is_empty() {
+            self.write_deadline = deferred_writes.add_hops(worker, hops, &mut peers, now);
         }
         if (self.write_deadline.take_if(|deadline| *deadline <= now)).is_some() {
             deferred_writes.take_due_peers(&mut peers, now);

@@ -255,7 +255,7 @@ impl Supervisor {
             ServiceId::Worker(worker) if !worker.is_rebuild() => Some(worker),
             _ => None,
         };
-        let mut deliveries = Vec::new();
+        let (mut deliveries, mut sent_hops) = (Vec::new(), Vec::new());
         let mut timeout = Some(Duration::ZERO);
         loop {
             match mailbox.receive_all(&mut deliveries, timeout) {
@@ -274,12 +274,13 @@ impl Supervisor {
             if id == ServiceId::Control {
                 self.retry_failed_starts(&mut dispatcher)?;
             }
-            let exchange = service.get_exchange_state();
-            mailbox.mark_idle(exchange.awaited_message_count);
+            mailbox.mark_idle(service.count_awaited_messages());
             if let Some(worker) = worker {
                 let now = clock.now();
                 let has_work = deadline.is_some_and(|deadline| deadline <= now);
-                let write_count = dispatcher.flush_worker(worker, exchange.flushed_hop, now);
+                sent_hops.clear();
+                service.take_sent_hops(&mut sent_hops);
+                let write_count = dispatcher.flush_worker(worker, &sent_hops, now);
                 deadline = deadline
                     .into_iter()
                     .chain(dispatcher.write_deadline())

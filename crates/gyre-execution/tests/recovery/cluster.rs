@@ -16,10 +16,10 @@ use gyre_service::execution::{ExchangeMessage, WorkerMessage, WorkerReply};
 use gyre_service::input::{InputDelivery, LogMessage, SavedBatch};
 use gyre_service::memory::MemoryReading;
 use gyre_service::metrics::Registry;
-use gyre_service::testing::{Network, ServiceHost, build_cluster, create_context};
+use gyre_service::testing::{ManualClock, Network, ServiceHost, build_cluster, create_context};
 use gyre_service::{
-    Address, ClusterConfig, ClusterId, Delivery, Envelope, Instant, Lane, Message, NodeId, Notice,
-    Outbox, Output, Reply, RequestId, Service, ServiceContext, ServiceId, Settings,
+    Address, Clock, ClusterConfig, ClusterId, Delivery, Envelope, Instant, Lane, Message, NodeId,
+    Notice, Outbox, Output, Reply, RequestId, Service, ServiceContext, ServiceId, Settings,
 };
 use gyre_storage::SimulatedFileSystem;
 use rand::rngs::SmallRng;
@@ -65,6 +65,8 @@ pub struct Cluster {
     settings: Arc<Settings>,
     metrics: Vec<Arc<Registry>>,
     pub now: Instant,
+    /// The clock of the workers, which follows `now`.
+    worker_clock: Arc<ManualClock>,
     services: BTreeMap<Address, ServiceHost<dyn Service>>,
     network: Network,
     inputs: BTreeMap<Address, InputSubscription>,
@@ -139,6 +141,7 @@ impl Cluster {
             settings: Arc::new(settings),
             metrics: nodes().map(|_| Arc::default()).collect(),
             now: Instant::ZERO,
+            worker_clock: Arc::default(),
             services: BTreeMap::new(),
             network: Network::default(),
             inputs: BTreeMap::new(),
@@ -292,6 +295,8 @@ impl Cluster {
                 let deadlines = runnable.filter_map(|(_, host)| host.deadline);
                 let poll_ends = self.blocked_stores.values().map(|&(end, _)| end);
                 self.now = deadlines.chain(poll_ends).min().unwrap();
+                self.worker_clock
+                    .advance_time(self.now - self.worker_clock.now());
             }
         }
     }
@@ -317,6 +322,8 @@ impl Cluster {
         };
         match address.service {
             ServiceId::Worker(index) => {
+                let clock = self.worker_clock.clone();
+                let context = ServiceContext { clock, ..context };
                 Box::new(WorkerService::new(context, index, Arc::new(self.job)).unwrap())
             }
             _ => Box::new(StoreService::new(context).unwrap()),

@@ -35,6 +35,7 @@ fn create_cluster(worker_count: usize, workload: Workload, seed: u64) -> Cluster
     let settings = Settings {
         stop_on_job_failure: true,
         shared_tick: seed.is_multiple_of(2),
+        max_pipelined_peers: 0,
         max_epochs_in_flight: 1 + seed as usize % 7,
         max_resident_batch_bytes: 1000,
         checkpoint_scrub_interval: Duration::from_secs(5),

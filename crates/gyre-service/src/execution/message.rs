@@ -77,15 +77,6 @@ pub struct SentHop {
     pub hop: u8,
 }
 
-/// What the runtime needs to know of a worker in order to save wakeups and socket writes.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct ExchangeState {
-    /// Fewer [`ExchangeMessage::Batches`] than this cannot let the worker advance, so they need not wake it.
-    pub awaited_message_count: usize,
-    /// The last hop that has made the worker send its queued batches to other nodes.
-    pub flushed_hop: Option<SentHop>,
-}
-
 /// A sealed batch, or part of a large one. Its message's addresses name the sender and receiver.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fragment {

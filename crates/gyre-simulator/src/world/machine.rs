@@ -106,7 +106,7 @@ impl ServiceThread {
             self.mailbox.take_deliveries(),
             &mut self.outbox,
         )?;
-        self.mailbox.awaited_message_count = service.get_exchange_state().awaited_message_count;
+        self.mailbox.awaited_message_count = service.count_awaited_messages();
         Ok(())
     }
 
