@@ -63,7 +63,9 @@ A round still costs such a worker about 55 µs, of which the job's own functions
 - **Workers that poll the sockets** would save about 3% of the six nodes' samples, and need another reader during long computations. Not built.
 - **Local batches stay encoded,** because a receiver that moves needs the retained bytes. They are passed by reference.
 
-## A fault in the simulator
+## Faults that the new timing exposed
+
+After two failures of a checkpoint, a worker was limited by the progress of its second instance. If the first had run further, a complete epoch stayed unreadable.
 
 The new timing made an injected sync failure stop a process seconds later. The operator took an isolated zone with one stopped process for a stopped zone, and
 waited for a status that listed the isolated processes as up. It now tests the zone's own machines.
