@@ -6,7 +6,6 @@
 
 | Patch | Content |
 |---|---|
-| `runtime` | Flat grids, cheaper bookkeeping, separate writes per epoch (unmeasured), and the internals' manual pages |
 | `snapshots` | Snapshots by a merge in bounded memory. Its base is `51f48aa2`, before the compact state. |
 
 ## Simulator tests that depend on the schedule
