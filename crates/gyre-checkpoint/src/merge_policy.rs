@@ -146,7 +146,8 @@ mod tests {
                 merged_bytes += get_usage(&output).live_bytes;
                 runs.splice(range, [output]);
             }
-            assert!(runs.len() <= RUN_LIMITS.end);
+            let usages = Vec::from_iter(runs.iter().map(get_usage));
+            assert!(runs.len() <= get_run_limit(count_live_bytes(&usages)));
         }
         let saved_bytes = delta_count * (keyed_delta_bytes + delta_lengths.iter().sum::<u64>());
         let expiring_bytes: u64 = expiring_tables.iter().map(|table| table.0 * table.1).sum();
@@ -158,19 +159,18 @@ mod tests {
 
     #[test]
     fn keyed_state_has_bounded_space_and_merged_bytes() {
-        for state_mebibytes in [150, 7500] {
-            let (amplification, space) =
-                simulate_merges(state_mebibytes * MEBIBYTE, 6 * MEBIBYTE, &[]);
+        for (state_bytes, delta_bytes) in [
+            (150 * MEBIBYTE, 6 * MEBIBYTE),
+            (7500 * MEBIBYTE, 6 * MEBIBYTE),
+            (99, 99),
+        ] {
+            let (amplification, space) = simulate_merges(state_bytes, delta_bytes, &[]);
+            let max_space = 1.5 + 3.0 * delta_bytes as f64 / state_bytes as f64;
             assert!(
-                amplification <= 5.0 && space <= 1.6,
-                "{amplification}, {space}"
+                amplification <= 5.0 && space <= max_space,
+                "state_bytes {state_bytes}: amplification {amplification}, space {space}"
             );
         }
-        let (amplification, space) = simulate_merges(99, 99, &[]);
-        assert!(
-            amplification <= 5.0 && space <= 4.5,
-            "{amplification}, {space}"
-        );
     }
 
     #[test]
@@ -183,7 +183,7 @@ mod tests {
         ] {
             let (amplification, space) = simulate_merges(10 * MEBIBYTE, MEBIBYTE / 8, tables);
             assert!(
-                amplification <= 0.3 && space <= 2.0,
+                amplification <= 0.3 && space <= 1.7,
                 "{amplification}, {space}"
             );
         }

@@ -296,7 +296,65 @@ impl FailureState {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use gyre_service::control::build_initial_view;
+    use gyre_service::job_crash::JobCrash;
+    use gyre_service::testing::{build_cluster, create_context};
+    use gyre_service::{NodeId, Settings, WorkerId};
+    use gyre_storage::SimulatedFileSystem;
+
     use super::*;
+
+    const MAX_EPOCHS_IN_FLIGHT: usize = 4;
+
+    /// Returns the first epoch and the first checkpoint that an instance in `state` may not start.
+    fn get_end_epochs(state: &FailureState) -> [Epoch; 2] {
+        let limits = state.get_limits();
+        [limits.end_epoch, limits.checkpoint_end_epoch]
+    }
+
+    #[test]
+    fn instance_after_two_failed_checkpoints_may_run_as_far_as_either_predecessor() {
+        for retired_epochs in [[30, 12], [12, 30]] {
+            let mut state = FailureState::Healthy;
+            for retired_epoch in retired_epochs.map(Some) {
+                assert_eq!(get_end_epochs(&state), [Epoch::MAX; 2]);
+                let failure = JobFailure {
+                    is_in_checkpoint: true,
+                    ..JobFailure::new(10, String::new())
+                };
+                state.record_failure(Instant::ZERO, failure, retired_epoch, MAX_EPOCHS_IN_FLIGHT);
+            }
+            assert_eq!(get_end_epochs(&state), [35, 10], "{retired_epochs:?}");
+        }
+    }
+
+    #[test]
+    fn worker_that_starts_after_a_crash_does_not_retry_it() {
+        let cluster = Arc::new(build_cluster(1, 0, 1));
+        let view = build_initial_view(&cluster);
+        for (generation, phase, expected_end_epochs) in [
+            (0, JobPhase::Epoch(10), [10, Epoch::MAX]),
+            (0, JobPhase::Checkpoint(10), [15, 10]),
+            (1, JobPhase::Epoch(10), [Epoch::MAX; 2]),
+        ] {
+            let worker = WorkerId {
+                generation,
+                index: 0,
+            };
+            let settings = Arc::new(Settings {
+                job_crashes: vec![JobCrash { worker, phase }],
+                max_epochs_in_flight: MAX_EPOCHS_IN_FLIGHT,
+                ..Settings::default()
+            });
+            let disk = SimulatedFileSystem::new(0);
+            let context = create_context(NodeId(0), &cluster, &settings, &disk);
+            let state = FailureState::from_crashes(Instant::ZERO, &context, &view);
+            assert_eq!(get_end_epochs(&state), expected_end_epochs, "{phase:?}");
+            assert!(state.get_unrecoverable_failure().is_none(), "{phase:?}");
+        }
+    }
 
     #[test]
     fn summary_limit_follows_the_memory_limit() {

@@ -99,8 +99,10 @@ mod tests {
         let function = Damping::new(100).create_function(u64::MAX, 200);
         for mass in [(1 << 56) - 1, 1 << 56, u64::MAX] {
             assert_eq!(function.evaluate(mass, 1).0, mass);
-            let rounded_down = mass / u64::from(u32::MAX);
-            assert!(function.evaluate(mass, u32::MAX).0 - rounded_down <= 1);
+            let divisor = 100 * u128::from(u32::MAX);
+            let offset = (u128::from(dither(u64::MAX, 200)) * divisor) >> 32;
+            let expected_share = (100 * u128::from(mass) + offset) / divisor;
+            assert_eq!(function.evaluate(mass, u32::MAX).0, expected_share as u64);
         }
     }
 

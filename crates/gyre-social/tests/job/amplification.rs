@@ -52,16 +52,25 @@ fn prolific_author_moves_and_expires_in_several_rounds() {
 fn mentions_of_a_dominant_author_are_stored_on_all_workers() {
     let mut settings = JobSettings::default();
     settings.rank.iterations = 1;
-    let mut fixture = Fixture::new(&settings, &[2, 2], 1);
-    fixture.cluster.set_checkpoint_interval(1);
-    fixture.push_epoch(&vec![post(9, &["topic"]); 40_000]);
-    fixture.complete_and_assert_summaries();
-    for worker in 0..fixture.worker_count {
-        let stored_bytes = fixture.cluster.committed_checkpoint(worker).byte_count();
+    let [baseline, fixture] = [4_000, 44_000].map(|message_count| {
+        let mut fixture = Fixture::new(&settings, &[2, 2], 1);
+        fixture.cluster.set_checkpoint_interval(1);
+        fixture.push_epoch(&vec![post(9, &["topic"]); message_count]);
+        fixture.complete_and_assert_summaries();
+        fixture
+    });
+    let added_bytes = Vec::from_iter((0..fixture.worker_count).map(|worker| {
+        let [baseline_bytes, stored_bytes] = [&baseline, &fixture]
+            .map(|fixture| fixture.cluster.committed_checkpoint(worker).byte_count());
+        stored_bytes - baseline_bytes
+    }));
+    // A mention takes 1 to 3 bits, and each worker stores 10,000 more.
+    let min_bytes = *added_bytes.iter().min().unwrap();
+    assert!((1_250..4_000).contains(&min_bytes), "{added_bytes:?}");
+    for (worker, &stored_bytes) in added_bytes.iter().enumerate() {
         let sent_bytes = fixture.cluster.statistics(worker).data_bytes;
-        // A mention takes at most 3 bits.
         assert!(
-            (1_250..10_000).contains(&stored_bytes) && sent_bytes < 10_000,
+            stored_bytes < min_bytes * 4 / 3 && sent_bytes < 10_000,
             "worker {worker} stored {stored_bytes} bytes and sent {sent_bytes}"
         );
     }
