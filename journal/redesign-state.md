@@ -1,13 +1,5 @@
 # What the redesign for cost still lacks
 
-## Unmerged changes
-
-`experiments/pending/` holds changes that have not passed the whole test suite. Apply each with `git apply --3way`, test it, and delete the file.
-
-| Patch | Content |
-|---|---|
-| `snapshots` | Snapshots by a merge in bounded memory. Its base is `51f48aa2`, before the compact state. |
-
 ## Simulator tests that depend on the schedule
 
 Each of these failed on an intermediate commit, and passes now without a fix:

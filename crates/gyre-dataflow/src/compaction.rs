@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode_next, encode_into};
 use crate::{
-    Context, Dataflow, Epoch, InputBatch, Job, KeyReader, QueryError, QueryHandler, Stream,
+    Context, Dataflow, Epoch, InputBatch, InputMerging, Job, KeyReader, QueryError, QueryHandler,
+    Stream,
 };
 
 /// The size at which an [`InputCompactor`] ends a batch.
@@ -45,14 +46,19 @@ pub struct EventFilters {
 /// Compacts input on any number of workers. Its methods panic if a saved event is invalid.
 pub trait InputFolding: Send + Sync {
     /// Calls `emit` with a key and an encoding of each event in `payload` that outlasts the window.
-    /// Events with equal keys reach the same compactor.
-    fn split_batch(&self, payload: &[u8], emit: &mut dyn FnMut(u64, &[u8]));
+    /// Events with equal keys reach the same compactor, and an event without a key reaches all.
+    fn split_batch(&self, payload: &[u8], emit: &mut dyn FnMut(Option<u64>, &[u8]));
 
     /// Creates a compactor for the events of some keys.
     fn create_compactor(&self) -> Box<dyn InputCompactor>;
 
     /// Returns `None` if all versions of the job have the same keys.
     fn create_key_reader(&self) -> Option<KeyReader> {
+        None
+    }
+
+    /// Returns the merge that writes snapshots in place of a [`CompactedJob`], if the job has one.
+    fn get_merging(&self) -> Option<Arc<dyn InputMerging>> {
         None
     }
 }
@@ -123,8 +129,13 @@ impl CompactedJob {
                     && let Some(batch) = pending_batches.pop_front_if(|it| it.offset == log_epoch)
                 {
                     (rule.folding).split_batch(&batch.payload, &mut |key, event| {
-                        let buffer = &mut buffers[partitioner.worker_for(key)];
-                        encode_into(serde_bytes::Bytes::new(event), buffer);
+                        let receivers = match key.map(|key| partitioner.worker_for(key)) {
+                            Some(receiver) => &mut buffers[receiver..=receiver],
+                            None => &mut buffers[..],
+                        };
+                        for buffer in receivers {
+                            encode_into(serde_bytes::Bytes::new(event), buffer);
+                        }
                     });
                     (byte_count, batch_count) = (byte_count + batch.payload.len(), batch_count + 1);
                 }

@@ -46,6 +46,7 @@ pub mod growth;
 mod job;
 mod large_array;
 mod layout;
+mod merging;
 mod operator;
 mod partition;
 pub mod prefetch;
@@ -78,6 +79,7 @@ pub use job::{
 };
 pub use large_array::{LargeArray, MappingEvent, set_mapping_hook};
 pub use layout::{LayoutRequest, RegionLayout, WorkerGroup, WorkerLayout};
+pub use merging::{BlockStore, InputMerger, InputMerging, MergeStep};
 pub use operator::{Context, Operator};
 pub use partition::Partitioner;
 pub use progress::insert_minimal;

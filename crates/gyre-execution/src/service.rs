@@ -602,7 +602,8 @@ impl WorkerService {
             (
                 WorkerMessage::Exchange(_)
                 | WorkerMessage::Input(_)
-                | WorkerMessage::InputFailed(_),
+                | WorkerMessage::InputFailed(_)
+                | WorkerMessage::Merge { .. },
                 ..,
             ) => {}
         }

@@ -36,7 +36,7 @@ impl ClassifierId {
 pub(crate) struct KeyedFolding<E, K>(pub fn(E) -> EventEffect<K>);
 
 impl<E: DeserializeOwned + 'static, K: SnapshotKey> InputFolding for KeyedFolding<E, K> {
-    fn split_batch(&self, payload: &[u8], emit: &mut dyn FnMut(u64, &[u8])) {
+    fn split_batch(&self, payload: &[u8], emit: &mut dyn FnMut(Option<u64>, &[u8])) {
         for (line, _) in split_typed_lines(payload) {
             let event = serde_json::from_slice(line)
                 .unwrap_or_else(|error| panic!("the event type rejects a saved event: {error}"));
@@ -47,7 +47,7 @@ impl<E: DeserializeOwned + 'static, K: SnapshotKey> InputFolding for KeyedFoldin
                 EventEffect::Transient => continue,
             };
             emit(
-                xxh3_64(&key),
+                Some(xxh3_64(&key)),
                 &encode(&(serde_bytes::Bytes::new(&key), line)),
             );
         }

@@ -176,11 +176,12 @@ async fn wait_for_idle_pruner(
 
 #[cfg(test)]
 mod tests {
-    use gyre_service::control::{RebuildGoal, RebuildStage};
+    use gyre_service::control::{InputSnapshot, RebuildError, RebuildGoal, RebuildStage};
 
     use super::*;
     use crate::memory_faults::fill_memory;
     use crate::operator::{wait_for_health, wait_for_progress};
+    use crate::rebuilds::run_rebuild;
     use crate::world::Shutdown;
     use crate::{Profile, Scenario, audit_history, run_alongside, run_world, writers};
 
@@ -191,12 +192,21 @@ mod tests {
         seed: u64,
         script: impl AsyncFnOnce(&WorldHandle) -> Result<(), Violation> + 'static,
     ) {
+        run_adjusted_script(seed, |_| {}, script);
+    }
+
+    fn run_adjusted_script(
+        seed: u64,
+        adjust_scenario: impl FnOnce(&mut Scenario),
+        script: impl AsyncFnOnce(&WorldHandle) -> Result<(), Violation> + 'static,
+    ) {
         let mut scenario = Scenario {
             profile: Profile::Overlapping,
             has_resource_limits: true,
             ..Scenario::for_scale_test(seed, NODE_COUNT, NODE_COUNT)
         };
         scenario.job.trending.window_epochs = 4;
+        adjust_scenario(&mut scenario);
         let report = run_world(&scenario, async move |handle| {
             (0..NODE_COUNT).for_each(|machine| handle.world().start_process(machine));
             writers::load_initial_graph(&handle).await?;
@@ -244,6 +254,86 @@ mod tests {
                 Ok(())
             });
         }
+    }
+
+    /// Waits until a host of the rebuild that writes or verifies a snapshot has spilled a run, and returns it.
+    async fn wait_for_spill(
+        handle: &WorldHandle,
+        is_verification: bool,
+    ) -> (usize, std::path::PathBuf) {
+        let deadline = handle.now() + Duration::from_secs(120);
+        loop {
+            for (rebuild, attempt) in get_view(handle).iterate_rebuild_attempts() {
+                for machine in attempt.hosts.iter().map(|host| host.0 as usize) {
+                    let mut files = handle.world().machines[machine].disk.list_files();
+                    files.retain(|(path, _)| {
+                        path.to_string_lossy()
+                            .contains(&attempt.generation.to_string())
+                    });
+                    if matches!(rebuild.goal, RebuildGoal::VerifySnapshot(_)) == is_verification
+                        && let Some((path, 1..)) = files.pop()
+                    {
+                        return (machine, path);
+                    }
+                }
+            }
+            assert!(handle.now() < deadline, "no run was spilled");
+            handle.sleep_millis(1..2).await;
+        }
+    }
+
+    #[test]
+    fn snapshots_survive_faults_while_runs_are_on_disk() {
+        let slow_down_merges = |scenario: &mut Scenario| {
+            scenario.settings.max_resident_batch_bytes = 64;
+            scenario.settings.rebuild_bytes_per_second = 5000;
+        };
+        for seed in 0..10 {
+            run_adjusted_script(seed, slow_down_merges, async move |handle| {
+                // The second snapshot reads the first.
+                for is_verification in [seed % 2 == 0, seed % 2 == 1] {
+                    prune_complete_epochs(handle).await.unwrap();
+                    let (machine, path) = wait_for_spill(handle, is_verification).await;
+                    match seed / 2 {
+                        0 => handle.world().machines[machine].disk.corrupt_file(&path, 9),
+                        1 => handle.world().reset_connections(machine),
+                        2 => {
+                            handle.world().set_paused(machine, true);
+                            handle.sleep(Duration::from_secs(3)).await;
+                            handle.world().set_paused(machine, false);
+                        }
+                        // A quick restart does not make the node count as down.
+                        fault => {
+                            handle.world().stop_process(machine, Shutdown::PowerLoss);
+                            handle.sleep(Duration::from_secs(5 * (fault - 3))).await;
+                            handle.world().start_process(machine);
+                        }
+                    }
+                    let oldest_epoch = get_view(handle).oldest_epoch;
+                    wait_for_idle_pruner(handle, oldest_epoch).await?;
+                    assert_eq!(get_view(handle).get_first_log_epoch(), oldest_epoch - 3);
+                    wait_for_health(handle).await?;
+                    handle.sleep(Duration::from_secs(10)).await;
+                }
+                Ok(())
+            });
+        }
+    }
+
+    #[test]
+    fn snapshot_without_its_parts_differs_from_the_committed_digests() {
+        run_script(0, async |handle| {
+            audit_pruning(handle).await?;
+            let snapshot = get_view(handle).input_snapshot.unwrap();
+            let goal = RebuildGoal::VerifySnapshot(InputSnapshot {
+                id: snapshot.id ^ 1 << 63,
+                ..snapshot
+            });
+            let expected_error = RebuildError::SummaryDiffers(get_view(handle).oldest_epoch);
+            let rebuild = run_rebuild(handle, goal).await.unwrap();
+            assert_eq!(rebuild.stage, RebuildStage::Failed(expected_error));
+            Ok(())
+        });
     }
 
     #[test]

@@ -18,7 +18,7 @@ pub fn get_view(handle: &WorldHandle) -> Arc<ClusterView> {
 }
 
 /// Requests a rebuild for `goal`, and returns it once it is no longer pending, unless it is dropped.
-async fn run_rebuild(handle: &WorldHandle, goal: RebuildGoal) -> Option<Rebuild> {
+pub async fn run_rebuild(handle: &WorldHandle, goal: RebuildGoal) -> Option<Rebuild> {
     let after_number = get_view(handle).version;
     _ = administer(handle, AdminCommand::Rebuild { goal, after_number }).await;
     loop {

@@ -5,6 +5,7 @@
 
 mod input;
 mod memory;
+mod merge;
 mod pacer;
 mod part_writer;
 mod worker;

@@ -65,13 +65,13 @@ impl PartWriter {
         }
     }
 
-    /// Appends a part if one is due, and returns when the next is. `take_payload` returns an empty
-    /// payload after the last.
+    /// Appends a part if one is due, and returns when the next is. `take_payload` returns `None`
+    /// while no payload is ready, and an empty one after the last.
     pub fn poll(
         &mut self,
         now: Instant,
         node: NodeId,
-        take_payload: impl FnOnce() -> Result<Vec<u8>, Failure>,
+        take_payload: impl FnOnce() -> Result<Option<Vec<u8>>, Failure>,
         outbox: &mut Outbox,
     ) -> Result<Option<Instant>, Failure> {
         if self.next_append_time.take_if(|time| now >= *time).is_none() {
@@ -79,7 +79,11 @@ impl PartWriter {
         }
         if self.part.is_none() {
             let InputSnapshot { id, part_count, .. } = self.saved_parts;
-            self.part = (Some(take_payload()?).filter(|payload| !payload.is_empty()))
+            let Some(payload) = take_payload()? else {
+                self.next_append_time = Some(now);
+                return Ok(None);
+            };
+            self.part = (Some(payload).filter(|payload| !payload.is_empty()))
                 .map(|it| encode_snapshot_part(id, self.worker_index as u32, part_count, &it));
         }
         if let Some(payload) = self.part.clone() {

@@ -21,6 +21,7 @@ use gyre_service::{
 use super::Failure;
 use super::input::RebuildInput;
 use super::memory::RebuildMemoryBudget;
+use super::merge::{MergePlan, SnapshotMerge};
 use super::part_writer::PartWriter;
 use crate::failure::JobFailure;
 use crate::instance::{Instance, InstanceStart};
@@ -53,6 +54,8 @@ pub(super) struct RebuildWorker {
     may_fetch: bool,
     /// `None` until the summary from which the job resumes has arrived.
     computation: Option<(Instance, RebuildInput)>,
+    /// Replaces `computation` if the goal needs no results of the job.
+    merge: Option<SnapshotMerge>,
     part_writer: Option<PartWriter>,
     memory: RebuildMemoryBudget,
     queries: Vec<Query>,
@@ -110,6 +113,7 @@ impl RebuildWorker {
             requested_epoch: target_epoch,
             may_fetch: true,
             computation: None,
+            merge: None,
             part_writer: matches!(rebuild.goal, RebuildGoal::WriteSnapshot { .. }).then(|| {
                 PartWriter::new(
                     &context,
@@ -145,6 +149,14 @@ impl RebuildWorker {
             Message::Worker(message) => message,
             Message::Reply { request_id, reply } => {
                 match (reply, &mut self.part_writer) {
+                    (Reply::Log(reply), _)
+                        if let Some(merge) = self
+                            .merge
+                            .as_mut()
+                            .filter(|merge| merge.is_awaiting(request_id)) =>
+                    {
+                        merge.handle_reply(now, reply)?
+                    }
                     (Reply::Log(reply), Some(writer)) => writer.handle_reply(now, reply)?,
                     (Reply::Control(result), _) => {
                         match self.replay.handle_reply(request_id, result) {
@@ -176,6 +188,11 @@ impl RebuildWorker {
             }
             (WorkerMessage::Input(delivery), Some((_, input)), _) => {
                 input.handle_delivery(delivery)
+            }
+            (WorkerMessage::Merge { session, message }, ..)
+                if let Some(merge) = &mut self.merge =>
+            {
+                merge.handle_message(now, from, session, message, outbox)?
             }
             (WorkerMessage::InputFailed(error), ..) => match error {
                 LogError::Lost(_) | LogError::Invalid(_) => return Err(Failure::permanent(error)),
@@ -236,9 +253,21 @@ impl RebuildWorker {
         self.may_fetch |= is_report_due;
         self.memory.check_usage(now, self.is_ready, &self.context)?;
         if self.computation.is_none()
+            && self.merge.is_none()
             && (self.plan.resumed_epoch).is_none_or(|epoch| self.fetch_summary(epoch, outbox))
         {
-            self.start_computation(outbox)?;
+            match self.plan_merge() {
+                Some(plan) => {
+                    self.merge = Some(SnapshotMerge::start(
+                        &self.context,
+                        &self.view,
+                        self.id,
+                        plan,
+                        now,
+                    )?)
+                }
+                None => self.start_computation(outbox)?,
+            }
         }
         let was_ready = self.is_ready;
         let mut deadline = self.run_epochs(now, is_report_due, outbox)?.then_some(now);
@@ -248,16 +277,20 @@ impl RebuildWorker {
                 let (reply, _) = instance.answer_query(query.epoch, &query.request);
                 outbox.reply(query.from, query.request_id, reply);
             }
-            if let Some(writer) = &mut self.part_writer {
-                let take_payload = || {
-                    instance
-                        .answer_query(None, &[])
-                        .0
-                        .map_err(Failure::permanent)
-                };
-                deadline =
-                    deadline.or(writer.poll(now, self.context.node_id, take_payload, outbox)?);
-            }
+        }
+        if let Some(writer) = &mut self.part_writer {
+            let take_payload = || match (&mut self.merge, &mut self.computation) {
+                (Some(merge), _) => Ok(merge.take_payload()),
+                (_, Some((instance, _))) if self.is_ready => {
+                    (instance.answer_query(None, &[]).0.map(Some)).map_err(Failure::permanent)
+                }
+                _ => Ok(None),
+            };
+            deadline = deadline.or(writer.poll(now, self.context.node_id, take_payload, outbox)?);
+        }
+        if let Some(merge) = &mut self.merge {
+            deadline = deadline.into_iter().chain(merge.poll(now, outbox)?).min();
+            self.is_ready = merge.check_digest()?;
         }
         let has_become_ready = self.is_ready && !was_ready;
         if has_become_ready {
@@ -308,6 +341,28 @@ impl RebuildWorker {
         };
         self.replay.find_fetched_epoch(epoch) == Some(epoch)
             || self.may_fetch && self.replay.fetch_summary(epoch, count, outbox)
+    }
+
+    /// Returns the merge that reaches the goal, unless that needs a dataflow.
+    fn plan_merge(&self) -> Option<MergePlan> {
+        let rule = self.job.get_snapshot_rule()?;
+        let merging = rule.folding.get_merging()?;
+        let expected_digest = match self.goal {
+            RebuildGoal::WriteSnapshot { .. } => None,
+            // An extension has no filters, and only its results show whether its window is long enough.
+            RebuildGoal::VerifySnapshot(_) if rule.filters.is_some() => {
+                let point = (self.replay.find_resume_point(&self.plan))
+                    .filter(|point| point.resumed_epoch == self.target_epoch)?;
+                Some(merging.find_expected_digest(&point.stored_output)?)
+            }
+            _ => return None,
+        };
+        Some(MergePlan {
+            merging,
+            snapshot: self.plan.snapshot,
+            last_epoch: self.target_epoch,
+            expected_digest,
+        })
     }
 
     fn start_computation(&mut self, outbox: &mut Outbox) -> Result<(), Failure> {
@@ -433,6 +488,25 @@ impl RebuildWorker {
     }
 
     fn build_report(&mut self, now: Instant) -> RebuildReport {
+        let mut progress = self.describe_progress(now);
+        let Some(writer) = &self.part_writer else {
+            return match self.is_ready {
+                true => RebuildReport::Ready(now - self.queried_at),
+                false => progress,
+            };
+        };
+        if let RebuildReport::Running { step_count, .. } = &mut progress {
+            *step_count += writer.count_saved_parts();
+        }
+        writer.describe_state().unwrap_or(progress)
+    }
+
+    /// Returns a [`RebuildReport::Running`], and updates `overdue_hosts`.
+    fn describe_progress(&mut self, now: Instant) -> RebuildReport {
+        if let Some(merge) = &self.merge {
+            self.overdue_hosts = merge.list_overdue_hosts(now, NEIGHBOR_TIMEOUT);
+            return merge.describe_progress(self.plan.window_start);
+        }
         let Some((instance, input)) = &mut self.computation else {
             return RebuildReport::default();
         };
@@ -449,22 +523,12 @@ impl RebuildWorker {
                 .collect(),
             _ => Vec::new(),
         };
-        let outcome = match &self.part_writer {
-            Some(writer) => writer.describe_state(),
-            None => self
-                .is_ready
-                .then(|| RebuildReport::Ready(now - self.queried_at)),
-        };
-        let part_count = self
-            .part_writer
-            .as_ref()
-            .map_or(0, PartWriter::count_saved_parts);
-        outcome.unwrap_or(RebuildReport::Running {
+        RebuildReport::Running {
             is_computing: count_epochs(report.retired_epoch) >= self.plan.window_start,
             replayed_epoch: report.retired_epoch,
             replayed_bytes: input.byte_count,
             window_start: Some(self.plan.window_start),
-            step_count: report.step_count + input.byte_count + part_count,
-        })
+            step_count: report.step_count + input.byte_count,
+        }
     }
 }

@@ -119,6 +119,11 @@ impl<'a> EventBatch<'a> {
         self.may_have_deletions
     }
 
+    /// Returns whether [`encode_sorted_batch`](crate::encode_sorted_batch) has written the batch.
+    pub fn is_sorted(&self) -> bool {
+        self.sorted_decoder.is_some()
+    }
+
     /// Iterates over the events that are no messages, in order.
     pub fn graph_events(&self) -> GraphEvents<'a> {
         GraphEvents {

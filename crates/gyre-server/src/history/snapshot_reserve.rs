@@ -10,15 +10,20 @@ use crate::social::decode_summary;
 
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The longest encoding of a follow event.
-const MAX_BYTES_PER_EDGE: u64 = 17;
+/// The size of a target in a sorted batch, and that of a source, if ids are random.
+const BYTES_PER_TARGET: u64 = 8;
+const BYTES_PER_SOURCE: u64 = 7;
+
+/// The parts pass through the two files of the write-ahead log, which may first grow to this size.
+const MAX_WAL_BYTES: u64 = 64 << 20;
 
 impl HistoryAccess {
     /// Keeps the estimate of the local Log service current.
     pub(super) async fn update_snapshot_reserve(self: Arc<Self>) {
         loop {
             if let Some(byte_count) = self.estimate_snapshot_bytes().await {
-                self.node.set_snapshot_estimate(byte_count);
+                self.node
+                    .set_snapshot_estimate(byte_count + byte_count.min(MAX_WAL_BYTES));
             }
             tokio::time::sleep(UPDATE_INTERVAL).await;
         }
@@ -31,10 +36,12 @@ impl HistoryAccess {
             return Some(view.input_snapshot?.byte_count);
         }
         let summary = decode_summary(&self.epochs.get_last_announced()?).ok()?;
+        let edge_count = summary.content.edge_count;
+        let source_count = edge_count.min(summary.content.account_count);
         let window_epochs = self.jobs.find_window(&view, view.get_current_job_version());
         Some(match window_epochs.await.ok()?? {
             Epoch::MAX => 0,
-            _ => summary.content.edge_count * MAX_BYTES_PER_EDGE,
+            _ => edge_count * BYTES_PER_TARGET + source_count * BYTES_PER_SOURCE,
         })
     }
 }

@@ -43,8 +43,8 @@ pub enum RebuildGoal {
         /// Whether a candidate waits for it.
         is_for_rollout: bool,
     },
-    /// Compares a stored summary with the one that this snapshot gives: the active binary's first, or
-    /// [a rollout's](ClusterView::get_rollout_check_epoch).
+    /// Compares a stored summary with the digests or the results that this snapshot gives: the active
+    /// binary's first, or [a rollout's](ClusterView::get_rollout_check_epoch).
     VerifySnapshot(InputSnapshot),
 }
 
@@ -350,7 +350,12 @@ impl ClusterView {
         });
         let get_build = |host| self.nodes.get(host).map(|it| &it.job_build);
         let builds = Vec::from_iter(attempt.hosts.iter().map(get_build));
-        xxh3_64(&encode(&(rollout_number, builds)))
+        // Another release may encode the same events differently.
+        xxh3_64(&encode(&(
+            env!("CARGO_PKG_VERSION"),
+            rollout_number,
+            builds,
+        )))
     }
 
     /// Returns the view that describes the workers of `attempt`.

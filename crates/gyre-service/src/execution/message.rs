@@ -1,5 +1,7 @@
 //! Messages that a Worker service receives, and its replies to clients.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use gyre_dataflow::{BatchDigest, Epoch, QueryError};
 use serde::{Deserialize, Serialize};
@@ -45,6 +47,43 @@ pub enum WorkerMessage {
     },
     /// The summary that worker 0 has offered for this epoch differs from the committed one.
     SummaryDiffers(Epoch),
+    /// A message between the workers that merge a snapshot with the log.
+    Merge {
+        /// Distinguishes the sender from earlier instances at its address.
+        session: u64,
+        /// The content.
+        message: MergeMessage,
+    },
+}
+
+/// The content of a [`WorkerMessage::Merge`].
+#[derive(Debug, Serialize, Deserialize)]
+pub enum MergeMessage {
+    /// It is repeated until it is acknowledged.
+    Section {
+        /// The number of earlier sections from the sender to the receiver.
+        sequence: u64,
+        /// The content.
+        section: MergeSection,
+    },
+    /// Answers a section once it is merged, and a repetition at once.
+    Acknowledgement {
+        /// The `session` of the sections.
+        sender_session: u64,
+        /// The number of them that are merged.
+        merged_count: u64,
+    },
+}
+
+/// Input that one worker of a [merge](gyre_dataflow::InputMerging) has read for the keys of another.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct MergeSection {
+    /// Each payload with its position.
+    pub payloads: VecDeque<(u64, Bytes)>,
+    /// The earliest position in the sender's later sections, or `None` if they have no payload.
+    pub frontier: Option<u64>,
+    /// The digest of the sender's keys, in its last section for worker 0.
+    pub digest: Option<u64>,
 }
 
 /// The job's answer to a [`WorkerMessage::Query`].

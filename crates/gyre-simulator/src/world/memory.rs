@@ -12,6 +12,9 @@ use super::machine::Process;
 /// The size of one copy of the job's state.
 const STATE_BYTES: u64 = 1 << 30;
 
+/// The buffers of a worker that writes or verifies a snapshot.
+const MERGE_BYTES: u64 = 64 << 20;
+
 /// The resident bytes of a node without workers.
 const BASE_BYTES: u64 = 64 << 20;
 
@@ -37,6 +40,9 @@ pub fn select_process(process: Option<&Process>) {
             };
             let view = process.view.as_ref()?;
             let worker_count = match view.find_rebuild_attempt(worker.generation) {
+                Some((rebuild, _)) if rebuild.goal.get_first_epoch().is_none() => {
+                    return Some(MERGE_BYTES);
+                }
                 Some((_, attempt)) => attempt.hosts.len(),
                 None => {
                     let mut generations = view.iterate_generations();

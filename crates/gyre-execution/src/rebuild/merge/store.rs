@@ -1,0 +1,105 @@
+//! Keeps a merge's sorted runs in temporary files, or in memory while the disk is full.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use gyre_dataflow::BlockStore;
+use gyre_service::{ServiceContext, WorkerId};
+use gyre_storage::FileSystem;
+
+use crate::spill::{SpillFiles, SpillLocation};
+
+pub(super) struct SpillingStore {
+    file_system: Arc<dyn FileSystem>,
+    min_free_disk_bytes: u64,
+    max_resident_bytes: usize,
+    files: SpillFiles,
+    resident_blocks: BTreeMap<u64, Bytes>,
+    resident_bytes: usize,
+    spilled_blocks: BTreeMap<u64, SpillLocation>,
+}
+
+impl SpillingStore {
+    pub fn open(
+        context: &ServiceContext,
+        worker: WorkerId,
+        max_resident_bytes: usize,
+    ) -> io::Result<Self> {
+        let min_free_disk_bytes = context.settings.min_free_disk_bytes;
+        Ok(Self {
+            file_system: Arc::clone(&context.file_system),
+            min_free_disk_bytes,
+            max_resident_bytes,
+            files: SpillFiles::open(
+                Arc::clone(&context.file_system),
+                min_free_disk_bytes,
+                worker,
+            )?,
+            resident_blocks: BTreeMap::new(),
+            resident_bytes: 0,
+            spilled_blocks: BTreeMap::new(),
+        })
+    }
+
+    /// Spills the blocks beyond `max_resident_bytes` as far as the disk has space, and deletes the files
+    /// that have been read.
+    pub fn spill_blocks(&mut self) -> io::Result<()> {
+        while self.resident_bytes > self.max_resident_bytes {
+            let blocks = self.resident_blocks.values().rev();
+            // The rebuild's memory budget limits the blocks that cannot be written.
+            let Ok(locations) = self.files.write_payloads(blocks) else {
+                break;
+            };
+            for location in locations {
+                let (block_id, block) = self
+                    .resident_blocks
+                    .pop_last()
+                    .expect("a block was written");
+                self.resident_bytes -= block.len();
+                self.spilled_blocks.insert(block_id, location);
+            }
+        }
+        self.files.remove_released_segments()?;
+        drop(self.files.take_removed_files());
+        Ok(())
+    }
+
+    /// Moves some blocks to memory if the log would soon refuse the snapshot's parts, which it does at half
+    /// of `min_free_disk_bytes`. Returns whether it has moved any.
+    pub fn yield_disk_space(&mut self) -> io::Result<bool> {
+        const BLOCKS_PER_CALL: usize = 256;
+        if self.spilled_blocks.is_empty()
+            || self.file_system.get_disk_space()?.available_bytes
+                >= self.min_free_disk_bytes / 4 * 3
+        {
+            return Ok(false);
+        }
+        self.max_resident_bytes = usize::MAX;
+        let block_ids = self.spilled_blocks.keys().rev().take(BLOCKS_PER_CALL);
+        for block_id in Vec::from_iter(block_ids.copied()) {
+            let block = self.take_block(block_id)?;
+            self.insert_block(block_id, block);
+        }
+        Ok(true)
+    }
+}
+
+impl BlockStore for SpillingStore {
+    fn insert_block(&mut self, block_id: u64, block: Bytes) {
+        self.resident_bytes += block.len();
+        self.resident_blocks.insert(block_id, block);
+    }
+
+    fn take_block(&mut self, block_id: u64) -> io::Result<Bytes> {
+        let Some(location) = self.spilled_blocks.remove(&block_id) else {
+            let block = self.resident_blocks.take_block(block_id)?;
+            self.resident_bytes -= block.len();
+            return Ok(block);
+        };
+        let block = self.files.read_payload(location)?;
+        self.files.release_payload(location);
+        Ok(block)
+    }
+}
