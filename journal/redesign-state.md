@@ -5,7 +5,6 @@
 Each of these failed on an intermediate commit, and passes now without a fix:
 
 - Seed 17, and seed 7 with limits: the [crash beside a corrupt checkpoint](bug-corrupt-twin-loses-its-checkpoint.md).
-- Seed 3 with limits: a `WriteSnapshot` for epoch 10 got a base that ends at epoch 20. That is undiagnosed, and has no test.
 - `takeover_does_not_wait_for_a_slow_copy`: the copy lagged too little for the test's precondition.
 - Zone seed 9 drew no zone fault, and the test of a log leader's slow disk once had a gap of 1.33 s.
 

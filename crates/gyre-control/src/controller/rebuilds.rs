@@ -279,7 +279,15 @@ impl RebuildPlanner {
             _ => view.input_snapshot,
         };
         let generation = (view.version + 1) | REBUILD_GENERATION_FLAG;
-        let verification_error = match rebuild.goal {
+        let start_error = match rebuild.goal {
+            // Another pruner's snapshot has been committed while this rebuild was queued.
+            RebuildGoal::WriteSnapshot { next_epoch, .. }
+                if next_epoch <= view.get_first_log_epoch() =>
+            {
+                Some(format!(
+                    "the committed snapshot already covers the epochs before {next_epoch}"
+                ))
+            }
             // It would occupy the queue until the next seal.
             RebuildGoal::VerifySnapshot(_) if draft.state.complete_epoch < Some(first_epoch) => {
                 Some(format!("epoch {first_epoch} is not complete"))
@@ -291,7 +299,7 @@ impl RebuildPlanner {
         };
         match place_workers(draft, health, &rebuild, job_version) {
             None => return,
-            Some(_) if let Some(message) = verification_error => {
+            Some(_) if let Some(message) = start_error => {
                 rebuild.stage = RebuildStage::Failed(RebuildError::Interrupted(message));
             }
             Some(hosts) if hosts.is_empty() => {

@@ -332,3 +332,32 @@ fn snapshot_of_the_pruner_precedes_queued_rebuilds() {
     );
     assert_eq!(get_stage(&model, 2), Some(&RebuildStage::Queued));
 }
+
+#[test]
+fn queued_snapshot_does_not_start_from_a_later_one() {
+    for committed_next_epoch in [1, 2] {
+        let mut model = Model::start(3, 0, 3);
+        request_replica(&mut model, 2);
+        model.run_until(|model| get_stage(model, 2) == Some(&RebuildStage::Running));
+        let goal = RebuildGoal::WriteSnapshot {
+            next_epoch: 1,
+            is_for_rollout: false,
+        };
+        let after_number = 0;
+        (model.administer(AdminCommand::Rebuild { goal, after_number })).unwrap();
+        model.view.input_snapshot = Some(InputSnapshot {
+            next_epoch: committed_next_epoch,
+            ..InputSnapshot::default()
+        });
+        end_attempt(&mut model, 2, RebuildReport::Ready(Duration::ZERO));
+        let is_queued =
+            |model: &Model| model.view.find_rebuild(goal, 0).unwrap().stage == RebuildStage::Queued;
+        model.run_until(|model| !is_queued(model));
+        // The pruner repeats an interrupted attempt at once, and any other after ten minutes.
+        let stage = &model.view.find_rebuild(goal, 0).unwrap().stage;
+        assert!(
+            matches!(stage, RebuildStage::Failed(RebuildError::Interrupted(_))),
+            "{stage:?}"
+        );
+    }
+}
