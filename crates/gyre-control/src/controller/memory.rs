@@ -18,8 +18,8 @@ const RELEASE_DELAY: Duration = Duration::from_secs(3);
 pub(super) const RESUME_PERCENT: u64 = 95;
 
 /// The peak memory per byte of input in the worst known case: edges between new accounts, which form
-/// pairs or one long chain, take up to 3,000 bytes each.
-const MAX_BYTES_PER_INPUT_BYTE: u64 = 200;
+/// pairs or one long chain, take up to 900 bytes each.
+const MAX_BYTES_PER_INPUT_BYTE: u64 = 60;
 
 /// One worker may gather a part of all input, as the social job's contraction does. It then grows as fast
 /// as a worker in a base group of this size.

@@ -65,7 +65,7 @@ fn pending_input_is_limited_by_the_least_headroom() {
         model.run_for_seconds(1);
         model.view.max_pending_bytes.unwrap() >> 10
     });
-    assert_eq!(limits, [3264, 3264, 576, 0, 2880]);
+    assert_eq!(limits, [10_879, 10_879, 1920, 0, 9600]);
 }
 
 #[test]
@@ -80,7 +80,7 @@ fn input_limits_stay_until_a_restored_worker_has_caught_up() {
         (view.memory_shortage, view.max_pending_bytes, has_refusal)
     };
     let limits = get_limits(&model);
-    assert!(matches!(limits, (Some(_), Some(..100_000), true)));
+    assert!(matches!(limits, (Some(_), Some(..300_000), true)));
 
     // The replacement holds no state yet, so it reports neither memory nor a refusal.
     model.stopped_nodes.insert(NodeId(3));
@@ -92,7 +92,7 @@ fn input_limits_stay_until_a_restored_worker_has_caught_up() {
 
     model.stuck_nodes.clear();
     model.run_until_healed();
-    assert!(matches!(get_limits(&model), (None, Some(100_000..), false)));
+    assert!(matches!(get_limits(&model), (None, Some(300_000..), false)));
 }
 
 /// Returns a cluster with large checkpoints whose four workers each take 75% of a node's memory.
@@ -225,7 +225,7 @@ fn pending_input_of_all_partitions_fits_the_workers() {
         model.run_for_seconds(5);
         (model.view.max_pending_bytes.unwrap() * partition_count as u64) >> 10
     });
-    assert_eq!(total_budgets, [4 * 576; 3]);
+    assert_eq!(total_budgets, [4 * 1920; 3]);
 }
 
 #[test]
@@ -240,7 +240,7 @@ fn pending_input_of_all_partitions_fits_a_nearly_full_worker_that_gathers_it() {
         model.run_for_seconds(7);
         (model.view.max_pending_bytes.unwrap() * 16) >> 10
     });
-    assert_eq!(total_budgets, [5 * 576, 16 * 576, 5 * 576, 16 * 1728]);
+    assert_eq!(total_budgets, [5 * 1920, 16 * 1920, 5 * 1920, 16 * 5760]);
 }
 
 #[test]
