@@ -146,3 +146,21 @@ def test_overloaded_reads_are_retried(client: gyre.Client, proxy: FaultProxy) ->
         pytest.raises(gyre.UnavailableError, match="queries are behind"),
     ):
         proxied_client.get_snapshot(1)
+
+
+def test_rank_and_path_start_at_any_accounts(client: gyre.Client) -> None:
+    snapshot = client.get_snapshot(3)
+    rows = snapshot.compute_rank([5], iterations=2, units_per_seed=1000)
+    assert rows == [
+        gyre.RankedAccount(5, 1361, 1),
+        gyre.RankedAccount(4, 850, 2),
+        gyre.RankedAccount(3, 361, 3),
+    ]
+    rows = snapshot.compute_rank([100], direction="forward", limit=2, order_by="rank_units")
+    assert rows == [gyre.RankedAccount(100, 2**18, 1), gyre.RankedAccount(MAX_ID, 222822, 0)]
+    assert snapshot.find_path(1, 5) == [1, 3, 4, 5]
+    assert snapshot.find_path(1, 5, direction="forward") == [1, 2, 3, 4, 5]
+    assert snapshot.find_path(100, 101) is None
+    assert snapshot.find_path(100, 101, max_degree=len(FOLLOWERS)) == [100, MAX_ID, 101]
+    with pytest.raises(gyre.ApiError, match="max_hops must be between 0 and 100, got 101"):
+        snapshot.find_path(1, 5, max_hops=101)

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use gyre_model::api::{
     AccountList, AccountRow, AccountsRequest, Complete, ErrorCode, JobSummary, LogEpochs,
-    ProvisionalAccountReply, ProvisionalReply, SealReply, SeedList, Status,
+    PathReply, PathRequest, ProvisionalAccountReply, ProvisionalReply, RankReply, RankRequest,
+    SealReply, SeedList, Status,
 };
 use gyre_model::{AccountId, CommunityRow, Epoch, JobSettings, Summary};
 use jiff::Timestamp;
@@ -183,6 +184,42 @@ impl Client {
             add_body,
             read_json,
         )
+        .await
+    }
+
+    /// Returns the accounts with the highest rank from the seeds of `request`.
+    pub async fn compute_rank(
+        &self,
+        epoch: EpochSelector,
+        request: &RankRequest,
+    ) -> Result<Complete<RankReply>, ClientError> {
+        let path = format!("/v1/epochs/{epoch}/rank");
+        let add_body = |builder: RequestBuilder| builder.json(request);
+        (self.execute(
+            Method::POST,
+            &path,
+            OverloadPolicy::Wait,
+            add_body,
+            read_json,
+        ))
+        .await
+    }
+
+    /// Returns a shortest path between the accounts of `request`.
+    pub async fn find_path(
+        &self,
+        epoch: EpochSelector,
+        request: &PathRequest,
+    ) -> Result<Complete<PathReply>, ClientError> {
+        let path = format!("/v1/epochs/{epoch}/path");
+        let add_query = |builder: RequestBuilder| builder.query(request);
+        (self.execute(
+            Method::GET,
+            &path,
+            OverloadPolicy::Wait,
+            add_query,
+            read_json,
+        ))
         .await
     }
 

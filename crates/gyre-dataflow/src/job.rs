@@ -150,16 +150,19 @@ pub enum QueryClass {
     Export,
     /// Like `Export`, but part of the change feed, which must keep up with the epochs.
     Changes,
+    /// Like `Page`, but one of many consecutive steps of a query, so it yields for a shorter time.
+    Traversal,
 }
 
 impl QueryClass {
     /// All classes, in the order of their discriminants.
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::Point,
         Self::Provisional,
         Self::Page,
         Self::Export,
         Self::Changes,
+        Self::Traversal,
     ];
 }
 

@@ -53,6 +53,7 @@ impl Policy {
             QueryClass::Page => (10, 500, 24),
             QueryClass::Export => (6, 500, 8),
             QueryClass::Changes => (8, 1000, 4),
+            QueryClass::Traversal => (10, 500, 4),
         };
         Self {
             share_divisor,

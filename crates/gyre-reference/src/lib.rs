@@ -26,6 +26,7 @@ mod number_code;
 mod rank;
 mod reference;
 mod results;
+mod traversal;
 mod trending;
 
 pub use chunk::EventChunk;

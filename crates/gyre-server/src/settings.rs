@@ -74,7 +74,7 @@ pub(crate) async fn wait_for_view(
 #[into_params(parameter_in = Query)]
 pub(crate) struct JobParameters {
     /// Return the settings that determine the results of this epoch. The default is the active ones.
-    epoch: Option<Epoch>,
+    pub epoch: Option<Epoch>,
 }
 
 /// Returns the job file that `parameters` select, with the values that the metadata group holds.

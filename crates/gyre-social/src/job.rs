@@ -12,6 +12,7 @@ use gyre_model::{JobSettings, RankScale, SummaryContent, SummaryPayload};
 use crate::accounts::AccountHandler;
 use crate::changes::ChangeHandler;
 use crate::export_copy::CopyHandler;
+use crate::traversal::TraversalHandler;
 use crate::{ResultStreams, communities, graph, rank, summary, trending};
 
 /// The version of the operators' checkpoint tables and exchanged records, and of the thresholds
@@ -139,6 +140,7 @@ impl SocialJob {
             Box::new(trending.handler),
             Box::new(changes),
             Box::new(copies),
+            Box::new(TraversalHandler(results.graph.clone())),
         ]);
         SocialOperators {
             summaries,
@@ -242,10 +244,11 @@ pub(crate) enum Part {
     Trending,
     Changes,
     ExportCopy,
+    Traversal,
 }
 
 /// The handlers, indexed by [`Part`].
-struct Dispatcher([Box<dyn QueryHandler>; 5]);
+struct Dispatcher([Box<dyn QueryHandler>; 6]);
 
 impl QueryHandler for Dispatcher {
     fn classify_request(&self, epoch: Epoch, mut request: &[u8]) -> QueryClass {

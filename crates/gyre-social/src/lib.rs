@@ -23,6 +23,7 @@ mod remote;
 mod result_streams;
 mod state;
 mod summary;
+mod traversal;
 pub mod trending;
 
 pub use accounts::Page;
@@ -32,3 +33,4 @@ pub use graph::Direction;
 pub use job::{SocialJob, SocialOperators};
 pub use reader::Reader;
 pub use result_streams::{Account, ResultStreams};
+pub use traversal::{TraversalError, TraversalLimits};

@@ -6,14 +6,15 @@ use futures::future::try_join;
 use futures::{Stream, StreamExt, stream};
 use gyre_dataflow::{Epoch, QueryError, QueryTransport};
 use gyre_model::api::{
-    AccountRow, CommunityPage, CommunitySize, ExportLine, MemberPage, ProvisionalAccountReply,
-    ProvisionalReply,
+    AccountRow, CommunityPage, CommunitySize, ExportLine, MemberPage, PathReply, PathRequest,
+    ProvisionalAccountReply, ProvisionalReply, RankReply, RankRequest,
 };
 use gyre_model::{AccountId, CommunityRow, normalize_rank};
 
 use crate::accounts::{self, AccountValues, Chunk, Page};
 use crate::graph::Direction;
 use crate::job::{Part, PartTransport};
+use crate::traversal::{self, Traversal, TraversalError, TraversalLimits};
 use crate::{communities, trending};
 
 /// Reads the results of complete epochs, and estimates of the epochs in flight.
@@ -102,6 +103,29 @@ impl<T: QueryTransport> Reader<T> {
         epoch: Epoch,
     ) -> Result<Vec<AccountId>, QueryError> {
         accounts::list_seeds(&self.route(Part::Accounts), epoch, true).await
+    }
+
+    /// Computes the rank from the seeds of `request`, with the job's `damping_percent` at `epoch`.
+    pub async fn compute_rank(
+        &self,
+        epoch: Epoch,
+        request: &RankRequest,
+        damping_percent: u64,
+        limits: TraversalLimits<'_>,
+    ) -> Result<RankReply, TraversalError> {
+        let traversal = Traversal::new(self.route(Part::Traversal), epoch, limits);
+        traversal::compute_rank(&traversal, request, damping_percent).await
+    }
+
+    /// Finds the shortest path that `request` describes.
+    pub async fn find_path(
+        &self,
+        epoch: Epoch,
+        request: &PathRequest,
+        limits: TraversalLimits<'_>,
+    ) -> Result<PathReply, TraversalError> {
+        let traversal = Traversal::new(self.route(Part::Traversal), epoch, limits);
+        traversal::find_path(&traversal, request).await
     }
 
     /// Returns the community of `member`, with its trending topics.

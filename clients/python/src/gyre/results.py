@@ -49,6 +49,14 @@ class Account(Rank, frozen=True):
     out_degree: int
 
 
+class RankedAccount(Struct, frozen=True):
+    """An account's rank from the seeds of one query, and its degree in that query's direction."""
+
+    account: int
+    rank_units: int
+    degree: int
+
+
 class CommunitySize(Struct, frozen=True):
     """A community, named by its smallest account id."""
 

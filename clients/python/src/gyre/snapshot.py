@@ -2,20 +2,30 @@
 
 from collections.abc import Iterable, Iterator
 from itertools import islice
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Literal
 
 import msgspec
 
 from gyre._transport import MAX_ROWS_PER_REQUEST, Parameters, Transport
 from gyre.events import validate_id
-from gyre.results import Account, Community, CommunitySize, Summary
+from gyre.results import Account, Community, CommunitySize, RankedAccount, Summary
 
 if TYPE_CHECKING:
     import pandas as pd
 
+Direction = Literal["forward", "reverse", "both"]
+
 
 class _Accounts(msgspec.Struct):
     accounts: list[Account]
+
+
+class _RankedAccounts(msgspec.Struct):
+    accounts: list[RankedAccount]
+
+
+class _Path(msgspec.Struct):
+    path: list[int] | None
 
 
 class _Seeds(msgspec.Struct):
@@ -61,6 +71,50 @@ class Snapshot:
     def get_seeds(self) -> list[int]:
         """Returns the seeds of the rank."""
         return self._transport.request(f"{self._path}/seeds", _Seeds).seeds
+
+    def compute_rank(
+        self,
+        seeds: Iterable[int],
+        *,
+        direction: Direction = "both",
+        iterations: int = 8,
+        units_per_seed: int = 2**18,
+        limit: int = 100,
+        order_by: Literal["rank_units_per_degree", "rank_units"] = "rank_units_per_degree",
+    ) -> list[RankedAccount]:
+        """Returns the `limit` accounts that are closest to `seeds`, which are listed too."""
+        request = {
+            "seeds": [validate_id("seed", seed) for seed in seeds],
+            "direction": direction,
+            "iterations": validate_id("iterations", iterations),
+            "units_per_seed": validate_id("units_per_seed", units_per_seed),
+            "limit": validate_id("limit", limit),
+            "order_by": order_by,
+        }
+        body = msgspec.json.encode(request)
+        return self._transport.request(f"{self._path}/rank", _RankedAccounts, body=body).accounts
+
+    def find_path(
+        self,
+        source: int,
+        target: int,
+        *,
+        direction: Direction = "both",
+        max_hops: int = 6,
+        max_degree: int = 1000,
+    ) -> list[int] | None:
+        """Returns a shortest path with at most `max_hops` edges, or `None`.
+
+        No inner account has more than `max_degree` edges. Ties go to the smaller ids.
+        """
+        parameters: Parameters = {
+            "from": validate_id("source", source),
+            "to": validate_id("target", target),
+            "direction": direction,
+            "max_hops": max_hops,
+            "max_degree": max_degree,
+        }
+        return self._transport.request(f"{self._path}/path", _Path, parameters).path
 
     def get_community(self, member: int) -> Community:
         """Returns the community that contains the account `member`."""

@@ -99,7 +99,7 @@ fn each_class_gets_its_share_under_overload() {
         let answers = replies.iter().filter(|it| **it == Ok(vec![class as u8]));
         (QUERY_COST * answers.count() as u32).as_millis() / 10
     });
-    assert_eq!(percentages, [33, 5, 10, 16, 12]);
+    assert_eq!(percentages, [33, 5, 10, 16, 12, 10]);
 }
 
 #[test]

@@ -27,6 +27,8 @@ pub enum ErrorCode {
     InvalidRequest,
     /// 400: a line of the batch is not a valid event. Nothing was saved.
     InvalidEvent,
+    /// 400: the query would read more of the graph than its limit allows.
+    WorkLimitExceeded,
     /// 401: the bearer token is missing or unknown.
     Unauthorized,
     /// 403: the token lacks the scope, or the `Origin` or `Host` is not allowed.
@@ -90,7 +92,7 @@ impl ErrorCode {
     /// Returns the HTTP status code of a reply with this error.
     pub fn http_status(self) -> u16 {
         match self {
-            Self::InvalidRequest | Self::InvalidEvent => 400,
+            Self::InvalidRequest | Self::InvalidEvent | Self::WorkLimitExceeded => 400,
             Self::Unauthorized => 401,
             Self::Forbidden => 403,
             Self::NotFound | Self::EpochNotComplete => 404,

@@ -11,6 +11,7 @@ mod provisional;
 mod results;
 mod settings;
 mod status;
+mod traversal;
 mod views;
 
 pub use activation::*;
@@ -24,4 +25,5 @@ pub use provisional::*;
 pub use results::*;
 pub use settings::*;
 pub use status::*;
+pub use traversal::*;
 pub use views::*;

@@ -26,7 +26,11 @@ struct StalenessParameters {
 }
 
 fn is_read(method: &Method, route: &str) -> bool {
-    method.is_safe() || matches!(route, "/v1/epochs/{epoch}/accounts" | "/v1/events/validate")
+    method.is_safe()
+        || matches!(
+            route,
+            "/v1/epochs/{epoch}/accounts" | "/v1/epochs/{epoch}/rank" | "/v1/events/validate"
+        )
 }
 
 /// Returns the least scope for `route`. A batch's parameters or events may need a greater one.

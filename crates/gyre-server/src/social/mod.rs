@@ -9,6 +9,7 @@ mod provisional;
 mod queries;
 mod seed_preparation;
 mod subscription;
+mod traversal;
 
 use std::sync::Arc;
 
@@ -105,6 +106,8 @@ impl SocialApi {
             .routes(routes!(queries::get_community))
             .routes(routes!(queries::list_members))
             .routes(routes!(queries::list_communities))
+            .routes(routes!(traversal::compute_rank))
+            .routes(routes!(traversal::find_path))
             .routes(routes!(export::export_epoch))
             .routes(routes!(events::read_events))
             .routes(routes!(provisional::get_provisional))

@@ -288,6 +288,12 @@ impl Graph {
         seeds
     }
 
+    /// Returns the number of changes that a read of one list as of `epoch` undoes.
+    #[inline]
+    pub fn count_changes_after(&self, direction: Direction, index: u32, epoch: Epoch) -> usize {
+        self.iterate_changes_after(direction, index, epoch).count()
+    }
+
     /// Returns the changes of `epoch`, or `None` if it changed nothing on this worker.
     pub fn changes(&self, epoch: Epoch) -> Option<&Rc<GraphChanges>> {
         self.history.get(epoch)

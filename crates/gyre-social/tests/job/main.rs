@@ -15,3 +15,4 @@ mod rescales;
 mod restores;
 mod seed_hints;
 mod stored_units;
+mod traversals;

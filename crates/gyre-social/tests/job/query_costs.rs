@@ -13,7 +13,7 @@ use gyre_social::{MoveCache, Reader, stream_changes};
 use crate::fixture::{Fixture, add_seed, follow, unfollow};
 
 /// Records the length of each request and of its reply.
-struct RecordingTransport<'a>(&'a TestCluster, RefCell<Vec<(usize, usize)>>);
+pub struct RecordingTransport<'a>(pub &'a TestCluster, pub RefCell<Vec<(usize, usize)>>);
 
 impl QueryTransport for RecordingTransport<'_> {
     fn partitioner(&self) -> Partitioner {

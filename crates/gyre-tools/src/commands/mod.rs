@@ -9,6 +9,7 @@ mod reference;
 mod results;
 mod send;
 mod status;
+mod traversal;
 mod verify;
 mod watch;
 

@@ -10,6 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::results::KeySelection;
+use super::traversal::{PathArgs, RankArgs, format_path, format_rank};
 use super::watch::format_provisional_result;
 use crate::connection::ConnectionArgs;
 use crate::output::{
@@ -24,7 +25,9 @@ use crate::output::{
   gyre query                       # the latest summary
   gyre query account 1 2 3
   gyre query community 42 --epoch 1200 --json
-  gyre query followers 42"
+  gyre query followers 42
+  gyre query rank 42 43 --limit 20
+  gyre query path 42 7"
 )]
 pub struct QueryArgs {
     #[command(subcommand)]
@@ -59,6 +62,10 @@ enum Subject {
     Followers { id: AccountId },
     /// The accounts that an account follows
     Following { id: AccountId },
+    /// The accounts that are closest to any seeds
+    Rank(RankArgs),
+    /// A shortest path between two accounts
+    Path(PathArgs),
     /// The seeds
     Seeds,
     /// The estimates of the epochs in flight, overall or for one account
@@ -119,6 +126,17 @@ impl QueryArgs {
                     (&page.following, page.next_after)
                 })
                 .await
+            }
+            Subject::Rank(arguments) => {
+                let reply = client
+                    .compute_rank(self.epoch, &arguments.to_request())
+                    .await?;
+                self.print_reply(&reply, format_rank)
+            }
+            Subject::Path(arguments) => {
+                let request = arguments.to_request();
+                let reply = client.find_path(self.epoch, &request).await?;
+                self.print_reply(&reply, |reply| format_path(&request, reply))
             }
             Subject::Result { name, selection } => {
                 selection

@@ -51,7 +51,7 @@ fn api_requires_tls_and_a_token_with_the_scope() {
             }
             send(&anonymous).expect_error(401, "unauthorized");
             send(&anonymous.with_token("gyre_admin_0")).expect_error(401, "unauthorized");
-            if method != Method::GET && !path.ends_with("/accounts") {
+            if method != Method::GET && !(path.ends_with("/accounts") || path.ends_with("/rank")) {
                 send(&read).expect_error(403, "forbidden");
             }
             let is_admin_path = ["backup", "cluster", "nodes", "tokens"]
@@ -72,6 +72,7 @@ fn api_requires_tls_and_a_token_with_the_scope() {
         .expect_error(403, "forbidden");
     for (path, body) in [
         ("/v1/events", add_seed),
+        ("/v1/events", r#"{"type":"delete_account","source":1}"#),
         ("/v1/events?initial=true", ""),
         ("/v1/epochs/seal", ""),
         ("/v1/nodes/0/drain", ""),
@@ -86,6 +87,7 @@ fn api_requires_tls_and_a_token_with_the_scope() {
     admin.post("/v1/events", add_seed).expect_json();
     admin.post("/v1/epochs/seal", "").expect_json();
     assert_eq!(read.wait_for_summary(1)["event_count"], 2);
+    (read.post("/v1/epochs/1/rank", r#"{"seeds":[1]}"#)).expect_json();
 }
 
 #[test]

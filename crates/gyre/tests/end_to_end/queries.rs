@@ -1,6 +1,7 @@
 //! Results and the routes that read them.
 
 mod epoch_selection;
+mod traversals;
 
 use std::collections::BTreeSet;
 
