@@ -5,14 +5,20 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 
 use bytes::Bytes;
 
 /// A job's merge of its input. Its methods panic if a saved event is invalid.
 pub trait InputMerging: Send + Sync {
-    /// Divides the lasting events of `payload` by key into a payload for each of `shard_count` shards.
-    /// An event that concerns several keys may go to all.
-    fn shard_payload(&self, payload: &[u8], shard_count: usize) -> Vec<Option<Bytes>>;
+    /// Divides the lasting events of `payload` by key among `shard_count` shards, and returns the
+    /// payload of each of `shards`. An event that concerns several keys may go to all.
+    fn shard_payload(
+        &self,
+        payload: &[u8],
+        shards: Range<usize>,
+        shard_count: usize,
+    ) -> Vec<Option<Bytes>>;
 
     /// Creates the merger of one shard, which sorts `buffer_bytes` at a time.
     fn create_merger(&self, buffer_bytes: usize) -> Box<dyn InputMerger>;

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::Instant;
 use crate::metrics::{Metric, Registry};
 
+/// The name of the gauge with the space that input leaves for the node's share of the next snapshot.
+pub const SNAPSHOT_RESERVE_GAUGE: &str = "snapshot_reserve_bytes";
+
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 /// Checkpoints and pruning free space in steps, so the trend needs a minute, and covers up to an hour.
 const MIN_SAMPLE_COUNT: usize = 7;
@@ -28,6 +31,8 @@ pub struct DiskForecaster {
     forecast: Option<DiskForecast>,
     usable_bytes: Metric,
     total_bytes: Metric,
+    /// See [`SNAPSHOT_RESERVE_GAUGE`].
+    pub snapshot_reserve_bytes: Metric,
 }
 
 impl DiskForecaster {
@@ -40,6 +45,10 @@ impl DiskForecaster {
             usable_bytes: register_gauge(
                 "disk_usable_bytes",
                 "Disk space that is left before this node refuses input.",
+            ),
+            snapshot_reserve_bytes: register_gauge(
+                SNAPSHOT_RESERVE_GAUGE,
+                "Disk space that input leaves for this node's share of the next snapshot.",
             ),
             total_bytes: register_gauge(
                 "disk_size_bytes",

@@ -32,7 +32,7 @@ pub use config::{
     ClusterConfig, ClusterId, JobMismatch, NodeDescriptor, check_same_job, is_format_key,
 };
 pub use delivery_queue::DeliveryQueue;
-pub use disk_forecast::{DiskForecast, DiskForecaster};
+pub use disk_forecast::{DiskForecast, DiskForecaster, SNAPSHOT_RESERVE_GAUGE};
 pub use history::NodeHistory;
 pub use memory::{GuardedAllocator, MemoryReading, guard_mapping, set_release_hook};
 pub use message::{Message, Notice, Reply, RequestId};

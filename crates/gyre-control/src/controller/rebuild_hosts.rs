@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::control::{ClusterView, MemoryRemedy, MemoryUsage, Rebuild, RebuildGoal};
+use gyre_service::control::{ClusterView, MemoryUsage, Rebuild, RebuildGoal};
 use gyre_service::{Instant, NodeId};
 
 use super::draft::Draft;
@@ -13,6 +13,9 @@ use super::health::HealthTracker;
 /// A node that has returned from a failure within this time may fail again. A rebuild starts over
 /// if it loses any host, so one node that keeps failing would let none finish.
 const RECENT_FAILURE_WINDOW: Duration = Duration::from_secs(3600);
+
+/// The budget beyond which all hosts are equal for a merge.
+const MERGE_BUDGET_BYTES: u64 = 32 << 20;
 
 /// Returns whether a rebuild for `goal` with `job_version` may use only storage nodes.
 ///
@@ -24,6 +27,11 @@ pub(super) fn is_confined(draft: &Draft, goal: RebuildGoal, job_version: usize) 
         && (draft.view.iterate_rebuild_hosts(job_version)).any(|node| !draft.is_compute_only(node))
 }
 
+/// Returns whether `goal` concerns a snapshot of the built-in job, which its workers merge on disk.
+pub(super) fn is_merge(view: &ClusterView, goal: RebuildGoal) -> bool {
+    goal.get_first_epoch().is_none() && view.iterate_stored_user_jobs().next().is_none()
+}
+
 /// Returns the hosts of `rebuild` with `job_version`, or `None` until every possible one has
 /// reported its memory.
 pub(super) fn place_workers(
@@ -33,6 +41,12 @@ pub(super) fn place_workers(
     job_version: usize,
 ) -> Option<Vec<NodeId>> {
     let view = &draft.view;
+    let avoids_critical = !rebuild.uses_all_nodes();
+    // The memory of one large node should not bring it all temporary files of a merge.
+    let max_budget_bytes = match avoids_critical && is_merge(view, rebuild.goal) {
+        true => MERGE_BUDGET_BYTES,
+        false => u64::MAX,
+    };
     let describe_node = |node| {
         let report = draft.observations.get_last_report(node)?;
         Some(Candidate {
@@ -40,14 +54,14 @@ pub(super) fn place_workers(
             budget_bytes: MemoryUsage::compute_rebuild_budget(
                 report.memory,
                 report.max_rebuild_bytes,
-            ),
+            )
+            .min(max_budget_bytes),
             // Every epoch waits for such a node.
             is_critical: view.metadata_replicas.contains(&node)
                 || draft.get_load(node).instance_count() > 0,
         })
     };
     let is_confined = is_confined(draft, rebuild.goal, job_version);
-    let avoids_critical = rebuild.memory_remedy != Some(MemoryRemedy::UseAllNodes);
     let nodes = (view.iterate_rebuild_hosts(job_version))
         .filter(|&node| !(is_confined && draft.is_compute_only(node)));
     let mut candidates = nodes.map(describe_node).collect::<Option<_>>()?;

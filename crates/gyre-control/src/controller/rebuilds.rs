@@ -14,12 +14,16 @@ use super::Controller;
 use super::draft::Draft;
 use super::health::HealthTracker;
 use super::observations::Observations;
-use super::rebuild_hosts::{is_confined, place_workers};
+use super::rebuild_hosts::{is_confined, is_merge, place_workers};
 
 const MAX_UNPINNED_REPLICAS: usize = 16;
 
 /// The interrupted attempts after which a rebuild makes way for the next.
 const MAX_INTERRUPTION_COUNT: u32 = 5;
+
+/// A merge that lacks memory is repeated with this many times the passes, up to the maximum.
+const PASS_COUNT_FACTOR: usize = 4;
+const MAX_PASS_COUNT: usize = 64;
 
 /// An unpinned replica is dropped after this time without a query.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -194,9 +198,14 @@ impl RebuildPlanner {
                     !is_confined(draft, goal, it.job_version)
                         || draft.view.list_job_builds(it.job_version).len() > 1
                 });
-                let remedy = match has_evictable {
-                    true => Some(MemoryRemedy::EvictReplicas),
-                    false => has_further_hosts.then_some(MemoryRemedy::UseAllNodes),
+                let pass_count = rebuild.get_pass_count();
+                let remedy = if has_evictable && !rebuild.uses_all_nodes() {
+                    Some(MemoryRemedy::EvictReplicas)
+                } else if !rebuild.uses_all_nodes() {
+                    has_further_hosts.then_some(MemoryRemedy::UseAllNodes)
+                } else {
+                    (is_merge(&draft.view, goal) && pass_count < MAX_PASS_COUNT)
+                        .then_some(MemoryRemedy::MergeInPasses(PASS_COUNT_FACTOR * pass_count))
                 };
                 if prepare_retry(&mut rebuild, &error, remedy) {
                     tracing::info!(?goal, %error, "a rebuild starts again");
@@ -400,9 +409,10 @@ fn prepare_retry(
 ) -> bool {
     match error {
         RebuildError::SummaryDiffers(_) | RebuildError::Permanent(_) => false,
-        RebuildError::InsufficientMemory(_) => remedy.is_some_and(|remedy| {
-            rebuild.memory_remedy.replace(remedy) != Some(MemoryRemedy::UseAllNodes)
-        }),
+        RebuildError::InsufficientMemory(_) => {
+            rebuild.memory_remedy = remedy.or(rebuild.memory_remedy);
+            remedy.is_some()
+        }
         RebuildError::Interrupted(_) => {
             rebuild.interruption_count += 1;
             rebuild.interruption_count < MAX_INTERRUPTION_COUNT

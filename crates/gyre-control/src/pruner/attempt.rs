@@ -159,7 +159,7 @@ impl Attempt {
         progress: &mut SnapshotProgress,
     ) -> Result<Stage, Stop> {
         let outcome = match &mut self.stage {
-            Stage::Deciding => match self.decision.choose_snapshot(progress)? {
+            Stage::Deciding => match self.decision.choose_snapshot(complete_epoch, progress)? {
                 SnapshotChoice::New { next_epoch } => {
                     let goal = RebuildGoal::WriteSnapshot {
                         next_epoch,

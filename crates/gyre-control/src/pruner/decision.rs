@@ -41,6 +41,25 @@ fn stop_idle<T>(reason: impl Into<String>) -> Result<T, Stop> {
     Err(PruneOutcome::Idle(Some(reason.into())).into())
 }
 
+/// Returns the input before `next_epoch` that is worth a new snapshot.
+///
+/// Half of the current snapshot keeps the bytes written proportional to the input. With `max_age`, the
+/// retained epochs hold every snapshot that was written during them. The log is then smallest if
+/// those take as much space as the expired input; see `journal/sorted-snapshots.md`.
+pub(super) fn compute_required_bytes(
+    view: &ClusterView,
+    next_epoch: Epoch,
+    complete_epoch: Option<Epoch>,
+) -> u64 {
+    let snapshot_bytes = view.input_snapshot.unwrap_or_default().byte_count;
+    let has_max_age =
+        (view.settings.as_ref()).is_some_and(|settings| settings.get_max_age().is_some());
+    let retained_count = (complete_epoch.filter(|_| has_max_age))
+        .map_or(0, |epoch| epoch.saturating_sub(next_epoch));
+    let snapshot_count = retained_count as f64 / (next_epoch - view.get_first_log_epoch()) as f64;
+    (snapshot_bytes as f64 * snapshot_count.max(0.5)) as u64
+}
+
 impl Decision {
     pub fn new(view: Arc<ClusterView>) -> Self {
         Self {
@@ -72,6 +91,7 @@ impl Decision {
     /// is enough of that.
     pub fn choose_snapshot(
         &mut self,
+        complete_epoch: Option<Epoch>,
         progress: &mut SnapshotProgress,
     ) -> Result<SnapshotChoice, Stop> {
         let view = Arc::clone(&self.view);
@@ -102,8 +122,11 @@ impl Decision {
             return Ok(SnapshotChoice::Written(snapshot));
         }
         let break_even_bytes = self.compute_break_even_bytes()?;
-        if !self.is_snapshot_due(break_even_bytes, progress)? {
-            return stop_idle("it is less than half the size of a new snapshot");
+        let required_bytes = compute_required_bytes(&view, next_epoch, complete_epoch);
+        if !self.is_snapshot_due(required_bytes, break_even_bytes, progress)? {
+            return stop_idle(format!(
+                "it is less than the {required_bytes} bytes that are worth a new snapshot"
+            ));
         }
         (progress.requested_epoch).take_if(|epoch| !next_epochs.contains(epoch));
         // A requested snapshot continues, since its parts already take space.
@@ -197,13 +220,13 @@ impl Decision {
         }
     }
 
-    /// Returns whether the input before `max_next_epoch` amounts to half of the current snapshot, which
-    /// keeps the bytes written for snapshots proportional to the input.
+    /// Returns whether the input before `max_next_epoch` amounts to `required_bytes`.
     ///
     /// While a disk refuses input, any amount suffices if the current snapshot is deleted with it.
     /// `expired_bytes` is measured far enough to compare it with `break_even_bytes`.
     fn is_snapshot_due(
         &mut self,
+        required_bytes: u64,
         break_even_bytes: u64,
         progress: &mut SnapshotProgress,
     ) -> Result<bool, Stop> {
@@ -212,7 +235,6 @@ impl Decision {
             (progress.expired_epochs, progress.expired_bytes) = (first_epoch..first_epoch, 0);
         }
         let snapshot = self.view.input_snapshot.unwrap_or_default();
-        let required_bytes = snapshot.byte_count / 2;
         if progress.expired_epochs.end < next_epoch {
             let first_request = ReadRequest {
                 partition: 0,

@@ -1,7 +1,10 @@
-use gyre_service::control::{RebuildError, RebuildGoal, RebuildStage, build_initial_view};
+use gyre_service::control::{
+    ClusterSettings, RebuildError, RebuildGoal, RebuildStage, build_initial_view,
+};
 use gyre_service::testing::build_cluster;
 
 use super::attempt::find_last_obsolete_rebuild;
+use super::decision::compute_required_bytes;
 use super::*;
 
 #[test]
@@ -60,4 +63,26 @@ fn error_delays_the_next_attempt() {
         ));
         assert!(starts_attempt(&mut pruner, delay));
     }
+}
+
+#[test]
+fn long_max_age_makes_snapshots_rare() {
+    let mut view = ClusterView {
+        input_snapshot: Some(InputSnapshot {
+            next_epoch: 100,
+            byte_count: 1000,
+            ..InputSnapshot::default()
+        }),
+        ..ClusterView::default()
+    };
+    assert_eq!(compute_required_bytes(&view, 200, Some(10_200)), 500);
+    view.settings = Some(Arc::new(ClusterSettings {
+        values: [(ClusterSettings::MAX_AGE.to_owned(), "1000s".to_owned())].into(),
+        ..ClusterSettings::default()
+    }));
+    // The retained epochs would hold 100 snapshots, or 10, if each replaced that many epochs.
+    assert_eq!(compute_required_bytes(&view, 200, Some(10_200)), 100_000);
+    assert_eq!(compute_required_bytes(&view, 1100, Some(11_100)), 10_000);
+    // An operator has pruned nearly everything.
+    assert_eq!(compute_required_bytes(&view, 11_000, Some(11_100)), 500);
 }

@@ -41,11 +41,13 @@ impl RebuildMemoryBudget {
     }
 
     /// Fails if a measurement is due and too high. The budget ends once the worker `is_ready`, because
-    /// later growth may be that of another rebuild.
+    /// later growth may be that of another rebuild. A worker that `is_bounded` has only small buffers, so
+    /// it may run while the node refuses input: pruning may be needed then too.
     pub fn check_usage(
         &mut self,
         now: Instant,
         is_ready: bool,
+        is_bounded: bool,
         context: &ServiceContext,
     ) -> Result<(), Failure> {
         if now < self.next_check_at {
@@ -58,6 +60,9 @@ impl RebuildMemoryBudget {
                 CHECK_INTERVAL
             };
         let is_exceeded = |usage: MemoryUsage| {
+            if is_bounded && context.settings.max_rebuild_bytes == 0 {
+                return usage.is_at_pause_level();
+            }
             usage.resident_bytes > usage.max_rebuild_resident_bytes()
                 || !is_ready
                     && usage.resident_bytes.saturating_sub(self.initial_bytes) > self.budget_bytes

@@ -20,7 +20,8 @@ use gyre_service::input::LogMessage;
 use gyre_service::job_crash::WorkerScope;
 use gyre_service::memory::release_free_pages;
 use gyre_service::{
-    Address, Fatal, Instant, Message, Notice, Outbox, Output, Service, ServiceContext, WorkerId,
+    Address, Fatal, Instant, Message, Notice, Outbox, Output, SNAPSHOT_RESERVE_GAUGE, Service,
+    ServiceContext, WorkerId,
 };
 
 use self::pacer::BatchPacer;
@@ -41,6 +42,7 @@ pub struct RebuildService {
     context: ServiceContext,
     id: WorkerId,
     state: State,
+    snapshot_reserve_bytes: u64,
     pacer: BatchPacer,
     report_time: Instant,
 }
@@ -78,6 +80,7 @@ impl RebuildService {
         });
         Self {
             pacer: BatchPacer::new(context.settings.rebuild_bytes_per_second),
+            snapshot_reserve_bytes: context.metrics.sum_series(SNAPSHOT_RESERVE_GAUGE),
             // The node's metrics describe the live job.
             context: ServiceContext {
                 metrics: Arc::default(),
@@ -157,11 +160,12 @@ impl Service for RebuildService {
         if let Notice::PeerDisconnected(node) = notice {
             self.pacer.discard_messages(node);
         }
-        let (context, id) = (self.context.clone(), self.id);
+        let (context, id, reserve_bytes) =
+            (self.context.clone(), self.id, self.snapshot_reserve_bytes);
         self.run_action(outbox, |state, _| match (&mut *state, notice) {
             (State::Starting(job), Notice::View(view)) => {
-                *state =
-                    State::Running(Box::new(RebuildWorker::new(context, id, job, &view, now)?));
+                let worker = RebuildWorker::new(context, id, job, &view, reserve_bytes, now)?;
+                *state = State::Running(Box::new(worker));
                 Ok(())
             }
             (State::Running(worker), notice) => worker.handle_notice(notice),

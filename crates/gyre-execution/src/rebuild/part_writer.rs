@@ -36,18 +36,18 @@ pub(super) struct PartWriter {
 }
 
 impl PartWriter {
-    /// Creates the writer of `worker`, which shares its partition with `sharing_count` workers in all.
+    /// Creates the writer of `worker`, which shares the rate of the log with the other writers.
     pub fn new(
         context: &ServiceContext,
         worker: WorkerId,
         next_epoch: Epoch,
         job_version: usize,
         writer_hash: u64,
-        sharing_count: usize,
+        writers_per_partition: f64,
     ) -> Self {
         Self {
             worker_index: worker.index,
-            interval: PART_INTERVAL * sharing_count as u32,
+            interval: PART_INTERVAL.mul_f64(writers_per_partition),
             saved_parts: InputSnapshot {
                 next_epoch,
                 id: InputSnapshot::derive_id(

@@ -56,6 +56,9 @@ pub(super) struct RebuildWorker {
     computation: Option<(Instance, RebuildInput)>,
     /// Replaces `computation` if the goal needs no results of the job.
     merge: Option<SnapshotMerge>,
+    pass_count: usize,
+    /// The disk space that input leaves for this node's share of the next snapshot.
+    snapshot_reserve_bytes: u64,
     part_writer: Option<PartWriter>,
     memory: RebuildMemoryBudget,
     queries: Vec<Query>,
@@ -71,6 +74,7 @@ impl RebuildWorker {
         id: WorkerId,
         job: &Arc<dyn Job>,
         view: &Arc<ClusterView>,
+        snapshot_reserve_bytes: u64,
         now: Instant,
     ) -> Result<Self, Failure> {
         let node = context.node_id;
@@ -100,7 +104,7 @@ impl RebuildWorker {
             RebuildGoal::Replica { last_epoch, .. } => last_epoch,
             RebuildGoal::Replay(_) | RebuildGoal::VerifySnapshot(_) => plan.first_exact_epoch,
         };
-        let sharing_count = attempt.hosts.len().div_ceil(view.partitions.len());
+        let writers_per_partition = attempt.hosts.len() as f64 / view.partitions.len() as f64;
         Ok(Self {
             id,
             goal: rebuild.goal,
@@ -114,6 +118,8 @@ impl RebuildWorker {
             may_fetch: true,
             computation: None,
             merge: None,
+            pass_count: rebuild.get_pass_count(),
+            snapshot_reserve_bytes,
             part_writer: matches!(rebuild.goal, RebuildGoal::WriteSnapshot { .. }).then(|| {
                 PartWriter::new(
                     &context,
@@ -121,7 +127,7 @@ impl RebuildWorker {
                     target_epoch + 1,
                     attempt.job_version,
                     view.compute_writer_hash(attempt),
-                    sharing_count,
+                    writers_per_partition,
                 )
             }),
             memory: RebuildMemoryBudget::new(&context, view),
@@ -189,10 +195,15 @@ impl RebuildWorker {
             (WorkerMessage::Input(delivery), Some((_, input)), _) => {
                 input.handle_delivery(delivery)
             }
-            (WorkerMessage::Merge { session, message }, ..)
-                if let Some(merge) = &mut self.merge =>
-            {
-                merge.handle_message(now, from, session, message, outbox)?
+            (
+                WorkerMessage::Merge {
+                    session,
+                    pass,
+                    message,
+                },
+                ..,
+            ) if let Some(merge) = &mut self.merge => {
+                merge.handle_message(now, from, (session, pass), message, outbox)?
             }
             (WorkerMessage::InputFailed(error), ..) => match error {
                 LogError::Lost(_) | LogError::Invalid(_) => return Err(Failure::permanent(error)),
@@ -251,7 +262,11 @@ impl RebuildWorker {
         outbox: &mut Outbox,
     ) -> Result<(Option<RebuildReport>, Option<Instant>), Failure> {
         self.may_fetch |= is_report_due;
-        self.memory.check_usage(now, self.is_ready, &self.context)?;
+        let is_bounded = match &self.merge {
+            Some(merge) => !merge.is_overflowing(),
+            None => self.computation.is_none(),
+        };
+        (self.memory).check_usage(now, self.is_ready, is_bounded, &self.context)?;
         if self.computation.is_none()
             && self.merge.is_none()
             && (self.plan.resumed_epoch).is_none_or(|epoch| self.fetch_summary(epoch, outbox))
@@ -362,6 +377,8 @@ impl RebuildWorker {
             snapshot: self.plan.snapshot,
             last_epoch: self.target_epoch,
             expected_digest,
+            pass_count: self.pass_count,
+            reserved_bytes: expected_digest.map_or(self.snapshot_reserve_bytes, |_| 0),
         })
     }
 

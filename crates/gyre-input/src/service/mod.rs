@@ -287,6 +287,7 @@ impl LogService {
         let snapshot_bytes = self.compute_snapshot_reserve();
         let usable_bytes =
             (space.available_bytes).saturating_sub(min_free_bytes.saturating_add(snapshot_bytes));
+        self.health.disk.snapshot_reserve_bytes.set(snapshot_bytes);
         self.health.record_free_space(space.available_bytes);
         (self.health.disk).record_space(now, usable_bytes, space.total_bytes);
         self.disk_shortage = self.find_disk_shortage(space.available_bytes, snapshot_bytes);

@@ -86,6 +86,8 @@ pub enum MemoryRemedy {
     EvictReplicas,
     /// Also uses the nodes that every epoch waits for, and those of every equivalent build.
     UseAllNodes,
+    /// Also reads the log this many times, and merges a part of the keys in each pass.
+    MergeInPasses(usize),
 }
 
 /// One generation of the workers of a [`Rebuild`].
@@ -251,6 +253,22 @@ impl RebuildGoal {
 }
 
 impl Rebuild {
+    /// Returns the number of times that a merge reads its input.
+    pub fn get_pass_count(&self) -> usize {
+        match self.memory_remedy {
+            Some(MemoryRemedy::MergeInPasses(pass_count)) => pass_count,
+            _ => 1,
+        }
+    }
+
+    /// Returns whether its hosts may include the nodes that every epoch waits for.
+    pub fn uses_all_nodes(&self) -> bool {
+        matches!(
+            self.memory_remedy,
+            Some(MemoryRemedy::UseAllNodes | MemoryRemedy::MergeInPasses(_))
+        )
+    }
+
     /// Returns whether it waits or runs.
     pub fn is_pending(&self) -> bool {
         matches!(self.stage, RebuildStage::Queued | RebuildStage::Running)
@@ -335,7 +353,7 @@ impl ClusterView {
 
     /// Returns the `writer_hash` of the [snapshot](InputSnapshot::derive_id) that `attempt` writes.
     ///
-    /// Attempts with as many hosts of the same builds share it, so the log saves each part once.
+    /// Attempts with as many passes and hosts of the same builds share it, so the log saves each part once.
     pub fn compute_writer_hash(&self, attempt: &RebuildAttempt) -> u64 {
         // Another job can reuse the version of a rollout that was aborted.
         let rollout_number = self.rebuilds.iter().find_map(|(number, it)| {
@@ -350,11 +368,14 @@ impl ClusterView {
         });
         let get_build = |host| self.nodes.get(host).map(|it| &it.job_build);
         let builds = Vec::from_iter(attempt.hosts.iter().map(get_build));
+        let pass_count = (self.find_rebuild_attempt(attempt.generation))
+            .map(|(rebuild, _)| rebuild.get_pass_count());
         // Another release may encode the same events differently.
         xxh3_64(&encode(&(
             env!("CARGO_PKG_VERSION"),
             rollout_number,
             builds,
+            pass_count,
         )))
     }
 

@@ -51,6 +51,8 @@ pub enum WorkerMessage {
     Merge {
         /// Distinguishes the sender from earlier instances at its address.
         session: u64,
+        /// The index of the pass over the log.
+        pass: usize,
         /// The content.
         message: MergeMessage,
     },

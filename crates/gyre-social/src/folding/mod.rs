@@ -6,6 +6,7 @@ mod run;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -126,39 +127,52 @@ impl InputFolding for GraphFolding {
 }
 
 impl InputMerging for GraphFolding {
-    fn shard_payload(&self, payload: &[u8], shard_count: usize) -> Vec<Option<Bytes>> {
+    fn shard_payload(
+        &self,
+        payload: &[u8],
+        shards: Range<usize>,
+        shard_count: usize,
+    ) -> Vec<Option<Bytes>> {
         if ViewCatalog::from_payload(payload).is_some() {
             let copy_payload = |shard| (shard == 0).then(|| Bytes::copy_from_slice(payload));
-            return (0..shard_count).map(copy_payload).collect();
+            return shards.map(copy_payload).collect();
         }
         let batch = open_batch(payload);
-        let get_shard = |source| ((u128::from(mix(source)) * shard_count as u128) >> 64) as usize;
+        // The indexes in `shards` that receive `event`.
+        let get_indexes = |event| {
+            let Some(key) = get_shard_key(event) else {
+                return 0..shards.len();
+            };
+            let shard = ((u128::from(mix(key)) * shard_count as u128) >> 64) as usize;
+            let index = shard.wrapping_sub(shards.start).min(shards.len());
+            index..(index + 1).min(shards.len())
+        };
         if !batch.is_sorted() {
-            let mut writers = vec![BatchWriter::new(); shard_count];
+            let mut writers = vec![BatchWriter::new(); shards.len()];
             for event in batch.graph_events() {
-                match get_shard_key(event) {
-                    Some(key) => writers[get_shard(key)].push_graph_event(event),
-                    None => (writers.iter_mut()).for_each(|writer| writer.push_graph_event(event)),
-                }
+                get_indexes(event).for_each(|index| writers[index].push_graph_event(event));
             }
             let finish_shard =
                 |writer: BatchWriter| (writer.event_count() > 0).then(|| writer.finish().into());
             return writers.into_iter().map(finish_shard).collect();
         }
-        let mut shards = vec![(Vec::new(), Vec::new()); shard_count];
+        if shard_count == 1 {
+            return vec![Some(Bytes::copy_from_slice(payload))];
+        }
+        let mut keys = vec![(Vec::new(), Vec::new()); shards.len()];
         for event in batch.graph_events() {
-            match event {
-                GraphEvent::Follow { source, target } => {
-                    shards[get_shard(source)].0.push((source, target))
+            for (edges, seeds) in &mut keys[get_indexes(event)] {
+                match event {
+                    GraphEvent::Follow { source, target } => edges.push((source, target)),
+                    GraphEvent::AddSeed { source } => seeds.push(source),
+                    _ => unreachable!("a sorted batch has the event {event:?}"),
                 }
-                GraphEvent::AddSeed { source } => shards[get_shard(source)].1.push(source),
-                _ => unreachable!("a sorted batch has the event {event:?}"),
             }
         }
         let encode_shard = |(edges, seeds): (Vec<_>, Vec<_>)| {
             (edges.len() + seeds.len() > 0).then(|| encode_sorted_batch(&edges, &seeds).into())
         };
-        shards.into_iter().map(encode_shard).collect()
+        keys.into_iter().map(encode_shard).collect()
     }
 
     fn create_merger(&self, buffer_bytes: usize) -> Box<dyn InputMerger> {

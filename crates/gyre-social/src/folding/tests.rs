@@ -93,8 +93,8 @@ fn shards_that_receive_partitions_in_any_order_give_the_final_graph() {
             let mut partitions = [const { Vec::new() }; 3];
             for (position, payload) in batches.iter().rev() {
                 let payload = GraphFolding
-                    .shard_payload(payload, SHARD_COUNT)
-                    .remove(shard);
+                    .shard_payload(payload, shard..shard + 1, SHARD_COUNT)
+                    .remove(0);
                 partitions[*position as usize % 3].extend(payload.map(|bytes| (*position, bytes)));
             }
             let (mut merger, mut store) = (GraphMerger::new(1 << (seed % 13)), MemoryStore::new());
@@ -175,7 +175,7 @@ fn more_runs_than_the_fan_in_give_full_payloads() {
     let mut edges = Vec::from_iter((0..300_000).map(|index| (mix(index / 200), index)));
     for list in edges.chunks(200) {
         for payload in GraphFolding
-            .shard_payload(&encode_sorted_batch(list, &[]), 3)
+            .shard_payload(&encode_sorted_batch(list, &[]), 0..3, 3)
             .iter()
             .flatten()
         {

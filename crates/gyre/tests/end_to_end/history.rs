@@ -1,6 +1,7 @@
 //! Rebuilds of old epochs, pins and pruning.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::path::PathBuf;
 
 use gyre_model::mix;
@@ -344,6 +345,55 @@ fn max_age_frees_log_segments_and_keeps_the_graph() {
     assert_eq!(api.get(&path).expect_json()["followers"], json!(["1"]));
     api.get_after_rebuild(&format!("{path}?after={}", 3_u64 << 32))
         .expect_error(409, "conflict");
+}
+
+/// Stops `cluster`, changes a byte in every 100 KB of the input segments of node `index`, and restarts.
+fn corrupt_segments(cluster: &mut Cluster, index: usize) {
+    cluster.stop();
+    let list_paths = |path: PathBuf| {
+        (fs::read_dir(path).into_iter().flatten()).map(|entry| entry.unwrap().path())
+    };
+    let mut byte_count = 0;
+    for path in
+        list_paths(cluster.path().join(format!("data/node-{index}/log"))).flat_map(list_paths)
+    {
+        let mut bytes = fs::read(&path).unwrap();
+        (bytes.iter_mut().skip(50_000).step_by(100_000)).for_each(|byte| *byte ^= 1);
+        byte_count += bytes.len();
+        fs::write(path, bytes).unwrap();
+    }
+    assert!(byte_count > 2 << 20, "the segments have {byte_count} bytes");
+    cluster.restart();
+}
+
+#[test]
+fn corrupt_parts_of_a_snapshot_are_repaired_before_and_after_its_commit() {
+    let edges =
+        (0..400_000).map(|index| format!("{} {}\n", mix(index / 20), mix(mix(index) % 20_000)));
+    let files = [("job.toml", JOB), ("edges", &String::from_iter(edges))];
+    let mut cluster = Cluster::start_with_files(3, &files, "--job job.toml --edges edges");
+    let api = cluster.get_api(2);
+    let follow = json!({"type": "follow", "source": 1, "target": 2});
+    send_events(&api, 0, 1, &[follow]);
+    let mut epoch = 0;
+    wait_until("a checkpoint", || {
+        epoch = api.complete_epoch()["epoch"].as_u64().unwrap();
+        api.get_with_retries("/v1/status").expect_json()["checkpoint_epoch"].as_u64() > Some(5)
+    });
+    let output = cluster.run_client(2, &format!("prune --before-epoch {epoch}"));
+    let progress = api.get_with_retries("/v1/prune").expect_json();
+    assert_eq!(progress["snapshot"], "waiting", "{output}");
+    corrupt_segments(&mut cluster, 0);
+    wait_for_snapshot(&api, epoch - 2);
+    api.wait_until_healthy(3);
+    corrupt_segments(&mut cluster, 1);
+
+    // The cursor is found to be another replica's once a rebuild has reproduced the summary.
+    let path = format!(
+        "/v1/epochs/{epoch}/accounts/2/followers?after={}",
+        3_u64 << 32
+    );
+    api.get_after_rebuild(&path).expect_error(409, "conflict");
 }
 
 #[test]

@@ -28,6 +28,8 @@ struct Scan {
 pub(super) struct LogReader {
     log: Address,
     partition_count: usize,
+    /// The start of each scan, and the id of the snapshot whose parts it selects.
+    first_requests: Vec<(ReadRequest, Option<u64>)>,
     scans: Vec<Scan>,
     request_id: RequestId,
     /// The index of the scan with the outstanding read.
@@ -49,22 +51,22 @@ impl LogReader {
         let event_epochs = snapshot.map_or(0, |snapshot| snapshot.next_epoch)..=last_epoch;
         let part_range = snapshot.map(|snapshot| (snapshot.get_part_epochs(), Some(snapshot.id)));
         let ranges = part_range.into_iter().chain([(event_epochs, None)]);
-        let scans = ranges.flat_map(|(epochs, snapshot_id)| {
-            partitions.clone().map(move |partition| Scan {
-                request: ReadRequest {
+        let requests = ranges.flat_map(|(epochs, snapshot_id)| {
+            partitions.clone().map(move |partition| {
+                let request = ReadRequest {
                     partition,
                     from_epoch: *epochs.start(),
                     to_epoch: *epochs.end(),
                     cursor: None,
-                },
-                part_decoder: snapshot_id.map(SnapshotPartDecoder::new),
-                position: 0,
+                };
+                (request, snapshot_id)
             })
         });
-        Self {
+        let mut reader = Self {
             log: Address::log(context.node_id),
             partition_count: context.cluster.partition_count(),
-            scans: scans.collect(),
+            first_requests: requests.collect(),
+            scans: Vec::new(),
             // The ids of the `PartWriter` count up from the seed.
             request_id: RequestId(context.random_seed ^ 1 << 63),
             active_index: None,
@@ -72,7 +74,19 @@ impl LogReader {
             limiter: RateLimiter::new(context.settings.rebuild_bytes_per_second),
             byte_count: 0,
             last_epoch: None,
-        }
+        };
+        reader.rewind();
+        reader
+    }
+
+    /// Starts a pass. The previous one must have ended.
+    pub fn rewind(&mut self) {
+        let create_scan = |&(request, snapshot_id): &(_, Option<u64>)| Scan {
+            request,
+            part_decoder: snapshot_id.map(SnapshotPartDecoder::new),
+            position: 0,
+        };
+        self.scans = self.first_requests.iter().map(create_scan).collect();
     }
 
     /// Returns the earliest position of an unread batch, or `None` after the last page.

@@ -36,14 +36,20 @@ struct Peer {
 
 pub(super) struct Shuffle {
     session: u64,
+    pass: usize,
     peers: Vec<Peer>,
     /// The sections that are not merged yet, each with the index of its sender.
     received_sections: VecDeque<(usize, MergeSection)>,
 }
 
 impl Shuffle {
-    /// Creates the instance `session` of one of the workers at `addresses`.
-    pub fn new(addresses: impl Iterator<Item = Address>, session: u64, now: Instant) -> Self {
+    /// Creates the instance `session` of one of the workers at `addresses`, for their `pass`.
+    pub fn new(
+        addresses: impl Iterator<Item = Address>,
+        session: u64,
+        pass: usize,
+        now: Instant,
+    ) -> Self {
         let create_peer = |address| Peer {
             address,
             session: None,
@@ -61,13 +67,10 @@ impl Shuffle {
         };
         Self {
             session,
+            pass,
             peers: addresses.map(create_peer).collect(),
             received_sections: VecDeque::new(),
         }
-    }
-
-    pub fn count_workers(&self) -> usize {
-        self.peers.len()
     }
 
     pub fn queue_payload(&mut self, receiver: usize, position: u64, payload: Bytes) {
@@ -169,12 +172,19 @@ impl Shuffle {
     }
 
     fn send_acknowledgement(&self, index: usize, outbox: &mut Outbox) {
-        let (peer, session) = (&self.peers[index], self.session);
+        let (peer, session, pass) = (&self.peers[index], self.session, self.pass);
         let message = MergeMessage::Acknowledgement {
             sender_session: peer.session.expect("the peer has sent a section"),
             merged_count: peer.merged_count,
         };
-        outbox.send(peer.address, WorkerMessage::Merge { session, message });
+        outbox.send(
+            peer.address,
+            WorkerMessage::Merge {
+                session,
+                pass,
+                message,
+            },
+        );
     }
 
     /// Sends the sections that are due, and returns the time of the next retry. No payload that is
@@ -185,7 +195,7 @@ impl Shuffle {
         frontier: Option<u64>,
         outbox: &mut Outbox,
     ) -> Option<Instant> {
-        let session = self.session;
+        let (session, pass) = (self.session, self.pass);
         for peer in &mut self.peers {
             peer.unsent_section.frontier = frontier;
             let has_news = !peer.unsent_section.payloads.is_empty()
@@ -204,7 +214,14 @@ impl Shuffle {
                 };
                 peer.retry_time = Some(now + delay);
                 let message = MergeMessage::Section { sequence, section };
-                outbox.send(peer.address, WorkerMessage::Merge { session, message });
+                outbox.send(
+                    peer.address,
+                    WorkerMessage::Merge {
+                        session,
+                        pass,
+                        message,
+                    },
+                );
             }
         }
         self.peers.iter().filter_map(|peer| peer.retry_time).min()

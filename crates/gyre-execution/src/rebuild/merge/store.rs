@@ -15,6 +15,8 @@ pub(super) struct SpillingStore {
     file_system: Arc<dyn FileSystem>,
     min_free_disk_bytes: u64,
     max_resident_bytes: usize,
+    /// Set once blocks have returned to memory, after which none is spilled.
+    has_yielded_space: bool,
     files: SpillFiles,
     resident_blocks: BTreeMap<u64, Bytes>,
     resident_bytes: usize,
@@ -22,19 +24,22 @@ pub(super) struct SpillingStore {
 }
 
 impl SpillingStore {
+    /// Creates a store whose files leave `reserved_bytes` free, besides `min_free_disk_bytes`.
     pub fn open(
         context: &ServiceContext,
         worker: WorkerId,
         max_resident_bytes: usize,
+        reserved_bytes: u64,
     ) -> io::Result<Self> {
         let min_free_disk_bytes = context.settings.min_free_disk_bytes;
         Ok(Self {
             file_system: Arc::clone(&context.file_system),
             min_free_disk_bytes,
             max_resident_bytes,
+            has_yielded_space: false,
             files: SpillFiles::open(
                 Arc::clone(&context.file_system),
-                min_free_disk_bytes,
+                min_free_disk_bytes.saturating_add(reserved_bytes),
                 worker,
             )?,
             resident_blocks: BTreeMap::new(),
@@ -43,10 +48,15 @@ impl SpillingStore {
         })
     }
 
+    /// Returns whether more than `max_resident_bytes` are in memory.
+    pub fn is_overflowing(&self) -> bool {
+        self.resident_bytes > self.max_resident_bytes
+    }
+
     /// Spills the blocks beyond `max_resident_bytes` as far as the disk has space, and deletes the files
     /// that have been read.
     pub fn spill_blocks(&mut self) -> io::Result<()> {
-        while self.resident_bytes > self.max_resident_bytes {
+        while self.is_overflowing() && !self.has_yielded_space {
             let blocks = self.resident_blocks.values().rev();
             // The rebuild's memory budget limits the blocks that cannot be written.
             let Ok(locations) = self.files.write_payloads(blocks) else {
@@ -76,7 +86,7 @@ impl SpillingStore {
         {
             return Ok(false);
         }
-        self.max_resident_bytes = usize::MAX;
+        self.has_yielded_space = true;
         let block_ids = self.spilled_blocks.keys().rev().take(BLOCKS_PER_CALL);
         for block_id in Vec::from_iter(block_ids.copied()) {
             let block = self.take_block(block_id)?;
