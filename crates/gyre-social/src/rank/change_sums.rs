@@ -30,14 +30,16 @@ impl<const IS_DENSE: bool> ChangeSums<IS_DENSE> {
         }
     }
 
+    /// Adds each of `differences` to the sum at the corresponding element of `indexes`.
     #[inline(never)]
-    pub fn add_changes(&mut self, changes: impl Iterator<Item = Change> + Clone) {
-        let max_index = (changes.clone()).fold(0, |max, change| change.index.max(max));
+    pub fn add_changes<I: Copy + Into<u32>>(&mut self, indexes: &[I], differences: &[i64]) {
+        let max_index = (indexes.iter()).fold(0, |max, &index| index.into().max(max));
         self.grow_to(max_index as usize + 1);
         let (sums, changed_bits) = (&mut self.sums[..], &mut self.changed_bits[..]);
-        let mut lookahead = Lookahead::with_distance(changes.clone(), 2 * PREFETCH_DISTANCE);
-        for Change { index, difference } in changes {
-            lookahead.advance(|later| prefetch(sums, later.index as usize));
+        let mut lookahead = Lookahead::with_distance(indexes, 2 * PREFETCH_DISTANCE);
+        for (&index, &difference) in indexes.iter().zip(differences) {
+            lookahead.advance(|&later| prefetch(sums, later.into() as usize));
+            let index = index.into();
             if !IS_DENSE {
                 changed_bits[index as usize / GROUP_LENGTH] |= 1 << (index % u64::BITS);
             }
@@ -50,7 +52,9 @@ impl<const IS_DENSE: bool> ChangeSums<IS_DENSE> {
     }
 
     pub fn add_lists(&mut self, lists: &[Bytes]) {
-        decode_lists(lists, |changes| self.add_changes(changes.iter().copied()));
+        decode_lists(lists, |changes| {
+            self.add_changes(changes.indexes, changes.differences)
+        });
     }
 
     /// Resets the sums, and passes the nonzero ones to `visit`, in slices, in ascending order of index.
@@ -114,7 +118,7 @@ impl<const IS_DENSE: bool> ChangeSums<IS_DENSE> {
     pub fn consolidate_lists(&mut self, lists: &[Bytes]) -> Bytes {
         let mut encoder = ChangeEncoder::default();
         self.add_lists(lists);
-        self.drain(&mut |changes| encoder.extend(changes));
+        self.drain(&mut |changes| encoder.extend(changes.iter().copied()));
         encoder.take_list()
     }
 }
@@ -136,7 +140,9 @@ mod tests {
         let mut sums = ChangeSums::<IS_DENSE>::default();
         for changes in rounds {
             let mut actual = Vec::new();
-            (changes.chunks(100)).for_each(|changes| sums.add_changes(changes.iter().copied()));
+            for change in changes {
+                sums.add_changes(&[change.index], &[change.difference]);
+            }
             sums.drain(&mut |changes| actual.extend_from_slice(changes));
             assert_eq!(actual, sum_changes(changes));
         }

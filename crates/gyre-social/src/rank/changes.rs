@@ -1,35 +1,17 @@
-//! Changes to an array of masses or ranks, and their encoding.
+//! Changes to an array of masses or ranks, and their encoding as a list of [chunks](super::chunk).
 //!
-//! Messages, reports, checkpoint logs and the history all use this encoding. A list is a sequence of
-//! chunks, each with ascending indexes in the Elias-Fano representation:
-//!
-//! | Part | Content |
-//! |---|---|
-//! | Header | One byte each: the length, the number of low bits, and the size of the high part. Varints: the first index, and the size of the magnitudes. |
-//! | High part | For change `i`, the bit at `i + (offset >> low_bit_count)` is set, where `offset` is its distance from the first index. |
-//! | Low part | For each change: its sign, whether its magnitude exceeds 1, and the low bits of `offset`. |
-//! | Magnitudes | A varint for each that exceeds 1. |
-//!
-//! No position depends on the value of an earlier change, so their decoding overlaps in the processor.
+//! Messages, reports, checkpoint logs and the history are all such lists.
 
 use std::hint::select_unpredictable;
 
 use bytes::Bytes;
-use gyre_dataflow::{DecodeError, codec};
+use gyre_dataflow::DecodeError;
 
-use crate::state::{Decoder, write_varint};
-
-/// The most changes of one chunk.
-pub(super) const CHUNK_LENGTH: usize = 128;
+use super::chunk::{CHUNK_LENGTH, Chunk, ChunkBuffers, PADDED_LENGTH};
+use super::processor::run_optimized;
 
 /// About this many changes are passed on together: enough for prefetching, and few enough for the cache.
 pub(super) const SLICE_LENGTH: usize = 1024;
-
-/// The high part has fewer than three bits per change.
-const MAX_HIGH_WORD_COUNT: usize = 8;
-
-/// The size of the low part at 34 bits per change, and padding for a 64-bit access.
-const PADDED_LOW_BYTES: usize = 34 * CHUNK_LENGTH / 8 + 8;
 
 /// A change of the element at `index`. Sums of `difference` wrap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -39,221 +21,192 @@ pub(super) struct Change {
     pub difference: i64,
 }
 
-/// Sums and encodes changes whose indexes do not descend. It omits sums of 0.
+/// A slice of changes, as two arrays of equal length.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Changes<'a> {
+    pub indexes: &'a [u32],
+    pub differences: &'a [i64],
+}
+
+impl<'a> Changes<'a> {
+    #[inline]
+    pub fn iter(self) -> impl ExactSizeIterator<Item = Change> + Clone + 'a {
+        (self.indexes.iter().zip(self.differences))
+            .map(|(&index, &difference)| Change { index, difference })
+    }
+
+    /// Returns the difference at `index`, or 0. The indexes must ascend.
+    pub fn find_difference(self, index: u32) -> i64 {
+        (self.indexes.binary_search(&index)).map_or(0, |position| self.differences[position])
+    }
+}
+
+/// Encodes changes. It sums consecutive ones with the same index, and omits sums of 0.
 #[derive(Clone, Debug)]
 pub(super) struct ChangeEncoder {
-    /// The sum so far at the newest index.
-    newest: Change,
+    /// The number of low bits in which an index may be lower than the previous one.
+    unordered_bit_count: u32,
+    /// The number of finished sums. The next element is the sum so far at the newest index.
     length: usize,
-    chunk: [Change; CHUNK_LENGTH],
+    indexes: [u32; PADDED_LENGTH],
+    differences: [i64; CHUNK_LENGTH],
+    buffers: ChunkBuffers,
     bytes: Vec<u8>,
 }
 
 impl Default for ChangeEncoder {
     fn default() -> Self {
         Self {
-            newest: Change::default(),
+            unordered_bit_count: 0,
             length: 0,
-            chunk: [Change::default(); _],
+            indexes: [0; _],
+            differences: [0; _],
+            buffers: ChunkBuffers::default(),
             bytes: Vec::new(),
         }
     }
 }
 
 impl ChangeEncoder {
-    #[inline(always)]
-    pub fn push(&mut self, Change { index, difference }: Change) {
-        let (newest, is_new) = (self.newest, index != self.newest.index);
-        self.chunk[self.length % CHUNK_LENGTH] = newest;
-        self.length += usize::from(is_new & (newest.difference != 0));
-        let difference =
-            difference.wrapping_add(select_unpredictable(is_new, 0, newest.difference));
-        self.newest = Change { index, difference };
-        if self.length == CHUNK_LENGTH {
-            self.flush_chunk();
+    /// Adds `changes`, whose indexes must not descend from the previous ones.
+    #[inline(never)]
+    pub fn extend(&mut self, changes: impl IntoIterator<Item = Change>) {
+        let mut length = self.length;
+        let (mut newest_index, mut sum) = (self.indexes[length], self.differences[length]);
+        for Change { index, difference } in changes {
+            let is_new = index != std::mem::replace(&mut newest_index, index);
+            length += usize::from(is_new & (sum != 0));
+            if length >= CHUNK_LENGTH {
+                self.flush_chunk(std::mem::take(&mut length));
+            }
+            sum = difference.wrapping_add(select_unpredictable(is_new, 0, sum));
+            (self.indexes[length], self.differences[length]) = (index, sum);
         }
+        self.length = length;
     }
 
-    pub fn extend(&mut self, changes: &[Change]) {
-        changes.iter().for_each(|&change| self.push(change));
+    #[inline(never)]
+    fn flush_chunk(&mut self, length: usize) {
+        let Self {
+            indexes,
+            differences,
+            buffers,
+            bytes,
+            ..
+        } = self;
+        let unordered_bit_count = self.unordered_bit_count;
+        run_optimized(
+            #[inline(always)]
+            || buffers.encode(indexes, differences, length, unordered_bit_count, bytes),
+        );
     }
 
-    /// Encodes all changes, and returns the size of the list.
-    fn finish_list(&mut self) -> usize {
-        let newest = std::mem::take(&mut self.newest);
-        self.chunk[self.length] = newest;
-        self.length += usize::from(newest.difference != 0);
-        self.flush_chunk();
-        self.bytes.len()
+    /// Ends the current chunk, so that the next index may have any value.
+    fn finish_chunk(&mut self) {
+        let length = self.length + usize::from(self.differences[self.length] != 0);
+        if length > 0 {
+            self.flush_chunk(length);
+        }
+        (self.length, self.differences[0]) = (0, 0);
+    }
+
+    /// Appends the chunks of `changes` to `bytes`, apart from the encoder's own list, which must be empty.
+    ///
+    /// The indexes must not descend, except in their lowest `unordered_bit_count` bits.
+    pub fn append_chunks(
+        &mut self,
+        changes: &[Change],
+        unordered_bit_count: u32,
+        bytes: &mut Vec<u8>,
+    ) {
+        std::mem::swap(&mut self.bytes, bytes);
+        self.unordered_bit_count = unordered_bit_count;
+        self.extend(changes.iter().copied());
+        self.finish_chunk();
+        self.unordered_bit_count = 0;
+        std::mem::swap(&mut self.bytes, bytes);
     }
 
     /// Returns the list, and starts a new one.
     pub fn take_list(&mut self) -> Bytes {
-        let list = Self::take_lists(std::slice::from_mut(self)).next();
-        list.expect("each encoder has a list")
-    }
-
-    /// Iterates over [`Self::take_list`] of each of `encoders`. The lists share one allocation.
-    pub fn take_lists(encoders: &mut [Self]) -> impl Iterator<Item = Bytes> {
-        let mut bytes = Vec::with_capacity(encoders.iter_mut().map(Self::finish_list).sum());
-        (encoders.iter()).for_each(|encoder| bytes.extend_from_slice(&encoder.bytes));
-        let mut bytes = Bytes::from(bytes);
-        encoders.iter_mut().map(move |encoder| {
-            let list = bytes.split_to(encoder.bytes.len());
-            gyre_dataflow::clear_buffer(&mut encoder.bytes);
-            list
-        })
-    }
-
-    #[inline(never)]
-    fn flush_chunk(&mut self) {
-        let changes = &self.chunk[..std::mem::take(&mut self.length)];
-        let (Some(first), Some(last)) = (changes.first(), changes.last()) else {
-            return;
-        };
-        debug_assert!(changes.is_sorted_by_key(|change| change.index));
-        let mean_gap = (last.index - first.index) / changes.len() as u32;
-        let low_bit_count = mean_gap.checked_ilog2().unwrap_or(0);
-        let (mut high_words, mut low_bytes) = ([0_u64; MAX_HIGH_WORD_COUNT], [0; PADDED_LOW_BYTES]);
-        let (mut large_positions, mut large_count) = ([0_u8; CHUNK_LENGTH], 0);
-        let (mut word, mut bit_count, mut low_length) = (0, 0, 0);
-        // The current word stays in a register, since reading it back would wait for each store.
-        let (mut high_word, mut word_number) = (0, 0);
-        for (position, change) in changes.iter().enumerate() {
-            let offset = u64::from(change.index - first.index);
-            let high_bit = (offset >> low_bit_count) as usize + position;
-            let is_same_word = std::mem::replace(&mut word_number, high_bit / 64) == high_bit / 64;
-            high_word = select_unpredictable(is_same_word, high_word, 0) | 1 << (high_bit % 64);
-            high_words[word_number % MAX_HIGH_WORD_COUNT] = high_word;
-            let is_large = change.difference.wrapping_add(1) as u64 > 2;
-            large_positions[large_count % CHUNK_LENGTH] = position as u8;
-            large_count += usize::from(is_large);
-            let low_bits = offset & ((1 << low_bit_count) - 1);
-            let code = low_bits << 2 | u64::from(is_large) << 1 | u64::from(change.difference < 0);
-            word |= code << bit_count;
-            low_bytes[low_length..low_length + 8].copy_from_slice(&word.to_le_bytes());
-            bit_count += low_bit_count + 2;
-            low_length += bit_count as usize / 8;
-            word >>= bit_count & !7;
-            bit_count %= 8;
-        }
-        let magnitudes = (large_positions[..large_count].iter())
-            .map(|&position| changes[usize::from(position)].difference.unsigned_abs());
-        let count_varint_bytes = |magnitude: u64| match magnitude {
-            ..0x80 => 1,
-            _ => u64::from(magnitude.ilog2() / 7 + 1),
-        };
-        let high_length =
-            (((last.index - first.index) >> low_bit_count) as usize + changes.len()).div_ceil(8);
-        let bytes = &mut self.bytes;
-        bytes.extend([changes.len() as u8, low_bit_count as u8, high_length as u8]);
-        write_varint(bytes, first.index.into());
-        write_varint(bytes, magnitudes.clone().map(count_varint_bytes).sum());
-        bytes.extend_from_slice(&high_words.map(u64::to_le_bytes).as_flattened()[..high_length]);
-        bytes.extend_from_slice(&low_bytes[..low_length + usize::from(bit_count > 0)]);
-        magnitudes.for_each(|magnitude| write_varint(bytes, magnitude));
+        self.finish_chunk();
+        let list = Bytes::copy_from_slice(&self.bytes);
+        gyre_dataflow::clear_buffer(&mut self.bytes);
+        list
     }
 }
 
-/// A chunk of which only the header has been decoded.
-pub(super) struct Chunk<'a> {
+/// Collects the changes of chunks, until it has at least `LENGTH - PADDED_LENGTH`.
+pub(super) struct ChangeDecoder<const LENGTH: usize = { PADDED_LENGTH + 1 }> {
     length: usize,
-    low_bit_count: usize,
-    pub first_index: u32,
-    high_bytes: &'a [u8],
-    low_bytes: &'a [u8],
-    magnitudes: &'a [u8],
+    indexes: [u32; LENGTH],
+    differences: [i64; LENGTH],
+    buffers: ChunkBuffers,
 }
 
-impl<'a> Chunk<'a> {
-    /// Removes the first chunk from `list`.
-    #[inline]
-    pub fn split_off(list: &mut &'a [u8]) -> Result<Self, DecodeError> {
-        let [length, low_bit_count, high_length] = codec::take_array(list)?.map(usize::from);
-        if length > CHUNK_LENGTH || low_bit_count > 32 || high_length > 8 * MAX_HIGH_WORD_COUNT {
-            return Err(DecodeError::new(format!(
-                "no chunk has length {length}, low_bit_count {low_bit_count} and high_length {high_length}"
-            )));
+impl<const LENGTH: usize> Default for ChangeDecoder<LENGTH> {
+    fn default() -> Self {
+        Self {
+            length: 0,
+            indexes: [0; _],
+            differences: [0; _],
+            buffers: ChunkBuffers::default(),
         }
-        let mut decoder = Decoder::new(list);
-        let (first_index, magnitude_length) = (decoder.read_u32()?, decoder.read_u32()?);
-        let chunk = Self {
-            length,
-            low_bit_count,
-            first_index,
-            high_bytes: decoder.read_bytes(high_length)?,
-            low_bytes: decoder.read_bytes((length * (low_bit_count + 2)).div_ceil(8))?,
-            magnitudes: decoder.read_bytes(magnitude_length as usize)?,
-        };
-        *list = decoder.remainder();
-        Ok(chunk)
     }
+}
 
-    fn may_contain(&self, index: u32) -> bool {
-        let high_part = u64::from(index.wrapping_sub(self.first_index)) >> self.low_bit_count;
-        high_part as usize + self.length <= 8 * self.high_bytes.len()
-    }
-
-    /// Decodes the changes into the start of `buffer`, and returns them.
+impl<const LENGTH: usize> ChangeDecoder<LENGTH> {
+    /// Adds the changes of `chunk`, and returns whether [`Self::take_changes`] must precede the next.
     #[inline(never)]
-    pub fn decode<'b>(
-        &self,
-        buffer: &'b mut [Change; CHUNK_LENGTH],
-    ) -> Result<&'b [Change], DecodeError> {
-        let (mut high_bytes, mut low_bytes) =
-            ([[0; 8]; MAX_HIGH_WORD_COUNT], [0; PADDED_LOW_BYTES]);
-        high_bytes.as_flattened_mut()[..self.high_bytes.len()].copy_from_slice(self.high_bytes);
-        low_bytes[..self.low_bytes.len()].copy_from_slice(self.low_bytes);
-        let (mut large_positions, mut large_count) = ([0_u8; CHUNK_LENGTH], 0);
-        let (high_unit, mut position, mut low_bit) = (1_u64 << self.low_bit_count, 0, 0);
-        for (number, mut high_word) in high_bytes.map(u64::from_le_bytes).into_iter().enumerate() {
-            while high_word != 0 && position < self.length {
-                let high_part = 64 * number + high_word.trailing_zeros() as usize - position;
-                high_word &= high_word - 1;
-                let word = low_bytes[low_bit / 8..].first_chunk();
-                let code = u64::from_le_bytes(*word.expect("low_bytes is padded")) >> (low_bit % 8);
-                let offset = high_part as u64 * high_unit + (code >> 2 & (high_unit - 1));
-                buffer[position % CHUNK_LENGTH] = Change {
-                    index: self.first_index.wrapping_add(offset as u32),
-                    difference: 1 - 2 * (code & 1) as i64,
-                };
-                large_positions[large_count % CHUNK_LENGTH] = position as u8;
-                large_count += (code >> 1 & 1) as usize;
-                position += 1;
-                low_bit += self.low_bit_count + 2;
-            }
+    fn add_chunk(&mut self, chunk: &Chunk) -> Result<bool, DecodeError> {
+        const HAS_SPACE: &str = "a full decoder has been emptied";
+        let indexes = self.indexes[self.length..]
+            .first_chunk_mut()
+            .expect(HAS_SPACE);
+        let differences = self.differences[self.length..]
+            .first_chunk_mut()
+            .expect(HAS_SPACE);
+        run_optimized(
+            #[inline(always)]
+            || chunk.decode(&mut self.buffers, indexes, differences),
+        )?;
+        self.length += chunk.length;
+        Ok(self.length + PADDED_LENGTH >= LENGTH)
+    }
+
+    #[inline]
+    fn take_changes(&mut self) -> Changes<'_> {
+        let length = std::mem::take(&mut self.length);
+        Changes {
+            indexes: &self.indexes[..length],
+            differences: &self.differences[..length],
         }
-        let mut magnitudes = Decoder::new(self.magnitudes);
-        for &position in &large_positions[..large_count] {
-            let change = &mut buffer[usize::from(position) % CHUNK_LENGTH];
-            change.difference = change
-                .difference
-                .wrapping_mul(magnitudes.read_varint()? as i64);
-        }
-        if position < self.length {
-            let message = format!("a chunk has {position} of {} indexes", self.length);
-            return Err(DecodeError::new(message));
-        }
-        Ok(&buffer[..position])
+    }
+
+    /// Returns the changes of `chunk`, which this job has encoded.
+    pub fn decode_chunk(&mut self, chunk: &Chunk) -> Changes<'_> {
+        self.add_chunk(chunk).expect(VALID_LIST);
+        self.take_changes()
     }
 }
 
 /// Passes the changes of `lists` to `visit` in slices.
 pub(super) fn try_decode_lists(
     lists: &[impl AsRef<[u8]>],
-    mut visit: impl FnMut(&[Change]),
+    mut visit: impl FnMut(Changes),
 ) -> Result<(), DecodeError> {
-    let (mut buffer, mut length) = ([Change::default(); SLICE_LENGTH + CHUNK_LENGTH], 0);
+    if lists.is_empty() {
+        return Ok(());
+    }
+    let mut decoder = ChangeDecoder::<{ SLICE_LENGTH + PADDED_LENGTH }>::default();
     for mut list in lists.iter().map(AsRef::as_ref) {
         while !list.is_empty() {
-            let space = (buffer[length..].first_chunk_mut()).expect("length < SLICE_LENGTH");
-            length += Chunk::split_off(&mut list)?.decode(space)?.len();
-            if length >= SLICE_LENGTH {
-                visit(&buffer[..std::mem::take(&mut length)]);
+            if decoder.add_chunk(&Chunk::split_off(&mut list)?)? {
+                visit(decoder.take_changes());
             }
         }
     }
-    visit(&buffer[..length]);
+    visit(decoder.take_changes());
     Ok(())
 }
 
@@ -261,29 +214,25 @@ pub(super) fn try_decode_lists(
 pub(super) const VALID_LIST: &str = "a ChangeEncoder wrote the list";
 
 /// Like [`try_decode_lists`], for lists that this job has encoded.
-pub(super) fn decode_lists(lists: &[Bytes], visit: impl FnMut(&[Change])) {
+pub(super) fn decode_lists(lists: &[Bytes], visit: impl FnMut(Changes)) {
     try_decode_lists(lists, visit).expect(VALID_LIST);
 }
 
 /// Returns the sum of the changes of `lists` at `index`.
 pub(super) fn sum_changes_at(lists: &[Bytes], index: u32) -> i64 {
-    let (mut buffer, mut sum) = ([Change::default(); _], 0_i64);
+    let (mut decoder, mut sum) = (<ChangeDecoder>::default(), 0_i64);
     for mut list in lists.iter().map(Bytes::as_ref) {
         while !list.is_empty() {
             let chunk = Chunk::split_off(&mut list).expect(VALID_LIST);
             if chunk.may_contain(index) {
-                let changes = chunk.decode(&mut buffer).expect(VALID_LIST);
-                sum = sum.wrapping_add(find_difference(changes, index));
+                let changes = decoder.decode_chunk(&chunk).iter();
+                for change in changes.filter(|change| change.index == index) {
+                    sum = sum.wrapping_add(change.difference);
+                }
             }
         }
     }
     sum
-}
-
-/// Returns the difference at `index` in the ascending `changes`, or 0.
-pub(super) fn find_difference(changes: &[Change], index: u32) -> i64 {
-    (changes.binary_search_by_key(&index, |change| change.index))
-        .map_or(0, |position| changes[position].difference)
 }
 
 #[cfg(test)]
@@ -321,7 +270,7 @@ pub(super) mod tests {
 
     pub fn encode_changes(changes: &[Change]) -> Bytes {
         let mut encoder = ChangeEncoder::default();
-        encoder.extend(changes);
+        encoder.extend(changes.iter().copied());
         encoder.take_list()
     }
 
@@ -330,7 +279,7 @@ pub(super) mod tests {
         fn list_holds_the_sums_and_truncation_is_detected(mut changes in generate_changes(32)) {
             changes.sort_by_key(|change| change.index);
             let (lists, mut actual) = ([encode_changes(&changes)], Vec::new());
-            decode_lists(&lists, |changes| actual.extend_from_slice(changes));
+            decode_lists(&lists, |changes| actual.extend(changes.iter()));
             prop_assert_eq!(&actual, &sum_changes(&changes));
             for change in actual.iter().step_by(7).chain(actual.last()) {
                 prop_assert_eq!(sum_changes_at(&lists, change.index), { change.difference });
@@ -338,6 +287,28 @@ pub(super) mod tests {
             if let Some((_, truncated)) = lists[0].split_last() {
                 let result = try_decode_lists(&[truncated], |_| {});
                 prop_assert!(result.is_err());
+            }
+        }
+
+        #[test]
+        fn partly_ordered_changes_keep_their_sums_and_a_reused_encoder_repeats_its_bytes(
+            mut changes in generate_changes(32),
+            earlier_changes in generate_changes(32),
+            unordered_bit_count in 0..32_u32,
+        ) {
+            changes.sort_by_key(|change| change.index >> unordered_bit_count);
+            let (mut encoder, mut lists) = (ChangeEncoder::default(), [Vec::new(), Vec::new()]);
+            for list in &mut lists {
+                encoder.append_chunks(&changes, unordered_bit_count, list);
+                encoder.append_chunks(&sum_changes(&earlier_changes), 0, &mut Vec::new());
+            }
+            prop_assert_eq!(&lists[0], &lists[1]);
+            let (lists, mut actual) = ([Bytes::copy_from_slice(&lists[0])], Vec::new());
+            decode_lists(&lists, |changes| actual.extend(changes.iter()));
+            let expected = sum_changes(&changes);
+            prop_assert_eq!(&sum_changes(&actual), &expected);
+            for change in expected.iter().step_by(7) {
+                prop_assert_eq!(sum_changes_at(&lists, change.index), { change.difference });
             }
         }
     }

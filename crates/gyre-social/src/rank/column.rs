@@ -12,6 +12,9 @@ use crate::state::{LargeArray, RollingSnapshot, SnapshotRecord, prefetch};
 
 pub(super) const BLOCK_LENGTH: usize = 1 << 15;
 
+/// The most indexes of one [`NarrowArray::read_values`].
+pub(super) const READ_LENGTH: usize = 256;
+
 /// An element of a [`NarrowArray`], which holds the *low part* of a value.
 pub(super) trait Cell: Copy + Default {
     /// A value is *large* from here on, and so is its low part. A smaller value equals its low part.
@@ -57,6 +60,26 @@ impl<C: Cell> NarrowArray<C> {
             return low_part;
         }
         low_part.wrapping_add(self.remainders[&index])
+    }
+
+    /// Replaces `values` by those at up to [`READ_LENGTH`] `indexes`. Separate passes overlap the cache misses of the
+    /// cells, and then those of the remainders.
+    #[inline]
+    pub fn read_values(&self, indexes: impl Iterator<Item = u32> + Clone, values: &mut Vec<u64>) {
+        indexes.clone().for_each(|index| self.prefetch(index));
+        let get_low_part =
+            |index| (self.cells.get(index as usize)).map_or(0, |cell: &C| cell.get_low_part());
+        values.clear();
+        values.extend(indexes.clone().map(get_low_part));
+        let (mut large_cells, mut large_count) = ([(0, 0); READ_LENGTH], 0);
+        for ((position, index), &low_part) in (0_u32..).zip(indexes).zip(&*values) {
+            large_cells[large_count % READ_LENGTH] = (position, index);
+            large_count += usize::from(low_part >= C::MIN_LARGE);
+        }
+        for (position, index) in &large_cells[..large_count] {
+            let value = &mut values[*position as usize];
+            *value = value.wrapping_add(self.remainders[index]);
+        }
     }
 
     /// Applies `change`, and returns the previous value.
@@ -210,7 +233,7 @@ impl<C: Cell> Column<C> {
             SnapshotRecord::Progress => {}
             SnapshotRecord::Block(number) => values.append_block(number, MassBlock::decode(value)?),
             SnapshotRecord::Log(scope) => try_decode_lists(&[value], |changes| {
-                for &change in changes {
+                for change in changes.iter() {
                     if scope.contains(change.index as usize / BLOCK_LENGTH) {
                         values.add(change);
                     }

@@ -6,7 +6,8 @@ use std::ops::Bound;
 use bytes::Bytes;
 use gyre_dataflow::{DecodeError, Epoch, HISTORY_EPOCHS, TableDelta, codec};
 
-use super::changes::{CHUNK_LENGTH, Change, Chunk, VALID_LIST, find_difference};
+use super::changes::{Change, ChangeDecoder, Changes, VALID_LIST};
+use super::chunk::Chunk;
 
 /// The changes of each recent epoch that has any.
 #[derive(Debug, Default)]
@@ -81,7 +82,7 @@ impl PackedChanges {
         let (mut segments, mut remainder) = (Vec::new(), &list[..]);
         while !remainder.is_empty() {
             let offset = u32::try_from(list.len() - remainder.len()).map_err(DecodeError::new)?;
-            let first_index = Chunk::split_off(&mut remainder)?.first_index;
+            let first_index = Chunk::split_off(&mut remainder)?.base_index;
             segments.push(Segment {
                 first_index,
                 offset,
@@ -101,22 +102,18 @@ impl PackedChanges {
         &self.segments[position.saturating_sub(1)..]
     }
 
-    fn decode_segment<'a>(
-        &self,
-        segment: &Segment,
-        buffer: &'a mut [Change; CHUNK_LENGTH],
-    ) -> &'a [Change] {
+    fn decode_segment<'a>(&self, segment: &Segment, decoder: &'a mut ChangeDecoder) -> Changes<'a> {
         let chunk = Chunk::split_off(&mut &self.list[segment.offset as usize..]);
-        chunk
-            .and_then(|chunk| chunk.decode(buffer))
-            .expect(VALID_LIST)
+        decoder.decode_chunk(&chunk.expect(VALID_LIST))
     }
 
     /// Iterates over the changes from `start_index` on.
     pub fn iterate_from(&self, start_index: u32) -> impl Iterator<Item = Change> {
-        let mut buffer = [Change::default(); _];
+        let mut decoder = ChangeDecoder::default();
         (self.find_segments(start_index).iter())
-            .flat_map(move |segment| self.decode_segment(segment, &mut buffer).to_vec())
+            .flat_map(move |segment| {
+                Vec::from_iter(self.decode_segment(segment, &mut decoder).iter())
+            })
             .skip_while(move |change| change.index < start_index)
     }
 
@@ -134,7 +131,7 @@ impl PackedChanges {
     /// Subtracts the changes from `ranks`, which holds ascending indexes with their ranks. It decodes
     /// only the segments that have one of those indexes.
     pub fn undo_changes(&self, mut ranks: &mut [(u32, u64)]) {
-        let mut buffer = [Change::default(); _];
+        let mut decoder = ChangeDecoder::default();
         while let Some(&(start_index, _)) = ranks.first()
             && let [segment, later_segments @ ..] = self.find_segments(start_index)
         {
@@ -143,9 +140,9 @@ impl PackedChanges {
             });
             let segment_ranks;
             (segment_ranks, ranks) = ranks.split_at_mut(rank_count);
-            let changes = self.decode_segment(segment, &mut buffer);
+            let changes = self.decode_segment(segment, &mut decoder);
             for (index, rank) in segment_ranks {
-                *rank = rank.wrapping_sub(find_difference(changes, *index) as u64);
+                *rank = rank.wrapping_sub(changes.find_difference(*index) as u64);
             }
         }
     }

@@ -1,14 +1,39 @@
 //! The masses of one worker's accounts at one iteration, with their slack.
 
-use std::hint::select_unpredictable;
-
-use super::changes::Change;
+use super::changes::{Change, Changes};
 use super::column::{Cell, Column};
 use super::share::{MAX_SLACK, Slack};
-use crate::state::{Lookahead, PREFETCH_DISTANCE, prefetch};
+use crate::state::prefetch;
 
 const SLACK_BITS: u32 = MAX_SLACK.count_ones();
 const MAX_LOW_PART: u64 = u16::MAX as u64 >> (2 * SLACK_BITS);
+
+/// The differences from `-MAX_SLACK` to `MAX_SLACK`, and one that stands for all others.
+const DIFFERENCE_COUNT: usize = 2 * MAX_SLACK as usize + 2;
+
+/// By a cell's slack and by a nonzero difference: what it adds to the cell, or 0 if it exceeds the slack.
+static INCREMENTS: [[u16; DIFFERENCE_COUNT]; 1 << (2 * SLACK_BITS)] = {
+    const fn limit_slack(slack: i64) -> i64 {
+        if slack < MAX_SLACK as i64 {
+            slack
+        } else {
+            MAX_SLACK as i64
+        }
+    }
+    let (mut table, mut position) = ([[0; _]; _], 0);
+    while position < DIFFERENCE_COUNT << (2 * SLACK_BITS) {
+        let (row, column) = (position / DIFFERENCE_COUNT, position % DIFFERENCE_COUNT);
+        let (slack, difference) = (row as i64, column as i64 - MAX_SLACK as i64);
+        let down = limit_slack((slack & MAX_SLACK as i64) + difference);
+        let up = limit_slack((slack >> SLACK_BITS) - difference);
+        if down >= 0 && up >= 0 {
+            table[row][column] =
+                ((difference << (2 * SLACK_BITS) | up << SLACK_BITS | down) - slack) as u16;
+        }
+        position += 1;
+    }
+    table
+};
 
 /// Everything that most messages need, so that they cost one cache miss.
 ///
@@ -36,20 +61,35 @@ pub(super) type MassColumn = Column<MassCell>;
 impl MassColumn {
     /// Adds those of `messages` that are within the slack, and appends the others to `exceeding`.
     #[inline(never)]
-    pub fn add_within_slack(&mut self, messages: &[Change], exceeding: &mut Vec<Change>) {
+    pub fn add_within_slack(&mut self, messages: Changes, exceeding: &mut Vec<Change>) {
+        const GROUP_LENGTH: usize = 32;
+        const PREFETCHED_GROUP_COUNT: usize = 3;
         let cells = &mut self.values.cells[..];
-        let mut lookahead = Lookahead::with_distance(messages, 2 * PREFETCH_DISTANCE);
-        for chunk in messages.chunks(u64::BITS as usize) {
+        let (first_indexes, later_indexes) = (messages.indexes).split_at(
+            messages
+                .indexes
+                .len()
+                .min(PREFETCHED_GROUP_COUNT * GROUP_LENGTH),
+        );
+        (first_indexes.iter()).for_each(|&index| prefetch(cells, index as usize));
+        let mut later_groups = later_indexes.chunks(GROUP_LENGTH);
+        let groups =
+            (messages.indexes.chunks(GROUP_LENGTH)).zip(messages.differences.chunks(GROUP_LENGTH));
+        for (indexes, differences) in groups {
+            for &index in later_groups.next().unwrap_or_default() {
+                prefetch(cells, index as usize);
+            }
             // Whether a message fits is unpredictable, so this has no branch on it.
             let mut exceeding_bits = 0_u64;
-            for message in chunk {
-                lookahead.advance(|later| prefetch(cells, later.index as usize));
-                let fits = (cells.get_mut(message.index as usize))
-                    .is_some_and(|cell| cell.try_add(message.difference));
-                exceeding_bits = exceeding_bits << 1 | u64::from(!fits);
+            for (&index, &difference) in indexes.iter().zip(differences) {
+                let fits =
+                    (cells.get_mut(index as usize)).is_some_and(|cell| cell.try_add(difference));
+                exceeding_bits = 2 * exceeding_bits + u64::from(!fits);
             }
             while exceeding_bits != 0 {
-                exceeding.push(chunk[chunk.len() - 1 - exceeding_bits.trailing_zeros() as usize]);
+                let position = indexes.len() - 1 - exceeding_bits.trailing_zeros() as usize;
+                let (index, difference) = (indexes[position], differences[position]);
+                exceeding.push(Change { index, difference });
                 exceeding_bits &= exceeding_bits - 1;
             }
         }
@@ -79,18 +119,14 @@ impl MassCell {
         Self((low_part << (2 * SLACK_BITS) | up << SLACK_BITS | down) as u16)
     }
 
-    /// Adds `difference` if it is within the slack, and returns whether it is.
+    /// Adds the nonzero `difference` if it is within the slack, and returns whether it is.
     #[inline(always)]
     fn try_add(&mut self, difference: i64) -> bool {
-        let (bits, max_slack) = (u64::from(self.0), u64::from(MAX_SLACK));
-        let down = (bits & max_slack).wrapping_add_signed(difference);
-        let up = (bits >> SLACK_BITS & max_slack).wrapping_sub(difference as u64);
-        // Unless the difference fits, one of them has wrapped.
-        let fits = down | up <= 2 * max_slack + 1;
-        let low_part = self.get_low_part().wrapping_add_signed(difference);
-        let sum = Self::new(low_part, down.min(max_slack), up.min(max_slack));
-        *self = select_unpredictable(fits, sum, *self);
-        fits
+        let column =
+            (difference.wrapping_add(MAX_SLACK.into()) as u64).min(DIFFERENCE_COUNT as u64 - 1);
+        let increment = INCREMENTS[usize::from(self.0) % INCREMENTS.len()][column as usize];
+        self.0 = self.0.wrapping_add(increment);
+        increment != 0
     }
 }
 
@@ -111,7 +147,7 @@ mod tests {
             MAX_LOW_PART,
             1 << 40,
         ] {
-            for difference in (-17..=17).chain([i64::MIN, i64::MAX]) {
+            for difference in (-17..0).chain(1..=17).chain([i64::MIN, i64::MAX]) {
                 let (mut masses, mut exceeding) = (MassColumn::default(), Vec::new());
                 let create_change = |difference| Change {
                     index: 7,
@@ -119,7 +155,11 @@ mod tests {
                 };
                 masses.values.add(create_change(mass as i64));
                 masses.set_slack(7, Slack::MAX);
-                masses.add_within_slack(&[create_change(difference)], &mut exceeding);
+                let messages = Changes {
+                    indexes: &[7],
+                    differences: &[difference],
+                };
+                masses.add_within_slack(messages, &mut exceeding);
                 let sum = mass.wrapping_add_signed(difference);
                 let fits =
                     difference.unsigned_abs() <= MAX_SLACK.into() && (mass >= large || sum < large);

@@ -11,6 +11,7 @@
 
 mod change_sums;
 mod changes;
+mod chunk;
 mod column;
 mod delta;
 mod differences;
@@ -20,8 +21,10 @@ mod mass_block;
 mod masses;
 mod message_writer;
 mod messages;
+mod part_writer;
 mod placement;
 mod plan;
+mod processor;
 mod propagate;
 mod provisional;
 mod rank_snapshot;

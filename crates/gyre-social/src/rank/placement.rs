@@ -11,6 +11,8 @@ pub(super) struct Placement {
     space: VertexSpace,
     /// The number of workers in a rank group.
     width: u32,
+    /// Replaces a division by `width`, exactly for dividends below 2^16.
+    width_reciprocal: u64,
     /// The greatest number of base workers per rank worker.
     ratio: u32,
     base_width: usize,
@@ -29,6 +31,7 @@ impl Placement {
         Self {
             space: VertexSpace::new(base_width),
             width: width as u32,
+            width_reciprocal: (1_u64 << u32::BITS).div_ceil(width as u64),
             ratio: base_width.div_ceil(width) as u32,
             base_width,
         }
@@ -38,12 +41,15 @@ impl Placement {
         self.width as usize
     }
 
-    /// Returns the number of a handle's low bits that do not affect the order of rank indexes.
-    pub fn count_unordered_bits(self) -> u32 {
-        match self.ratio {
-            1 => self.space.vertex(0, 1).0.trailing_zeros(),
-            _ => 0,
+    /// Returns a lower and an upper bound of the rank indexes of `vertices`, which must not be empty.
+    #[inline(always)]
+    pub fn find_index_bounds(self, vertices: &[Vertex]) -> (u32, u32) {
+        let (mut min, mut max) = (u32::MAX, 0);
+        for vertex in vertices {
+            (min, max) = (vertex.0.min(min), vertex.0.max(max));
         }
+        let [min, max] = [min, max].map(|bits| self.space.index(Vertex(bits)) * self.ratio);
+        (min, max + (self.ratio - 1))
     }
 
     pub fn get_rank_worker(self, base_worker: usize) -> usize {
@@ -57,8 +63,9 @@ impl Placement {
         if self.ratio == 1 {
             return (base_worker, self.space.index(vertex));
         }
-        let index = self.space.index(vertex) * self.ratio + base_worker / self.width;
-        (base_worker % self.width, index)
+        let position = ((u64::from(base_worker) * self.width_reciprocal) >> u32::BITS) as u32;
+        let index = self.space.index(vertex) * self.ratio + position;
+        (base_worker - position * self.width, index)
     }
 
     /// Returns the base workers of `rank_worker`.

@@ -16,8 +16,9 @@ use super::column::{Columns, count_bytes};
 use super::delta::SeedMass;
 use super::edit::{EdgeStore, SharedRankGraph};
 use super::masses::MassCell;
-use super::message_writer::{MessageWriter, Part};
+use super::message_writer::MessageWriter;
 use super::messages::{MassReport, MessageBatch};
+use super::part_writer::Part;
 use super::placement::Placement;
 use super::plan::{MassSet, Slot};
 use super::replica::ReplicaSources;
@@ -106,7 +107,7 @@ fn split_report(
     sums.drain(&mut |changes| {
         for &Change { index, difference } in changes {
             let (position, index) = placement.split_index(index);
-            encoders[position].push(Change { index, difference });
+            encoders[position].extend([Change { index, difference }]);
         }
     });
     let create_report = |(base_worker, encoder): (usize, &mut ChangeEncoder)| MassReport {
@@ -236,7 +237,7 @@ impl Propagate {
             let mut encoder = ChangeEncoder::default();
             for (index, mass) in input.seed_masses {
                 let difference = mass.wrapping_sub(step.masses.values.get(index)) as i64;
-                encoder.push(Change { index, difference });
+                encoder.extend([Change { index, difference }]);
             }
             input.lists.push(encoder.take_list());
         }
@@ -245,7 +246,7 @@ impl Propagate {
             let mut encoder = ChangeEncoder::default();
             sums.drain(&mut |changes| {
                 step.apply_sums(changes);
-                encoder.extend(changes);
+                encoder.extend(changes.iter().copied());
             });
             input.lists.push(encoder.take_list());
             self.spare_sums.push(sums);

@@ -99,7 +99,7 @@ impl ChangeSample {
         let new_lists = &lists[std::mem::replace(&mut self.read_list_count, lists.len())..];
         decode_lists(new_lists, |changes| {
             let mut total_difference = self.total_difference;
-            for &Change { index, difference } in changes {
+            for Change { index, difference } in changes.iter() {
                 if difference > min_gain {
                     self.gaining_indexes.insert(index);
                 }
@@ -137,7 +137,7 @@ impl AllRanks {
         let first_epoch = std::mem::replace(&mut self.next_epoch, epoch + 1);
         for (_, pending) in pending_epochs.range(first_epoch..=epoch) {
             decode_lists(&pending.lists, |changes| {
-                for change in changes {
+                for change in changes.iter() {
                     if let Some(sum) = self.rank_units.get_mut(change.index as usize) {
                         *sum = sum.wrapping_add(change.difference);
                     }

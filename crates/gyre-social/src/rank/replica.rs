@@ -234,10 +234,10 @@ impl Sources for ReplicaSources<'_> {
     }
 
     #[inline]
-    fn for_each_target(&self, index: u32, visit: impl FnMut(Vertex)) {
+    fn append_targets(&self, index: u32, targets: &mut Vec<Vertex>) {
         match self.may_be_edited_later(self.replica.accounts[index as usize]) {
-            true => self.list_earlier_targets(index).into_iter().for_each(visit),
-            false => self.replica.lists.for_each(index, visit),
+            true => targets.extend(self.list_earlier_targets(index)),
+            false => self.replica.lists.append_to(index, targets),
         }
     }
 

@@ -18,7 +18,6 @@ use super::rank_snapshot::RankSnapshot;
 use super::shadow_ranks::{ShadowRanks, visit_differences};
 use super::top::{RankedAccount, TopCandidates};
 use crate::graph::Graph;
-use crate::state::Lookahead;
 
 const BLOCKS_TABLE: u8 = 0;
 const HISTORY_TABLE: u8 = 1;
@@ -101,21 +100,28 @@ impl FinishedRanks {
     #[inline(never)]
     pub fn apply_changes(&mut self, changes: &[Change], graph: &Graph) {
         let (mut total, mut digest) = (self.total_rank_units, self.digest);
-        let mut lookahead = Lookahead::new(changes);
-        for &change in changes {
-            lookahead.advance(|later| {
-                self.ranks.prefetch(later.index);
-                graph.prefetch_account_id(later.index);
-            });
-            let previous_units = self.ranks.add(change);
-            let ranked = RankedAccount {
-                rank_units: previous_units.wrapping_add_signed(change.difference),
-                account: graph.account_id(change.index),
-            };
-            total = total.wrapping_add_signed(change.difference);
+        // Tight loops overlap more cache misses than one that does everything.
+        for change in changes {
+            self.ranks.prefetch(change.index);
+            graph.prefetch_account_id(change.index);
+        }
+        for &Change { index, difference } in changes {
+            total = total.wrapping_add_signed(difference);
             digest =
-                digest.wrapping_add(mix(ranked.account).wrapping_mul(change.difference as u64));
-            (self.top_candidates).update(change.index, previous_units, ranked);
+                digest.wrapping_add(mix(graph.account_id(index)).wrapping_mul(difference as u64));
+        }
+        let threshold_units = self.top_candidates.threshold_units();
+        for &change in changes {
+            let previous_units = self.ranks.add(change);
+            let rank_units = previous_units.wrapping_add_signed(change.difference);
+            if previous_units.max(rank_units) >= threshold_units {
+                let account = graph.account_id(change.index);
+                let ranked = RankedAccount {
+                    rank_units,
+                    account,
+                };
+                (self.top_candidates).update(change.index, previous_units, ranked);
+            }
         }
         (self.total_rank_units, self.digest) = (total, digest);
     }
@@ -238,7 +244,7 @@ impl RankResults {
         let (mut encoder, finished) = (ChangeEncoder::default(), &mut self.finished);
         let mut apply_changes = |finished: &mut FinishedRanks, changes: &[Change]| {
             finished.apply_changes(changes, graph);
-            encoder.extend(changes);
+            encoder.extend(changes.iter().copied());
         };
         match (self.shadows).finish_epoch(epoch, plan, &finished.ranks, &mut self.sums) {
             Some(promoted) => visit_differences(finished, promoted, apply_changes),

@@ -14,8 +14,8 @@ pub(super) trait Sources {
     /// Returns the id and the out-degree at any `index`. The id is valid only if the degree is not 0.
     fn get_source(&self, index: u32) -> (AccountId, u32);
 
-    /// Passes each account that the one at `index` follows to `visit`, in ascending order.
-    fn for_each_target(&self, index: u32, visit: impl FnMut(Vertex));
+    /// Appends the accounts that the one at `index` follows to `targets`, in ascending order.
+    fn append_targets(&self, index: u32, targets: &mut Vec<Vertex>);
 
     fn prefetch_source(&self, index: u32);
 
@@ -34,7 +34,7 @@ impl Sources for GraphSources<'_> {
         self.graph.index_count()
     }
 
-    #[inline]
+    #[inline(always)]
     fn get_source(&self, index: u32) -> (AccountId, u32) {
         // A restored column can have indexes that a later epoch had assigned.
         if index as usize >= self.index_count() {
@@ -45,8 +45,8 @@ impl Sources for GraphSources<'_> {
     }
 
     #[inline]
-    fn for_each_target(&self, index: u32, visit: impl FnMut(Vertex)) {
-        (self.graph).for_each_neighbor(Direction::Out, index, self.epoch, visit);
+    fn append_targets(&self, index: u32, targets: &mut Vec<Vertex>) {
+        (self.graph).append_neighbors(Direction::Out, index, self.epoch, targets);
     }
 
     #[inline]
@@ -119,10 +119,17 @@ impl EpochEdits {
         })
     }
 
+    /// Returns the added targets of `edit` followed by the removed ones, and the number of the former.
+    #[inline]
+    pub fn get_all_targets(&self, edit: &SourceEdit) -> (&[Vertex], usize) {
+        let [start, middle, end] = edit.target_offsets.map(|offset| offset as usize);
+        (&self.targets[start..end], middle - start)
+    }
+
     /// Returns the added and the removed targets of `edit`.
     #[inline]
     pub fn get_targets(&self, edit: &SourceEdit) -> [&[Vertex]; 2] {
-        let [start, middle, end] = edit.target_offsets.map(|offset| offset as usize);
-        [&self.targets[start..middle], &self.targets[middle..end]]
+        let (targets, added_count) = self.get_all_targets(edit);
+        targets.split_at(added_count).into()
     }
 }

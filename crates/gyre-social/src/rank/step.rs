@@ -5,11 +5,12 @@
 use bytes::Bytes;
 
 use super::changes::{Change, decode_lists};
+use super::column::READ_LENGTH;
 use super::masses::MassColumn;
 use super::message_writer::MessageWriter;
 use super::share::Damping;
 use super::sources::{EpochEdits, Sources};
-use crate::state::{Lookahead, sort_by_radix};
+use crate::state::sort_by_radix;
 
 /// The state that one iteration of one epoch reads and writes.
 ///
@@ -30,21 +31,20 @@ impl<S: Sources> Step<'_, S> {
     /// the account's current list needs the same difference.
     #[inline(never)]
     pub fn apply_edits(&mut self, edits: &EpochEdits) {
-        let mut lookahead = Lookahead::new(&edits.sources);
-        for edit in &edits.sources {
-            lookahead.advance(|later| self.masses.values.prefetch(later.index));
-            let mass = self.masses.values.get(edit.index);
-            let function = self.damping.create_function(edit.id, self.iteration);
-            let (previous_share, _) = function.evaluate(mass, edit.previous_degree);
-            let (share, slack) = function.evaluate(mass, edit.degree);
-            self.masses.set_slack(edit.index, slack);
-            if previous_share != 0 {
-                let ([added, removed], difference) =
-                    (edits.get_targets(edit), previous_share as i64);
-                self.writer.push_corrections(added, removed, difference);
-            }
-            if edit.degree > 0 {
-                self.writer.push_share(edit.index, previous_share, share);
+        let mut masses = Vec::with_capacity(READ_LENGTH);
+        for group in edits.sources.chunks(READ_LENGTH) {
+            (self.masses.values).read_values(group.iter().map(|edit| edit.index), &mut masses);
+            for (edit, &mass) in group.iter().zip(&masses) {
+                let function = self.damping.create_function(edit.id, self.iteration);
+                let (previous_share, _) = function.evaluate(mass, edit.previous_degree);
+                let (share, slack) = function.evaluate(mass, edit.degree);
+                self.masses.set_slack(edit.index, slack);
+                let (targets, added_count) = edits.get_all_targets(edit);
+                (self.writer).push_corrections(targets, added_count, previous_share as i64);
+                if edit.degree > 0 {
+                    let difference = share.wrapping_sub(previous_share) as i64;
+                    self.writer.push_share(edit.index, difference);
+                }
             }
         }
     }
@@ -69,20 +69,20 @@ impl<S: Sources> Step<'_, S> {
     /// Adds `sums`, each of which must be the last change of its mass in this step.
     #[inline(never)]
     pub fn apply_sums(&mut self, sums: &[Change]) {
-        let mut lookahead = Lookahead::new(sums);
-        for &sum in sums {
-            lookahead.advance(|later| {
-                self.sources.prefetch_source(later.index);
-                self.masses.values.prefetch(later.index);
-            });
-            let (id, degree) = self.sources.get_source(sum.index);
-            let function = self.damping.create_function(id, self.iteration);
-            let previous_mass = self.masses.values.add(sum);
-            let (previous_share, _) = function.evaluate(previous_mass, degree);
-            let mass = previous_mass.wrapping_add_signed(sum.difference);
-            let (share, slack) = function.evaluate(mass, degree);
-            self.masses.set_slack(sum.index, slack);
-            self.writer.push_share(sum.index, previous_share, share);
+        let mut masses = Vec::with_capacity(READ_LENGTH);
+        for group in sums.chunks(READ_LENGTH) {
+            (group.iter()).for_each(|sum| self.sources.prefetch_source(sum.index));
+            (self.masses.values).read_values(group.iter().map(|sum| sum.index), &mut masses);
+            for (&sum, &previous_mass) in group.iter().zip(&masses) {
+                let (id, degree) = self.sources.get_source(sum.index);
+                let function = self.damping.create_function(id, self.iteration);
+                self.masses.values.add(sum);
+                let (previous_share, _) = function.evaluate(previous_mass, degree);
+                let mass = previous_mass.wrapping_add_signed(sum.difference);
+                let (share, slack) = function.evaluate(mass, degree);
+                self.masses.set_slack(sum.index, slack);
+                (self.writer).push_share(sum.index, share.wrapping_sub(previous_share) as i64);
+            }
         }
     }
 

@@ -75,10 +75,8 @@ impl TopCandidates {
     /// Records that the account at `index` went from `previous_units` to the rank in `ranked`.
     #[inline]
     pub fn update(&mut self, index: u32, previous_units: u64, ranked: RankedAccount) {
-        if ranked <= self.threshold {
-            self.insert(index, ranked);
-        } else if previous_units >= self.threshold.rank_units {
-            self.candidates.remove(&index);
+        if previous_units.max(ranked.rank_units) >= self.threshold.rank_units {
+            self.update_candidate(index, ranked);
         }
     }
 
@@ -120,7 +118,11 @@ impl TopCandidates {
     }
 
     #[inline(never)]
-    fn insert(&mut self, index: u32, ranked: RankedAccount) {
+    fn update_candidate(&mut self, index: u32, ranked: RankedAccount) {
+        if ranked > self.threshold {
+            self.candidates.remove(&index);
+            return;
+        }
         self.candidates.insert(index, ranked);
         let retained_count = 2 * self.top_k + 16;
         if self.candidates.len() > 2 * retained_count {

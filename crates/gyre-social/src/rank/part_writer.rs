@@ -1,0 +1,177 @@
+//! The division of messages among their targets' workers, and their encoding.
+//!
+//! A [chunk](super::chunk) orders only the high bits of its indexes, so one pass of a counting sort
+//! suffices. Most messages to the same account become adjacent in it, and are summed.
+
+use bytes::Bytes;
+
+use super::changes::{Change, ChangeEncoder};
+use super::messages::MessageBatch;
+use super::placement::Placement;
+use super::plan::Slot;
+use super::processor::run_optimized;
+use crate::graph::Vertex;
+use crate::state::prefetch;
+
+/// The batches that one round sends.
+pub(super) type Part = Vec<MessageBatch>;
+
+/// Differences to the masses of accounts, as two arrays of equal length.
+#[derive(Debug, Default)]
+pub(super) struct Messages {
+    pub targets: Vec<Vertex>,
+    pub differences: Vec<i64>,
+}
+
+impl Messages {
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.targets.len()
+    }
+
+    #[inline]
+    pub fn truncate(&mut self, length: usize) {
+        self.targets.truncate(length);
+        self.differences.truncate(length);
+    }
+
+    /// Gives `difference` to the targets that have none yet.
+    #[inline]
+    pub fn fill_differences(&mut self, difference: i64) {
+        self.differences.resize(self.targets.len(), difference);
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct PartWriter {
+    placement: Placement,
+    /// About the most messages of a part.
+    pub max_length: usize,
+    pub slot: Slot,
+    /// By worker and then by the high bits of the rank index, the end of a bucket of `sorted_changes`.
+    bucket_ends: Vec<u32>,
+    sorted_changes: Vec<Change>,
+    encoder: ChangeEncoder,
+    /// By worker.
+    lists: Vec<Vec<u8>>,
+    /// The number of messages in `lists`.
+    length: usize,
+    parts: Vec<Part>,
+}
+
+impl PartWriter {
+    pub fn new(placement: Placement, max_length: usize) -> Self {
+        Self {
+            placement,
+            max_length,
+            slot: 0,
+            bucket_ends: Vec::new(),
+            sorted_changes: Vec::new(),
+            encoder: ChangeEncoder::default(),
+            lists: vec![Vec::new(); placement.width()],
+            length: 0,
+            parts: Vec::new(),
+        }
+    }
+
+    /// Frees the memory that more than `message_count` messages need.
+    pub fn shrink_to(&mut self, message_count: usize) {
+        self.bucket_ends.clear();
+        self.bucket_ends.shrink_to(2 * message_count);
+        self.sorted_changes.truncate(message_count);
+        self.sorted_changes.shrink_to(message_count);
+    }
+
+    /// Removes and encodes `messages`, and then ends the part if it is full.
+    pub fn write_messages(&mut self, messages: &mut Messages) {
+        if messages.targets.is_empty() {
+            return;
+        }
+        let unordered_bit_count = run_optimized(
+            #[inline(always)]
+            || self.sort_messages(messages),
+        );
+        let (bucket_count, mut start) = (self.bucket_ends.len() / self.lists.len(), 0);
+        for (list, ends) in (self.lists.iter_mut()).zip(self.bucket_ends.chunks(bucket_count)) {
+            let end = ends[bucket_count - 1] as usize;
+            let changes = &self.sorted_changes[std::mem::replace(&mut start, end)..end];
+            (self.encoder).append_chunks(changes, unordered_bit_count, list);
+        }
+        self.length += messages.len();
+        messages.truncate(0);
+        if self.length >= self.max_length {
+            self.finish_part();
+        }
+    }
+
+    /// Distributes `messages` over about as many buckets, and returns the number of a rank index's
+    /// low bits that do not select its bucket.
+    #[inline(always)]
+    fn sort_messages(&mut self, messages: &Messages) -> u32 {
+        let (placement, targets) = (self.placement, &messages.targets[..]);
+        let (first_index, last_index) = placement.find_index_bounds(targets);
+        let index_count = u64::from(last_index - first_index) * placement.width() as u64;
+        let shift = ((index_count / targets.len() as u64) | 1)
+            .ilog2()
+            .min(u32::BITS - 1);
+        let first_bucket = first_index >> shift;
+        let bucket_count = ((last_index >> shift) - first_bucket) as usize + 1;
+        let locate_target = |target| {
+            let (worker, index) = placement.locate_vertex(target);
+            let bucket =
+                worker as usize * bucket_count + ((index >> shift) - first_bucket) as usize;
+            (bucket, index)
+        };
+
+        self.bucket_ends.clear();
+        self.bucket_ends.resize(bucket_count * placement.width(), 0);
+        let ends = &mut self.bucket_ends[..];
+        if self.sorted_changes.len() < targets.len() {
+            self.sorted_changes.resize(targets.len(), Change::default());
+        }
+        let sorted_changes = &mut self.sorted_changes[..];
+        // Each of these groups fills less than a cache line, which a scattered store would wait for.
+        let (groups, remainder) = targets.as_chunks::<4>();
+        for (number, group) in groups.iter().enumerate() {
+            prefetch(sorted_changes, 4 * number);
+            for &target in group {
+                ends[locate_target(target).0] += 1;
+            }
+        }
+        (remainder.iter()).for_each(|&target| ends[locate_target(target).0] += 1);
+        let mut start = 0;
+        for count in &mut *ends {
+            start += std::mem::replace(count, start);
+        }
+        for (&target, &difference) in targets.iter().zip(&messages.differences) {
+            let (bucket, index) = locate_target(target);
+            let position = ends[bucket];
+            ends[bucket] = position + 1;
+            sorted_changes[position as usize] = Change { index, difference };
+        }
+        shift
+    }
+
+    /// Turns `lists` into a part, whose batches share one allocation.
+    fn finish_part(&mut self) {
+        if std::mem::take(&mut self.length) == 0 {
+            return;
+        }
+        let (mut bytes, slot) = (Bytes::from(self.lists.concat()), self.slot);
+        let mut batches = Vec::with_capacity(self.lists.len());
+        for (worker, buffer) in self.lists.iter_mut().enumerate() {
+            if !buffer.is_empty() {
+                let list = bytes.split_to(buffer.len());
+                batches.push(MessageBatch { worker, slot, list });
+                gyre_dataflow::clear_buffer(buffer);
+            }
+        }
+        self.parts.push(batches);
+    }
+
+    /// Removes the parts, of which the last need not be full.
+    pub fn take_parts(&mut self) -> impl Iterator<Item = Part> {
+        self.finish_part();
+        self.parts.drain(..)
+    }
+}
