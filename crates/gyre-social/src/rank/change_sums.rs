@@ -4,6 +4,7 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 
 use super::changes::{Change, ChangeEncoder, SLICE_LENGTH, decode_lists};
+use super::chunk::pack_flag_word;
 use crate::state::{LargeArray, Lookahead, PREFETCH_DISTANCE, prefetch};
 
 /// The number of sums per word of the bitmap.
@@ -82,30 +83,22 @@ impl<const IS_DENSE: bool> ChangeSums<IS_DENSE> {
         let (mut buffer, mut length) = ([Change::default(); SLICE_LENGTH + GROUP_LENGTH], 0);
         let (groups, _) = self.sums.as_chunks_mut::<GROUP_LENGTH>();
         for (number, group) in groups.iter_mut().enumerate() {
-            let mut bits = if IS_DENSE {
-                1
-            } else {
-                self.changed_bits[number]
+            let mut bits = match IS_DENSE {
+                true => pack_flag_word(&std::array::from_fn(|offset| u8::from(group[offset] != 0))),
+                false => std::mem::take(&mut self.changed_bits[number]),
             };
             if bits == 0 {
                 continue;
             }
             prefetch(group, 16 * GROUP_LENGTH);
             prefetch(group, 16 * GROUP_LENGTH + GROUP_LENGTH / 2);
-            let mut take_sum = |offset: usize| {
+            while bits != 0 {
+                let offset = bits.trailing_zeros() as usize;
                 let index = (number * GROUP_LENGTH + offset) as u32;
                 let difference = std::mem::take(&mut group[offset]).into();
                 buffer[length] = Change { index, difference };
                 length += usize::from(difference != 0);
-            };
-            if IS_DENSE {
-                (0..GROUP_LENGTH).for_each(take_sum);
-            } else {
-                self.changed_bits[number] = 0;
-                while bits != 0 {
-                    take_sum(bits.trailing_zeros() as usize);
-                    bits &= bits - 1;
-                }
+                bits &= bits - 1;
             }
             if length >= SLICE_LENGTH {
                 visit_slice(&mut buffer[..std::mem::take(&mut length)]);

@@ -253,7 +253,16 @@ pub(super) mod tests {
                 index: index >> index_shift,
                 difference: bits >> shift,
             });
-            prop::collection::vec(change, 0..1500)
+            (prop::collection::vec(change, 0..1500), any::<bool>()).prop_map(
+                |(mut changes, is_positive)| {
+                    if is_positive {
+                        (changes.iter_mut()).for_each(|change| {
+                            change.difference = change.difference.wrapping_abs()
+                        });
+                    }
+                    changes
+                },
+            )
         })
     }
 

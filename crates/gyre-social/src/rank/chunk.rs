@@ -5,16 +5,18 @@
 //!
 //! | Section | Content |
 //! |---|---|
-//! | Header | One byte each: the length minus 1, `low_bit_count`, and the size of the bitmap. Varints: `base_index`, and the size of the magnitudes. |
+//! | Header | One byte each: the length minus 1, `2 * low_bit_count + sign_bits`, and the size of the bitmap. Varints: `base_index`, and the size of the magnitudes. |
 //! | Bitmap | For change `i`, the bit at `i` plus its high part is set. |
-//! | Tags | For each change: its sign, and the highest `low_bit_count % 8` of its low bits. |
+//! | Tags | For each change: its sign, unless all are positive, and the highest `low_bit_count % 8` of its low bits. |
 //! | Planes | For each whole byte of the low bits, from the lowest: that byte of every change. |
-//! | Magnitudes | For each that exceeds 1: the change's position in one byte, and a varint. |
+//! | Magnitudes | Empty, or a byte with two orders of exponential Golomb codes. Then for each magnitude above 1: the number of skipped changes, and its excess over 2. |
 //!
 //! No position depends on the value of an earlier change, so the compiler vectorizes most passes.
 
-use gyre_dataflow::{DecodeError, codec};
+use gyre_dataflow::DecodeError;
+use gyre_dataflow::codec::{self, BitReader, BitWriter};
 
+use super::mass_block::select_order;
 use crate::state::{Decoder, write_varint};
 
 /// The most changes of one chunk.
@@ -96,6 +98,16 @@ fn pack_flags(flags: [u8; 8]) -> u8 {
     (u64::from_le_bytes(flags).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
 }
 
+/// Like [`pack_flags`], for a word.
+#[inline(always)]
+pub(super) fn pack_flag_word(flags: &[u8; 64]) -> u64 {
+    let mut word = 0;
+    for (number, &flags) in flags.as_chunks().0.iter().enumerate() {
+        word |= u64::from(pack_flags(flags)) << (8 * number);
+    }
+    word
+}
+
 /// Returns the vectors of `array` that hold its first `length` elements.
 #[inline(always)]
 fn get_vectors<T>(array: &[T], length: usize) -> &[[T; LANE_COUNT]] {
@@ -124,6 +136,7 @@ pub(super) struct ChunkBuffers {
     tags: [u8; PADDED_LENGTH],
     low_bytes: [u8; PADDED_LOW_BYTES],
     high_parts: [u16; PADDED_LENGTH],
+    magnitude_bytes: Vec<u8>,
 }
 
 impl Default for ChunkBuffers {
@@ -132,6 +145,7 @@ impl Default for ChunkBuffers {
             tags: [0; _],
             low_bytes: [0; _],
             high_parts: [0; _],
+            magnitude_bytes: Vec::new(),
         }
     }
 }
@@ -158,7 +172,6 @@ impl ChunkBuffers {
         let last_offset = indexes[length - 1] - base_index;
         let mean_gap = last_offset / length as u32;
         let low_bit_count = (mean_gap | 1).ilog2().max(unordered_bit_count);
-        let (plane_count, tag_width) = (low_bit_count as usize / 8, low_bit_count as usize % 8 + 1);
         let bitmap_length = ((last_offset >> low_bit_count) as usize + length).div_ceil(8);
 
         update_elements(indexes, differences, length, |index, _| {
@@ -169,38 +182,30 @@ impl ChunkBuffers {
         for (position, &offset) in indexes[..length].iter().enumerate() {
             bits[((offset >> low_bit_count) as usize + position) % bits.len()] = 1;
         }
+        let has_signs = differences[..length]
+            .iter()
+            .fold(0, |union, difference| union | difference)
+            < 0;
+        let (plane_count, sign_bits) = (low_bit_count as usize / 8, u32::from(has_signs));
+        self.encode_magnitudes(differences, length);
+        bytes.extend([
+            (length - 1) as u8,
+            (2 * low_bit_count + sign_bits) as u8,
+            bitmap_length as u8,
+        ]);
+        write_varint(bytes, base_index.into());
+        write_varint(bytes, self.magnitude_bytes.len() as u64);
+        bytes.extend((bits.as_chunks().0[..bitmap_length].iter()).map(|&bits| pack_flags(bits)));
+
         update_elements(&mut self.tags, differences, length, |tag, difference| {
             *tag = u8::from(difference < 0);
         });
-        let (mut large_positions, mut large_count) = ([0; CHUNK_LENGTH], 0);
-        let mut large_flags = [0; CHUNK_LENGTH];
-        update_elements(&mut large_flags, differences, length, |flag, difference| {
-            *flag = u8::from(difference.wrapping_add(1) as u64 > 2);
-        });
-        for start in (0..length).step_by(64) {
-            let flag_groups = large_flags[start..start + 64].as_chunks().0;
-            let bytes = std::array::from_fn(|number| pack_flags(flag_groups[number]));
-            let mut word =
-                u64::from_le_bytes(bytes) & u64::MAX >> 64_usize.saturating_sub(length - start);
-            while word != 0 {
-                large_positions[large_count % CHUNK_LENGTH] =
-                    start as u8 + word.trailing_zeros() as u8;
-                (word, large_count) = (word & (word - 1), large_count + 1);
-            }
-        }
-        let magnitudes = (large_positions[..large_count].iter())
-            .map(|&position| (position, differences[usize::from(position)].unsigned_abs()));
-        let count_bytes = |(_, magnitude): (u8, u64)| u64::from(magnitude.ilog2() / 7 + 2);
-        bytes.extend([(length - 1) as u8, low_bit_count as u8, bitmap_length as u8]);
-        write_varint(bytes, base_index.into());
-        write_varint(bytes, magnitudes.clone().map(count_bytes).sum());
-        bytes.extend((bits.as_chunks().0[..bitmap_length].iter()).map(|&bits| pack_flags(bits)));
-
         update_elements(&mut self.tags, indexes, length, |tag, offset| {
-            *tag |= ((offset >> (8 * plane_count)) as u8) << 1;
+            *tag |= (offset >> (8 * plane_count) << sign_bits) as u8;
         });
         // The bytes must not depend on what earlier chunks have left in the padding.
         self.tags[length..length + 8].fill(0);
+        let tag_width = (low_bit_count % 8 + sign_bits) as usize;
         let packer = TagPacker::new(tag_width);
         for (number, &tags) in (self.tags.as_chunks().0[..length.div_ceil(8)].iter()).enumerate() {
             self.low_bytes[number * tag_width..][..8].copy_from_slice(&packer.pack(tags));
@@ -214,9 +219,43 @@ impl ChunkBuffers {
             low_length += length;
         }
         bytes.extend_from_slice(&self.low_bytes[..low_length]);
-        for (position, magnitude) in magnitudes {
-            bytes.push(position);
-            write_varint(bytes, magnitude);
+        bytes.extend_from_slice(&self.magnitude_bytes);
+    }
+
+    /// Sets `magnitude_bytes` to the section for the first `length` of `differences`.
+    #[inline(always)]
+    fn encode_magnitudes(&mut self, differences: &[i64; CHUNK_LENGTH], length: usize) {
+        let (mut flags, mut positions, mut count) = ([0; CHUNK_LENGTH], [0; CHUNK_LENGTH], 0);
+        update_elements(&mut flags, differences, length, |flag, difference| {
+            *flag = u8::from(difference.wrapping_add(1) as u64 > 2);
+        });
+        for (start, flags) in (0..length).step_by(64).zip(flags.as_chunks().0) {
+            let padding_count = 64_usize.saturating_sub(length - start);
+            let mut word = pack_flag_word(flags) & u64::MAX >> padding_count;
+            while word != 0 {
+                positions[count % CHUNK_LENGTH] = start as u8 + word.trailing_zeros() as u8;
+                (word, count) = (word & (word - 1), count + 1);
+            }
+        }
+        self.magnitude_bytes.clear();
+        if count == 0 {
+            return;
+        }
+        let positions = positions[..count]
+            .iter()
+            .map(|&position| usize::from(position));
+        let get_excess = |position: usize| differences[position].unsigned_abs() - 2;
+        let gap_order = (((length - count) / count) | 1).ilog2();
+        let excess_order = select_order(positions.clone().step_by(4).map(get_excess)).min(31);
+        self.magnitude_bytes
+            .push((excess_order << 3 | gap_order) as u8);
+        let (mut writer, mut next_position) = (BitWriter::new(&mut self.magnitude_bytes), 0);
+        for position in positions {
+            let gap = position - std::mem::replace(&mut next_position, position + 1);
+            writer.write_code_pair([
+                (gap as u64, gap_order),
+                (get_excess(position), excess_order),
+            ]);
         }
     }
 }
@@ -225,6 +264,7 @@ impl ChunkBuffers {
 pub(super) struct Chunk<'a> {
     pub length: usize,
     low_bit_count: usize,
+    sign_bits: usize,
     /// The first index, if the indexes ascend, and otherwise a lower bound.
     pub base_index: u32,
     bitmap: &'a [u8],
@@ -237,8 +277,8 @@ impl<'a> Chunk<'a> {
     /// Removes the first chunk from `list`.
     #[inline]
     pub fn split_off(list: &mut &'a [u8]) -> Result<Self, DecodeError> {
-        let [last_position, low_bit_count, bitmap_length] =
-            codec::take_array(list)?.map(usize::from);
+        let [last_position, widths, bitmap_length] = codec::take_array(list)?.map(usize::from);
+        let (low_bit_count, sign_bits) = (widths / 2, widths % 2);
         if low_bit_count >= u32::BITS as usize || bitmap_length > MAX_BITMAP_BYTES {
             return Err(DecodeError::new(format!(
                 "no chunk has low_bit_count {low_bit_count} and bitmap_length {bitmap_length}"
@@ -249,9 +289,10 @@ impl<'a> Chunk<'a> {
         let chunk = Self {
             length,
             low_bit_count,
+            sign_bits,
             base_index,
             bitmap: decoder.read_bytes(bitmap_length)?,
-            low_bytes: decoder.read_bytes((length * (low_bit_count + 1)).div_ceil(8))?,
+            low_bytes: decoder.read_bytes((length * (low_bit_count + sign_bits)).div_ceil(8))?,
             magnitudes: decoder.read_bytes(magnitude_length as usize)?,
         };
         *list = decoder.remainder();
@@ -271,7 +312,7 @@ impl<'a> Chunk<'a> {
         indexes: &mut [u32; PADDED_LENGTH],
         differences: &mut [i64; PADDED_LENGTH],
     ) -> Result<(), DecodeError> {
-        let (length, tag_width) = (self.length, self.low_bit_count % 8 + 1);
+        let (length, tag_width) = (self.length, self.low_bit_count % 8 + self.sign_bits);
         let (mut position, mut zero_count) = (0, 0);
         for &byte in self.bitmap {
             let (count, zero_counts) = BITMAP_TABLE[usize::from(byte)];
@@ -297,7 +338,7 @@ impl<'a> Chunk<'a> {
             *index = (u32::from(high_part) << self.low_bit_count).wrapping_add(self.base_index);
         });
         update_elements(indexes, &buffers.tags, length, |index, tag| {
-            *index = index.wrapping_add(u32::from(tag) >> 1 << (8 * plane_count));
+            *index = index.wrapping_add(u32::from(tag) >> self.sign_bits << (8 * plane_count));
         });
         for plane in 0..plane_count {
             let start = (length * tag_width).div_ceil(8) + plane * length;
@@ -311,13 +352,21 @@ impl<'a> Chunk<'a> {
             );
         }
         update_elements(differences, &buffers.tags, length, |difference, tag| {
-            *difference = 1 - 2 * i64::from(tag & 1);
+            *difference = 1 - 2 * i64::from(tag & self.sign_bits as u8);
         });
 
-        let mut magnitudes = Decoder::new(self.magnitudes);
-        while !magnitudes.is_empty() {
-            let difference = &mut differences[usize::from(magnitudes.read_bytes(1)?[0])];
-            *difference = difference.wrapping_mul(magnitudes.read_varint()? as i64);
+        if let Some((&orders, codes)) = self.magnitudes.split_first() {
+            let orders = [orders & 7, orders >> 3].map(u32::from);
+            let (mut reader, mut remainder) = (BitReader::new(codes), &mut differences[..length]);
+            while !reader.is_empty() {
+                let [gap, excess] = reader.read_code_pair(orders)?;
+                let Some([difference, later @ ..]) = remainder.get_mut(gap as usize..) else {
+                    let message = format!("gap {gap} leaves a chunk of length {length}");
+                    return Err(DecodeError::new(message));
+                };
+                *difference = difference.wrapping_mul(excess.wrapping_add(2) as i64);
+                remainder = later;
+            }
         }
         Ok(())
     }

@@ -10,7 +10,8 @@ const MAX_ORDER: u32 = 32;
 pub(super) const LARGE: u16 = u16::MAX;
 
 /// Returns the order at which the exponential Golomb codes of `values` are about the shortest.
-fn select_order(values: impl ExactSizeIterator<Item = u64>) -> u32 {
+#[inline]
+pub(super) fn select_order(values: impl ExactSizeIterator<Item = u64>) -> u32 {
     let count = values.len().max(1) as u64;
     let bit_count: u64 = values
         .map(|value| u64::from(u64::BITS - value.leading_zeros()))

@@ -12,9 +12,9 @@ use crate::state::{Lookahead, PREFETCH_DISTANCE};
 /// The number of messages that can be sorted within the second-level cache.
 const CACHED_MESSAGE_COUNT: usize = 1 << 15;
 
-/// Messages are summed in an array over all handles if there is one for this many handles. The array is
-/// then no larger than the messages, so it grows only with the worker's own edges.
-const MAX_HANDLES_PER_MESSAGE: usize = 4;
+/// Messages are summed in an array over all handles if there is one for this many handles, so the
+/// array grows only with the worker's own edges. Its sums take less than half the bytes of sorted parts.
+const MAX_HANDLES_PER_MESSAGE: usize = 16;
 
 /// Limits that array to 512 MiB, since a separate rank worker has little other memory per edge.
 const MAX_DENSE_HANDLE_COUNT: usize = 1 << 28;
