@@ -24,8 +24,8 @@ pub trait Job: Send + Sync + 'static {
     /// Every worker must build the same graph in the same order.
     fn build(&self, dataflow: &Dataflow) -> Box<dyn QueryHandler>;
 
-    /// Returns the layouts with several groups that suit `request`, fastest first. A new cluster
-    /// takes the first that fits its machines, and otherwise runs one group.
+    /// Returns layouts that can carry the load of `request`, best first. A new cluster takes the first
+    /// that fits its machines. If there are some, `gyre init` refuses a load that none of them fits.
     fn list_layouts(&self, request: &LayoutRequest) -> Vec<WorkerLayout> {
         _ = request;
         Vec::new()

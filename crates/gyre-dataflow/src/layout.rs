@@ -35,6 +35,10 @@ pub struct LayoutRequest {
     pub workers_per_node: usize,
     /// The memory of a machine, divided by `workers_per_node`.
     pub worker_memory_bytes: u64,
+    /// The disk space of a machine, divided by `workers_per_node`.
+    pub worker_disk_bytes: u64,
+    /// The bytes per second that a machine can send, divided by `workers_per_node`.
+    pub worker_network_rate: u64,
     /// The expected size of the graph.
     pub edge_count: u64,
     /// The expected rate of the input.

@@ -7,34 +7,57 @@ use gyre_dataflow::{Grid, LayoutRequest, WorkerLayout};
 
 use crate::{communities, rank};
 
-/// What one worker is planned for.
+/// What the workers of one group and copy are planned to use together.
 #[derive(Clone, Copy)]
 struct Budget {
-    /// Its memory for each of its edges. Input is refused from about three quarters of that.
-    bytes_per_edge: u64,
-    /// Its part of the event rate, at which it computes for about a quarter of the time.
+    /// Input is refused from about three quarters of this.
+    memory_bytes_per_edge: u64,
+    /// For the retained batches of a load and its checkpoints.
+    disk_bytes_per_edge: u64,
+    /// For the three replicas of a load in the input log, which all copies share.
+    log_bytes_per_edge: u64,
+    /// To other machines, with their part of the input log and of the checkpoints.
+    network_bytes_per_event: u64,
+    /// The rate for each worker, at which it computes for about a quarter of the time.
     events_per_second: u64,
 }
 
-/// A base worker that also runs rank, and one that does not.
+/// A base group that also runs rank, and one that does not.
 const SINGLE_GROUP_BUDGET: Budget = Budget {
-    bytes_per_edge: 56,
+    memory_bytes_per_edge: 56,
+    disk_bytes_per_edge: LOAD_DISK_BYTES_PER_EDGE,
+    log_bytes_per_edge: 30,
+    network_bytes_per_event: 170,
     events_per_second: 55_000,
 };
 const BASE_BUDGET: Budget = Budget {
-    bytes_per_edge: 48,
-    events_per_second: 55_000,
+    memory_bytes_per_edge: 48,
+    network_bytes_per_event: 130,
+    ..SINGLE_GROUP_BUDGET
 };
 
-/// A worker of the only rank group, and one of a ring, which has only some of the iterations.
+/// A single group where machines are few. Its workers can still catch up after a failure.
+const BUSY_GROUP_BUDGET: Budget = Budget {
+    events_per_second: 2 * SINGLE_GROUP_BUDGET.events_per_second,
+    ..SINGLE_GROUP_BUDGET
+};
+
+/// The only rank group, and one of a ring, which has only some of the iterations.
 const RANK_BUDGET: Budget = Budget {
-    bytes_per_edge: 12,
+    memory_bytes_per_edge: 12,
+    disk_bytes_per_edge: 16,
+    log_bytes_per_edge: 0,
+    network_bytes_per_event: 160,
     events_per_second: 100_000,
 };
 const RING_BUDGET: Budget = Budget {
-    bytes_per_edge: 12,
+    network_bytes_per_event: 80,
     events_per_second: 200_000,
+    ..RANK_BUDGET
 };
+
+/// The rest of a machine's network is for bursts and repairs.
+const MAX_NETWORK_PERCENT: u64 = 60;
 
 /// The peak memory of the base group during a load, if it also runs rank and if it does not.
 const SINGLE_GROUP_PEAK_BYTES_PER_EDGE: u64 = 38;
@@ -54,15 +77,25 @@ const MAX_RING_EVENTS_PER_SECOND: [u64; 2] = [40_000, 32_000];
 /// Two copies double the writes of a hop but not its wait, which favors more hops.
 const HOP_COST: usize = 3;
 
+/// Bounds the time of planning for a load that no cluster holds.
+const MAX_GRID_CANDIDATE_COUNT: usize = 24;
+
 /// Returns layouts for `request`, best first.
 ///
-/// Packets limit the latency, so every group is as narrow as its memory and the event rate allow.
+/// Packets limit the latency, so every group is as narrow as its budget allows.
 /// A single group is also the smallest layout, because it stores no further copy of the edges.
 pub fn list_layouts(request: &LayoutRequest) -> Vec<WorkerLayout> {
     let workers_per_node = request.workers_per_node;
     let single_group = select_base_grid(request, SINGLE_GROUP_BUDGET, workers_per_node);
-    if single_group.worker_count() <= MAX_SINGLE_GROUP_NODE_COUNT * workers_per_node {
-        return vec![single_group.into()];
+    let is_narrow = single_group.worker_count() <= MAX_SINGLE_GROUP_NODE_COUNT * workers_per_node;
+    let min_node_count = count_workers(request, BUSY_GROUP_BUDGET) / workers_per_node;
+    let single_groups = [
+        single_group,
+        Grid::for_nodes(min_node_count, workers_per_node),
+    ]
+    .map(WorkerLayout::from);
+    if is_narrow {
+        return single_groups.into();
     }
     let select_width = |budget| round_up_width(count_workers(request, budget), workers_per_node);
     let create_layout = |group_count, width| {
@@ -86,7 +119,7 @@ pub fn list_layouts(request: &LayoutRequest) -> Vec<WorkerLayout> {
             .collect(),
         _ => vec![create_layout(1, select_width(RANK_BUDGET))],
     };
-    layouts.push(single_group.into());
+    layouts.extend(single_groups);
     layouts
 }
 
@@ -105,9 +138,27 @@ pub fn estimate_base_bytes_per_edge(layout: &WorkerLayout) -> u64 {
 
 /// Returns the number of workers, on whole nodes, that keeps each within `budget`.
 fn count_workers(request: &LayoutRequest, budget: Budget) -> usize {
-    let byte_count = request.edge_count.saturating_mul(budget.bytes_per_edge);
-    let count = (byte_count.div_ceil(request.worker_memory_bytes))
-        .max(request.events_per_second.div_ceil(budget.events_per_second));
+    let (edge_count, rate) = (request.edge_count, request.events_per_second);
+    let disk_bytes_per_edge =
+        budget.disk_bytes_per_edge + budget.log_bytes_per_edge / request.copy_count as u64;
+    let network_rate = request.worker_network_rate / 100 * MAX_NETWORK_PERCENT;
+    let count_for_resource = |(unit_count, cost, capacity): (u64, u64, u64)| {
+        unit_count.saturating_mul(cost).div_ceil(capacity.max(1))
+    };
+    let resources = [
+        (
+            edge_count,
+            budget.memory_bytes_per_edge,
+            request.worker_memory_bytes,
+        ),
+        (edge_count, disk_bytes_per_edge, request.worker_disk_bytes),
+        (rate, budget.network_bytes_per_event, network_rate),
+        (rate, 1, budget.events_per_second),
+    ];
+    let count = resources
+        .into_iter()
+        .map(count_for_resource)
+        .fold(0, u64::max);
     (count.clamp(1, u16::MAX.into()) as usize).next_multiple_of(request.workers_per_node)
 }
 
@@ -135,6 +186,7 @@ fn select_base_grid(request: &LayoutRequest, budget: Budget, rank_width: usize) 
         return smallest_grid;
     }
     let node_grid = ((min_count..=min_count + min_count / 6).step_by(rank_width))
+        .take(MAX_GRID_CANDIDATE_COUNT)
         .map(|worker_count| Grid::with_hop_cost(worker_count / workers_per_node, HOP_COST))
         .min_by_key(|grid| (grid.compute_cost(HOP_COST), Reverse(grid.worker_count())))
         .expect("the range contains min_count");
@@ -154,6 +206,8 @@ mod tests {
             let layouts = list_layouts(&LayoutRequest {
                 workers_per_node: 4,
                 worker_memory_bytes: 4 << 30,
+                worker_disk_bytes: 6_000_000_000,
+                worker_network_rate: 25_000_000,
                 edge_count,
                 events_per_second,
                 copy_count: 2,

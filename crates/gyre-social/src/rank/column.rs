@@ -1,5 +1,7 @@
 //! Arrays of 64-bit values that are nearly all small, and their checkpoints.
 
+use std::cell::RefCell;
+
 use bytes::Bytes;
 use gyre_dataflow::{DecodeError, StateWriter, TableDelta};
 use hashbrown::HashMap;
@@ -11,6 +13,11 @@ use super::plan::Slot;
 use crate::state::{LargeArray, RollingSnapshot, SnapshotRecord, prefetch};
 
 pub(super) const BLOCK_LENGTH: usize = 1 << 15;
+
+thread_local! {
+    /// The working memory for encoding logs. Its page faults would take as long as the encoding.
+    static LOG_SUMS: RefCell<ChangeSums> = RefCell::default();
+}
 
 /// The most indexes of one [`NarrowArray::read_values`].
 pub(super) const READ_LENGTH: usize = 256;
@@ -214,7 +221,8 @@ impl<C: Cell> Column<C> {
         let put_log = |table: &mut TableDelta, key: Vec<u8>| {
             let byte_count = count_bytes(&log) / 2;
             table.defer(move |table| {
-                table.put(&key, &<ChangeSums>::default().consolidate_lists(&log));
+                let list = LOG_SUMS.with_borrow_mut(|sums| sums.consolidate_lists(&log));
+                table.put(&key, &list);
             });
             byte_count
         };

@@ -161,13 +161,14 @@ impl InitCommand {
         }
 
         let (cluster, spare_count) = (&mut bootstrap_config.cluster, self.spares.unwrap_or(0));
-        let is_planned = self.groups.groups.is_empty()
-            && self.grid.is_empty()
-            && self.compute_nodes.is_none()
-            && self
-                .sizing
-                .plan_cluster(cluster, &*job, spare_count, self.groups.copies);
-        if !is_planned {
+        let is_overridden =
+            !self.groups.groups.is_empty() || !self.grid.is_empty() || self.compute_nodes.is_some();
+        let planner = (self.sizing).create_planner(cluster, &*job, spare_count, self.groups.copies);
+        let plan_description = match is_overridden {
+            true => None,
+            false => planner.plan_expected_load(cluster)?,
+        };
+        if plan_description.is_none() {
             self.groups.configure_cluster(cluster, &*job)?;
             if self.groups.groups.is_empty()
                 && let Some(better_count) = find_cheaper_node_count(active_count)
@@ -205,6 +206,9 @@ impl InitCommand {
         print_outcome(format_args!(
             "Created {output}: {roles}, workers {worker_count}{layout}. It holds secrets.\n"
         ))?;
+        if let Some(description) = plan_description {
+            print_outcome(format_args!("{description}\n"))?;
+        }
         print_outcome(disk::describe_disk_lifetime(
             &bootstrap_config.cluster,
             application.event_format(),

@@ -163,7 +163,11 @@ impl ClusterDirectory {
             .collect::<Result<_>>()?;
         let worker_count = layout.node_count * layout.workers_per_node;
         let mut cluster = ClusterConfig::generate(initial_members, worker_count, job.identity());
-        if !(groups.groups.is_empty() && sizing.plan_cluster(&mut cluster, job, 0, groups.copies)) {
+        let planner = sizing.create_planner(&cluster, job, 0, groups.copies);
+        if !groups.groups.is_empty()
+            || !planner.has_many_nodes()
+            || planner.plan_cluster(&mut cluster).is_none()
+        {
             groups.configure_cluster(&mut cluster, job)?;
         }
         let mut bootstrap_config = BootstrapConfig {
