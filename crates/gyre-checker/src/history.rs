@@ -9,7 +9,10 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use gyre_model::{AccountId, CommunityRow, Epoch, Event, JobSettings, Summary};
+use gyre_model::api::{GroupDetails, GroupRow};
+use gyre_model::{
+    AccountId, CommunityRow, Epoch, Event, JobSettings, Summary, ViewDefinition, ViewRule,
+};
 use serde::{Deserialize, Serialize};
 
 /// The version of the history format.
@@ -23,6 +26,21 @@ pub const OWN_ACCOUNTS: Range<AccountId> = 18_000_000_000_000_000_000..18_000_00
 
 /// The author of each batch's first event, a message whose one topic is the batch's name.
 pub const MARKER_ACCOUNT: AccountId = OWN_ACCOUNTS.start;
+
+/// The conditions of the recorder's views.
+pub const VIEW_CONDITIONS: [&str; 3] = [
+    "in_degree + out_degree <= 4",
+    "in_degree >= 1 and rank_units < 4000 * in_degree",
+    "rank_units > 0 and out_degree <> 2",
+];
+
+/// Returns the view with the condition at `index` of [`VIEW_CONDITIONS`].
+pub fn create_view(index: usize) -> ViewDefinition {
+    ViewDefinition {
+        name: format!("checker-{index}"),
+        rule: ViewRule::new(VIEW_CONDITIONS[index]),
+    }
+}
 
 /// Microseconds since the recorder started.
 pub type Time = u64;
@@ -181,6 +199,8 @@ pub enum Query {
     Seeds,
     Export,
     Changes,
+    /// The view with this index in [`VIEW_CONDITIONS`].
+    View(usize),
 }
 
 /// The reply to a [`Query`].
@@ -203,6 +223,13 @@ pub enum Rows {
     Accounts(Vec<AccountId>),
     /// The digests of an export's accounts, or of an earlier export with all changes applied.
     Digests { communities: u64, rank: u64 },
+    /// The recorder's groups in a view, and the first of them with its topics.
+    Groups {
+        groups: Vec<GroupRow>,
+        first_group: Option<GroupDetails>,
+    },
+    /// A view overflows.
+    Overflow,
 }
 
 /// A summary that a node returned.

@@ -215,6 +215,7 @@ impl Run {
         run.push("counters", Operation::RestoredBytes([(0, 0)].into()));
         run.push("seal", Operation::Seal { reply: Ok(3) });
         let results = reference.compute_results();
+        let view = reference.compute_view(&results, &create_view(0));
         let Digests {
             communities, rank, ..
         } = results.summary().content.digests;
@@ -228,6 +229,14 @@ impl Run {
                 "members",
                 Query::Members(ACCOUNT),
                 Rows::Accounts((ACCOUNT..ACCOUNT + 5).collect()),
+            ),
+            (
+                "view",
+                Query::View(0),
+                Rows::Groups {
+                    first_group: view.find_group(ACCOUNT),
+                    groups: view.groups,
+                },
             ),
             ("export", Query::Export, Rows::Digests { communities, rank }),
         ] {
@@ -335,6 +344,8 @@ define_test!(detects_internal_error, FailureIsDocumented, "account", Operation::
 define_test!(detects_rebuild_of_recent_epoch, FailureIsDocumented, "account", Operation::Account { reply, .. } => *reply = Err(build_failure(202, "")));
 define_test!(detects_wrong_topic_count, QueryIsExact, "community", Operation::Query { reply: Ok(Answer { rows: Rows::Community(row), .. }), .. } => row.trending[0].count = 2);
 define_test!(detects_missing_member, QueryIsExact, "members", Operation::Query { reply: Ok(Answer { rows: Rows::Accounts(members), .. }), .. } => members.pop());
+define_test!(detects_wrong_group, QueryIsExact, "view", Operation::Query { reply: Ok(Answer { rows: Rows::Groups { groups, .. }, .. }), .. } => groups[0].internal_edges += 1);
+define_test!(detects_wrong_overflow, QueryIsExact, "view", Operation::Query { reply: Ok(Answer { rows, .. }), .. } => *rows = Rows::Overflow);
 define_test!(detects_wrong_export, QueryIsExact, "export", Operation::Query { reply: Ok(Answer { rows: Rows::Digests { rank, .. }, .. }), .. } => *rank ^= 1);
 define_test!(detects_wrong_changes, QueryIsExact, "export", Operation::Query { query, reply: Ok(Answer { rows: Rows::Digests { communities, .. }, .. }), .. } => (*query, *communities) = (Query::Changes, 0));
 define_test!(

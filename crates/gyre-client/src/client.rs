@@ -231,6 +231,11 @@ impl Client {
         }
     }
 
+    /// Returns the id of the history that this client is [pinned](Self::pin_history) to, after its first reply.
+    pub fn get_history_id(&self) -> Option<&str> {
+        self.history_pin.as_ref()?.get_id()
+    }
+
     /// Returns a client that is [pinned](Self::pin_history) to the history of `other`, if that is pinned.
     pub fn with_history_pin_of(&self, other: &Self) -> Self {
         Self {

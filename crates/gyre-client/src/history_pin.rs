@@ -12,6 +12,10 @@ use crate::ClientError;
 pub(crate) struct HistoryPin(Arc<OnceLock<String>>);
 
 impl HistoryPin {
+    pub fn get_id(&self) -> Option<&str> {
+        self.0.get().map(String::as_str)
+    }
+
     /// Adds the history id, once it is known, so that a node of another history refuses `request`.
     pub fn add_header(&self, request: &mut Request) {
         if let Some(history_id) = self.0.get() {

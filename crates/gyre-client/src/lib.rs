@@ -30,6 +30,7 @@ mod queries;
 mod results;
 mod saved_batches;
 mod subscription;
+mod views;
 
 pub use changes::ChangeReader;
 pub use client::{Client, ClientConfig};

@@ -28,7 +28,9 @@ mod reference;
 mod results;
 mod traversal;
 mod trending;
+mod views;
 
 pub use chunk::EventChunk;
 pub use reference::Reference;
 pub use results::{AccountResult, Results};
+pub use views::{ViewResult, list_view_changes, satisfies_condition};

@@ -3,7 +3,9 @@
 use std::borrow::Borrow;
 use std::collections::{BTreeSet, VecDeque};
 
-use gyre_model::{AccountId, Epoch, Event, JobSettings, Summary, SummaryContent};
+use gyre_model::{
+    AccountId, Epoch, Event, JobSettings, Summary, SummaryContent, ViewCatalog, ViewDefinition,
+};
 
 use crate::chunk::EventChunk;
 use crate::communities::Communities;
@@ -11,6 +13,7 @@ use crate::graph::GraphBuilder;
 use crate::rank::{choose_scale_and_units, compute_rank_units};
 use crate::results::Results;
 use crate::trending::{MentionSource, Trending};
+use crate::views::ViewResult;
 
 /// A single-machine run. Epoch 0 is open at first.
 ///
@@ -30,6 +33,7 @@ pub struct Reference {
     finished_counts: SummaryContent,
     /// The value that the open epoch keeps if it is inside the band.
     seed_scale: u64,
+    catalog: ViewCatalog,
 }
 
 impl Reference {
@@ -46,6 +50,7 @@ impl Reference {
             open_event_count: 0,
             finished_counts: SummaryContent::default(),
             seed_scale: 0,
+            catalog: ViewCatalog::default(),
         }
     }
 
@@ -67,6 +72,13 @@ impl Reference {
         self.close_chunk();
         self.open_chunk = chunk;
         self.close_chunk();
+    }
+
+    /// Defines the views from the open epoch on, unless a later version of `catalog` does.
+    pub fn apply_catalog(&mut self, catalog: ViewCatalog) {
+        if catalog.version > self.catalog.version {
+            self.catalog = catalog;
+        }
     }
 
     fn close_chunk(&mut self) {
@@ -130,7 +142,16 @@ impl Reference {
     pub fn compute_results(&mut self) -> Results {
         let mut results = self.compute_without_index(|results| results);
         results.graph = self.graph.take_snapshot(&[]);
+        let views = (self.catalog.views.iter()).map(|view| self.compute_view(&results, view));
+        results.views = views.collect();
         results
+    }
+
+    /// Computes the view with the valid `definition`. `results` must be those of the last finished epoch.
+    pub fn compute_view(&self, results: &Results, definition: &ViewDefinition) -> ViewResult {
+        let mut view = ViewResult::compute(results, definition);
+        view.add_topics(&self.window, self.settings.trending.top_k);
+        view
     }
 
     /// Computes only the summary of [`Self::compute_results`], which takes less memory.
@@ -176,6 +197,7 @@ impl Reference {
                 communities,
                 trending,
                 state_digests: Default::default(),
+                views: Vec::new(),
             };
             results.complete_summary(top_k);
             select(results)

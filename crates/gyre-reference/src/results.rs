@@ -11,6 +11,7 @@ use gyre_model::{
 use crate::communities::Communities;
 use crate::graph::Graph;
 use crate::trending::Trending;
+use crate::views::ViewResult;
 
 /// Communities, rank and trending at the end of one epoch.
 pub struct Results {
@@ -24,6 +25,7 @@ pub struct Results {
     pub(crate) rank_units: Vec<u64>,
     pub(crate) trending: Trending,
     pub(crate) state_digests: OnceLock<StateDigests>,
+    pub(crate) views: Vec<ViewResult>,
 }
 
 /// The results of one account.
@@ -66,6 +68,11 @@ impl Results {
                 (StateDigest::Seeds, seed_hashes.fold(0, u64::wrapping_add)),
             ])
         })
+    }
+
+    /// Returns the views that are defined at the epoch, in order of name.
+    pub fn views(&self) -> &[ViewResult] {
+        &self.views
     }
 
     /// Returns the seeds in ascending order.

@@ -14,7 +14,7 @@ const MAX_TASK_COUNT: usize = 16;
 /// One mention for each distinct topic of each of several messages.
 #[derive(Clone, Default)]
 pub(crate) struct Mentions {
-    authors: Vec<AccountId>,
+    pub authors: Vec<AccountId>,
     /// The length of each mention's topic in `topic_text`.
     topic_lengths: Vec<u16>,
     topic_text: String,
@@ -37,7 +37,7 @@ impl Mentions {
         self.authors.is_empty()
     }
 
-    fn iter_topics(&self) -> impl Iterator<Item = &str> {
+    pub fn iter_topics(&self) -> impl Iterator<Item = &str> {
         self.topic_lengths.iter().scan(0, |end, &length| {
             let start = std::mem::replace(end, *end + usize::from(length));
             Some(&self.topic_text[start..*end])
@@ -52,7 +52,7 @@ pub(crate) enum MentionSource {
 }
 
 impl MentionSource {
-    fn load_mentions(&self) -> Cow<'_, Mentions> {
+    pub fn load_mentions(&self) -> Cow<'_, Mentions> {
         match self {
             Self::Stored(mentions) => Cow::Borrowed(mentions),
             Self::Generated(generate_mentions) => Cow::Owned(generate_mentions()),

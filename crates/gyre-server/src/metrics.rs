@@ -6,6 +6,7 @@ use std::time::{Instant, SystemTime};
 use axum::extract::{MatchedPath, Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
+use gyre_model::ViewSummary;
 use gyre_service::control::{ClusterStatus, EncodedSummary, NodeState, Redundancy};
 use prometheus::core::Collector;
 use prometheus::{
@@ -116,6 +117,22 @@ impl Exposition {
         );
         let help = "Time since the seal of the last complete epoch. Older acknowledged input is reflected in the results.";
         self.add_gauge("freshness_seconds", help, get_age_seconds(summary));
+    }
+
+    /// Adds the gauges of the `views` of the last announced epoch.
+    pub fn add_views(&self, views: &[ViewSummary]) {
+        let [groups, accounts, overflows] = [
+            ("view_groups", "Groups of the view."),
+            ("view_accounts", "Accounts in the groups of the view."),
+            ("view_overflow", "1 if the view exceeds its max_degree_sum."),
+        ]
+        .map(|(name, help)| self.register(GaugeVec::new(Opts::new(name, help), &["view"])));
+        for view in views {
+            let labels = [&view.name];
+            (groups.with_label_values(&labels)).set(view.totals.group_count as f64);
+            (accounts.with_label_values(&labels)).set(view.totals.account_count as f64);
+            (overflows.with_label_values(&labels)).set(view.overflow.into());
+        }
     }
 
     /// Adds the age of the committed checkpoint, whose epoch has `summary`.

@@ -34,6 +34,7 @@ mod scale_test;
 mod scenario;
 mod schedule;
 mod settings;
+mod views;
 mod workload;
 mod world;
 mod writers;
@@ -229,7 +230,7 @@ async fn run_clients(handle: WorldHandle) -> Result<(), Violation> {
     let has_resource_limits = handle.world().scenario.has_resource_limits;
     let workload = async {
         writers::load_initial_graph(handle).await?;
-        let clients = [
+        let mut clients = vec![
             writers::run_producer(handle, "first").boxed_local(),
             writers::run_producer(handle, "second").boxed_local(),
             writers::run_anonymous_producer(handle).boxed_local(),
@@ -242,6 +243,10 @@ async fn run_clients(handle: WorldHandle) -> Result<(), Violation> {
             readers::run_latest_reader(handle).boxed_local(),
             readers::run_result_reader(handle).boxed_local(),
         ];
+        if handle.world().scenario.has_views {
+            clients.push(views::run_view_writer(handle).boxed_local());
+            clients.push(views::run_view_reader(handle).boxed_local());
+        }
         select_all(clients).await.0
     };
     let faults = async {

@@ -37,6 +37,9 @@ struct Arguments {
     /// Prunes throughout each run, and fills the nodes' memory at times.
     #[arg(long)]
     limits: bool,
+    /// Defines, deletes and reads views throughout each run.
+    #[arg(long)]
+    views: bool,
     /// Puts the machines in three or more zones, and fails whole zones too.
     #[arg(long)]
     zones: bool,
@@ -81,6 +84,7 @@ fn main() -> ExitCode {
     let scenarios = seeds.map(|seed| Scenario {
         has_deployments: arguments.deploy,
         has_resource_limits: arguments.limits,
+        has_views: arguments.views,
         ..generate(seed, arguments.profile)
     });
     let thread_count = arguments

@@ -59,6 +59,8 @@ pub struct Scenario {
     pub has_deployments: bool,
     /// Whether the nodes run their pruners, and have a limited memory that faults fill.
     pub has_resource_limits: bool,
+    /// Whether a client defines and reads views.
+    pub has_views: bool,
     /// Whether old input moves to an archive.
     pub has_archive: bool,
     /// The typical one-way network delay.
@@ -174,6 +176,7 @@ impl Scenario {
             },
             has_deployments: false,
             has_resource_limits: false,
+            has_views: false,
             has_archive: seed % 3 == 1,
             has_large_batches: random.random_bool(0.1),
             network_delay: Duration::from_micros(choose(random, &[50, 300, 1000])),
@@ -231,6 +234,7 @@ impl Scenario {
             account_count: 200,
             has_deployments: false,
             has_resource_limits: false,
+            has_views: false,
             has_archive: false,
             has_large_batches: false,
             network_delay: Duration::from_micros(300),

@@ -14,10 +14,10 @@ use crate::scenario::choose;
 use crate::workload::generate_batch;
 
 /// A batch that the checker knows about.
-struct PreparedBatch {
-    id: BatchId,
-    marker: String,
-    request: AppendRequest,
+pub struct PreparedBatch {
+    pub id: BatchId,
+    pub marker: String,
+    pub request: AppendRequest,
 }
 
 /// Fills and seals epoch 0.
@@ -190,7 +190,10 @@ fn prepare_batch(
     }
 }
 
-async fn append_until_saved(handle: &WorldHandle, batch: &PreparedBatch) -> Result<(), Violation> {
+pub async fn append_until_saved(
+    handle: &WorldHandle,
+    batch: &PreparedBatch,
+) -> Result<(), Violation> {
     loop {
         let machine = handle.draw_machine();
         match handle

@@ -20,6 +20,19 @@ fn fixed_seeds_keep_every_promise() {
 }
 
 #[test]
+fn fixed_seeds_with_views_keep_every_promise() {
+    let scenarios = (100..110).map(|seed| Scenario {
+        has_views: true,
+        has_deployments: seed % 3 == 0,
+        has_resource_limits: seed % 4 == 1,
+        ..Scenario::generate(seed, None)
+    });
+    run_simulations(scenarios, 4, |Scenario { seed, .. }, report| {
+        assert!(report.violation.is_none(), "seed {seed}: {report}");
+    });
+}
+
+#[test]
 fn seeds_with_formerly_stalled_deployments_keep_every_promise() {
     let seeds = [
         5200017, 5200057, 5200084, 92000058, 92000168, 330035, 82000262,

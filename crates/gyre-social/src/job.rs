@@ -13,7 +13,7 @@ use crate::accounts::AccountHandler;
 use crate::changes::ChangeHandler;
 use crate::export_copy::CopyHandler;
 use crate::traversal::TraversalHandler;
-use crate::{ResultStreams, communities, graph, rank, summary, trending};
+use crate::{ResultStreams, communities, graph, rank, summary, trending, views};
 
 /// The version of the operators' checkpoint tables and exchanged records, and of the thresholds
 /// that determine them. A cluster that stored another version recomputes its state.
@@ -102,6 +102,7 @@ impl SocialJob {
             self.resumed_scale,
             top_k,
         );
+        let views = views::build(dataflow, &graph, &rank);
         let summaries = summary::build(
             dataflow,
             &graph.totals,
@@ -109,6 +110,7 @@ impl SocialJob {
             &rank,
             &communities.summary,
             &trending.summary,
+            &views.summary,
         );
         let results = ResultStreams {
             graph: graph.graph.clone(),
@@ -141,6 +143,8 @@ impl SocialJob {
             Box::new(changes),
             Box::new(copies),
             Box::new(TraversalHandler(results.graph.clone())),
+            Box::new(views.handler),
+            Box::new(trending.mentions),
         ]);
         SocialOperators {
             summaries,
@@ -204,7 +208,9 @@ impl Job for SocialJob {
     fn is_output_expected(&self, stored_output: &[u8], output: &[u8]) -> bool {
         let summaries = [stored_output, output].map(SummaryPayload::decode);
         matches!(summaries, [Ok(expected), Ok(actual)]
-            if expected.content == actual.content && expected.has_same_state(&actual))
+            if expected.content == actual.content
+                && expected.views == actual.views
+                && expected.has_same_state(&actual))
     }
 
     fn reconfigure(&self, _: &[(String, String)], job_file: &str) -> Result<Arc<dyn Job>, String> {
@@ -245,10 +251,12 @@ pub(crate) enum Part {
     Changes,
     ExportCopy,
     Traversal,
+    Views,
+    Mentions,
 }
 
 /// The handlers, indexed by [`Part`].
-struct Dispatcher([Box<dyn QueryHandler>; 6]);
+struct Dispatcher([Box<dyn QueryHandler>; 8]);
 
 impl QueryHandler for Dispatcher {
     fn classify_request(&self, epoch: Epoch, mut request: &[u8]) -> QueryClass {

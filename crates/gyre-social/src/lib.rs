@@ -1,7 +1,7 @@
 //! Incremental communities, rank and trending topics, as a job for [`gyre_dataflow`].
 //!
 //! ```text
-//!         ┌─► graph ─┬─► rank ───────────────────────┬─► summary
+//!         ┌─► graph ─┬─► rank ─► views ──────────────┬─► summary
 //! input ──┤          └─► communities ─┬─► trending ──┘
 //!         └── messages ───────────────┘
 //! ```
@@ -25,6 +25,7 @@ mod state;
 mod summary;
 mod traversal;
 pub mod trending;
+pub mod views;
 
 pub use accounts::Page;
 pub use changes::{MoveCache, stream_changes, stream_initial_changes};

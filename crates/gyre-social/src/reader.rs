@@ -15,6 +15,7 @@ use crate::accounts::{self, AccountValues, Chunk, Page};
 use crate::graph::Direction;
 use crate::job::{Part, PartTransport};
 use crate::traversal::{self, Traversal, TraversalError, TraversalLimits};
+use crate::views::ViewReader;
 use crate::{communities, trending};
 
 /// Reads the results of complete epochs, and estimates of the epochs in flight.
@@ -282,6 +283,11 @@ impl<T: QueryTransport> Reader<T> {
                 ))
             }
         }
+    }
+
+    /// Returns a reader of the view `name` at `epoch`.
+    pub fn select_view<'a>(&'a self, name: &'a str, epoch: Epoch) -> ViewReader<'a, T> {
+        ViewReader::new(&self.transport, name, epoch)
     }
 
     fn route(&self, part: Part) -> PartTransport<'_, T> {

@@ -3,7 +3,7 @@
 use gyre_dataflow::{
     Context, Dataflow, DecodeError, Input, Iteration, Operator, Output, StateWriter, Stream, codec,
 };
-use gyre_model::{RankRow, StateDigest, SummaryPayload};
+use gyre_model::{RankRow, StateDigest, SummaryPayload, ViewSummary};
 
 use crate::communities::CommunitySummary;
 use crate::graph::GraphTotals;
@@ -21,6 +21,7 @@ pub(crate) fn build(
     rank: &RankOutput,
     communities: &Stream<CommunitySummary>,
     trending: &Stream<TrendingSummary>,
+    views: &Stream<Vec<ViewSummary>>,
 ) -> Stream<Vec<u8>> {
     let event_counts = dataflow.input().map(|batch| u64::from(batch.event_count));
     let event_count = event_counts.gather(|sum, count| *sum += count);
@@ -35,6 +36,7 @@ pub(crate) fn build(
         rank: builder.new_input(&rank.summary),
         communities: builder.new_input(communities),
         trending: builder.new_input(trending),
+        views: builder.new_input(views),
         output,
         payload: SummaryPayload::default(),
     };
@@ -53,6 +55,7 @@ struct Summarize {
     rank: Input<RankSummary>,
     communities: Input<CommunitySummary>,
     trending: Input<TrendingSummary>,
+    views: Input<Vec<ViewSummary>>,
     output: Output<Vec<u8>>,
     payload: SummaryPayload,
 }
@@ -82,6 +85,9 @@ impl Operator for Summarize {
         for trending in self.trending.take(context) {
             content.digests.trending = trending.digest;
             content.top_communities = trending.top_communities;
+        }
+        for views in self.views.take(context) {
+            self.payload.views = views;
         }
         let change = self.digest_changes.take(context).pop().unwrap_or_default();
         for (subject, difference) in [

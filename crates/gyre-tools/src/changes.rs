@@ -7,7 +7,7 @@ use crate::output::{escape_json, escape_text, format_topics};
 /// The options that select changes.
 #[derive(clap::Args)]
 pub(crate) struct SelectionArgs {
-    /// Only the changes of these results: communities, rank, trending, or the job's own
+    /// Only the changes of these results: communities, rank, trending, views, or the job's own [default: all but views]
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     results: Vec<String>,
     /// Include the ranks that change by at least this many units in an epoch [default: none]
@@ -76,6 +76,21 @@ pub(crate) fn format_change(change: &Change) -> String {
                 "  community {community}: trending [{}]",
                 format_topics(trending)
             )
+        }
+        Change::Group { view, row } if row.size == 0 => {
+            format!("  view {}: group {} removed", escape_text(view), row.group)
+        }
+        Change::Group { view, row } => format!(
+            "  view {}: group {} has {} accounts, and {} internal, {} inbound and {} outbound edges",
+            escape_text(view),
+            row.group,
+            row.size,
+            row.internal_edges,
+            row.inbound_edges,
+            row.outbound_edges
+        ),
+        Change::Overflow { view, overflow } => {
+            format!("  view {}: overflow {overflow}", escape_text(view))
         }
         Change::ResultRemoved(row) => format_row('-', row),
         Change::ResultAdded(row) => format_row('+', row),

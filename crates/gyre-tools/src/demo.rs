@@ -1,9 +1,13 @@
-//! The synthetic graph and live load of `gyre up --demo`.
+//! The synthetic graph, the live load and the bot rings of `gyre up --demo`.
 
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::FutureExt;
+use gyre_client::EventBatch;
+use gyre_model::{AccountId, Event, mix};
 use gyre_workload::{Workload, WorkloadConfig};
+use tokio::time::sleep;
 
 use crate::bench::send_stream_forever;
 use crate::commands::load::Loader;
@@ -11,6 +15,16 @@ use crate::connection::ClusterClients;
 
 const EDGE_COUNT: u64 = 1_000_000;
 const BATCH_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A ring gains one bot per step, and the next ring begins two minutes after it.
+const RING_STEP_INTERVAL: Duration = Duration::from_millis(100);
+const STEPS_PER_RING: u64 = 1200;
+const RING_COUNT: u64 = 10;
+const RING_SIZE: u64 = 200;
+const FIRST_BOT: AccountId = 7_000_000;
+
+/// The earlier bots, and the real accounts, that a new bot follows.
+const FOLLOWS_PER_BOT: u64 = 8;
 
 /// Adds the demo's graph and seeds to epoch 0, without sealing it. A repeated call resumes.
 ///
@@ -25,17 +39,56 @@ pub async fn load_demo_graph(urls: &[String]) -> Result<()> {
         .map(drop)
 }
 
-/// Sends the standard stream of the demo's graph, continuing where an earlier call stopped.
+/// Sends the standard stream of the demo's graph and grows the bot rings, continuing where an earlier call stopped.
 ///
 /// # Errors
 ///
 /// Returns only with a permanent error; it outlasts any outage.
 pub async fn run_demo_load(urls: &[String]) -> Result<()> {
     let workload = Workload::new(WorkloadConfig::standard(EDGE_COUNT))?;
-    send_stream_forever(
-        &ClusterClients::connect_locally(urls).await?,
-        &workload,
-        BATCH_INTERVAL,
-    )
-    .await
+    let cluster = ClusterClients::connect_locally(urls).await?;
+    tokio::select! {
+        result = send_stream_forever(&cluster, &workload, BATCH_INTERVAL) => result,
+        result = send_ring_steps(&cluster, &workload) => result,
+    }
+}
+
+async fn send_ring_steps(cluster: &ClusterClients, workload: &Workload) -> Result<()> {
+    let client = (cluster.client).with_timeouts(Duration::from_secs(2), Duration::MAX);
+    let mut producer = client.open_producer("demo-bot-rings").await?;
+    loop {
+        let events = generate_ring_step(workload, producer.next_sequence());
+        let batch = EventBatch::from_events(&events)?;
+        tokio::try_join!(producer.send(&batch), sleep(RING_STEP_INTERVAL).map(Ok))?;
+    }
+}
+
+/// Returns the events of `step`: a message of a bot in each ring, and a new bot while a ring grows.
+fn generate_ring_step(workload: &Workload, step: u64) -> Vec<Event> {
+    let mut events = Vec::new();
+    for ring in 0..RING_COUNT.min(step / STEPS_PER_RING + 1) {
+        let (first_bot, age) = (FIRST_BOT + 1000 * ring, step - ring * STEPS_PER_RING);
+        let source = first_bot + age % RING_SIZE;
+        let topics = vec![
+            "free-followers".to_owned(),
+            format!("giveaway-{}", mix(step) % 3),
+        ];
+        events.push(Event::Message { source, topics });
+        if age >= RING_SIZE {
+            continue;
+        }
+        let mut push_follow = |source, target| events.push(Event::Follow { source, target });
+        for number in 0..FOLLOWS_PER_BOT {
+            let random = mix(mix(source) ^ number);
+            let other_bot = first_bot + random % age.max(1);
+            push_follow(source, other_bot);
+            push_follow(other_bot, source);
+            push_follow(source, workload.get_queried_account(random >> 32));
+        }
+        // These followers join the ring to the giant community.
+        if (10..13).contains(&age) {
+            push_follow(workload.get_queried_account(source), source);
+        }
+    }
+    events
 }

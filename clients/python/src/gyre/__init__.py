@@ -5,6 +5,7 @@ from gyre.changes import (
     AccountRemoved,
     Change,
     EpochChanges,
+    GroupChange,
     MembershipChange,
     RankChange,
     Rename,
@@ -13,6 +14,7 @@ from gyre.changes import (
     ResultAdded,
     ResultRemoved,
     TrendingChange,
+    ViewOverflow,
 )
 from gyre.client import Client
 from gyre.errors import ApiError, GyreError, HistoryChangedError, UnavailableError
@@ -48,6 +50,7 @@ from gyre.results import (
     WorkerGroup,
 )
 from gyre.snapshot import Snapshot
+from gyre.views import Group, GroupDetails, TopicAuthors, View, ViewDefinition
 
 __all__ = [
     "Account",
@@ -67,6 +70,9 @@ __all__ = [
     "Estimate",
     "Event",
     "Follow",
+    "Group",
+    "GroupChange",
+    "GroupDetails",
     "GyreError",
     "HistoryChangedError",
     "JsonEvent",
@@ -91,8 +97,12 @@ __all__ = [
     "Status",
     "Summary",
     "Topic",
+    "TopicAuthors",
     "TrendingChange",
     "UnavailableError",
     "Unfollow",
+    "View",
+    "ViewDefinition",
+    "ViewOverflow",
     "WorkerGroup",
 ]

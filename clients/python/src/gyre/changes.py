@@ -6,6 +6,7 @@ from typing import Any
 from msgspec import Struct
 
 from gyre.results import Topic
+from gyre.views import Group
 
 
 class Reset(Struct, frozen=True, tag="reset"):
@@ -60,6 +61,19 @@ class TrendingChange(Struct, frozen=True, tag="trending"):
     trending: list[Topic]
 
 
+class GroupChange(Group, frozen=True, tag="group"):
+    """Replaces a group of the view. Size 0 deletes it."""
+
+    view: str
+
+
+class ViewOverflow(Struct, frozen=True, tag="overflow"):
+    """The view has begun or ceased to overflow."""
+
+    view: str
+    overflow: bool
+
+
 class _ResultChange(Struct, frozen=True):
     result: str
     key: Any
@@ -83,6 +97,8 @@ Change = (
     | Rescale
     | RankChange
     | TrendingChange
+    | GroupChange
+    | ViewOverflow
     | ResultRemoved
     | ResultAdded
 )

@@ -17,6 +17,7 @@ from gyre.named_result import NamedResult
 from gyre.producer import Producer
 from gyre.results import Estimate, Receipt, SavedEvent, Status, Summary
 from gyre.snapshot import Snapshot
+from gyre.views import ViewDefinition, format_view_path
 
 DEFAULT_URL = "http://127.0.0.1:7400"
 
@@ -30,6 +31,10 @@ class _EpochReply(msgspec.Struct):
 
 class _LogEpochs(msgspec.Struct):
     open_epoch: int
+
+
+class _Views(msgspec.Struct):
+    views: list[ViewDefinition]
 
 
 class _Estimates(msgspec.Struct):
@@ -90,6 +95,22 @@ class Client:
             # A request that names its epoch is safe to retry.
             epoch = self._transport.request("log", _LogEpochs).open_epoch
         return self._transport.request("epochs/seal", _EpochReply, {"epoch": epoch}, body=b"").epoch
+
+    def apply_view(
+        self, name: str, where: str, *, min_size: int = 2, max_degree_sum: int = 2**20
+    ) -> int:
+        """Defines or replaces the view `name`, and returns the first epoch that has it."""
+        rule = {"where": where, "min_size": min_size, "max_degree_sum": max_degree_sum}
+        path, body = format_view_path(name), msgspec.json.encode(rule)
+        return self._transport.request(path, _EpochReply, method="PUT", body=body).epoch
+
+    def drop_view(self, name: str) -> int:
+        """Deletes the view `name`, and returns the first epoch without it."""
+        return self._transport.request(format_view_path(name), _EpochReply, method="DELETE").epoch
+
+    def list_views(self) -> list[ViewDefinition]:
+        """Returns the definitions after every acknowledged change, in order of name."""
+        return self._transport.request("views", _Views).views
 
     def get_snapshot(self, epoch: int | datetime | None = None) -> Snapshot:
         """Returns a complete epoch: by number, the last one sealed by a time, or the latest.

@@ -9,6 +9,7 @@ import msgspec
 from gyre._transport import MAX_ROWS_PER_REQUEST, Parameters, Transport
 from gyre.events import validate_id
 from gyre.results import Account, Community, CommunitySize, RankedAccount, Summary
+from gyre.views import View
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -131,6 +132,10 @@ class Snapshot:
         bounds = {"min_size": min_size, "max_size": max_size}
         for row in self._iter_rows(self._path, "communities", bounds):
             yield msgspec.convert(row, CommunitySize, strict=False)
+
+    def get_view(self, name: str) -> View:
+        """Returns the view `name`, or raises `ApiError` if it is not defined at this epoch."""
+        return View(self._transport, self.epoch, name)
 
     def export_accounts(self, *, degrees: bool = False) -> "pd.DataFrame":
         """Returns `account`, `community`, `rank_units` and `rank`, sorted by account.

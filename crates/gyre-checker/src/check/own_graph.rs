@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use gyre_model::{AccountId, Epoch, Event, JobSettings, TrendingSettings};
-use gyre_reference::{Reference, Results};
+use gyre_model::{AccountId, Epoch, Event, JobSettings, Summary, TrendingSettings, ViewDefinition};
+use gyre_reference::{Reference, Results, ViewResult};
 
 use crate::history::OWN_ACCOUNTS;
 
@@ -96,16 +96,46 @@ impl OwnGraph {
         counts
     }
 
-    /// Computes the ranks. No edge enters [`OWN_ACCOUNTS`], so they depend on the rest of the
-    /// graph only through `units_per_seed`.
-    pub fn compute_ranks(&self, settings: &JobSettings, units_per_seed: u64) -> Results {
+    /// Returns a run whose only epoch has the edges, the seeds and `messages`. No edge enters
+    /// [`OWN_ACCOUNTS`], so their ranks depend on the rest of the graph only through `units_per_seed`.
+    fn build_reference(
+        &self,
+        settings: &JobSettings,
+        units_per_seed: u64,
+        messages: impl Iterator<Item = Event>,
+    ) -> Reference {
         let mut settings = settings.clone();
         settings.rank.units_per_seed = Some(units_per_seed);
         let mut reference = Reference::new(&settings);
         let edges = self.edges.iter();
         let follows = edges.map(|&(source, target)| Event::Follow { source, target });
         let seeds = self.seeds.iter().map(|&source| Event::AddSeed { source });
-        reference.apply_epoch(follows.chain(seeds));
-        reference.compute_results()
+        reference.apply_epoch(follows.chain(seeds).chain(messages));
+        reference
+    }
+
+    pub fn compute_ranks(&self, settings: &JobSettings, units_per_seed: u64) -> Results {
+        (self.build_reference(settings, units_per_seed, std::iter::empty())).compute_results()
+    }
+
+    /// Computes the groups of [`OWN_ACCOUNTS`] in `view` at the epoch of `summary`, the last applied one.
+    pub fn compute_view(
+        &self,
+        settings: &JobSettings,
+        summary: &Summary,
+        view: &ViewDefinition,
+    ) -> ViewResult {
+        let messages = self.topics_by_author.iter().flat_map(|(&source, topics)| {
+            let topics = (topics.iter())
+                .filter(|(epoch, _)| summary.epoch - epoch < settings.trending.window_epochs);
+            topics.map(move |(_, topic)| Event::Message {
+                source,
+                topics: vec![topic.clone()],
+            })
+        });
+        let mut reference =
+            self.build_reference(settings, summary.content.units_per_seed, messages);
+        let results = reference.compute_results();
+        reference.compute_view(&results, view)
     }
 }

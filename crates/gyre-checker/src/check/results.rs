@@ -7,7 +7,7 @@ use gyre_reference::Reference;
 
 use super::own_graph::OwnGraph;
 use super::{Report, Rule};
-use crate::history::{AccountRow, History, Operation, Query, Rows};
+use crate::history::{AccountRow, History, Operation, Query, Rows, create_view};
 use crate::saved_log::SavedBatch;
 
 struct JobVersion<'a> {
@@ -196,6 +196,25 @@ impl<'a> ResultChecker<'a> {
                 Query::Followers(account) => list_accounts(graph.list_followers(account)),
                 Query::Following(account) => list_accounts(graph.list_following(account)),
                 Query::Seeds => list_accounts(graph.seeds.clone()),
+                // Only the accounts of other clients can exceed the limit.
+                Query::View(index)
+                    if *rows == Rows::Overflow
+                        && 2 * summary.content.edge_count
+                            > create_view(index).rule.max_degree_sum =>
+                {
+                    continue;
+                }
+                Query::View(index) => {
+                    let view =
+                        graph.compute_view(self.versions[0].settings, summary, &create_view(index));
+                    Rows::Groups {
+                        first_group: view
+                            .groups
+                            .first()
+                            .and_then(|row| view.find_group(row.group)),
+                        groups: view.groups,
+                    }
+                }
                 Query::Export | Query::Changes => Rows::Digests {
                     communities: summary.content.digests.communities,
                     rank: summary.content.digests.rank,

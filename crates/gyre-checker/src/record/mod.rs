@@ -6,6 +6,7 @@ mod queries;
 mod readers;
 mod retention;
 mod subscribers;
+mod views;
 
 use std::collections::HashSet;
 use std::fs::File;
@@ -48,9 +49,8 @@ pub struct RecordOptions {
     /// The length of the run. SIGTERM ends it early.
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     duration: Duration,
-    /// Also changes seeds, seals on request, exports, follows the changes and queries old epochs.
-    /// This needs the
-    /// admin token and a graph that is exported within 2 s, and it distorts the timings.
+    /// Also changes seeds, seals on request, defines views, exports, follows the changes and queries old epochs.
+    /// This needs the admin token and a graph that is exported within 2 s, and it distorts the timings.
     #[arg(long)]
     extended: bool,
     /// Keeps pruning all but this many epochs, after saving their input. This needs the admin token.
@@ -149,6 +149,7 @@ pub async fn record_history(
     if recorder.options.extended {
         observers.spawn(producers::seal_at_random(recorder.clone()));
         observers.spawn(readers::query_old_epochs(recorder.clone()));
+        observers.spawn(views::define_and_query_views(recorder.clone()));
         observers.spawn(changes::follow_changes(recorder.clone()));
     }
     observers.spawn(readers::sample_status(recorder.clone()));

@@ -55,6 +55,10 @@ pub(super) async fn run_query(
             let mirror = Mirror::read_export(recorder, node, epoch).await;
             mirror.map(|mirror| mirror.compute_digests(epoch))
         }
+        Query::View(index) => {
+            let epoch = epoch.expect("a view is read at an epoch that has it");
+            super::views::read_view(recorder, node, epoch, index).await
+        }
         Query::Changes => unreachable!("only `follow_changes` has the previous epoch's rows"),
     };
     let outcome = reply.as_ref().map(drop).map_err(Clone::clone);

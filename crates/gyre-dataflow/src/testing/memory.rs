@@ -38,6 +38,12 @@ impl MemoryCheckpoint {
             .sum()
     }
 
+    /// Returns the number of records of the operator `name`.
+    pub fn count_records(&self, name: &str) -> usize {
+        let tables = self.tables.iter().filter(|(id, _)| id.operator == name);
+        tables.map(|(_, table)| table.len()).sum()
+    }
+
     /// Applies the `delta` that follows this checkpoint.
     ///
     /// # Panics

@@ -5,6 +5,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
+use super::GroupRow;
 use crate::text_format::id;
 use crate::{AccountId, TopicCount};
 
@@ -85,6 +86,21 @@ pub enum Change {
         /// Its `top_k` topics. An empty list deletes them.
         trending: Vec<TopicCount>,
     },
+    /// Replaces a group of a view. Size 0 deletes it.
+    Group {
+        /// The view's name.
+        view: String,
+        /// The group.
+        #[serde(flatten)]
+        row: GroupRow,
+    },
+    /// A view has begun or ceased to overflow. Deleting a view ends its overflow.
+    Overflow {
+        /// The view's name.
+        view: String,
+        /// Whether it overflows now.
+        overflow: bool,
+    },
     /// A named result has lost a row. It precedes the additions with the same key.
     ResultRemoved(ChangedRow),
     /// A named result has gained a row.
@@ -142,10 +158,10 @@ impl PartialEq for ChangedRow {
 
 impl Eq for ChangedRow {}
 
-/// The changes that a client asks for. The default has all but those of single ranks.
+/// The changes that a client asks for. The default has all but those of single ranks and of views.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChangeSelection {
-    /// [`Self::SOCIAL_RESULTS`] or named results. An empty list selects all.
+    /// [`Self::SOCIAL_RESULTS`], [`Self::VIEWS`] or named results. An empty list selects all but the views.
     pub results: Vec<String>,
     /// The least change of `rank_units` within an epoch that has a row. It must be positive.
     pub min_rank_change: Option<u64>,
@@ -154,6 +170,14 @@ pub struct ChangeSelection {
 impl ChangeSelection {
     /// The names of the built-in results.
     pub const SOCIAL_RESULTS: [&str; 3] = ["communities", "rank", "trending"];
+
+    /// The name that selects all views.
+    pub const VIEWS: &str = "views";
+
+    /// Returns whether the views are selected, which they are only by name.
+    pub fn includes_views(&self) -> bool {
+        !self.results.is_empty() && self.includes(Self::VIEWS)
+    }
 
     /// Returns whether the result `name` is selected.
     pub fn includes(&self, name: &str) -> bool {

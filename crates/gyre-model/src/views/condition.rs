@@ -79,6 +79,18 @@ pub enum Expression {
 }
 
 impl Expression {
+    /// Returns whether the value depends on `column`.
+    pub fn reads_column(&self, column: Column) -> bool {
+        match self {
+            Self::Integer(_) => false,
+            Self::Column(other) => *other == column,
+            Self::Not(operand) => operand.reads_column(column),
+            Self::Binary(_, operands) => {
+                (operands.iter()).any(|operand| operand.reads_column(column))
+            }
+        }
+    }
+
     fn is_condition(&self) -> bool {
         match self {
             Self::Integer(_) | Self::Column(_) => false,

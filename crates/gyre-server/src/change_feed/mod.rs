@@ -11,8 +11,9 @@ use gyre_cluster::Workers;
 use gyre_dataflow::QueryError;
 use gyre_job::{ResultReader, list_result_names};
 use gyre_model::api::{Change, ChangeSelection};
-use gyre_model::{Epoch, EventFormat, RankScale};
+use gyre_model::{Epoch, EventFormat, RankScale, ViewSummary};
 use gyre_service::control::EncodedSummary;
+use gyre_social::views::ViewReader;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::sync::Semaphore;
@@ -22,7 +23,7 @@ use self::sharing::ChangeCache;
 use crate::connection::{DownloadMemory, Reservation};
 use crate::download::format_json_lines;
 use crate::history::ReplayPolicy;
-use crate::social::decode_summary;
+use crate::social::{decode_summary, decode_views};
 use crate::{ApiError, JobContext};
 
 /// Bounds the shared reads that run or wait, whether or not their readers are still connected.
@@ -47,8 +48,8 @@ type Lines = BoxStream<'static, Result<Vec<u8>, ApiError>>;
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct SelectionParameters {
-    /// The results whose changes are listed, separated by commas: `communities`, `rank`, `trending`
-    /// or named results. The default is all.
+    /// The results whose changes are listed, separated by commas: `communities`, `rank`, `trending`,
+    /// `views` or named results. The default is all but `views`.
     results: Option<String>,
     /// List the ranks that change by at least this many units in the epoch. The default is none.
     min_rank_change: Option<u64>,
@@ -100,6 +101,7 @@ impl ChangeFeed {
             .flat_map(|version| list_result_names(jobs.get_identity(&view, version)))
             .flatten();
         let known_names: Vec<_> = (ChangeSelection::SOCIAL_RESULTS.into_iter())
+            .chain([ChangeSelection::VIEWS])
             .filter(|_| self.is_social())
             .chain(BTreeSet::from_iter(result_names))
             .collect();
@@ -153,6 +155,14 @@ impl ChangeFeed {
             true => find_rescale(&self.context, previous_summary.as_ref(), summary)?,
             false => None,
         };
+        let list_views = |summary: Option<_>| {
+            let summary = summary.filter(|_| is_social && selection.includes_views());
+            summary.map_or(Ok(Vec::new()), decode_views)
+        };
+        let views = [
+            list_views(previous_summary.as_ref())?,
+            list_views(Some(summary))?,
+        ];
         let lines = async_stream::try_stream! {
             let mut parts = Vec::new();
             if is_social {
@@ -166,6 +176,7 @@ impl ChangeFeed {
                 };
                 parts.push(rows.map_ok(format_json_lines).boxed());
             }
+            parts.extend(stream_views(&views, &source, epoch));
             for result in &results {
                 if selection.includes(result.name()) {
                     parts.push(stream_result(result, &source, epoch, is_initial));
@@ -204,6 +215,22 @@ impl ChangeFeed {
         data.extend([r#","changes":["#, &rows.replace('\n', ","), "]}"]);
         Ok(())
     }
+}
+
+/// Streams the changes of each view that is among the previous or the current `views`.
+fn stream_views<'a>(
+    views: &'a [Vec<ViewSummary>; 2],
+    source: &'a Workers,
+    epoch: Epoch,
+) -> Vec<BoxStream<'a, Result<Vec<u8>, QueryError>>> {
+    let stream_view = |name: &'a String| {
+        let [previous, current] =
+            (views.each_ref()).map(|views| views.iter().find(|view| view.name == *name));
+        let rows = ViewReader::new(source, name, epoch).stream_changes(previous, current);
+        rows.map_ok(format_json_lines).boxed()
+    };
+    let names = BTreeSet::from_iter(views.iter().flatten().map(|view| &view.name));
+    names.into_iter().map(stream_view).collect()
 }
 
 fn stream_result<'a>(

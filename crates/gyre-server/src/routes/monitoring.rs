@@ -222,6 +222,12 @@ pub(super) async fn get_metrics(State(server): State<Arc<Server>>) -> impl IntoR
     exposition.add_snapshot_failure(server.history.get_snapshot_failure().is_some());
     if let Some(summary) = server.epochs.get_last_announced() {
         exposition.add_last_announcement(&summary);
+        if matches!(
+            server.jobs.get_event_format(),
+            gyre_model::EventFormat::Social
+        ) {
+            exposition.add_views(&crate::social::decode_views(&summary).unwrap_or_default());
+        }
     }
     // The status grows with the cluster, so only the few metadata replicas request it per scrape.
     let view = server.node.get_view();

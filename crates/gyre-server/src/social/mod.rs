@@ -10,6 +10,8 @@ mod queries;
 mod seed_preparation;
 mod subscription;
 mod traversal;
+mod view_definitions;
+mod views;
 
 use std::sync::Arc;
 
@@ -29,6 +31,7 @@ use utoipa_axum::routes;
 
 use self::provisional::ProvisionalFeed;
 pub(crate) use self::subscription::SocialSubscription;
+pub(crate) use self::views::decode_views;
 use crate::extract::Query;
 use crate::job::{convert_seal_time, reject_event};
 use crate::settings::{JobParameters, find_job_settings};
@@ -41,6 +44,7 @@ pub(crate) struct SocialApi {
     provisional_feed: ProvisionalFeed,
     /// Serializes the preparations of seeds that this node requests.
     seed_lock: tokio::sync::Mutex<()>,
+    tally_limit: tokio::sync::Semaphore,
 }
 
 impl SocialApi {
@@ -91,6 +95,7 @@ impl SocialApi {
                 .trending)
                 .top_k,
             seed_lock: Default::default(),
+            tally_limit: tokio::sync::Semaphore::new(views::MAX_CONCURRENT_TALLIES),
             context,
         })
     }
@@ -108,6 +113,16 @@ impl SocialApi {
             .routes(routes!(queries::list_communities))
             .routes(routes!(traversal::compute_rank))
             .routes(routes!(traversal::find_path))
+            .routes(routes!(view_definitions::list_definitions))
+            .routes(routes!(
+                view_definitions::apply_view,
+                view_definitions::delete_view
+            ))
+            .routes(routes!(views::list_views))
+            .routes(routes!(views::list_groups))
+            .routes(routes!(views::list_accounts))
+            .routes(routes!(views::get_group))
+            .routes(routes!(views::list_group_members))
             .routes(routes!(export::export_epoch))
             .routes(routes!(events::read_events))
             .routes(routes!(provisional::get_provisional))

@@ -39,9 +39,9 @@ fn get_cursor_tag(source: &Workers) -> u64 {
         | (u64::from(source.is_rebuild()) * REPLICA_CURSOR_FLAG)
 }
 
-type CompleteReply<T> = Result<Json<Complete<T>>, ApiError>;
+pub(super) type CompleteReply<T> = Result<Json<Complete<T>>, ApiError>;
 
-fn label_complete<T>(summary: &EncodedSummary, value: T) -> CompleteReply<T> {
+pub(super) fn label_complete<T>(summary: &EncodedSummary, value: T) -> CompleteReply<T> {
     Ok(Json(Complete::new(summary.epoch, value)))
 }
 
@@ -59,9 +59,9 @@ pub(super) struct AccountPath {
 pub(super) struct PageParameters {
     /// The `next_after` of the previous page. Request all pages at the same numbered epoch.
     #[param(value_type = Option<String>)]
-    after: Option<u64>,
+    pub after: Option<u64>,
     /// The most rows in the page, from 1 to 10,000. The default is 1,000.
-    limit: Option<usize>,
+    pub limit: Option<usize>,
 }
 
 impl SocialApi {

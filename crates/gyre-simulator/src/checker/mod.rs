@@ -21,6 +21,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::input::{BatchId, InputHistory};
 pub use self::results::ResultHistory;
+pub use self::results::compare_values;
 pub use self::times::TimeHistory;
 pub use self::zones::check_zone_spread;
 use crate::{FaultRecord, Profile, Scenario, Violation};

@@ -2,8 +2,8 @@
 
 use gyre_dataflow::Epoch;
 use gyre_model::api::AccountRow;
-use gyre_model::{CommunityRow, EventBatch, JobSettings, SummaryPayload};
-use gyre_reference::{Reference, Results};
+use gyre_model::{CommunityRow, EventBatch, JobSettings, SummaryPayload, ViewCatalog};
+use gyre_reference::{Reference, Results, ViewResult};
 use gyre_service::control::JobVersion;
 
 use super::InputHistory;
@@ -39,6 +39,9 @@ impl ResultHistory {
                     )));
                 };
                 for batch in batches {
+                    if let Some(catalog) = ViewCatalog::from_payload(&batch.payload) {
+                        self.reference.apply_catalog(catalog);
+                    }
                     let batch =
                         EventBatch::new(&batch.payload).expect("a client encoded the payload");
                     batch
@@ -82,6 +85,11 @@ impl ResultHistory {
         compare_values("the summary", epoch, &actual.as_ref(), &Some(expected))
     }
 
+    /// Returns the expected views of the complete `epoch`.
+    pub fn get_views(&self, epoch: Epoch) -> &[ViewResult] {
+        self.expected[epoch as usize].views()
+    }
+
     /// Checks an account at the complete `epoch`.
     pub fn check_account(&self, epoch: Epoch, row: &AccountRow) -> Result<(), Violation> {
         let expected = self.expected[epoch as usize].get_account(row.account);
@@ -121,11 +129,11 @@ fn build_payload(results: &Results) -> SummaryPayload {
     SummaryPayload {
         content: results.summary().content.clone(),
         state_digests: results.get_state_digests().clone(),
-        views: Vec::new(),
+        views: results.views().iter().map(ViewResult::summarize).collect(),
     }
 }
 
-fn compare_values<T: PartialEq + std::fmt::Debug>(
+pub fn compare_values<T: PartialEq + std::fmt::Debug>(
     name: &str,
     epoch: Epoch,
     actual: &T,

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use gyre_dataflow::InputBatch;
-use gyre_model::{BatchWriter, Event, EventBatch};
+use gyre_model::{BatchWriter, Event, EventBatch, ViewCatalog, ViewRule};
 use gyre_social::rank::SeedHint;
 use gyre_workload::Workload;
 use rayon::prelude::*;
@@ -81,4 +81,13 @@ pub fn encode_seed_step(workload: &Workload, epoch: u64, step_count: u64) -> Opt
         }
         _ => None,
     }
+}
+
+/// Returns the catalog with a view for each of `conditions`.
+pub fn encode_views(conditions: &[String]) -> InputBatch {
+    let mut catalog = ViewCatalog::default();
+    for (index, condition) in conditions.iter().enumerate() {
+        catalog.replace_rule(&format!("view-{index}"), Some(ViewRule::new(condition)));
+    }
+    InputBatch::new(0, 0, catalog.encode_payload())
 }

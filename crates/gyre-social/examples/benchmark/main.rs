@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use gyre_dataflow::testing::{ThreadedCluster, ThreadedReport, job_from_fn};
 use gyre_dataflow::{Grid, InputBatch, Job, WorkerLayout};
-use gyre_model::{JobSettings, SummaryContent};
+use gyre_model::{JobSettings, SummaryContent, SummaryPayload};
 use gyre_reference::Reference;
 use gyre_social::{SocialJob, communities, graph, rank};
 use gyre_workload::{Mix, Scenario, Shape, Workload, WorkloadConfig};
@@ -60,6 +60,9 @@ struct Arguments {
     /// Adds a seed in epoch 100, removes it in epoch 200, and so on, each in this many steps.
     #[arg(long, value_parser = 1..=100, conflicts_with_all = ["lockstep", "restore"])]
     seed_steps: Option<i64>,
+    /// The condition of a view that epoch 1 defines. It can be repeated.
+    #[arg(long = "view", conflicts_with_all = ["lockstep", "peaks", "restore"])]
+    views: Vec<String>,
     /// The number of epochs in flight.
     #[arg(long, default_value_t = 8)]
     in_flight: usize,
@@ -198,6 +201,9 @@ fn measure_stream(
     for epochs in arguments.list_report_epochs() {
         let first_epoch = epochs.start;
         let mut epochs = input::encode_epochs(workload, epochs, worker_count);
+        if first_epoch == 1 && !arguments.views.is_empty() {
+            epochs[0][0].push(input::encode_views(&arguments.views));
+        }
         if let Some(step_count) = arguments.seed_steps {
             for (epoch, batches) in (first_epoch..).zip(&mut epochs) {
                 batches[0].extend(input::encode_seed_step(workload, epoch, step_count as u64));
@@ -311,5 +317,12 @@ fn run_epochs(
     if arguments.operators {
         operators::print_operator_usage(event_count, arguments.edges);
     }
-    Ok(SummaryContent::decode(&payload)?)
+    let summary = SummaryPayload::decode(&payload)?;
+    for view in summary.views.iter().filter(|_| arguments.operators) {
+        println!(
+            "view {}: overflow {}, {:?}",
+            view.name, view.overflow, view.totals
+        );
+    }
+    Ok(summary.content)
 }

@@ -57,6 +57,13 @@ impl AuthorTable {
         self.authors.prefetch(self.hasher.hash_one(account));
     }
 
+    /// Returns the position of the newest mention of `account`, which may have expired.
+    pub fn find_newest_position(&self, account: AccountId) -> Option<Position> {
+        let hash = self.hasher.hash_one(account);
+        let author = self.authors.find(hash, |author| author.account == account);
+        author.map(Author::get_newest_position)
+    }
+
     /// Makes `position` that of the newest mention of `account`, and returns its previous entry.
     #[inline]
     pub fn replace_position(&mut self, account: AccountId, position: Position) -> Option<Author> {

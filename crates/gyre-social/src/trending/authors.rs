@@ -3,7 +3,9 @@
 //! One follow can move every mention of many authors, and an expiry needs no input at all. So the
 //! changes leave in parts of a bounded size, one per round.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use bytes::Bytes;
 use gyre_dataflow::{
@@ -65,6 +67,7 @@ pub(super) struct AuthorStreams {
     pub changes: Stream<CountChange>,
     /// The large groups whose counts may have changed.
     pub changed_large_groups: Stream<BTreeSet<Group>>,
+    pub windows: Vec<Rc<RefCell<Window>>>,
 }
 
 pub(super) fn build(
@@ -92,6 +95,7 @@ pub(super) fn build(
     AuthorStreams {
         changes: exchanged.changes.concat(&local.changes),
         changed_large_groups: (exchanged.changed_large_groups).concat(&local.changed_large_groups),
+        windows: [exchanged.windows, local.windows].concat(),
     }
 }
 
@@ -106,13 +110,14 @@ fn build_window<T: Clone + 'static, S: GroupSource>(
     let mut builder = packets.scope().new_operator(name);
     let (changes, change_stream) = builder.new_output();
     let (changed_large_groups, group_stream) = builder.new_output();
+    let window = Rc::new(RefCell::new(Window::new()));
     let operator = Authors {
         packets: builder.new_input(packets),
         expirations: builder.new_input(expirations),
         groups: create_source(builder.new_input(group_updates)),
         changes,
         changed_large_groups,
-        window: Window::new(),
+        window: window.clone(),
         records: ExpiringRecords::default(),
         restored_records: Vec::new(),
         backlog: None,
@@ -121,6 +126,7 @@ fn build_window<T: Clone + 'static, S: GroupSource>(
     AuthorStreams {
         changes: change_stream,
         changed_large_groups: group_stream,
+        windows: vec![window],
     }
 }
 
@@ -130,7 +136,7 @@ struct Authors<S> {
     groups: S,
     changes: Output<CountChange>,
     changed_large_groups: Output<BTreeSet<Group>>,
-    window: Window,
+    window: Rc<RefCell<Window>>,
     /// The packets of each segment. A restore appends them to the window again.
     records: ExpiringRecords,
     restored_records: Vec<(Epoch, Box<[u8]>)>,
@@ -156,7 +162,7 @@ impl<S: GroupSource> Authors<S> {
         epoch: Epoch,
         changes: &mut Vec<CountChange>,
     ) -> bool {
-        let (window, mut is_changed) = (&mut self.window, false);
+        let (window, mut is_changed) = (&mut *self.window.borrow_mut(), false);
         while changes.len() < MAX_ROUND_CHANGE_COUNT {
             let mut emit = |group, topic, difference| {
                 if group != DEFAULT_GROUP {
@@ -253,7 +259,7 @@ impl<S: GroupSource> Operator for Authors<S> {
             mentions.clear();
             read_mentions(&record, &mut mentions).expect("a record consists of packets");
             let list_groups = |accounts: &[_]| self.groups.list_groups(accounts, epoch);
-            (self.window).append_segment(record_epoch, &mentions, list_groups);
+            (self.window.borrow_mut()).append_segment(record_epoch, &mentions, list_groups);
         }
     }
 }

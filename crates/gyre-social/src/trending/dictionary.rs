@@ -210,6 +210,12 @@ impl Dictionary {
         }
     }
 
+    /// Returns the topic that `index` is assigned to now, if any.
+    pub fn find_topic(&self, index: TopicIndex) -> Option<&Topic> {
+        let chunk = self.entries.chunks.get(index as usize / CHUNK_LENGTH)?;
+        Some(&chunk.get(index as usize % CHUNK_LENGTH)?.as_ref()?.topic)
+    }
+
     /// Frees `index` at the end of `epoch`, unless it has a mention after `expired_epoch`.
     #[inline]
     pub fn free_if_expired(&mut self, index: TopicIndex, expired_epoch: Epoch, epoch: Epoch) {

@@ -17,6 +17,7 @@
 //! | `summary` | worker 0 | the digest and the largest communities' topics |
 
 mod author_table;
+mod author_topics;
 mod authors;
 mod changes;
 mod count_change;
@@ -36,12 +37,14 @@ mod topic;
 mod totals;
 mod window;
 
+pub use author_topics::TopicTally;
 use gyre_dataflow::{Dataflow, Stream};
 use gyre_model::TrendingSettings;
 pub(crate) use query::TopicCopy;
 pub use query::{TrendingHandler, export_page, get_topics};
 pub use summary::TrendingSummary;
 
+use self::author_topics::MentionHandler;
 use crate::communities::Communities;
 
 /// The outputs of the trending dataflow on one worker.
@@ -50,6 +53,7 @@ pub struct Trending {
     pub summary: Stream<TrendingSummary>,
     /// Answers [`get_topics`] and [`export_page`].
     pub handler: TrendingHandler,
+    pub(crate) mentions: MentionHandler,
 }
 
 /// Adds the trending operators to `dataflow`.
@@ -68,5 +72,11 @@ pub fn build(
     Trending {
         summary: summary::build(&top_lists, &digest_changes, &communities.summary),
         handler: TrendingHandler(store),
+        mentions: MentionHandler::new(
+            dataflow,
+            authors.windows,
+            totals.store,
+            settings.window_epochs,
+        ),
     }
 }

@@ -80,7 +80,12 @@ impl Segment {
         if labels.capacity() / 4 >= labels.len() {
             labels.shrink_to_fit();
         }
-        let [topics, distances] = self.read_columns();
+        self.get_mention(position)
+    }
+
+    /// Returns the topic and the distance of the mention at `position`.
+    pub fn get_mention(&self, position: Position) -> (TopicId, u64) {
+        let ([topics, distances], offset) = (self.read_columns(), (position - self.start) as usize);
         (TopicId(topics.get(offset)), distances.get(offset))
     }
 

@@ -12,6 +12,14 @@ use super::topic::TopicId;
 use crate::communities::{DEFAULT_GROUP, Group};
 use crate::state::Lookahead;
 
+/// Identifies a mention. Unlike its position, it survives a restore.
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub(super) struct MentionCursor {
+    pub epoch: Epoch,
+    /// The number of mentions in `epoch` from this one on.
+    distance_from_end: u64,
+}
+
 /// A log of mentions in which each author's form a linked list. A mention does not store its author.
 pub(super) struct Window {
     segments: VecDeque<Segment>,
@@ -84,6 +92,37 @@ impl Window {
         let start = self.get_start();
         (self.authors).sweep_expired(start - segment.start, start..self.end);
         Some(segment)
+    }
+
+    /// Iterates over the mentions of `account`, newest first, from `cursor` on if there is one.
+    pub fn iterate_mentions(
+        &self,
+        account: AccountId,
+        cursor: Option<MentionCursor>,
+    ) -> impl Iterator<Item = (MentionCursor, TopicId)> {
+        let find_end = |epoch| {
+            let count = (self.segments).partition_point(|segment| segment.epoch <= epoch);
+            (self.segments.get(count)).map_or(self.end, |segment| segment.start)
+        };
+        let mut next_position = match cursor {
+            Some(cursor) => find_end(cursor.epoch).checked_sub(cursor.distance_from_end),
+            None => self.authors.find_newest_position(account),
+        };
+        std::iter::from_fn(move || {
+            let position = next_position?;
+            let count = (self.segments).partition_point(|segment| segment.start <= position);
+            let segment = &self.segments[count.checked_sub(1)?];
+            let (topic, distance) = segment.get_mention(position);
+            next_position = (distance > 0).then(|| position - distance);
+            let (epoch, distance_from_end) = (segment.epoch, find_end(segment.epoch) - position);
+            Some((
+                MentionCursor {
+                    epoch,
+                    distance_from_end,
+                },
+                topic,
+            ))
+        })
     }
 
     /// Records that `account` is in `group`, and returns the cursor for [`Self::move_mention`].

@@ -10,9 +10,10 @@ use gyre_dataflow::testing::TestCluster;
 use gyre_dataflow::{Epoch, Grid, InputBatch, WorkerLayout};
 use gyre_model::api::{AccountRow, CommunitySize, ExportLine};
 use gyre_model::{
-    AccountId, BatchWriter, Event, JobSettings, SummaryContent, SummaryPayload, normalize_rank,
+    AccountId, BatchWriter, Event, JobSettings, SummaryContent, SummaryPayload, ViewCatalog,
+    normalize_rank,
 };
-use gyre_reference::{Reference, Results};
+use gyre_reference::{Reference, Results, ViewResult};
 use gyre_social::rank::SeedHint;
 use gyre_social::{Direction, Reader, SocialJob};
 
@@ -57,6 +58,8 @@ pub struct Fixture {
     pub used_partition_count: usize,
     /// The hints that the next epoch holds.
     pub seed_hints: Vec<SeedHint>,
+    /// The catalogs that the next epoch holds.
+    pub catalogs: Vec<ViewCatalog>,
     reference: Reference,
     pub expected_results: BTreeMap<Epoch, Results>,
 }
@@ -86,6 +89,7 @@ impl Fixture {
                 schedule_seed,
             ),
             seed_hints: Vec::new(),
+            catalogs: Vec::new(),
             reference: Reference::new(settings),
             expected_results: BTreeMap::new(),
         }
@@ -100,6 +104,15 @@ impl Fixture {
         for (index, hint) in self.seed_hints.drain(..).enumerate() {
             batches.resize(self.used_partition_count, Vec::new());
             batches[index % self.used_partition_count].push(InputBatch::new_hint(hint.encode()));
+        }
+        for catalog in self.catalogs.drain(..) {
+            batches.resize(self.used_partition_count, Vec::new());
+            batches[catalog.version as usize % self.used_partition_count].push(InputBatch::new(
+                0,
+                0,
+                catalog.encode_payload(),
+            ));
+            self.reference.apply_catalog(catalog);
         }
         self.cluster.push_epoch(batches);
         self.reference.apply_epoch(events)
@@ -166,6 +179,8 @@ impl Fixture {
                 expected.get_state_digests(),
                 "epoch {epoch}"
             );
+            let expected_views = Vec::from_iter(expected.views().iter().map(ViewResult::summarize));
+            assert_eq!(payload.views, expected_views, "epoch {epoch}");
         }
     }
 
@@ -298,7 +313,7 @@ impl Fixture {
     }
 }
 
-fn collect_pages<T>(get_page: impl Fn(Option<u64>) -> (Vec<T>, Option<u64>)) -> Vec<T> {
+pub fn collect_pages<T>(get_page: impl Fn(Option<u64>) -> (Vec<T>, Option<u64>)) -> Vec<T> {
     let (mut items, mut after) = get_page(None);
     while after.is_some() {
         let page;

@@ -16,3 +16,4 @@ mod restores;
 mod seed_hints;
 mod stored_units;
 mod traversals;
+mod views;

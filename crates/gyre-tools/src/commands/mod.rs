@@ -11,7 +11,9 @@ mod send;
 mod status;
 mod traversal;
 mod verify;
+mod views;
 mod watch;
+mod webhook_sink;
 
 use std::io;
 
@@ -35,6 +37,8 @@ pub enum SocialCommand {
     /// Write each epoch's changes to a Kafka topic, exactly once
     #[cfg(feature = "kafka")]
     KafkaSink(crate::kafka::sink::KafkaSinkArgs),
+    /// Post each epoch's changes to a URL, in order and at least once
+    WebhookSink(webhook_sink::WebhookSinkArgs),
     /// List or delete producers
     #[command(subcommand)]
     Producers(producers::ProducersCommand),
@@ -44,6 +48,8 @@ pub enum SocialCommand {
     Watch(watch::WatchArgs),
     /// Look up a summary, accounts, a community or provisional results
     Query(query::QueryArgs),
+    /// Define, delete or list views: groups of accounts that match a condition
+    View(views::ViewArgs),
     /// Write a table, all results or all edges of an epoch
     Export(export::ExportArgs),
     /// Write the synthetic graph and stream to files
@@ -70,11 +76,13 @@ impl SocialCommand {
             Self::Kafka(args) => args.run().await,
             #[cfg(feature = "kafka")]
             Self::KafkaSink(args) => args.run().await,
+            Self::WebhookSink(args) => args.run().await,
             Self::Producers(command) => command.run().await,
             Self::Status(args) => args.run().await,
             Self::Watch(args) => args.run().await,
             Self::Query(args) => args.run().await,
             Self::Export(args) => args.run().await,
+            Self::View(args) => args.run().await,
             Self::Generate(args) => run_blocking(move || args.run()).await,
             Self::Bench(args) => args.run().await,
             Self::Reference(args) => run_blocking(move || args.run()).await,
@@ -95,6 +103,8 @@ pub enum JobCommand {
     /// Write each epoch's changes to a Kafka topic, exactly once
     #[cfg(feature = "kafka")]
     KafkaSink(crate::kafka::sink::KafkaSinkArgs),
+    /// Post each epoch's changes to a URL, in order and at least once
+    WebhookSink(webhook_sink::WebhookSinkArgs),
     /// List or delete producers
     #[command(subcommand)]
     Producers(producers::ProducersCommand),
@@ -117,6 +127,7 @@ impl JobCommand {
             Self::Kafka(args) => args.run().await,
             #[cfg(feature = "kafka")]
             Self::KafkaSink(args) => args.run().await,
+            Self::WebhookSink(args) => args.run().await,
             Self::Producers(command) => command.run().await,
             Self::Status(args) => args.run().await,
             Self::Watch(args) => args.run().await,

@@ -70,6 +70,8 @@ enum Subject {
     Seeds,
     /// The estimates of the epochs in flight, overall or for one account
     Provisional { id: Option<AccountId> },
+    /// The groups of a view, or one group's topics or members
+    View(super::views::ViewSelection),
     /// A named result that a user's binary adds to the job
     Result {
         /// The result
@@ -138,6 +140,7 @@ impl QueryArgs {
                 let reply = client.find_path(self.epoch, &request).await?;
                 self.print_reply(&reply, |reply| format_path(&request, reply))
             }
+            Subject::View(selection) => selection.print_view(&client, self.epoch, self.json).await,
             Subject::Result { name, selection } => {
                 selection
                     .print_result(&client, name, self.epoch, self.json)

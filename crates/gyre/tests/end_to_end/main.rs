@@ -46,4 +46,5 @@ mod subscriptions;
 mod support;
 mod tools;
 mod undeclared_input;
+mod views;
 mod worker_copies;

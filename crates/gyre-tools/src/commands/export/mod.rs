@@ -28,7 +28,7 @@ const MAX_ATTEMPT_COUNT: u32 = 3;
   gyre export --output results.jsonl
   gyre export --epoch 1200 --format edges | gzip > edges.txt.gz")]
 pub struct ExportArgs {
-    /// The table to write: accounts, edges, trending, or the name of a result
+    /// The table to write: accounts, edges, trending, or the name of a view or a result
     #[arg(long, required_if_eq_any = [("format", "parquet"), ("format", "csv")])]
     table: Option<String>,
     /// What to write [default: results; with --table, parquet for a FILE.parquet, or else csv]
@@ -111,8 +111,8 @@ impl fmt::Display for TruncationError {
 impl std::error::Error for TruncationError {}
 
 impl ExportArgs {
-    pub(super) async fn run(self) -> Result<()> {
-        let content = match (self.table.as_deref().map(Table::from_name), self.format) {
+    pub(super) async fn run(mut self) -> Result<()> {
+        let mut content = match (self.table.as_deref().map(Table::from_name), self.format) {
             (None, Some(Format::Edges)) => Content::Lines(ExportFormat::Edges),
             (None, _) => Content::Lines(ExportFormat::Results),
             (Some(table), None) => Content::Table(table, None),
@@ -125,6 +125,11 @@ impl ExportArgs {
                 clap::Error::raw(clap::error::ErrorKind::ArgumentConflict, message).exit()
             }
         };
+        if let Content::Table(table, _) = &mut content {
+            let client = self.download.connect()?;
+            (*table, self.download.epoch) =
+                table.resolve_view(&client, self.download.epoch).await?;
+        }
         self.download.export_content(content).await
     }
 }
@@ -137,9 +142,12 @@ impl JobExportArgs {
 }
 
 impl DownloadArgs {
+    fn connect(&self) -> Result<Client> {
+        Ok((self.connection.connect()?).with_stale_reads(self.allow_stale))
+    }
+
     async fn export_content(&self, content: Content<'_>) -> Result<()> {
-        let client = self.connection.connect()?;
-        let client = client.with_stale_reads(self.allow_stale);
+        let client = self.connect()?;
         let Some(path) = &self.output else {
             let is_binary = matches!(content, Content::Table(_, Some(TableFormat::Parquet)));
             if is_binary && io::stdout().is_terminal() {
@@ -244,7 +252,11 @@ fn resolve_links(path: &Path) -> io::Result<PathBuf> {
 }
 
 /// Renames `file` to `path` in `directory`, so that a power loss cannot leave a part of it there.
-fn persist_durably(file: NamedTempFile, directory: &Path, path: &Path) -> io::Result<()> {
+pub(super) fn persist_durably(
+    file: NamedTempFile,
+    directory: &Path,
+    path: &Path,
+) -> io::Result<()> {
     file.as_file().sync_all()?;
     file.persist(path)?;
     File::open(directory)?.sync_all()

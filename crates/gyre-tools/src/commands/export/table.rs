@@ -20,6 +20,7 @@ pub(super) enum Table<'a> {
     Edges,
     Trending,
     NamedResult(&'a str),
+    View(&'a str),
 }
 
 /// Any [`ExportLine`](gyre_model::api::ExportLine), without the buffering of an untagged enum.
@@ -54,6 +55,23 @@ impl<'a> Table<'a> {
         }
     }
 
+    /// Returns the table at `epoch` of a social job, where a name can be a view's, and that epoch.
+    pub async fn resolve_view(
+        self,
+        client: &Client,
+        epoch: EpochSelector,
+    ) -> Result<(Self, EpochSelector)> {
+        let Self::NamedResult(name) = self else {
+            return Ok((self, epoch));
+        };
+        let summary = client.get_summary(epoch).await?;
+        let is_result = summary.results.contains_key(name);
+        Ok((
+            if is_result { self } else { Self::View(name) },
+            summary.epoch.into(),
+        ))
+    }
+
     pub fn get_schema(self) -> &'static Schema {
         match self {
             Self::Accounts => &[
@@ -66,6 +84,7 @@ impl<'a> Table<'a> {
             Self::Edges => &[("source", Integer), ("target", Integer)],
             Self::Trending => &[("community", Integer), ("topic", Text), ("count", Integer)],
             Self::NamedResult(_) => &[("key", Text), ("value", Text)],
+            Self::View(_) => &[("group", Integer), ("account", Integer)],
         }
     }
 
@@ -96,6 +115,7 @@ impl<'a> Table<'a> {
                 .await
             }
             Self::NamedResult(name) => download_result(client, epoch, name, &mut writer).await,
+            Self::View(name) => download_view(client, epoch, name, &mut writer).await,
         }?;
         writer.finish_table()
     }
@@ -174,5 +194,32 @@ async fn download_result(
             return Ok(());
         };
         (epoch, after) = (page.epoch.into(), Some(("after", next_after)));
+    }
+}
+
+/// Writes the accounts of the view `name` at the numbered `epoch`.
+async fn download_view(
+    client: &Client,
+    epoch: EpochSelector,
+    name: &str,
+    writer: &mut impl TableWriter,
+) -> Result<()> {
+    let mut after = None;
+    loop {
+        let page = client.list_view_accounts(epoch, name, after).await;
+        let page =
+            page.with_context(|| format!("cannot export {name:?}, which is no table or result"))?;
+        if page.value.overflow {
+            bail!(
+                "view {name:?} overflows at epoch {epoch}, so it has no rows; narrow its condition"
+            );
+        }
+        for row in page.value.accounts {
+            writer.write_row(&[row.group, row.account].map(Cell::Integer))?;
+        }
+        after = page.value.next_after;
+        if after.is_none() {
+            return Ok(());
+        }
     }
 }

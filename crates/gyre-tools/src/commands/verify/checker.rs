@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use gyre_model::api::ResultSummary;
-use gyre_model::{Epoch, JobSettings, Summary};
-use gyre_reference::{EventChunk, Reference};
+use gyre_model::{Epoch, JobSettings, Summary, SummaryContent};
+use gyre_reference::{EventChunk, Reference, ViewResult};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use serde_json::Value;
 
+use super::views::describe_views;
 use super::{ExtensionFactory, ExtensionReplay};
 use crate::output::{
     create_progress_bar, escape_text, format_counts, ignore_closed_pipe, print_json, print_line,
@@ -22,6 +23,8 @@ pub(super) struct EpochVerifier {
     /// Present if the summaries have named results that are to be checked.
     extension: Option<Box<dyn ExtensionReplay>>,
     summaries: BTreeMap<Epoch, Summary>,
+    /// The cluster's views at some epochs of `summaries`.
+    pub views: BTreeMap<Epoch, Vec<ViewResult>>,
     /// The cluster's event counts, which reveal lost and repeated events that change no result.
     event_counts: BTreeMap<Epoch, u64>,
     /// The number of events in the reference's open epoch.
@@ -40,6 +43,8 @@ struct EpochComparison {
     /// The named results of an extended job, under `--built-in-only`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     unchecked_results: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    checked_views: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -75,6 +80,7 @@ impl EpochVerifier {
             reference: Reference::new(settings),
             extension: extension.transpose()?,
             summaries,
+            views: BTreeMap::new(),
             event_counts: BTreeMap::new(),
             open_event_count: 0,
             prints_json,
@@ -151,8 +157,12 @@ impl EpochVerifier {
             .map(|it| it.finish_epoch())
             .transpose())
         .with_context(|| format!("cannot recompute the named results of epoch {epoch}"))?;
+        let views = self.views.remove(&epoch).unwrap_or_default();
         if let Some(summary) = self.summaries.get(&epoch) {
-            let expected_content = self.reference.compute_summary().content;
+            let expected_content = match views.is_empty() {
+                true => self.reference.compute_summary().content,
+                false => compare_views(&mut self.reference, &views, &mut differences),
+            };
             let [cluster, reference] =
                 [&summary.content, &expected_content].map(serde_json::to_value);
             collect_differences("", &cluster?, &reference?, &mut differences);
@@ -169,6 +179,7 @@ impl EpochVerifier {
             matches: differences.is_empty(),
             differences,
             unchecked_results,
+            checked_views: views.into_iter().map(|view| view.definition.name).collect(),
         })
     }
 
@@ -195,6 +206,26 @@ impl EpochVerifier {
         }
         Ok(())
     }
+}
+
+/// Compares the cluster's `views` with those of `reference`, and returns its summary.
+fn compare_views(
+    reference: &mut Reference,
+    views: &[ViewResult],
+    differences: &mut Vec<Difference>,
+) -> SummaryContent {
+    let results = reference.compute_results();
+    for view in views {
+        let [cluster, expected] =
+            describe_views(view, &reference.compute_view(&results, &view.definition));
+        collect_differences(
+            &format!("views.{}", view.definition.name),
+            &cluster,
+            &expected,
+            differences,
+        );
+    }
+    results.summary().content.clone()
 }
 
 fn compare_results(
@@ -240,7 +271,13 @@ fn collect_differences(
 
 fn format_comparison(comparison: &EpochComparison, summary: Option<&Summary>) -> String {
     if let Some(summary) = summary.filter(|_| comparison.matches) {
-        let (epoch, counts) = (comparison.epoch, format_counts(summary));
+        let (epoch, mut counts) = (comparison.epoch, format_counts(summary));
+        if !comparison.checked_views.is_empty() {
+            counts += &format!(
+                "; views: {}",
+                escape_text(&comparison.checked_views.join(", "))
+            );
+        }
         if comparison.unchecked_results.is_empty() {
             return format!("epoch {epoch} matches the reference: {counts}");
         }

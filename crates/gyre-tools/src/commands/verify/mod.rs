@@ -3,6 +3,7 @@
 mod checker;
 mod extension;
 mod offline;
+mod views;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -88,6 +89,10 @@ impl VerifyArgs {
         start_extension: Option<ExtensionFactory>,
     ) -> Result<()> {
         let last_epoch = summaries.keys().next_back().copied().unwrap_or_default();
+        let mut views = BTreeMap::new();
+        for &epoch in summaries.keys() {
+            views.insert(epoch, views::download_views(client, epoch).await?);
+        }
         let mut log = client.read_saved_batches(0..=last_epoch);
 
         // `None` marks the end of the log; a closed channel means that reading it failed.
@@ -110,6 +115,7 @@ impl VerifyArgs {
         let check_log = run_blocking(move || {
             let mut checker =
                 EpochVerifier::new(&settings, summaries, start_extension.as_ref(), prints_json)?;
+            checker.views = views;
             while let Some((epoch, payload)) = receiver
                 .blocking_recv()
                 .context("the input log ended early")?

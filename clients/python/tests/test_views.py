@@ -1,0 +1,35 @@
+"""Views."""
+
+import pytest
+
+import gyre
+
+
+def test_view_lists_its_groups_and_changes_until_it_is_dropped(client: gyre.Client) -> None:
+    largest_id = 2**64 - 1
+    epoch = client.apply_view("followed", "in_degree > 0", max_degree_sum=5)
+    assert client.list_views() == [gyre.ViewDefinition("followed", "in_degree > 0", 2, 5)]
+    with client.create_producer() as producer:
+        producer.send_all([gyre.Follow(1, 2), gyre.Follow(2, largest_id), gyre.Message(2, ["a"])])
+        producer.flush()
+        client.seal_epoch(epoch)
+        producer.send_all([gyre.Follow(3, 4), gyre.Follow(4, 3)])
+        producer.flush()
+        client.seal_epoch()
+    view = client.wait_for_epoch(epoch).get_view("followed")
+    assert (view.overflow, list(view.iter_groups())) == (False, [gyre.Group(2, 2, 1, 1, 0)])
+    assert view.get_group(largest_id).trending == [gyre.TopicAuthors("a", 1)]
+    assert list(view.iter_members(2)) == [2, largest_id]
+    assert client.wait_for_epoch(epoch + 1).get_view("followed").overflow
+
+    feed = client.subscribe_changes(epoch, results="views")
+    assert next(feed).changes == [gyre.GroupChange(2, 2, 1, 1, 0, "followed")]
+    assert next(feed).changes == [
+        gyre.ViewOverflow("followed", overflow=True),
+        gyre.GroupChange(2, 0, 0, 0, 0, "followed"),
+    ]
+    snapshot = client.wait_for_epoch(client.seal_epoch(client.drop_view("followed")))
+    with pytest.raises(gyre.ApiError, match="not defined"):
+        snapshot.get_view("followed")
+    with pytest.raises(gyre.ApiError, match="position 11"):
+        client.apply_view("halves", "in_degree / 2 > 1")

@@ -1,0 +1,346 @@
+//! Evaluates the conditions for the accounts whose degrees or ranks have changed.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use gyre_dataflow::{
+    Context, DecodeError, Epoch, Input, Iteration, Operator, Output, SharedState, StateWriter,
+    Stream, codec,
+};
+use gyre_model::{
+    Column, Expression, MAX_VIEW_COUNT, ViewCatalog, ViewDefinition, parse_condition,
+};
+
+use super::evaluation::{AccountChunk, CHUNK_LENGTH};
+use super::{ViewId, get_view_id};
+use crate::graph::{Direction, Graph, GraphOutput, SharedGraph};
+use crate::rank::{RankOutput, RankResults};
+use crate::state::{LargeArray, prefetch};
+
+/// A set of *slots*. A view keeps its slot while its definition stays the same.
+pub(super) type SlotMask = u16;
+const _: () = assert!(MAX_VIEW_COUNT <= SlotMask::BITS as usize);
+
+/// The accounts of a scan whose ranks are read at once.
+const SCAN_PAGE_LENGTH: usize = 1 << 16;
+
+pub(super) fn iterate_slots(mut mask: SlotMask) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let slot = mask.trailing_zeros() as usize;
+        mask &= mask.checked_sub(1)?;
+        Some(slot)
+    })
+}
+
+/// The new definition of a view, or `None` if it is deleted.
+pub(super) type Redefinition = (ViewId, Option<ViewDefinition>);
+
+/// By slot, the wrapping change of the matching accounts' sum of degrees. Trailing zeros are omitted.
+pub(super) type SumChanges = Vec<u64>;
+
+pub(super) struct ActiveView {
+    pub definition: ViewDefinition,
+    condition: Expression,
+}
+
+impl ActiveView {
+    fn new(definition: ViewDefinition) -> Self {
+        Self {
+            condition: parse_condition(&definition.rule.condition).expect("a saved view is valid"),
+            definition,
+        }
+    }
+}
+
+/// The views that one worker's accounts match. A restore derives `masks` from the graph and the ranks.
+#[derive(Default)]
+pub(super) struct Matches {
+    pub views: [Option<ActiveView>; MAX_VIEW_COUNT],
+    catalog_version: u64,
+    /// By local index. It is empty without views.
+    pub masks: LargeArray<SlotMask>,
+    /// By slot, the sum of the degrees of the accounts in `masks`.
+    degree_sums: [u64; MAX_VIEW_COUNT],
+}
+
+/// What one epoch has changed in [`Matches`].
+#[derive(Clone, Default)]
+pub(super) struct MatchChanges {
+    /// The slots that have lost or gained a definition.
+    pub reset_slots: SlotMask,
+    /// The local indexes that have begun or ceased to match, with the other slots that this concerns.
+    pub toggled_accounts: Vec<(u32, SlotMask)>,
+}
+
+/// The graph and the ranks as of one epoch.
+#[derive(Clone, Copy)]
+struct Accounts<'a> {
+    graph: &'a Graph,
+    ranks: &'a RankResults,
+    epoch: Epoch,
+}
+
+impl Matches {
+    pub fn get_active_slots(&self) -> SlotMask {
+        (self.views.iter().rev()).fold(0, |mask, view| mask << 1 | SlotMask::from(view.is_some()))
+    }
+
+    /// Assigns the slots of `catalog`, and returns those that change.
+    fn apply_catalog(&mut self, catalog: ViewCatalog, output: &mut Vec<Redefinition>) -> SlotMask {
+        let (mut new_definitions, mut reset_slots) = (catalog.views, 0);
+        self.catalog_version = catalog.version;
+        for (slot, view) in self.views.iter_mut().enumerate() {
+            if let Some(old) = view.take_if(|view| !new_definitions.contains(&view.definition)) {
+                output.push((get_view_id(&old.definition.name), None));
+                reset_slots |= 1 << slot;
+            } else if let Some(view) = view {
+                new_definitions.retain(|definition| *definition != view.definition);
+            }
+        }
+        let free_slots = iterate_slots(!self.get_active_slots());
+        for (slot, definition) in free_slots.zip(new_definitions) {
+            output.push((get_view_id(&definition.name), Some(definition.clone())));
+            self.views[slot] = Some(ActiveView::new(definition));
+            reset_slots |= 1 << slot;
+        }
+        reset_slots
+    }
+
+    /// Updates `slots` for the local indexes in `rows`, which have their `rank_units`, and passes
+    /// each change to `report`. `degree_sums` must reflect the epoch's degrees.
+    fn evaluate_rows(
+        &mut self,
+        Accounts { graph, epoch, .. }: Accounts,
+        rows: &[(u32, u64)],
+        slots: SlotMask,
+        mut report: impl FnMut(u32, SlotMask),
+    ) {
+        for (chunk_index, chunk_rows) in rows.chunks(CHUNK_LENGTH).enumerate() {
+            let mut later_rows = rows[chunk_index * CHUNK_LENGTH..].iter().skip(16);
+            let chunk = AccountChunk::new(chunk_rows.iter().map(|&(index, rank_units)| {
+                if let Some(&(later_index, _)) = later_rows.next() {
+                    graph.prefetch_degree(Direction::In, later_index);
+                    graph.prefetch_degree(Direction::Out, later_index);
+                    prefetch(&self.masks, later_index as usize);
+                }
+                let get_degree = |direction| graph.degree(direction, index, epoch).into();
+                [
+                    get_degree(Direction::In),
+                    get_degree(Direction::Out),
+                    rank_units,
+                ]
+            }));
+            let mut new_masks = [0; CHUNK_LENGTH];
+            for slot in iterate_slots(slots) {
+                if let Some(view) = &self.views[slot] {
+                    chunk.mark_matches(&view.condition, slot, &mut new_masks);
+                }
+            }
+            for (position, (&(index, _), new_mask)) in chunk_rows.iter().zip(new_masks).enumerate()
+            {
+                let (mask, degree) = (&mut self.masks[index as usize], chunk.sum_degrees(position));
+                let toggled_slots = (*mask ^ if degree > 0 { new_mask } else { 0 }) & slots;
+                if toggled_slots != 0 {
+                    *mask ^= toggled_slots;
+                    for slot in iterate_slots(toggled_slots) {
+                        match *mask >> slot & 1 {
+                            1 => self.degree_sums[slot] += degree,
+                            _ => self.degree_sums[slot] -= degree,
+                        }
+                    }
+                    report(index, toggled_slots);
+                }
+            }
+        }
+    }
+
+    /// Evaluates `slots` for all accounts.
+    fn scan_accounts(&mut self, accounts: Accounts, slots: SlotMask) {
+        self.masks.iter_mut().for_each(|mask| *mask &= !slots);
+        iterate_slots(slots).for_each(|slot| self.degree_sums[slot] = 0);
+        let slots = slots & self.get_active_slots();
+        let index_count = if slots == 0 { 0 } else { self.masks.len() };
+        for start in (0..index_count).step_by(SCAN_PAGE_LENGTH) {
+            let mut ranks = vec![0; SCAN_PAGE_LENGTH.min(index_count - start)];
+            (accounts.ranks).read_ranks(accounts.epoch, start as u32, &mut ranks);
+            let rows = Vec::from_iter((start as u32..).zip(ranks));
+            self.evaluate_rows(accounts, &rows, slots, |_, _| {});
+        }
+    }
+
+    /// Evaluates `slots` for the accounts that the epoch has changed, and returns those that toggle.
+    fn update_accounts(&mut self, accounts: Accounts, slots: SlotMask) -> Vec<(u32, SlotMask)> {
+        let (Accounts { ranks, epoch, .. }, mut edited_indexes) = (accounts, Vec::new());
+        if let Some(changes) = accounts.graph.changes(epoch) {
+            for change in (Direction::BOTH.iter()).flat_map(|&side| changes.edges(side).iter()) {
+                for slot in iterate_slots(self.masks[change.index as usize] & slots) {
+                    self.degree_sums[slot] += u64::from(change.degree());
+                    self.degree_sums[slot] -= u64::from(change.previous_degree);
+                }
+                edited_indexes.push(change.index);
+            }
+        }
+        edited_indexes.sort();
+        let mut toggled_accounts = Vec::new();
+        let mut report = |index, slots| toggled_accounts.push((index, slots));
+        let rows = ranks.look_up_ranks(epoch, edited_indexes.into_iter());
+        self.evaluate_rows(accounts, &rows, slots, &mut report);
+
+        let reads_rank = |view: &ActiveView| view.condition.reads_column(Column::RankUnits);
+        let rank_slots = iterate_slots(slots)
+            .filter(|&slot| self.views[slot].as_ref().is_some_and(reads_rank))
+            .fold(0, |mask, slot| mask | 1 << slot);
+        let mut start_index = (rank_slots != 0).then_some(0);
+        while let Some(start) = start_index {
+            let page;
+            (page, start_index) = ranks.list_differences(epoch, 1, start);
+            let rows = Vec::from_iter(page.iter().map(|row| (row.index, row.units)));
+            self.evaluate_rows(accounts, &rows, rank_slots, &mut report);
+        }
+        toggled_accounts
+    }
+}
+
+/// The outputs of [`build`].
+pub(super) struct MatchStreams {
+    pub matches: Rc<RefCell<Matches>>,
+    /// An operator that reads `matches` declares this.
+    pub state: SharedState,
+    /// One record in each epoch that may have changed `matches`.
+    pub changes: Stream<MatchChanges>,
+    /// The total of all workers.
+    pub sum_changes: Stream<SumChanges>,
+    /// On all workers. The deletions of an epoch come first, and a replacement is both.
+    pub redefinitions: Stream<Redefinition>,
+}
+
+pub(super) fn build(
+    catalogs: &Stream<ViewCatalog>,
+    graph: &GraphOutput,
+    rank: &RankOutput,
+) -> MatchStreams {
+    let triggers = (graph.changes.map(drop)).concat(&rank.local_summary.map(drop));
+    let mut builder = catalogs.scope().new_operator("views.matches");
+    let (changes, change_stream) = builder.new_output();
+    let (sum_changes, sum_stream) = builder.new_output();
+    let (redefinitions, redefinition_stream) = builder.new_output();
+    let (matches, state) = (Rc::<RefCell<Matches>>::default(), builder.run_serially());
+    let operator = Match {
+        catalogs: builder.new_input(catalogs),
+        triggers: builder.new_input(&triggers),
+        changes,
+        sum_changes,
+        redefinitions,
+        graph: graph.graph.clone(),
+        ranks: rank.results.clone(),
+        matches: matches.clone(),
+        is_catalog_saved: true,
+    };
+    builder.build(operator);
+    MatchStreams {
+        matches,
+        state,
+        changes: change_stream,
+        sum_changes: sum_stream.all_reduce(|sums: &mut SumChanges, others| {
+            sums.resize(sums.len().max(others.len()), 0);
+            for (sum, other) in sums.iter_mut().zip(others) {
+                *sum = sum.wrapping_add(other);
+            }
+        }),
+        redefinitions: redefinition_stream,
+    }
+}
+
+struct Match {
+    catalogs: Input<ViewCatalog>,
+    triggers: Input<()>,
+    changes: Output<MatchChanges>,
+    sum_changes: Output<SumChanges>,
+    redefinitions: Output<Redefinition>,
+    graph: SharedGraph,
+    ranks: Rc<RefCell<RankResults>>,
+    matches: Rc<RefCell<Matches>>,
+    is_catalog_saved: bool,
+}
+
+impl Match {
+    /// Brings `matches` up to `epoch`, in which `reset_slots` have changed their definitions.
+    fn update_matches(&self, epoch: Epoch, reset_slots: SlotMask) -> Vec<(u32, SlotMask)> {
+        let (graph, ranks) = (&*self.graph.borrow(), &*self.ranks.borrow());
+        let (accounts, matches) = (
+            Accounts {
+                graph,
+                ranks,
+                epoch,
+            },
+            &mut *self.matches.borrow_mut(),
+        );
+        let active_slots = matches.get_active_slots();
+        match active_slots {
+            0 => matches.masks = LargeArray::new(),
+            _ => matches.masks.grow_to(graph.index_count()),
+        }
+        if reset_slots != 0 {
+            matches.scan_accounts(accounts, reset_slots);
+        }
+        match active_slots & !reset_slots {
+            0 => Vec::new(),
+            slots => matches.update_accounts(accounts, slots),
+        }
+    }
+}
+
+impl Operator for Match {
+    fn run(&mut self, context: &mut Context) {
+        self.triggers.take(context);
+        let (mut matches, mut reset_slots) = (self.matches.borrow_mut(), 0);
+        let catalogs = self.catalogs.take(context).into_iter();
+        if let Some(catalog) = catalogs.max_by_key(|catalog| catalog.version)
+            && catalog.version > matches.catalog_version
+        {
+            reset_slots = matches.apply_catalog(catalog, &mut self.redefinitions.buffer());
+            self.is_catalog_saved = false;
+        }
+        if matches.get_active_slots() | reset_slots == 0 {
+            return;
+        }
+        let previous_sums = matches.degree_sums;
+        drop(matches);
+        self.changes.send(MatchChanges {
+            reset_slots,
+            toggled_accounts: self.update_matches(context.epoch(), reset_slots),
+        });
+        let sums = self
+            .matches
+            .borrow()
+            .degree_sums
+            .into_iter()
+            .zip(previous_sums);
+        let mut sum_changes = Vec::from_iter(sums.map(|(new, old)| new.wrapping_sub(old)));
+        while sum_changes.pop_if(|change| *change == 0).is_some() {}
+        if !sum_changes.is_empty() {
+            self.sum_changes.send(sum_changes);
+        }
+    }
+
+    fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter) {
+        if !std::mem::replace(&mut self.is_catalog_saved, true) {
+            let matches = self.matches.borrow();
+            let definitions =
+                (matches.views.each_ref()).map(|view| Some(&view.as_ref()?.definition));
+            (writer.table(0)).put(&[], &codec::encode(&(matches.catalog_version, definitions)));
+        }
+    }
+
+    fn restore(&mut self, _: Iteration, _: u8, _: &[u8], value: &[u8]) -> Result<(), DecodeError> {
+        let (version, definitions): (_, [_; MAX_VIEW_COUNT]) = codec::decode(value)?;
+        let mut matches = self.matches.borrow_mut();
+        matches.catalog_version = version;
+        matches.views = definitions.map(|definition: Option<_>| definition.map(ActiveView::new));
+        Ok(())
+    }
+
+    fn finish_restore(&mut self, epoch: Epoch) {
+        self.update_matches(epoch, SlotMask::MAX);
+    }
+}

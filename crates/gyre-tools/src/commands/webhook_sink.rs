@@ -1,0 +1,234 @@
+//! `gyre webhook-sink`: posts the change feed to a URL, in order and at least once.
+
+use std::fs;
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use gyre_client::{Client, ClientError, EpochSelector, SubscriptionEvent, SubscriptionOptions};
+use gyre_model::Epoch;
+use gyre_model::api::Change;
+use reqwest::Url;
+use reqwest::header::{CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue};
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::changes::SelectionArgs;
+use crate::connection::ConnectionArgs;
+use crate::output::print_diagnostic;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The first delay before a retry. It doubles up to the maximum.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+
+/// How often the position is saved while no epoch has changes.
+const IDLE_SAVE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The arguments of `gyre webhook-sink`.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  gyre webhook-sink --results views http://127.0.0.1:9000/alerts
+  gyre webhook-sink --results views --header 'Authorization: Bearer TOKEN' --position-file alerts.json URL")]
+pub struct WebhookSinkArgs {
+    /// Where to post {"epoch":N,"changes":[...]} for each epoch that has changes
+    #[arg(value_name = "URL", value_parser = parse_destination)]
+    destination: Url,
+    #[command(flatten)]
+    selection: SelectionArgs,
+    /// The first epoch of the first run [default: the latest complete one]
+    #[arg(long, value_name = "EPOCH")]
+    from_epoch: Option<Epoch>,
+    /// Where the next epoch is saved for a restart [default: gyre-webhook-HASH.json in the working directory]
+    #[arg(long, value_name = "FILE")]
+    position_file: Option<PathBuf>,
+    /// A further header of each request
+    #[arg(long = "header", value_name = "NAME: VALUE", value_parser = parse_header)]
+    headers: Vec<(HeaderName, HeaderValue)>,
+    #[command(flatten)]
+    connection: ConnectionArgs,
+}
+
+fn parse_destination(text: &str) -> Result<Url> {
+    let url = Url::parse(text)
+        .ok()
+        .filter(|url| ["http", "https"].contains(&url.scheme()));
+    url.context("expected a URL that starts with http:// or https://")
+}
+
+fn parse_header(text: &str) -> Result<(HeaderName, HeaderValue)> {
+    let (name, value) = text.split_once(':').context("expected NAME: VALUE")?;
+    Ok((name.trim().parse()?, value.trim().parse()?))
+}
+
+/// The body of a request, and the part of a complete event that it needs.
+#[derive(Serialize, Deserialize)]
+struct EpochChanges {
+    epoch: Epoch,
+    changes: Vec<Change>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Position {
+    /// Identifies the cluster's history and the selection. It starts each `Idempotency-Key`.
+    feed: String,
+    next_epoch: Epoch,
+}
+
+impl Position {
+    fn read_file(path: &Path) -> Result<Option<Self>> {
+        match fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            bytes => Ok(Some(serde_json::from_slice(&bytes?)?)),
+        }
+    }
+
+    fn write_file(&self, path: &Path) -> Result<()> {
+        let write_atomically = || {
+            let path = std::path::absolute(path)?;
+            let directory = path.parent().unwrap_or(&path);
+            let mut file = tempfile::NamedTempFile::new_in(directory)?;
+            file.write_all(&serde_json::to_vec(self)?)?;
+            super::export::persist_durably(file, directory, &path)
+        };
+        write_atomically()
+            .with_context(|| format!("cannot write --position-file {}", path.display()))
+    }
+}
+
+/// Repeats `attempt` until it does not fail with an error that `is_transient`.
+async fn retry_request<T, E: Into<anyhow::Error>>(
+    mut attempt: impl AsyncFnMut() -> Result<T, E>,
+    is_transient: impl Fn(&E) -> bool,
+) -> Result<T> {
+    let mut delay = MIN_RETRY_DELAY;
+    loop {
+        match attempt().await {
+            Err(error) if is_transient(&error) => {
+                print_diagnostic(format_args!("{:#}; retrying", error.into()))
+            }
+            result => return result.map_err(Into::into),
+        }
+        sleep(delay).await;
+        delay = MAX_RETRY_DELAY.min(2 * delay);
+    }
+}
+
+impl WebhookSinkArgs {
+    pub(super) async fn run(self) -> Result<()> {
+        let mut terminate = signal(SignalKind::terminate())?;
+        // Stopping at any point is as safe as a crash.
+        tokio::select! {
+            result = self.post_epochs() => result,
+            result = tokio::signal::ctrl_c() => Ok(result?),
+            _ = terminate.recv() => Ok(()),
+        }
+    }
+
+    /// Returns the saved position, or else the first one, and its file.
+    async fn find_position(&self, client: &Client) -> Result<(Position, PathBuf)> {
+        let latest_epoch = client
+            .wait_for_job_summary(EpochSelector::Latest)
+            .await?
+            .epoch;
+        let feed = (client.get_history_id(), self.selection.to_selection());
+        let feed = format!("{:016x}", xxh3_64(&serde_json::to_vec(&feed)?));
+        let path = self.position_file.clone().unwrap_or_else(|| {
+            let hash = xxh3_64(format!("{feed}{}", self.destination).as_bytes());
+            format!("gyre-webhook-{hash:016x}.json").into()
+        });
+        let position = Position::read_file(&path)
+            .with_context(|| format!("cannot read --position-file {}", path.display()))?;
+        let position = position.unwrap_or_else(|| Position {
+            feed: feed.clone(),
+            next_epoch: self.from_epoch.unwrap_or(latest_epoch),
+        });
+        ensure!(
+            position.feed == feed,
+            "{} is from another cluster or selection; delete it, or pass another --position-file",
+            path.display()
+        );
+        Ok((position, path))
+    }
+
+    async fn post_epochs(&self) -> Result<()> {
+        let client = self
+            .connection
+            .discover_cluster()
+            .await?
+            .client
+            .pin_history();
+        let selection = self.selection.to_selection();
+        let (mut position, path) = self.find_position(&client).await?;
+        let mut builder = reqwest::Client::builder()
+            .default_headers(HeaderMap::from_iter(self.headers.clone()))
+            .timeout(REQUEST_TIMEOUT)
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none());
+        if self.destination.scheme() == "http" {
+            // Loading the system's roots fails on a machine that has none.
+            builder = builder.tls_certs_only([]);
+        }
+        let http = builder.build().context("cannot set up TLS")?;
+        position.write_file(&path)?;
+        let mut saved_at = Instant::now();
+        print_diagnostic(format_args!(
+            "posting from epoch {}; the position is in {}",
+            position.next_epoch,
+            path.display()
+        ));
+        let mut subscription = client.subscribe(SubscriptionOptions {
+            from_epoch: Some(position.next_epoch),
+            changes: Some(selection),
+            ..SubscriptionOptions::default()
+        });
+        loop {
+            let read_event = async || {
+                subscription
+                    .read_next_as::<EpochChanges, IgnoredAny>()
+                    .await
+            };
+            let SubscriptionEvent::Complete(event) =
+                retry_request(read_event, ClientError::is_transient).await?
+            else {
+                continue;
+            };
+            if !event.changes.is_empty() {
+                let request = (http.post(self.destination.clone()))
+                    .header(CONTENT_TYPE, "application/json")
+                    .header(
+                        "idempotency-key",
+                        format!("{}-{}", position.feed, event.epoch),
+                    )
+                    .body(serde_json::to_vec(&event)?);
+                let post_epoch = async || {
+                    let reply =
+                        send_request(request.try_clone().expect("the body is no stream")).await;
+                    reply.with_context(|| format!("cannot post epoch {}", event.epoch))
+                };
+                retry_request(post_epoch, |_| true).await?;
+            }
+            position.next_epoch = event.epoch + 1;
+            if !event.changes.is_empty() || saved_at.elapsed() >= IDLE_SAVE_INTERVAL {
+                position.write_file(&path)?;
+                saved_at = Instant::now();
+            }
+        }
+    }
+}
+
+/// Fails unless `request` gets a 2xx reply. The error omits the URL, which may hold a secret.
+async fn send_request(request: reqwest::RequestBuilder) -> Result<()> {
+    let status = request
+        .send()
+        .await
+        .map_err(reqwest::Error::without_url)?
+        .status();
+    ensure!(status.is_success(), "the reply has status {status}");
+    Ok(())
+}

@@ -1,0 +1,322 @@
+//! Views through HTTP and the command line, and `gyre webhook-sink`.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use gyre_model::api::{Change, NamedView};
+use gyre_model::{Event, JobSettings, ViewCatalog, ViewRule, mix};
+use gyre_reference::{Reference, ViewResult, list_view_changes};
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+const JOB: &str = "epochs.interval_ms = 0\nrank.iterations = 4\ntrending.window_epochs = 3";
+
+fn send_rule(api: &Api, name: &str, rule: Option<&Value>) -> Reply {
+    let path = format!("/v1/views/{name}");
+    let create_request = || match rule {
+        Some(rule) => api
+            .create_request(Method::PUT, &path)
+            .body(rule.to_string()),
+        None => api.create_request(Method::DELETE, &path),
+    };
+    wait_for(&path, || {
+        Reply::try_receive(create_request()).filter(|reply| reply.status != 503)
+    })
+}
+
+/// Keeps 40 accounts near one edge each.
+fn generate_events(epoch: u64) -> Vec<Event> {
+    let get_edge = |number| [mix(2 * number) % 40, mix(2 * number + 1) % 40];
+    let mut events = vec![Event::AddSeed { source: 1 }];
+    for number in 8 * epoch..8 * (epoch + 1) {
+        let ([source, target], topics) = (get_edge(number), vec![format!("topic-{}", number % 5)]);
+        events.extend([
+            Event::Follow { source, target },
+            Event::Message { source, topics },
+        ]);
+        let old_edge = number.checked_sub(32).map(get_edge);
+        events.extend(old_edge.map(|[source, target]| Event::Unfollow { source, target }));
+    }
+    events
+}
+
+/// The input that a cluster has received, and the views that it must have.
+struct ExpectedHistory {
+    reference: Reference,
+    catalog: ViewCatalog,
+    views: BTreeMap<u64, Vec<ViewResult>>,
+}
+
+impl ExpectedHistory {
+    fn new() -> Self {
+        let mut reference = Reference::new(&JobSettings::from_toml(JOB).unwrap());
+        reference.finish_epoch();
+        Self {
+            reference,
+            catalog: ViewCatalog::default(),
+            views: [(0, Vec::new())].into(),
+        }
+    }
+
+    fn replace_rule(&mut self, api: &Api, name: &str, rule: Option<Value>) {
+        let receipt = send_rule(api, name, rule.as_ref()).expect_json();
+        assert_eq!(receipt, json!({"epoch": self.reference.open_epoch()}));
+        let rule: Option<ViewRule> = rule.map(|rule| serde_json::from_value(rule).unwrap());
+        self.catalog.replace_rule(name, rule);
+        self.reference.apply_catalog(self.catalog.clone());
+        self.assert_definitions(api);
+    }
+
+    fn assert_definitions(&self, api: &Api) {
+        let views = (self.catalog.views.iter().cloned()).map(NamedView::from);
+        let expected = json!({"views": Vec::from_iter(views)});
+        assert_eq!(api.get_with_retries("/v1/views").expect_json(), expected);
+    }
+
+    fn complete_epoch(&mut self, api: &Api) -> u64 {
+        let events = generate_events(self.reference.open_epoch());
+        let epoch = self.reference.apply_epoch(&events);
+        assert_eq!(api.send_epoch(&events), epoch);
+        api.wait_for_summary(epoch);
+        (self.views).insert(epoch, self.reference.compute_results().views().to_vec());
+        self.assert_views(api, epoch);
+        epoch
+    }
+
+    fn assert_views(&self, api: &Api, epoch: u64) {
+        let get_reply = |path: &str| api.get_after_rebuild(&format!("/v1/epochs/{epoch}/{path}"));
+        let label_reply = |mut value: Value| {
+            (value["status"], value["epoch"]) = ("complete".into(), epoch.into());
+            value
+        };
+        for view in &self.views[&epoch] {
+            let path = format!("views/{}", view.definition.name);
+            let page =
+                json!({"overflow": view.overflow, "groups": view.groups, "next_after": null});
+            assert_eq!(get_reply(&path).expect_json(), label_reply(page));
+            for member in (0..40).step_by(5) {
+                let path = format!("{path}/groups/{member}");
+                let Some(group) = view.find_group(member) else {
+                    get_reply(&path).expect_error(404, "not_found");
+                    continue;
+                };
+                assert_eq!(get_reply(&path).expect_json(), label_reply(json!(group)));
+                let members = view.list_members(group.row.group);
+                let members = Vec::from_iter(members.iter().map(u64::to_string));
+                let page = get_reply(&format!("{path}/members")).expect_json();
+                assert_eq!(page["members"], json!(members));
+            }
+        }
+    }
+
+    fn list_changes(&self, epoch: u64) -> Vec<Change> {
+        list_view_changes(&self.views[&(epoch - 1)], &self.views[&epoch])
+    }
+}
+
+fn start_cluster_with_views() -> (Cluster, ExpectedHistory) {
+    let (cluster, mut expected) = (Cluster::start(JOB), ExpectedHistory::new());
+    let api = cluster.get_api(0);
+    expected.complete_epoch(&api);
+    for (name, rule) in [
+        ("all", json!({"where": "1 = 1", "min_size": 1})),
+        (
+            "unranked",
+            json!({"where": "rank_units < 4 * in_degree + 1"}),
+        ),
+        (
+            "small",
+            json!({"where": "in_degree > 0", "max_degree_sum": 43}),
+        ),
+    ] {
+        expected.replace_rule(&api, name, Some(rule));
+    }
+    (cluster, expected)
+}
+
+#[test]
+fn queries_changes_metrics_and_commands_match_the_reference() {
+    let (cluster, mut expected) = start_cluster_with_views();
+    let api = cluster.get_api(1);
+    (0..8).for_each(|_| _ = expected.complete_epoch(&api));
+    expected.replace_rule(&api, "small", None);
+    expected.replace_rule(&api, "all", Some(json!({"where": "out_degree > 0"})));
+    let last_epoch = expected.complete_epoch(&api);
+    assert!(expected.views.values().flatten().any(|view| view.overflow));
+    for epoch in 1..=last_epoch {
+        // The workers have dropped these epochs' messages, so the topics come from the log.
+        expected.assert_views(&api, epoch);
+        let path = format!("/v1/epochs/{epoch}/changes");
+        let mut lines = api
+            .get(&format!("{path}?results=views"))
+            .expect_json_lines();
+        assert_eq!(lines.pop(), Some(json!({"end": true})));
+        assert_eq!(json!(lines), json!(expected.list_changes(epoch)));
+        assert!(!api.get(&path).expect_text().contains("\"view\""));
+    }
+    for path in [
+        "1/views/all",
+        "latest/views/small",
+        "latest/views/small/groups/1",
+    ] {
+        (api.get(&format!("/v1/epochs/{path}"))).expect_error(404, "not_found");
+    }
+
+    let view = &expected.views[&last_epoch][0];
+    let page = api.get("/v1/epochs/latest/views/all?limit=1").expect_json();
+    assert_eq!(page["next_after"], view.groups[0].group.to_string());
+    let get_gauge = |name| api.get_metric(name).swap_remove(0);
+    let label = r#"{view="all"}"#.to_owned();
+    assert_eq!(
+        get_gauge("gyre_view_groups"),
+        (label.clone(), view.groups.len() as u64)
+    );
+    assert_eq!(
+        get_gauge("gyre_view_accounts"),
+        (label, view.memberships.len() as u64)
+    );
+    let rows = (view.memberships.iter()).map(|(account, group)| format!("{group},{account}\n"));
+    let expected_table = format!("group,account\n{}", String::from_iter(rows));
+    assert_eq!(cluster.run_client(0, "export --table all"), expected_table);
+    let output = cluster.run_client(0, &format!("verify --epoch 5,{last_epoch}"));
+    assert!(output.contains("views: all, small, unranked"), "{output}");
+    let group = view.groups[0].group;
+    assert!(
+        cluster
+            .run_client(0, "query view all")
+            .contains("INTERNAL EDGES")
+    );
+    assert!(
+        cluster
+            .run_client(0, &format!("query view all {group}"))
+            .contains("topic-")
+    );
+    let members = cluster.run_client(0, &format!("query view all {group} --members"));
+    assert_eq!(members.lines().count() as u64, view.groups[0].size);
+    cluster.run_client(0, "view apply hubs --where in_degree>5 --min-size 3");
+    assert!(cluster.run_client(0, "view list").contains("in_degree>5"));
+    cluster.run_client(0, "view drop hubs");
+    expected.assert_definitions(&api);
+}
+
+#[test]
+fn invalid_definitions_are_refused_and_concurrent_ones_stay_within_the_limit() {
+    let cluster = Cluster::start(JOB);
+    let apis = cluster.list_apis(3);
+    for (name, rule, cause) in [
+        ("a", json!({"where": "in_degree / 2 > 1"}), "position 11"),
+        ("a", json!({"where": "(".repeat(100_000)}), "position 1025"),
+        ("a", json!({"where": "1 = 1", "min_size": 0}), "min_size"),
+        (
+            "a",
+            json!({"where": "1 = 1", "max_degree_sum": u64::MAX}),
+            "max_degree_sum",
+        ),
+        ("a", json!({"where": "1 = 1", "minsize": 3}), "minsize"),
+        ("a", json!({}), "where"),
+        ("edges", json!({"where": "1 = 1"}), "table"),
+        ("a%20b", json!({"where": "1 = 1"}), "name"),
+    ] {
+        let message = send_rule(&apis[0], name, Some(&rule)).expect_error(400, "invalid_request");
+        assert!(message.contains(cause), "{message}");
+    }
+    send_rule(&apis[0], "a", None).expect_error(404, "not_found");
+
+    let rule = json!({"where": format!("1 = 1{}", " ".repeat(1000))});
+    let accepted_count = std::thread::scope(|scope| {
+        let (apis, rule) = (&apis, &rule);
+        let define_view = |index: usize| {
+            scope.spawn(move || send_rule(&apis[index % 3], &format!("v{index}"), Some(rule)))
+        };
+        let threads = Vec::from_iter((0..24).map(define_view));
+        let statuses = threads
+            .into_iter()
+            .map(|thread| thread.join().unwrap().status);
+        statuses.filter(|&status| status == 200).count()
+    });
+    apis[0].complete_epoch();
+    let views = apis[1]
+        .get_with_retries("/v1/epochs/latest/views")
+        .expect_json();
+    assert_eq!(
+        (accepted_count, views["views"].as_array().unwrap().len()),
+        (16, 16)
+    );
+    assert_eq!(
+        apis[2].get("/v1/producers").expect_json()["producers"],
+        json!([])
+    );
+}
+
+#[test]
+fn views_survive_a_failover_pruning_lost_checkpoints_a_deployment_and_a_restore() {
+    let (mut cluster, mut expected) = start_cluster_with_views();
+    let api = cluster.get_api(0);
+    (0..8).for_each(|_| _ = expected.complete_epoch(&api));
+    api.wait_until_healthy(3);
+    cluster.kill_node(2);
+    expected.replace_rule(&api, "late", Some(json!({"where": "out_degree = 1"})));
+    expected.complete_epoch(&api);
+    cluster.stop();
+    cluster.restart();
+
+    cluster.run_client(0, "prune --before-epoch 8");
+    wait_until("a snapshot", || {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        expected.complete_epoch(&api);
+        api.get_with_retries("/v1/pins").expect_json()["first_log_epoch"].as_u64() > Some(2)
+    });
+    cluster.stop();
+    (list_checkpoint_directories(cluster.path()).iter())
+        .for_each(|path| fs::remove_dir_all(path).unwrap());
+    cluster.restart();
+    expected.complete_epoch(&api);
+    cluster.run_client(0, "deploy --workers-per-node 2");
+    expected.complete_epoch(&api);
+    expected.assert_views(&api, 8);
+
+    expected.replace_rule(&api, "all", None);
+    cluster.run_client(0, "backup copy");
+    let options = format!("--restore {}", cluster.path().join("copy").display());
+    let restored = Cluster::start_with_files(1, &[], &options);
+    let api = restored.get_api(0);
+    expected.assert_definitions(&api);
+    expected.assert_views(&api, 9);
+    expected.replace_rule(&api, "restored", Some(json!({"where": "in_degree = 1"})));
+    expected.complete_epoch(&api);
+}
+
+#[test]
+fn webhook_sink_posts_each_epoch_in_order_across_refusals_and_a_restart() {
+    let (cluster, mut expected) = start_cluster_with_views();
+    let (api, receiver) = (cluster.get_api(0), WebhookReceiver::start(2));
+    let arguments = format!(
+        "webhook-sink --results views --from-epoch 1 --header X-Secret:abc {} --url {}",
+        receiver.url,
+        cluster.ports.get_address(0)
+    );
+    for _ in 0..2 {
+        (0..2).for_each(|_| _ = expected.complete_epoch(&api));
+        let mut sink = Process::spawn(cluster.path(), &arguments);
+        let epoch = expected.complete_epoch(&api);
+        wait_until("the last epoch", || {
+            (receiver.list_requests().iter()).any(|request| request.body["epoch"] == epoch)
+        });
+        assert!(sink.stop(libc::SIGTERM).success());
+    }
+    let mut requests = receiver.list_requests();
+    assert!(
+        requests
+            .iter()
+            .all(|request| request.headers["x-secret"] == "abc")
+    );
+    let request_count = requests.len();
+    requests.dedup_by_key(|request| request.headers["idempotency-key"].clone());
+    assert!((2..=3).contains(&(request_count - requests.len())));
+    let expected_bodies =
+        (2..=7).map(|epoch| json!({"epoch": epoch, "changes": expected.list_changes(epoch)}));
+    let bodies = requests.into_iter().map(|request| request.body);
+    assert_eq!(Vec::from_iter(bodies), Vec::from_iter(expected_bodies));
+}
