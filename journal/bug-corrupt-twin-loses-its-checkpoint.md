@@ -1,13 +1,18 @@
-# A crash beside a corrupt twin recomputes the state (open)
+# A crash beside a corrupt twin recomputes the state (fixed for a node that returns)
 
 **Found by** the simulator: `--seed 71027`, and `--deploy` seeds 61000297, 61000803 and 61000875. Any change of the schedule moves the failure to other seeds.
 
 **Cause.** With two copies, one node has a corrupt checkpoint that no scrub has found, and its twin's node crashes. The survivor commits a checkpoint alone, and
 the fetch of a successor then finds the corruption. No holder is left, so all workers recompute their state from the log. No result was wrong.
 
-**State.** These are two faults at once, for which the manual does not promise a confined recovery. The simulator's check is stricter, and was left so. Waiting for the crashed
-node cannot help, because the senders have released the batches after its checkpoint. A fix needs a whole checkpoint from the running instance, or a scrub before
-each commit with one holder; neither was tried. The expected failure is `recovery_of_a_copy_is_confined_if_its_twin_has_a_corrupt_checkpoint`.
+**Fix.** A commit now waits for the second holder for `max_repair_delay`, so the senders keep the batches after the checkpoint that the crashed node has. The successor's fetch verifies
+the survivor's runs meanwhile. The test is `copy_that_returns_repairs_the_corrupt_checkpoint_of_its_twin`. Two alternatives were not built. A scrub before a commit with one holder reads
+gigabytes beside the log at every failure. A whole checkpoint from the running instance needs a second way to write in every operator, users' too.
+
+**Open.** Only that second alternative helps if the crashed node stays down. The expected failure is `recovery_of_a_copy_is_confined_if_its_twin_has_a_corrupt_checkpoint`.
+
+**The simulator's check changed.** Between skipped checkpoints the senders have released their batches, so a worker that loses both copies, one to the crash and one to a corrupt run or spill file, needs a rollback
+of all workers. The checker now accepts a rollback if two nodes are faulty and some worker has no other instance that could continue. It still rejects a recomputation, and now also does so in runs with zones.
 
 ## Whether an intact copy existed
 

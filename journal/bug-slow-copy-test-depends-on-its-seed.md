@@ -9,3 +9,8 @@ raced with the copy's replacement. The test also read the view up to 300 ms afte
 
 **Fix.** The test slows the copy 30 ms after its start, reads the view at the takeover, and runs four seeds. That passed for 40 of 40 seeds. With a controller that waits for every
 instance, it failed for 39 of them.
+
+**Later** the copy lagged too little in some schedules. The test now suspends the primary's thread until the copy has loaded, and then the copy's until the takeover.
+
+Two more tests depended on luck. A run with zones now always fails a zone. The test of a log leader's slow disk drew each sync at random, and one in fifty then took 2.7 s, of the 3 s that
+the handover may take. With constant syncs of 450 ms it passed 24 of 24 seeds.

@@ -1,13 +1,5 @@
 # What the redesign for cost still lacks
 
-## Simulator tests that depend on the schedule
-
-Each of these failed on an intermediate commit, and passes now without a fix:
-
-- Seed 17, and seed 7 with limits: the [crash beside a corrupt checkpoint](bug-corrupt-twin-loses-its-checkpoint.md).
-- `takeover_does_not_wait_for_a_slow_copy`: the copy lagged too little for the test's precondition.
-- Zone seed 9 drew no zone fault, and the test of a log leader's slow disk once had a gap of 1.33 s.
-
 ## Open failures without a test
 
 - In `--deploy --seed 33000068`, the copies never catch up with epochs of 20 ms.

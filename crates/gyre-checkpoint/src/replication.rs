@@ -3,7 +3,8 @@
 //! There is one transfer mechanism: a store offers the runs of a checkpoint, and the receiver
 //! reads those after the last checkpoint that the two have in common. The primary's store offers
 //! each new checkpoint to the other holders. A store that lacks the committed checkpoint, because
-//! it is new or has found corruption, requests an offer.
+//! it is new or has found corruption, requests an offer. So does one whose instance waits for a later
+//! checkpoint.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -124,7 +125,7 @@ impl Replicator {
         self.deferred_offer.take_if(|(source, _)| *source == node);
     }
 
-    /// Handles every `message` except [`StorePeerMessage::Verify`].
+    /// Handles every `message` except [`StorePeerMessage::Request`] and [`StorePeerMessage::Verify`].
     pub fn handle_message(
         &mut self,
         now: Instant,
@@ -135,13 +136,6 @@ impl Replicator {
         outbox: &mut Outbox,
     ) -> Result<(), RunError> {
         match message {
-            StorePeerMessage::Request { epoch } => {
-                if let Some(checkpoint) = catalog.find_checkpoint(epoch) {
-                    let runs = catalog.find_path(checkpoint);
-                    self.sender
-                        .send(from, StorePeerMessage::Offer { runs }, outbox);
-                }
-            }
             StorePeerMessage::Offer { runs } => self.deferred_offer = Some((from, runs)),
             StorePeerMessage::Read {
                 run,
@@ -170,9 +164,17 @@ impl Replicator {
                     holder.retry_time = now + RECHECK_INTERVAL;
                 }
             }
-            StorePeerMessage::Read { .. } | StorePeerMessage::Verify { .. } => {}
+            StorePeerMessage::Read { .. }
+            | StorePeerMessage::Request { .. }
+            | StorePeerMessage::Verify { .. } => {}
         }
         Ok(())
+    }
+
+    /// Offers the checkpoint that consists of `runs` to `node`.
+    pub fn send_offer(&self, node: NodeId, runs: Vec<RunInfo>, outbox: &mut Outbox) {
+        self.sender
+            .send(node, StorePeerMessage::Offer { runs }, outbox);
     }
 
     /// Offers `head`, the primary's newest checkpoint, to the holders that lack it, and returns
@@ -211,11 +213,12 @@ impl Replicator {
         retry_times.min()
     }
 
-    /// Asks the next live holder for the checkpoint of `epoch`, and returns when to retry.
+    /// Asks the next live holder for the checkpoint of `epoch`, or the primary for its newest one if
+    /// that is `None`. Returns when to retry.
     pub fn request_checkpoint(
         &mut self,
         now: Instant,
-        epoch: Epoch,
+        epoch: Option<Epoch>,
         has_twin: bool,
         view: &ClusterView,
         outbox: &mut Outbox,
@@ -223,13 +226,14 @@ impl Replicator {
         if self.download.is_some() {
             return None;
         }
-        let holders = view.committed_holders(self.sender.worker).iter().copied();
-        let mut sources: Vec<_> = holders
-            .filter(|&node| node != self.node && view.is_live(node))
-            .collect();
+        let placement = &view.workers[self.sender.worker];
+        let mut sources = match epoch {
+            Some(_) => view.committed_holders(self.sender.worker).to_vec(),
+            None => vec![placement.primary],
+        };
+        sources.retain(|&node| node != self.node && view.is_live(node));
         // A node that only holds the checkpoint has more capacity than one that runs the worker.
         // But if the worker `has_twin`, the primary's later deltas apply only to the primary's runs.
-        let placement = &view.workers[self.sender.worker];
         sources.sort_by_key(|&node| {
             (
                 has_twin && node != placement.primary,

@@ -36,7 +36,7 @@ pub struct WorkerStore {
     has_twin: bool,
     directory: RunDirectory,
     catalog: Catalog,
-    /// A session that opens once the committed checkpoint is here.
+    /// A session that opens once the committed checkpoint is here, and senders have the batches after it.
     pending_session: Option<u64>,
     session: Option<Session>,
     /// Whether the newest runs came from another node, and the instance has not overtaken them.
@@ -150,7 +150,16 @@ impl WorkerStore {
                 self.scrubber.prioritize_run(now, run);
                 Ok(())
             }
-            StoreBody::Peer(StorePeerMessage::Request { .. }) if self.is_loading() => Ok(()),
+            StoreBody::Peer(StorePeerMessage::Request { epoch }) => {
+                let checkpoint = match epoch {
+                    Some(epoch) => self.catalog.find_checkpoint(epoch),
+                    None => self.get_intact_head(),
+                };
+                if let Some(checkpoint) = checkpoint.filter(|_| !self.is_loading()) {
+                    (self.replicator).send_offer(from, self.catalog.find_path(checkpoint), outbox);
+                }
+                Ok(())
+            }
             StoreBody::Peer(message) => {
                 let (catalog, directory) = (&self.catalog, &self.directory);
                 let result = self
@@ -350,10 +359,18 @@ impl WorkerStore {
             // A new copy shares its runs with its twin, so it can be the second holder at little cost.
             let is_needed = self.is_following && view.committed_holders(self.worker).len() == 1;
             if self.is_assigned(view) && (!is_lagging || is_needed) {
-                request_deadline =
-                    self.replicator
-                        .request_checkpoint(now, epoch, self.has_twin, view, outbox);
+                request_deadline = self.replicator.request_checkpoint(
+                    now,
+                    Some(epoch),
+                    self.has_twin,
+                    view,
+                    outbox,
+                );
             }
+        } else if self.is_restoring() && !view.can_replay_from_checkpoint() {
+            // The instance has to start from a later checkpoint, whose commit waits for this holder.
+            request_deadline =
+                (self.replicator).request_checkpoint(now, None, self.has_twin, view, outbox);
         } else if let Some(session) = self.pending_session.take() {
             let runs = committed
                 .map(|id| self.catalog.find_path(id))
@@ -373,11 +390,8 @@ impl WorkerStore {
         }
 
         let is_primary = view.workers[self.worker].primary == self.node;
-        let head = self.session.as_ref().and_then(Session::head);
-        let offer_deadline = head
-            .filter(|&head| {
-                is_primary && !self.is_loading() && self.catalog.is_extensible(Some(head))
-            })
+        let offer_deadline = (self.get_intact_head())
+            .filter(|_| is_primary && !self.is_loading())
             .and_then(|head| {
                 self.replicator
                     .offer_checkpoint(now, head, view, &self.catalog, outbox)
@@ -419,6 +433,12 @@ impl WorkerStore {
             self.directory.remove_run(run)?;
         }
         Ok(lease.map(|it| it.expiry))
+    }
+
+    /// Returns the checkpoint that the instance has last saved or restored, unless a run of it is lost.
+    fn get_intact_head(&self) -> Option<CheckpointId> {
+        let head = self.session.as_ref()?.head();
+        head.filter(|_| self.catalog.is_extensible(head))
     }
 
     fn get_loading_runs(&self) -> &[RunId] {

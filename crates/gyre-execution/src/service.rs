@@ -656,7 +656,6 @@ impl WorkerService {
         if self.instance.is_none()
             && is_report_due
             && self.failures.get_unrecoverable_failure().is_none()
-            && self.view.can_replay_from_checkpoint()
             && self.recomputation.fetch_resumed_summary(&self.plan, outbox)
         {
             self.store.open_session(outbox);

@@ -183,6 +183,8 @@ pub async fn run_restart_with_unscrubbed_corruption(handle: &WorldHandle) -> Res
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
     use crate::{Scenario, audit_history, run_alongside, run_world, writers};
 
@@ -190,20 +192,21 @@ mod tests {
         copy_count: usize,
         fault: impl AsyncFn(&WorldHandle) -> Result<(), Violation> + Copy + 'static,
     ) {
-        assert_recovery(copy_count, u64::MAX, fault);
+        assert_recovery(copy_count, |_| {}, fault);
     }
 
     fn assert_recovery(
         copy_count: usize,
-        min_skipped_delta_bytes: u64,
+        configure: fn(&mut Scenario),
         fault: impl AsyncFn(&WorldHandle) -> Result<(), Violation> + Copy + 'static,
     ) {
         for seed in 0..4 {
             let mut scenario = Scenario::for_scale_test(seed, 4, 4);
             scenario.copy_count = copy_count;
-            scenario.settings.min_skipped_delta_bytes = min_skipped_delta_bytes;
+            scenario.settings.min_skipped_delta_bytes = u64::MAX;
             scenario.settings.max_resident_batch_bytes = 1 << 10;
-            scenario.settings.checkpoint_scrub_interval = std::time::Duration::from_secs(5);
+            scenario.settings.checkpoint_scrub_interval = Duration::from_secs(5);
+            configure(&mut scenario);
             let report = run_world(&scenario, async move |handle| {
                 (0..4).for_each(|machine| handle.world().start_process(machine));
                 let workload = async {
@@ -231,6 +234,10 @@ mod tests {
         assert_confined_recovery(1, run_restart_with_unscrubbed_corruption);
     }
 
+    fn enable_skipping(scenario: &mut Scenario) {
+        scenario.settings.min_skipped_delta_bytes = 1;
+    }
+
     /// Waits until no instance could start from the committed checkpoint, and crashes `copy_count`
     /// copies of worker 0. Returns whether all workers were rolled back.
     async fn crash_copies_between_checkpoints(
@@ -247,7 +254,7 @@ mod tests {
             handle.world().stop_process(machine, Shutdown::Crash);
             handle.world().start_process(machine);
         }
-        handle.sleep(std::time::Duration::from_secs(3)).await;
+        handle.sleep(Duration::from_secs(3)).await;
         wait_for_health(handle).await?;
         let view = handle.expect_view();
         assert_eq!(view.generation, 0);
@@ -256,7 +263,7 @@ mod tests {
 
     #[test]
     fn copy_that_fails_between_rare_checkpoints_restores_a_new_one() {
-        assert_recovery(2, 1, async |handle| {
+        assert_recovery(2, enable_skipping, async |handle| {
             assert!(!crash_copies_between_checkpoints(handle, 1).await?);
             Ok(())
         });
@@ -264,10 +271,41 @@ mod tests {
 
     #[test]
     fn loss_of_both_copies_between_rare_checkpoints_rolls_all_workers_back() {
-        assert_recovery(2, 1, async |handle| {
-            handle.world().checker.expects_confined_recovery = false;
+        assert_recovery(2, enable_skipping, async |handle| {
             assert!(crash_copies_between_checkpoints(handle, 2).await?);
             Ok(())
+        });
+    }
+
+    /// Corrupts the checkpoints of one copy of worker 0, and stops the other copy for `downtime`.
+    async fn crash_copy_beside_corrupt_twin(
+        handle: &WorldHandle,
+        downtime: Duration,
+    ) -> Result<(), Violation> {
+        handle.sleep(Duration::from_secs(20)).await;
+        let nodes = Vec::from_iter(handle.expect_view().workers[0].instances());
+        let [corrupt, crashed] = [0, 1].map(|index| nodes[index].0 as MachineIndex);
+        mark_faulty(handle, corrupt);
+        mark_faulty(handle, crashed);
+        handle.world().has_damaged_disk = true;
+        let disk = handle.world().machines[corrupt].disk.clone();
+        (0..50).for_each(|_| _ = disk.corrupt_random_file(Path::new("checkpoints")));
+        handle.world().stop_process(crashed, Shutdown::Crash);
+        handle.sleep(downtime).await;
+        handle.world().start_process(crashed);
+        wait_for_health(handle).await
+    }
+
+    /// The corruption is found only by the transfer to the successor.
+    #[test]
+    fn copy_that_returns_repairs_the_corrupt_checkpoint_of_its_twin() {
+        let configure = |scenario: &mut Scenario| {
+            scenario.settings.checkpoint_interval = Duration::from_millis(300);
+            scenario.settings.checkpoint_scrub_interval = Duration::from_secs(600);
+            scenario.settings.max_resident_batch_bytes = 64 << 20;
+        };
+        assert_recovery(2, configure, async |handle| {
+            crash_copy_beside_corrupt_twin(handle, Duration::from_secs(20)).await
         });
     }
 
@@ -276,18 +314,7 @@ mod tests {
     #[should_panic(expected = "restarts all workers")]
     fn recovery_of_a_copy_is_confined_if_its_twin_has_a_corrupt_checkpoint() {
         assert_confined_recovery(2, async |handle| {
-            handle.sleep(std::time::Duration::from_secs(20)).await;
-            let nodes = Vec::from_iter(handle.expect_view().workers[0].instances());
-            let [corrupt, crashed] = [0, 1].map(|index| nodes[index].0 as MachineIndex);
-            mark_faulty(handle, corrupt);
-            mark_faulty(handle, crashed);
-            handle.world().has_damaged_disk = true;
-            let disk = handle.world().machines[corrupt].disk.clone();
-            (0..50).for_each(|_| _ = disk.corrupt_random_file(Path::new("checkpoints")));
-            handle.world().stop_process(crashed, Shutdown::Crash);
-            handle.sleep(std::time::Duration::from_secs(300)).await;
-            handle.world().start_process(crashed);
-            wait_for_health(handle).await
+            crash_copy_beside_corrupt_twin(handle, Duration::from_secs(300)).await
         });
     }
 }

@@ -158,8 +158,8 @@ pub(crate) mod tests {
     use std::time::Duration;
 
     use gyre_dataflow::{Grid, HISTORY_EPOCHS};
-    use gyre_service::Address;
     use gyre_service::input::{LogRequest, LogResponse};
+    use gyre_service::{Address, NodeId};
 
     use super::*;
     use crate::faults::record_fault;
@@ -419,6 +419,8 @@ pub(crate) mod tests {
                     node_count: 2,
                     job: None,
                     window_epochs: 3000,
+                    // The checkpoint that ends a pass needs both copies.
+                    can_coalesce: false,
                     ..draw_request(handle)
                 };
                 (administer(handle, AdminCommand::Deploy(request, RequiredHistory::None)).await)
@@ -426,22 +428,36 @@ pub(crate) mod tests {
                 while get_view(handle).project_other().is_none() {
                     handle.sleep_millis(0..1).await;
                 }
-                let copy = get_view(handle).project_other().unwrap().workers[0].copy;
-                // The takeover does wait for a copy that has not loaded epoch 0, which could not recover.
-                let generation = get_view(handle).project_other().unwrap().generation;
-                let address = Address::worker(copy.unwrap(), generation, 0);
+                let candidate = get_view(handle).project_other().unwrap();
+                let (primary, copy) = (candidate.workers[0].primary, candidate.workers[0].copy);
+                let set_paused = |node: NodeId, is_paused| {
+                    (handle.world()).set_workers_paused(node.0 as usize, is_paused)
+                };
+                let address = Address::worker(copy.unwrap(), candidate.generation, 0);
                 let get_retired_epoch =
                     || handle.world().checker.retired_epochs.get(&address).copied();
+                let get_lag = || {
+                    let announced_epoch = handle.world().checker.announced_epoch.unwrap();
+                    announced_epoch.saturating_sub(get_retired_epoch().unwrap())
+                };
+                // A takeover waits for an instance that has not loaded epoch 0, which could not recover.
+                // So there is none until the copy has loaded it and has fallen behind.
+                set_paused(primary, true);
                 while get_retired_epoch().is_none() {
                     handle.sleep(Duration::from_millis(1)).await;
                 }
-                // It then computes fewer epochs than are sealed.
-                handle.world().machines[copy.unwrap().0 as usize].slowdown = 2000;
-                for _ in 0..10 {
-                    _ = handle
-                        .request_log(0, LogRequest::Seal { epoch: None })
-                        .await;
+                set_paused(copy.unwrap(), true);
+                while get_lag() < 10 {
+                    handle
+                        .world()
+                        .send_watchdog_report(copy.unwrap().0 as usize);
+                    handle.sleep(Duration::from_millis(100)).await;
                 }
+                assert!(
+                    check_deployment(handle)?,
+                    "the deployment has ended too early"
+                );
+                set_paused(primary, false);
                 // An active deployment evicts the copy at once.
                 while check_deployment(handle)? {
                     handle.sleep_millis(1..2).await;
@@ -449,9 +465,9 @@ pub(crate) mod tests {
                 expect_takeover(handle).await?;
                 let instances = Vec::from_iter(get_view(handle).workers[0].instances());
                 assert!(instances.contains(&copy.unwrap()), "{instances:?}");
-                let retired_epoch = get_retired_epoch().unwrap();
-                let lag = handle.world().checker.announced_epoch.unwrap() - retired_epoch;
+                let lag = get_lag();
                 assert!(lag > 4, "the copy's lag of {lag} would allow any takeover");
+                set_paused(copy.unwrap(), false);
                 Ok(())
             });
         }

@@ -23,6 +23,9 @@ const SETTLING_DURATION: Duration = Duration::from_secs(8);
 /// Gaps within this time after a disk has slowed down are not measured.
 const SLOW_DISK_HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// It is constant, because a single random sync can outlast [`SLOW_DISK_HANDOVER_TIMEOUT`].
+const SLOW_SYNC_TIME: Duration = Duration::from_millis(450);
+
 /// The role of the node that fails, in a cluster with dedicated roles.
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum FailedRole {
@@ -51,7 +54,7 @@ pub enum Outage {
     InboundPartition,
     /// Nothing that it sends arrives.
     OutboundPartition,
-    /// Its syncs take 450 times as long.
+    /// Each of its syncs takes 450 ms.
     SlowDisk,
 }
 
@@ -105,7 +108,7 @@ async fn measure_failover(
         handle.world().stop_process(machine, Shutdown::Crash);
     }
     if outage == Outage::SlowDisk {
-        handle.world().machines[machine].disk_slowdown = 450;
+        handle.world().machines[machine].fixed_sync_time = Some(SLOW_SYNC_TIME);
         handle.sleep(SLOW_DISK_HANDOVER_TIMEOUT).await;
         handle.world().checker.longest_node_gaps.clear();
     }

@@ -55,6 +55,7 @@ const TRANSIENT_FAULTS: [Fault; 16] = [
 /// Injects the scenario's faults, and returns with all of them undone and the cluster healthy.
 pub async fn inject_faults(handle: &WorldHandle) -> Result<(), Violation> {
     let scenario = handle.world().scenario.clone();
+    let mut has_failed_zone = false;
     for index in 0..scenario.fault_count {
         // A first burst of overlapping faults may hit the cluster while it forms.
         let is_forming =
@@ -72,9 +73,11 @@ pub async fn inject_faults(handle: &WorldHandle) -> Result<(), Violation> {
             false => handle.sleep_millis(0..1000).await,
         }
         let can_damage_disk = !has_failing_disk(&handle.world());
+        let must_fail_zone = !has_failed_zone && index + 1 == scenario.fault_count;
         match scenario.profile {
             Profile::Calm => {}
-            _ if !scenario.zone_pattern.is_empty() && handle.draw_bool(0.6) => {
+            _ if !scenario.zone_pattern.is_empty() && (handle.draw_bool(0.6) || must_fail_zone) => {
+                has_failed_zone = true;
                 run_zone_faults(handle, can_damage_disk).await?
             }
             Profile::Sequential
@@ -112,14 +115,7 @@ pub async fn inject_faults(handle: &WorldHandle) -> Result<(), Violation> {
         handle.world().checker.faulty_nodes.clear();
         let can_damage_disk = !has_failing_disk(&handle.world());
         match can_damage_disk && handle.draw_bool(0.5) {
-            true => {
-                // With two copies, this can restart all workers, which runs without zones report as
-                // a known issue. Runs with zones check every other promise.
-                if !scenario.zone_pattern.is_empty() && scenario.copy_count > 1 {
-                    handle.world().checker.expects_confined_recovery = false;
-                }
-                run_restart_with_unscrubbed_corruption(handle).await?;
-            }
+            true => run_restart_with_unscrubbed_corruption(handle).await?,
             false => run_restart_with_short_disks(handle).await?,
         }
     }

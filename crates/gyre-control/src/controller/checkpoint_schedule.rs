@@ -1,12 +1,13 @@
-//! Lets workers skip checkpoints while each has two running copies, and rolls all of them back if
-//! one then loses both.
+//! Lets workers with two copies skip checkpoints until a new copy needs one, and rolls all of them
+//! back if one then has no copy that can continue.
 
 use std::time::Duration;
 
 use gyre_service::control::{CheckpointSchedule, InstanceReport, StoredCheckpoints, count_epochs};
-use gyre_service::{Epoch, Instant};
+use gyre_service::{Epoch, Instant, NodeId};
 
 use super::draft::Draft;
+use super::twin_delays::TwinDelays;
 
 /// Deltas below the state's size divided by this cost less than rewriting the skipped state.
 const MAX_STATE_BYTES_PER_DELTA_BYTE: u64 = 1024;
@@ -26,7 +27,7 @@ pub(super) struct CheckpointScheduler {
 
 impl CheckpointScheduler {
     /// Updates the schedule of the active deployment.
-    pub fn plan_schedule(&mut self, draft: &mut Draft) {
+    pub fn plan_schedule(&mut self, draft: &mut Draft, delays: &TwinDelays) {
         if self.needs_rollback(draft) {
             tracing::warn!(
                 epoch = draft.view.checkpoint_epoch(),
@@ -37,10 +38,11 @@ impl CheckpointScheduler {
         let mut schedule = draft.view.get_checkpoint_schedule();
         let epochs = &mut schedule.skippable_epochs;
         let notice_epoch = count_epochs(draft.state.complete_epoch) + NOTICE_EPOCHS;
-        match draft.view.checkpoint_epoch().zip(find_retired_epoch(draft)) {
+        match draft.view.checkpoint_epoch().filter(|_| may_skip(draft)) {
             None => epochs.end = epochs.end.min(notice_epoch),
-            Some((checkpoint_epoch, retired_epoch)) => {
-                let end_epoch = checkpoint_epoch.saturating_add(count_skippable_epochs(draft));
+            Some(checkpoint_epoch) => {
+                let epoch_count = count_epochs_in(draft, draft.settings.max_checkpoint_interval);
+                let end_epoch = checkpoint_epoch.saturating_add(epoch_count);
                 if epochs.end <= checkpoint_epoch
                     && notice_epoch < end_epoch
                     && has_large_deltas(draft)
@@ -50,8 +52,9 @@ impl CheckpointScheduler {
                 // A job that skips nothing keeps its batches until each commit.
                 let incomplete_epochs =
                     iterate_stored(draft).filter_map(|stored| stored.incomplete_epoch);
+                let unneeded_epoch = find_unneeded_epoch(draft, delays);
                 let released_epoch = incomplete_epochs
-                    .filter(|epoch| epochs.contains(epoch) && *epoch <= retired_epoch)
+                    .filter(|&epoch| epochs.contains(&epoch) && Some(epoch) <= unneeded_epoch)
                     .max();
                 schedule.released_epoch = schedule.released_epoch.max(released_epoch);
             }
@@ -105,35 +108,82 @@ pub(super) fn roll_back_workers(draft: &mut Draft) {
     draft.view.replay_epoch = None;
 }
 
-/// Returns the last complete epoch that all instances have retired, unless a worker lacks a healthy
-/// copy or some node is about to need a recent checkpoint.
-fn find_retired_epoch(draft: &Draft) -> Option<Epoch> {
+/// Returns whether every worker has a healthy copy and is to have another, and no new copy waits for a
+/// checkpoint.
+///
+/// Skipping continues during the transfers to new copies, which full deltas would make much longer.
+/// One checkpoint then serves all of them.
+fn may_skip(draft: &Draft) -> bool {
     let view = &draft.view;
     if !draft.has_permanent_copies() || view.get_pending_rollout().is_some() {
-        return None;
+        return false;
     }
-    let mut retired_epoch = draft.state.complete_epoch?;
+    let (mut receiver_count, mut ready_count) = (0, 0);
     for (worker, placement) in view.workers.iter().enumerate() {
-        placement.copy?;
-        for &node in &placement.checkpoint_holders {
-            let is_ready = |instance: &&InstanceReport| {
-                draft.is_healthy(node, worker)
-                    && instance.first_uncompared_epoch.is_none()
-                    && view.committed_holders(worker).contains(&node)
-            };
-            let instance = draft.get_instance(node, worker).filter(is_ready)?;
-            retired_epoch = retired_epoch.min(instance.retired_epoch?);
+        let is_compared = (draft.iterate_instances(worker))
+            .all(|(_, instance)| instance.first_uncompared_epoch.is_none());
+        let mut holders = placement.checkpoint_holders.iter().copied();
+        let receivers = holders.clone().filter(|&node| {
+            draft.is_usable_host(node) && get_resumable_epoch(draft, node, worker).is_none()
+        });
+        if !is_compared
+            || !holders.any(|node| draft.is_healthy(node, worker))
+            || (placement.copy.is_none() && receivers.clone().next().is_none())
+        {
+            return false;
+        }
+        for node in receivers {
+            receiver_count += 1;
+            ready_count += usize::from(has_finished_transfer(draft, node, worker));
         }
     }
-    Some(retired_epoch)
+    receiver_count == 0 || ready_count < receiver_count
 }
 
-/// Returns the epochs in `max_checkpoint_interval`, or 0 if they are sealed on request.
-fn count_skippable_epochs(draft: &Draft) -> Epoch {
+/// Returns the last epoch that the instance of `worker` on `node` has retired, if senders have the
+/// batches after it.
+fn get_resumable_epoch(draft: &Draft, node: NodeId, worker: usize) -> Option<Epoch> {
+    let epoch = draft.get_instance(node, worker)?.retired_epoch;
+    epoch.filter(|_| epoch >= draft.view.get_released_batch_epoch())
+}
+
+/// Returns whether `node` could start an instance of `worker`, or lacks only its last two deltas.
+fn has_finished_transfer(draft: &Draft, node: NodeId, worker: usize) -> bool {
+    let view = &draft.view;
+    let get_newest_epoch =
+        |node| (draft.observations.get_checkpoints(view, node, worker))?.get_newest_epoch();
+    let max_lag = count_epochs_in(draft, 2 * draft.settings.checkpoint_interval);
+    get_newest_epoch(node).is_some_and(|epoch| {
+        view.can_replay_from_checkpoint()
+            || Some(epoch + max_lag) >= get_newest_epoch(view.workers[worker].primary)
+    })
+}
+
+/// Returns the last complete epoch whose batches no instance needs that is running, starting or awaited.
+fn find_unneeded_epoch(draft: &Draft, delays: &TwinDelays) -> Option<Epoch> {
+    let view = &draft.view;
+    let mut unneeded_epoch = draft.state.complete_epoch?;
+    for (worker, placement) in view.workers.iter().enumerate() {
+        for node in placement.instances() {
+            if !view.is_live(node) || draft.get_instance(node, worker).is_none() {
+                if delays.is_node_awaited(draft, node) {
+                    return None;
+                }
+            } else if let Some(epoch) = get_resumable_epoch(draft, node, worker) {
+                unneeded_epoch = unneeded_epoch.min(epoch);
+            } else if view.can_replay_from_checkpoint() {
+                return None;
+            }
+        }
+    }
+    Some(unneeded_epoch)
+}
+
+/// Returns the epochs in `duration`, or 0 if they are sealed on request.
+fn count_epochs_in(draft: &Draft, duration: Duration) -> Epoch {
     let settings = draft.view.settings.as_ref();
     let epoch_millis = settings.map_or(0, |settings| settings.get_epoch_interval().as_millis());
-    let interval_millis = draft.settings.max_checkpoint_interval.as_millis();
-    interval_millis.checked_div(epoch_millis).unwrap_or(0) as Epoch
+    duration.as_millis().checked_div(epoch_millis).unwrap_or(0) as Epoch
 }
 
 fn has_large_deltas(draft: &Draft) -> bool {

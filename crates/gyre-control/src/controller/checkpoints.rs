@@ -12,6 +12,7 @@ use gyre_service::{Epoch, Instant, NodeId};
 use super::checkpoint_schedule::{CheckpointScheduler, roll_back_workers};
 use super::copies::choose_successor;
 use super::draft::Draft;
+use super::twin_delays::TwinDelays;
 
 /// How long to wait for a down node that holds the only copy of a checkpoint. Recomputing the
 /// state usually takes longer than a reboot.
@@ -21,6 +22,7 @@ const HOLDER_RETURN_TIMEOUT: Duration = Duration::from_secs(120);
 pub(super) struct CheckpointPlanner {
     /// Since when some worker's committed checkpoint has had no live holder with a working disk.
     unavailable_since: Option<Instant>,
+    delays: TwinDelays,
     scheduler: CheckpointScheduler,
 }
 
@@ -33,7 +35,8 @@ impl CheckpointPlanner {
             draft.view.generation = draft.state.view.version + 1;
             draft.view.committed_checkpoint = None;
         }
-        commit_newest_checkpoint(draft);
+        self.delays.update_timers(draft);
+        commit_newest_checkpoint(draft, &mut self.delays);
         if draft.view.get_role() == DeploymentRole::Active {
             resume_former_generation(draft);
         }
@@ -47,7 +50,7 @@ impl CheckpointPlanner {
             place_holders(draft, worker);
         }
         if draft.view.get_role() == DeploymentRole::Active {
-            self.scheduler.plan_schedule(draft);
+            self.scheduler.plan_schedule(draft, &self.delays);
         }
     }
 
@@ -116,7 +119,7 @@ fn update_committed_holders(draft: &mut Draft) {
 ///
 /// The commit lets senders discard their batches up to that epoch, so every worker must have
 /// passed it. Worker 0 cannot regenerate summaries up to it, so it must be complete and compared.
-fn commit_newest_checkpoint(draft: &mut Draft) {
+fn commit_newest_checkpoint(draft: &mut Draft, delays: &mut TwinDelays) {
     let view = &draft.view;
     let epochs: BTreeSet<_> = (view.workers[0].instances())
         .filter_map(|node| draft.observations.get_checkpoints(view, node, 0))
@@ -141,7 +144,7 @@ fn commit_newest_checkpoint(draft: &mut Draft) {
             })?;
         ((holders.len() >= CHECKPOINT_COPY_COUNT.min(live_count)
             && !loses_spread(draft, view.committed_holders(worker), &holders))
-            || may_commit_alone(draft, writer, worker, epoch))
+            || may_commit_alone(draft, delays, writer, worker, epoch))
         .then_some(holders)
     };
     let newest = (epochs.into_iter().rev())
@@ -157,6 +160,7 @@ fn commit_newest_checkpoint(draft: &mut Draft) {
         });
     if newest.is_some() {
         draft.view.committed_checkpoint = newest;
+        delays.record_commit();
     }
 }
 
@@ -174,25 +178,31 @@ fn loses_spread(draft: &Draft, former_holders: &[NodeId], holders: &[NodeId]) ->
 
 /// Returns whether the checkpoint of `worker` at `epoch` may be committed while only `writer` has it.
 ///
-/// With two copies, no commit waits for a second holder that is down, is still fetching the committed
-/// checkpoint, or is a whole checkpoint interval behind.
+/// With two copies, a commit waits only for the [delay](TwinDelays) for a second holder that is down,
+/// is still fetching the committed checkpoint, or is a whole checkpoint interval behind.
 ///
-/// A candidate does wait for one that is fetching. A copy starts only from the committed checkpoint,
-/// which a candidate with a backlog would replace faster than any transfer.
-fn may_commit_alone(draft: &Draft, writer: NodeId, worker: usize, epoch: Epoch) -> bool {
+/// A candidate has no such delay, but always waits for a holder that is fetching. A copy starts only from
+/// the committed checkpoint, which a candidate with a backlog would replace faster than any transfer.
+fn may_commit_alone(
+    draft: &Draft,
+    delays: &TwinDelays,
+    writer: NodeId,
+    worker: usize,
+    epoch: Epoch,
+) -> bool {
     let view = &draft.view;
     let is_fetching = |&node: &NodeId| {
         node != writer
             && view.is_up(node)
             && (draft.get_instance(node, worker)).is_none_or(|it| it.retired_epoch.is_none())
     };
-    if view.get_role() == DeploymentRole::Candidate
-        && view.committed_checkpoint.is_some()
-        && view.workers[worker]
-            .checkpoint_holders
-            .iter()
-            .any(is_fetching)
-    {
+    let must_wait = match view.get_role() {
+        DeploymentRole::Candidate => {
+            (view.workers[worker].checkpoint_holders.iter()).any(is_fetching)
+        }
+        _ => delays.is_holder_awaited(draft, worker),
+    };
+    if must_wait && view.committed_checkpoint.is_some() {
         return false;
     }
     let is_only_holder = view.committed_checkpoint.is_some()

@@ -54,6 +54,7 @@ mod status;
 mod summary_pause;
 #[cfg(test)]
 mod tests;
+mod twin_delays;
 mod workers;
 mod zones;
 

@@ -135,6 +135,13 @@ pub struct StoredCheckpoints {
     pub incomplete_epoch: Option<Epoch>,
 }
 
+impl StoredCheckpoints {
+    /// Returns the epoch of the newest checkpoint, restorable or not.
+    pub fn get_newest_epoch(&self) -> Option<Epoch> {
+        self.incomplete_epoch.or(self.epochs.last().copied())
+    }
+}
+
 /// The log partitions that one node leads.
 ///
 /// Sent at startup, even if empty, and after every change.

@@ -251,6 +251,13 @@ impl Checker {
                 "view {version} restarts all workers"
             )));
         }
+        if let Some(previous) = &self.view
+            && view.get_checkpoint_schedule().rollback_version > previous.version
+            && self.has_lost_both_copies(previous)
+        {
+            // Senders have released their batches, so only all workers together can replay.
+            self.faulty_nodes.extend(view.nodes.keys());
+        }
         if view.oldest_epoch > self.get_oldest_epoch() {
             self.times.check_pruning(now, view.oldest_epoch)?;
         }
@@ -276,6 +283,20 @@ impl Checker {
         }
         self.view = Some(Arc::clone(view));
         Ok(())
+    }
+
+    /// Returns whether faults of two nodes have left some worker without an instance that can continue
+    /// from the batches that `view` retains.
+    fn has_lost_both_copies(&self, view: &ClusterView) -> bool {
+        let can_continue = |worker, node| {
+            let address = Address::worker(node, view.generation, worker);
+            !self.faulty_nodes.contains(&node)
+                && self.retired_epochs.get(&address).copied() >= view.get_released_batch_epoch()
+        };
+        self.faulty_nodes.len() > 1
+            && (view.workers.iter().enumerate()).any(|(worker, placement)| {
+                !placement.instances().any(|node| can_continue(worker, node))
+            })
     }
 
     /// Checks that two nodes store a checkpoint of `worker`, as a status of `full` claims.
@@ -395,10 +416,12 @@ pub fn describe_view(view: &ClusterView) -> String {
         .iter()
         .map(|partition| list_ids(&partition.replicas));
     format!(
-        "view {} generation {} checkpoint {:?} nodes {} metadata {:?} workers {} partitions {:?} {:?} {:?}",
+        "view {} generation {} checkpoint {:?} skips {:?} released {:?} nodes {} metadata {:?} workers {} partitions {:?} {:?} {:?}",
         view.version,
         view.generation,
         view.checkpoint_epoch(),
+        view.get_checkpoint_schedule().skippable_epochs,
+        view.get_released_batch_epoch(),
         nodes.collect::<Vec<_>>().join(" "),
         list_ids(&view.metadata_replicas),
         workers.collect::<Vec<_>>().join(" "),

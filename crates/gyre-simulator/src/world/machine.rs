@@ -30,8 +30,12 @@ pub struct Machine {
     pub clock_skew: Duration,
     /// The factor by which computation takes longer than normal.
     pub slowdown: u32,
+    /// Whether the threads of workers are suspended, while the other services run.
+    pub are_workers_paused: bool,
     /// The factor by which an fsync takes longer than normal.
     pub disk_slowdown: u32,
+    /// The duration of every fsync, in place of random ones.
+    pub fixed_sync_time: Option<Duration>,
     /// Whether an injected disk fault entitles the process to stop with an error.
     pub may_fail: bool,
 }

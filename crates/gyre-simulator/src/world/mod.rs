@@ -170,7 +170,9 @@ impl World {
             job_build: None,
             clock_skew: random.random_range(Duration::ZERO..MAX_CLOCK_SKEW),
             slowdown: 1,
+            are_workers_paused: false,
             disk_slowdown: 1,
+            fixed_sync_time: None,
             may_fail: false,
         });
         let index = self.machines.len() - 1;
@@ -268,7 +270,7 @@ impl World {
     /// Ends the slowdown of the disk of machine `index`. Fsyncs in progress end within 30 s.
     pub fn restore_disk_speed(&mut self, index: MachineIndex) {
         let machine = &mut self.machines[index];
-        machine.disk_slowdown = 1;
+        (machine.disk_slowdown, machine.fixed_sync_time) = (1, None);
         let Some(process) = &mut machine.process else {
             return;
         };
@@ -302,6 +304,13 @@ impl World {
                 thread.due_time = Some(self.scheduler.schedule(delay, Event::Service(index, id)));
             }
         }
+    }
+
+    /// Suspends or resumes the worker threads of machine `index`, whose process is not paused.
+    #[cfg(test)]
+    pub fn set_workers_paused(&mut self, index: MachineIndex, is_paused: bool) {
+        self.machines[index].are_workers_paused = is_paused;
+        self.set_paused(index, false);
     }
 
     /// Ends the connections of machine `index` as a transient error would.
@@ -354,13 +363,16 @@ impl World {
     /// Starts or finishes an iteration of service `id` on machine `index`.
     fn advance_thread(&mut self, index: MachineIndex, id: ServiceId) -> Result<(), Violation> {
         let now = self.scheduler.now();
-        let Some(process) = &mut self.machines[index].process else {
+        let machine = &mut self.machines[index];
+        let Some(process) = &mut machine.process else {
             return Ok(());
         };
+        let is_paused =
+            process.is_paused || (machine.are_workers_paused && matches!(id, ServiceId::Worker(_)));
         let Some(thread) = process.threads.get_mut(&id) else {
             return Ok(());
         };
-        if thread.due_time.take_if(|time| *time == now).is_none() || process.is_paused {
+        if thread.due_time.take_if(|time| *time == now).is_none() || is_paused {
             return Ok(());
         }
         if !thread.is_busy {
@@ -396,6 +408,7 @@ impl World {
         process.clock.set_time(start, wall_micros, time_per_reading);
         let time_per_sync =
             self.scheduler.draw_delay(self.scenario.sync_delay) * machine.disk_slowdown;
+        let time_per_sync = machine.fixed_sync_time.unwrap_or(time_per_sync);
         process.clock.start_sync_timer(&machine.disk, time_per_sync);
         let random_seed = self.scheduler.random.random();
         let run = || Ok(thread.run_iteration(id, &process.context, &self.job, random_seed));

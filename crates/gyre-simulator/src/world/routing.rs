@@ -179,6 +179,18 @@ impl World {
     }
 
     /// Puts `delivery` in the mailbox of service `id`, if it runs, and wakes its thread.
+    /// Passes on a sample of the watchdog, by which node `index` notices that a worker is silent.
+    #[cfg(test)]
+    pub fn send_watchdog_report(&mut self, index: MachineIndex) {
+        let message = gyre_service::control::ControlMessage::WatchdogReport(Default::default());
+        let sender = Address::control(self.machines[index].node_id);
+        self.enqueue(
+            index,
+            ServiceId::Control,
+            Delivery::Message(sender, message.into()),
+        );
+    }
+
     fn enqueue(&mut self, index: MachineIndex, id: ServiceId, delivery: Delivery) {
         let Some(process) = &mut self.machines[index].process else {
             return;

@@ -1,10 +1,11 @@
 //! When the copying of gigabytes starts, and what it costs in redundancy.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_service::NodeId;
-use gyre_service::control::{AdminCommand, NodeState, Redundancy};
+use gyre_service::control::{AdminCommand, ClusterSettings, NodeState, Redundancy};
 
 use super::model::Model;
 use super::zones::{list_zone_nodes, start_model};
@@ -119,4 +120,56 @@ fn move_keeps_full_redundancy_even_if_its_first_target_never_catches_up() {
         assert!((model.started_instances.iter()).any(|&(node, _)| node == NodeId(12)));
         assert!(!model.view.has_placement_on(NODE));
     }
+}
+
+#[test]
+fn commits_wait_for_a_missing_copy_for_max_repair_delay() {
+    let mut model = start_large_model(2);
+    model.transfer_time = Duration::from_secs(100);
+    model.stopped_nodes.insert(NODE);
+    model.run_for_seconds(1);
+    for _ in 0..3 {
+        let epoch = model.view.checkpoint_epoch();
+        let elapsed = model.run_until(|model| model.view.checkpoint_epoch() > epoch);
+        assert!((28..=33).contains(&elapsed.as_secs()), "{elapsed:?}");
+    }
+    model.unspilled_batch_bytes = 1;
+    model.run_for_seconds(4);
+    assert!(model.view.checkpoint_epoch().unwrap() + 40 >= model.complete_epoch.unwrap());
+}
+
+/// Returns a cluster that has just started to release the batches of skipped checkpoints.
+fn start_skipping_model() -> Model {
+    let mut model = start_large_model(2);
+    model.view.settings = Some(Arc::new(ClusterSettings {
+        is_final: true,
+        ..ClusterSettings::default()
+    }));
+    model.delta_bytes = 16 << 20;
+    model.run_until(|model| !model.view.can_replay_from_checkpoint());
+    model
+}
+
+#[test]
+fn senders_keep_the_batches_of_a_silent_copy_for_max_repair_delay() {
+    let mut model = start_skipping_model();
+    let (schedule, retired_epoch) = (model.view.get_checkpoint_schedule(), model.complete_epoch);
+    model.stopped_nodes.insert(NODE);
+    let elapsed = model.run_until(|model| model.view.get_released_batch_epoch() > retired_epoch);
+    assert!((30..=33).contains(&elapsed.as_secs()), "{elapsed:?}");
+    let skippable_epochs = model.view.get_checkpoint_schedule().skippable_epochs;
+    assert_eq!(skippable_epochs, schedule.skippable_epochs);
+}
+
+#[test]
+fn skipping_ends_only_when_the_successors_have_finished_their_transfers() {
+    let mut model = start_skipping_model();
+    let checkpoint_epoch = model.view.checkpoint_epoch();
+    model.stopped_nodes.insert(NODE);
+    let elapsed = model.run_until(|model| model.view.checkpoint_epoch() > checkpoint_epoch);
+    assert!((50..=57).contains(&elapsed.as_secs()), "{elapsed:?}");
+    let elapsed = model.run_until(is_redundancy_full);
+    assert!(elapsed.as_secs() < 5, "{elapsed:?}");
+    assert_eq!(model.view.get_checkpoint_schedule().rollback_version, 0);
+    model.run_until(|model| !model.view.can_replay_from_checkpoint());
 }

@@ -1,0 +1,77 @@
+//! Times how long each worker with two copies has depended on one of them.
+//!
+//! Most faults end within `max_repair_delay`. Until then senders keep the batches that the other copy
+//! lacks, and no checkpoint is committed without it. A copy that was paused then continues without a
+//! restore, and one that returns still has the committed checkpoint if its twin's turns out corrupt.
+
+use std::collections::BTreeMap;
+
+use gyre_service::control::{CHECKPOINT_COPY_COUNT, StoredCheckpoints};
+use gyre_service::{Instant, NodeId};
+
+use super::draft::Draft;
+
+#[derive(Default)]
+pub(super) struct TwinDelays {
+    /// Since when only one live node has had the newest run of each worker, or the last commit if
+    /// that is later.
+    unreplicated_since: BTreeMap<usize, Instant>,
+    /// Since when each node with an instance has had no current report.
+    silent_since: BTreeMap<NodeId, Instant>,
+    /// Whether some retained batches fit on no disk, which ends all delays.
+    is_space_short: bool,
+}
+
+impl TwinDelays {
+    pub fn update_timers(&mut self, draft: &Draft) {
+        let (view, now) = (&draft.view, draft.state.now);
+        let previous = std::mem::take(self);
+        if !draft.has_permanent_copies() {
+            return;
+        }
+        for (worker, placement) in view.workers.iter().enumerate() {
+            let holders = (placement.checkpoint_holders.iter()).filter(|&&node| view.is_live(node));
+            let epochs = holders.map(|&node| {
+                let stored = draft.observations.get_checkpoints(view, node, worker);
+                stored.and_then(StoredCheckpoints::get_newest_epoch)
+            });
+            let newest_epoch = epochs.clone().max().flatten();
+            if epochs.filter(|&epoch| epoch == newest_epoch).count() < CHECKPOINT_COPY_COUNT {
+                let since = previous.unreplicated_since.get(&worker).unwrap_or(&now);
+                self.unreplicated_since.insert(worker, *since);
+            }
+            for node in placement.instances() {
+                match draft
+                    .get_instance(node, worker)
+                    .filter(|_| view.is_live(node))
+                {
+                    Some(instance) => self.is_space_short |= instance.unspilled_batch_bytes > 0,
+                    None => {
+                        let since = previous.silent_since.get(&node).unwrap_or(&now);
+                        self.silent_since.insert(node, *since);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Restarts the delay of commits, so that a successor has that long to fetch each checkpoint.
+    pub fn record_commit(&mut self) {
+        self.unreplicated_since.clear();
+    }
+
+    /// Returns whether a commit has to wait for a second holder of the checkpoint of `worker`.
+    pub fn is_holder_awaited(&self, draft: &Draft, worker: usize) -> bool {
+        self.is_recent(draft, self.unreplicated_since.get(&worker))
+    }
+
+    /// Returns whether the instances on the silent `node` may still continue where they stopped.
+    pub fn is_node_awaited(&self, draft: &Draft, node: NodeId) -> bool {
+        self.is_recent(draft, self.silent_since.get(&node))
+    }
+
+    fn is_recent(&self, draft: &Draft, since: Option<&Instant>) -> bool {
+        let now = draft.state.now;
+        !self.is_space_short && now - *since.unwrap_or(&now) < draft.settings.max_repair_delay
+    }
+}
