@@ -22,8 +22,16 @@ In `primaries_answer_queries_after_a_takeover_on_slow_disks`, no takeover came w
 final audit queried the stopped machine. `redundancy_returns_after_a_deployment_on_moderately_slow_disks` fails without the second. Seed 5200057
 also needs the [longer epochs](bug-candidate-neither-catches-up-nor-aborts.md).
 
-## Open
+## Syncs of 200 ms
 
-With syncs of 200 ms, 2 of 16 workers still had one copy 90 s after the takeover. Epochs completed, and queries were answered. The likely cause is the same
-race in the active deployment, whose commits must not wait for a transfer of minutes. The expected failure is
-`redundancy_returns_after_a_deployment_on_very_slow_disks`.
+About half of the schedules of `redundancy_returns_after_a_deployment_on_very_slow_disks` still stalled. The race with the commits was only part of it.
+
+| Change, cumulative | Failed seeds |
+|---|---|
+| A commit [waits](bug-corrupt-twin-loses-its-checkpoint.md) for the second holder for up to 30 s | 5 of 16 |
+| A node syncs the finished runs of all its workers concurrently | 1 of 40 |
+| A candidate's commit waits for up to 5 s | 0 of 64 |
+
+With 13 workers per node, one poll of the store was 26 syncs in a row, in which it answered no read. The last failure was a candidate that had committed on one node, just ahead of its twin's save, and then lost that node.
+
+The simulator counts concurrent syncs as one. That holds for a disk with a long latency, and not for one that limits its operations, so the longer checkpoint interval stays. No real slow disk was measured.

@@ -103,6 +103,6 @@ impl Compaction {
 
     /// Durably stores the run, after [`Self::merge_slice`] has returned `true`.
     pub fn commit(self) -> io::Result<RunInfo> {
-        self.writer.commit(self.output)
+        self.writer.seal(self.output)?.commit()
     }
 }

@@ -4,9 +4,9 @@ use std::cmp::Reverse;
 use std::io;
 
 use gyre_dataflow::{Epoch, StateDelta, TableDelta};
-use gyre_service::checkpoint::{CheckpointId, RunId, RunInfo, RunKind};
+use gyre_service::checkpoint::{CheckpointId, RunId, RunKind};
 
-use super::run::{Key, PendingFile, RunRecord, RunWriter};
+use super::run::{Key, PendingFile, RunRecord, RunWriter, SealedRun};
 
 /// Packs an entry's first key bytes above its offset, so that one integer sort orders a table except
 /// for keys that agree in those bytes. They are 12 unless the table exceeds 4 GiB.
@@ -108,14 +108,14 @@ impl DeltaWriter {
         Ok(true)
     }
 
-    /// Durably stores the run, after [`Self::write_slice`] has returned `true`.
-    pub fn commit(self) -> io::Result<RunInfo> {
+    /// Ends the run, after [`Self::write_slice`] has returned `true`.
+    pub fn seal(self) -> io::Result<SealedRun> {
         let digest = self.writer.compute_digest(&(self.parent, self.kind));
         let checkpoint = CheckpointId {
             epoch: self.epoch,
             digest,
         };
-        self.writer.commit(RunId {
+        self.writer.seal(RunId {
             checkpoint,
             parent: self.parent,
             kind: self.kind,

@@ -10,7 +10,7 @@ use gyre_service::{Instant, NodeId};
 use super::SLICE_LENGTH;
 use super::directory::RunDirectory;
 use super::pacing::{TransferMode, TransferPacer};
-use super::run::{PendingFile, RunError, RunReader, RunVerifier};
+use super::run::{PendingFile, RunError, RunReader, RunVerifier, SealedRun};
 
 /// The silence after which a download is interrupted.
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -28,6 +28,8 @@ pub struct Download {
     requested_length: u64,
     verifier: Option<RunVerifier>,
     pacer: TransferPacer,
+    /// The rate that the source has last stated for a repair.
+    pub source_bytes_per_second: Option<u64>,
     timeout: Duration,
     deadline: Instant,
 }
@@ -57,6 +59,7 @@ impl Download {
             file,
             verifier: None,
             pacer: TransferPacer::new(now, byte_count, checkpoint_interval),
+            source_bytes_per_second: None,
             timeout,
             deadline: now + timeout,
         }
@@ -83,6 +86,7 @@ impl Download {
         self.is_waiting() && now >= self.deadline
     }
 
+    /// Returns whether part of the run in transfer has yet to arrive.
     fn is_waiting(&self) -> bool {
         self.file
             .as_ref()
@@ -118,7 +122,7 @@ impl Download {
     }
 
     /// Passes the reads that are due to `send`, or verifies a slice of a run that has arrived.
-    /// Returns the run once it is stored durably.
+    /// Returns the run once it is verified.
     ///
     /// # Errors
     ///
@@ -129,7 +133,7 @@ impl Download {
         directory: &RunDirectory,
         mode: TransferMode,
         mut send: impl FnMut(StorePeerMessage),
-    ) -> Result<Option<RunInfo>, RunError> {
+    ) -> Result<Option<SealedRun>, RunError> {
         let run = self.runs[0];
         self.pacer.mode = mode;
         let file = match &mut self.file {
@@ -153,6 +157,7 @@ impl Download {
                     run: run.id,
                     offset,
                     length: length as u32,
+                    is_repair: matches!(mode, TransferMode::Repair { .. }),
                 });
                 self.requested_length += length;
             }
@@ -173,6 +178,6 @@ impl Download {
         self.requested_length = 0;
         self.verifier = None;
         let file = self.file.take().expect("the file was created above");
-        Ok(Some(file.commit(run.id)?))
+        Ok(Some(file.seal(run.id)))
     }
 }

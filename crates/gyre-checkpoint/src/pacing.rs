@@ -33,13 +33,16 @@ const MIN_READ_INTERVAL: Duration = Duration::from_millis(4);
 /// That limit doubles after each such period, so that a state of gigabytes gets its second copy too.
 const RATE_DOUBLING_PERIOD: Duration = Duration::from_secs(8);
 
-/// The same two values for [`TransferMode::Repair`], which runs at up to 61 MB/s.
-const REPAIR_READ_INTERVAL: Duration = Duration::from_micros(800);
-const REPAIR_RATE_DOUBLING_PERIOD: Duration = Duration::from_secs(90);
+/// The rate of a [`TransferMode::Repair`] doubles after each such period. A transfer takes that long only
+/// if the deltas that accumulate meanwhile are about as fast.
+const REPAIR_RATE_DOUBLING_PERIOD: Duration = Duration::from_secs(180);
 
-/// The outstanding bytes of a repair, which double with its rate. The batches of the twin that it
-/// reads from queue behind them, and a busy twin lowers the rate by answering later.
-const REPAIR_WINDOW: u64 = 2 * CHUNK_LENGTH;
+/// A repair has this time's worth of bytes outstanding, and at least two reads. The batches of the
+/// twin that it reads from queue behind them, and a busy twin lowers the rate by answering later.
+const REPAIR_WINDOW_DURATION: Duration = Duration::from_millis(6);
+
+/// A repair makes up for a pause of at most this time, such as a sync.
+const MAX_REPAIR_BURST_DURATION: Duration = Duration::from_millis(50);
 
 /// The greatest result of [`select_save_delay`]. Senders retain their batches for that much longer.
 const MAX_SAVE_DELAY: Duration = Duration::from_secs(2);
@@ -83,7 +86,7 @@ pub enum TransferMode {
     Background,
     /// It prepares a missing second copy, and has to outpace the deltas that accumulate meanwhile.
     /// No epoch waits for that copy, but every epoch waits for the twin that it reads from.
-    Repair,
+    Repair { bytes_per_second: u64 },
     /// Epochs are waiting for it, so it runs at full speed.
     Urgent,
 }
@@ -133,7 +136,7 @@ impl TransferPacer {
     pub fn get_read_time(&self, now: Instant, outstanding_bytes: u64) -> Option<Instant> {
         let read_time = match self.mode {
             TransferMode::Background => self.next_read_time.max(self.rate_limit_time),
-            TransferMode::Repair => self.rate_limit_time,
+            TransferMode::Repair { .. } => self.rate_limit_time,
             TransferMode::Urgent => now,
         };
         (outstanding_bytes < self.get_window(now)).then_some(read_time)
@@ -156,12 +159,16 @@ impl TransferPacer {
         let length = unread_bytes.min(CHUNK_LENGTH);
         let scale_pause = |pause: Duration| pause * length as u32 / CHUNK_LENGTH as u32;
         self.next_read_time += scale_pause(self.read_interval);
-        // A late poll is made up for by a few milliseconds at most, which bounds a burst.
-        let delay = (now - self.rate_limit_time).saturating_sub(MIN_READ_INTERVAL);
-        let (interval, period) = match self.mode {
-            TransferMode::Background => (MIN_READ_INTERVAL, RATE_DOUBLING_PERIOD),
-            _ => (REPAIR_READ_INTERVAL, REPAIR_RATE_DOUBLING_PERIOD),
+        // A late poll is made up for by `max_delay` at most, which bounds a burst.
+        let (interval, period, max_delay) = match self.mode {
+            TransferMode::Repair { bytes_per_second } => (
+                Duration::from_secs_f64(CHUNK_LENGTH as f64 / bytes_per_second as f64),
+                REPAIR_RATE_DOUBLING_PERIOD,
+                MAX_REPAIR_BURST_DURATION,
+            ),
+            _ => (MIN_READ_INTERVAL, RATE_DOUBLING_PERIOD, MIN_READ_INTERVAL),
         };
+        let delay = (now - self.rate_limit_time).saturating_sub(max_delay);
         self.rate_limit_time +=
             delay + scale_pause(interval) / 2_u32.saturating_pow(self.count_periods(now, period));
         Some(length)
@@ -170,7 +177,13 @@ impl TransferPacer {
     fn get_window(&self, now: Instant) -> u64 {
         let (initial_window, period) = match self.mode {
             TransferMode::Background => (CHUNK_LENGTH, self.duration),
-            TransferMode::Repair => (REPAIR_WINDOW, REPAIR_RATE_DOUBLING_PERIOD),
+            TransferMode::Repair { bytes_per_second } => {
+                let window = bytes_per_second as f64 * REPAIR_WINDOW_DURATION.as_secs_f64();
+                (
+                    (window as u64).max(2 * CHUNK_LENGTH),
+                    REPAIR_RATE_DOUBLING_PERIOD,
+                )
+            }
             TransferMode::Urgent => return RESTORE_WINDOW,
         };
         initial_window << self.count_periods(now, period).min(MAX_WINDOW_DOUBLINGS)
@@ -187,6 +200,10 @@ mod tests {
     use std::collections::VecDeque;
 
     use super::*;
+
+    const REPAIR: TransferMode = TransferMode::Repair {
+        bytes_per_second: 16_000_000,
+    };
 
     #[test]
     fn save_delays_cover_two_thirds_of_the_interval_evenly() {
@@ -256,8 +273,8 @@ mod tests {
         for (mode, byte_count, expected_seconds) in [
             (TransferMode::Background, 70 << 20, 5..7),
             (TransferMode::Background, 7500 << 20, 45..60),
-            (TransferMode::Repair, 70 << 20, 1..2),
-            (TransferMode::Repair, 1_500_000_000, 24..26),
+            (REPAIR, 70 << 20, 4..5),
+            (REPAIR, 1_500_000_000, 92..95),
         ] {
             let (duration, _) = simulate_transfer(byte_count, Duration::from_millis(1), mode);
             assert!(
@@ -269,9 +286,9 @@ mod tests {
 
     #[test]
     fn repair_slows_down_instead_of_queueing_on_a_busy_source() {
-        let round_trip = Duration::from_millis(5);
-        let (duration, window) = simulate_transfer(500_000_000, round_trip, TransferMode::Repair);
-        assert_eq!((duration.as_secs(), window), (25, REPAIR_WINDOW));
+        let round_trip = Duration::from_millis(10);
+        let (duration, window) = simulate_transfer(500_000_000, round_trip, REPAIR);
+        assert_eq!((duration.as_secs(), window), (50, 2 * CHUNK_LENGTH));
     }
 
     #[test]

@@ -7,18 +7,22 @@
 //! checkpoint.
 
 use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_dataflow::Epoch;
 use gyre_service::checkpoint::{CheckpointId, RunInfo, StoreBody, StoreMessage, StorePeerMessage};
 use gyre_service::control::ClusterView;
-use gyre_service::{Address, Instant, NodeId, Outbox, Settings};
+use gyre_service::{
+    Address, CopyBudget, CopyDirection, CopyStream, Instant, NodeId, Outbox, ServiceContext,
+};
 
 use super::catalog::Catalog;
 use super::directory::RunDirectory;
 use super::download::{Download, TRANSFER_TIMEOUT};
 use super::pacing::TransferMode;
-use super::run::RunError;
+use super::run::{RunError, SealedRun};
 
 /// The time after which an unanswered offer or request is repeated.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -73,6 +77,9 @@ pub struct Replicator {
     node: NodeId,
     sender: Sender,
     checkpoint_interval: Duration,
+    copy_budget: Arc<CopyBudget>,
+    /// Whether the worker has two permanent copies.
+    has_twin: bool,
     holders: BTreeMap<NodeId, Holder>,
     /// The nodes with a transfer from this node.
     readers: BTreeMap<NodeId, ReadLease>,
@@ -87,11 +94,14 @@ pub struct Replicator {
 }
 
 impl Replicator {
-    /// Creates the replicator on `node` for `worker` in `generation`.
-    pub fn new(node: NodeId, worker: usize, generation: u64, settings: &Settings) -> Self {
+    /// Creates the replicator for `worker` in the generation of `view`.
+    pub fn new(context: &ServiceContext, view: &ClusterView, worker: usize) -> Self {
+        let generation = view.generation;
         Self {
-            node,
-            checkpoint_interval: settings.checkpoint_interval,
+            has_twin: view.get_copy_count(&context.cluster) > 1,
+            node: context.node_id,
+            checkpoint_interval: context.settings.checkpoint_interval,
+            copy_budget: Arc::clone(&context.copy_budget),
             sender: Sender { worker, generation },
             holders: BTreeMap::new(),
             readers: BTreeMap::new(),
@@ -141,6 +151,7 @@ impl Replicator {
                 run,
                 offset,
                 length,
+                is_repair,
             } if catalog.contains(run) => {
                 let (epoch, expiry) = (run.checkpoint.epoch, now + TRANSFER_TIMEOUT);
                 self.readers.insert(from, ReadLease { epoch, expiry });
@@ -148,12 +159,24 @@ impl Replicator {
                     holder.retry_time = now + RETRY_INTERVAL;
                 }
                 let data = directory.read_range(run, offset, length as usize)?.into();
-                self.sender
-                    .send(from, StorePeerMessage::Chunk { run, offset, data }, outbox);
+                let bytes_per_second = is_repair.then(|| self.claim_rate(now, CopyDirection::Send));
+                let chunk = StorePeerMessage::Chunk {
+                    run,
+                    offset,
+                    data,
+                    bytes_per_second,
+                };
+                self.sender.send(from, chunk, outbox);
             }
-            StorePeerMessage::Chunk { run, offset, data } => {
+            StorePeerMessage::Chunk {
+                run,
+                offset,
+                data,
+                bytes_per_second,
+            } => {
                 if let Some(mut download) = self.download.take_if(|d| d.source() == from) {
                     download.handle_chunk(now, run, offset, &data)?;
+                    download.source_bytes_per_second = bytes_per_second;
                     self.download = Some(download);
                 }
             }
@@ -219,7 +242,6 @@ impl Replicator {
         &mut self,
         now: Instant,
         epoch: Option<Epoch>,
-        has_twin: bool,
         view: &ClusterView,
         outbox: &mut Outbox,
     ) -> Option<Instant> {
@@ -233,10 +255,10 @@ impl Replicator {
         };
         sources.retain(|&node| node != self.node && view.is_live(node));
         // A node that only holds the checkpoint has more capacity than one that runs the worker.
-        // But if the worker `has_twin`, the primary's later deltas apply only to the primary's runs.
+        // But if the worker has a twin, the primary's later deltas apply only to the primary's runs.
         sources.sort_by_key(|&node| {
             (
-                has_twin && node != placement.primary,
+                self.has_twin && node != placement.primary,
                 placement.is_hosted_on(node),
             )
         });
@@ -250,24 +272,42 @@ impl Replicator {
         (!sources.is_empty()).then_some(self.request_time)
     }
 
-    /// Starts or continues a download, and returns a run that it has stored.
+    fn claim_rate(&self, now: Instant, direction: CopyDirection) -> u64 {
+        let Sender { worker, generation } = self.sender;
+        let stream = CopyStream::Checkpoint { generation, worker };
+        (self.copy_budget).claim_rate(now.since_origin(), direction, stream)
+    }
+
+    /// Starts or continues a download, and returns a run for [`Self::commit_download`]. Unless it `is_urgent`, it
+    /// is a repair if the worker has a twin.
     pub fn advance_download(
         &mut self,
         now: Instant,
-        mode: TransferMode,
+        is_urgent: bool,
         catalog: &Catalog,
         directory: &RunDirectory,
         outbox: &mut Outbox,
-    ) -> Result<Option<RunInfo>, RunError> {
+    ) -> Result<Option<SealedRun>, RunError> {
         self.interrupt_download_if(|download| download.has_timed_out(now));
         let download = self.download.take();
         let Some(mut download) = download.or_else(|| self.accept_offer(now, catalog, outbox))
         else {
             return Ok(None);
         };
+        let mode = if is_urgent {
+            TransferMode::Urgent
+        } else if self.has_twin {
+            let source_rate = download.source_bytes_per_second.unwrap_or(u64::MAX).max(1);
+            let bytes_per_second = self
+                .claim_rate(now, CopyDirection::Receive)
+                .min(source_rate);
+            TransferMode::Repair { bytes_per_second }
+        } else {
+            TransferMode::Background
+        };
         let (sender, source) = (self.sender, download.source());
         let send = |message| sender.send(source, message, outbox);
-        let stored_run = match download.advance(now, directory, mode, send) {
+        let sealed_run = match download.advance(now, directory, mode, send) {
             Err(RunError::Corrupt { run, source: error }) => {
                 tracing::warn!("the copy of a run from node {source} failed verification: {error}");
                 sender.send(source, StorePeerMessage::Verify { run }, outbox);
@@ -275,15 +315,26 @@ impl Replicator {
             }
             result => result?,
         };
-        match stored_run {
-            Some(run) if download.is_finished() => {
-                let checkpoint = run.id.checkpoint;
-                sender.send(source, StorePeerMessage::Acknowledge { checkpoint }, outbox);
-                self.request_count = 0;
-            }
-            _ => self.download = Some(download),
+        self.download = Some(download);
+        Ok(sealed_run)
+    }
+
+    /// Makes `run` durable, which [`Self::advance_download`] has just returned. An error ends the download.
+    pub fn commit_download(&mut self, run: SealedRun, outbox: &mut Outbox) -> io::Result<RunInfo> {
+        let download = self.download.take().expect("a download has returned run");
+        let run = run.commit()?;
+        if download.is_finished() {
+            let checkpoint = run.id.checkpoint;
+            (self.sender).send(
+                download.source(),
+                StorePeerMessage::Acknowledge { checkpoint },
+                outbox,
+            );
+            self.request_count = 0;
+        } else {
+            self.download = Some(download);
         }
-        Ok(stored_run)
+        Ok(run)
     }
 
     /// Returns when [`Self::advance_download`] must be called next.
@@ -322,5 +373,109 @@ impl Replicator {
             interval,
             interrupted,
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gyre_service::control::build_initial_view;
+    use gyre_service::testing::{build_cluster, create_context};
+    use gyre_service::{ClusterConfig, Message, Output};
+    use gyre_storage::SimulatedFileSystem;
+
+    use super::*;
+    use crate::SLICE_LENGTH;
+    use crate::testing::{build_delta, save_delta};
+
+    /// Copies a checkpoint of one worker per pair of a source and a target in `routes`, and returns
+    /// the duration in seconds. Each checkpoint takes one second at a node's whole rate.
+    fn measure_repairs(routes: [(u32, u32); 2]) -> f64 {
+        const BYTE_COUNT: usize = 4 << 20;
+        let cluster = Arc::new(ClusterConfig {
+            copy_count: 2,
+            ..build_cluster(4, 0, 2)
+        });
+        let (view, mut now) = (build_initial_view(&cluster), Instant::ZERO);
+        let contexts = [0, 1, 2, 3].map(|id| ServiceContext {
+            copy_budget: Arc::new(CopyBudget::new(BYTE_COUNT as u64)),
+            ..create_context(
+                NodeId(id),
+                &cluster,
+                &Arc::default(),
+                &SimulatedFileSystem::new(0),
+            )
+        });
+        let mut stores = BTreeMap::new();
+        for (worker, (source, target)) in routes.into_iter().enumerate() {
+            let mut runs = Vec::new();
+            for node in [source, target] {
+                let context = &contexts[node as usize];
+                let directory = RunDirectory::for_worker(context, view.generation, worker);
+                let mut replicator = Replicator::new(context, &view, worker);
+                let mut catalog = Catalog::default();
+                if node == source {
+                    let delta = build_delta(0, [(0, vec![], Some(vec![1; BYTE_COUNT]))]);
+                    save_delta(&directory, &mut runs, &delta, SLICE_LENGTH);
+                    catalog.insert(runs[0]);
+                } else {
+                    replicator.deferred_offer = Some((NodeId(source), runs.clone()));
+                }
+                stores.insert((NodeId(node), worker), (replicator, catalog, directory));
+            }
+        }
+        let (mut messages, mut finished_count) = (Vec::<(NodeId, NodeId, StoreMessage)>::new(), 0);
+        while finished_count < routes.len() {
+            now += Duration::from_millis(1);
+            assert!(now.since_origin().as_secs() < 10, "timeout: {routes:?}");
+            for (&key, (replicator, catalog, directory)) in &mut stores {
+                let mut outbox = Outbox::default();
+                for (from, _, message) in
+                    messages.extract_if(.., |(_, to, message)| (*to, message.worker) == key)
+                {
+                    let StoreBody::Peer(message) = message.body else {
+                        unreachable!()
+                    };
+                    (replicator.handle_message(
+                        now,
+                        from,
+                        message,
+                        catalog,
+                        directory,
+                        &mut outbox,
+                    ))
+                    .unwrap();
+                }
+                if let Some(run) = replicator
+                    .advance_download(now, false, catalog, directory, &mut outbox)
+                    .unwrap()
+                {
+                    replicator.commit_download(run, &mut outbox).unwrap();
+                    finished_count += 1;
+                }
+                for output in outbox.drain() {
+                    if let Output::Send(envelope) = output
+                        && let Message::Store(message) = envelope.message
+                    {
+                        messages.push((key.0, envelope.to.node, message));
+                    }
+                }
+            }
+        }
+        now.since_origin().as_secs_f64()
+    }
+
+    #[test]
+    fn repairs_share_the_rate_of_a_common_source_or_target() {
+        for (routes, expected_seconds) in [
+            ([(0, 2), (1, 3)], 1.0),
+            ([(0, 2), (0, 3)], 2.0),
+            ([(0, 2), (1, 2)], 2.0),
+        ] {
+            let seconds = measure_repairs(routes);
+            assert!(
+                (seconds - expected_seconds).abs() < 0.1,
+                "{routes:?}: {seconds}"
+            );
+        }
     }
 }

@@ -107,6 +107,28 @@ impl StoreService {
         Ok(())
     }
 
+    /// Lets every store write a slice, and syncs all finished runs together. On a slow disk, a
+    /// checkpoint then takes two syncs however many workers the node has.
+    fn write_runs(&mut self, now: Instant, outbox: &mut Outbox) -> io::Result<()> {
+        for (store, view) in self.iterate_stores() {
+            store.write_slices(now, view, outbox)?;
+        }
+        let runs = self
+            .stores
+            .values_mut()
+            .flat_map(WorkerStore::iterate_sealed_runs);
+        let mut commits = Vec::from_iter(runs.map(|run| || run.prepare_commit()));
+        if commits.len() > 1 {
+            let mut tasks = Vec::from_iter(
+                commits
+                    .iter_mut()
+                    .map(|commit| commit as &mut (dyn FnMut() + Send)),
+            );
+            self.context.file_system.run_concurrently(&mut tasks);
+        }
+        Ok(())
+    }
+
     /// Merges a slice unless the pause after the previous one lasts, and returns when to continue.
     fn advance_compaction(&mut self, now: Instant) -> io::Result<Option<Instant>> {
         if now >= self.merge_time {
@@ -216,6 +238,7 @@ impl Service for StoreService {
             return Ok(None);
         };
         let start_time = self.context.clock.now();
+        self.write_runs(now, outbox)?;
         let mut deadlines = Vec::new();
         for (store, view) in self.iterate_stores() {
             deadlines.push(store.poll(now, view, outbox)?);

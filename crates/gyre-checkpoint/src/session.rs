@@ -9,6 +9,7 @@ use gyre_service::checkpoint::{CheckpointId, RunId, RunInfo, StoreEvent};
 use super::SLICE_LENGTH;
 use super::delta::DeltaWriter;
 use super::directory::RunDirectory;
+use super::run::SealedRun;
 
 /// The deltas of one worker instance, from the checkpoint that it restored.
 pub struct Session {
@@ -85,10 +86,10 @@ impl Session {
         byte_counts.next().unwrap_or(0) / 2 > byte_counts.sum()
     }
 
-    /// Writes a slice of the oldest unsaved delta, and returns its run once that is durable.
+    /// Writes a slice of the oldest unsaved delta, and returns its run for [`Self::commit_delta`] at the end.
     ///
-    /// After an error, the next call starts that delta again.
-    pub fn save_slice(&mut self, directory: &RunDirectory) -> io::Result<Option<RunInfo>> {
+    /// After an error of either, the next call starts that delta again.
+    pub fn save_slice(&mut self, directory: &RunDirectory) -> io::Result<Option<SealedRun>> {
         if self.deltas.is_empty()
             || self.writer.is_none() && !self.write_deferred_changes(0, SLICE_LENGTH)
         {
@@ -106,10 +107,15 @@ impl Session {
             self.writer = Some(writer);
             return Ok(None);
         }
-        let run = writer.commit()?;
+        writer.seal().map(Some)
+    }
+
+    /// Makes `run` durable, which [`Self::save_slice`] has just returned.
+    pub fn commit_delta(&mut self, run: SealedRun) -> io::Result<RunInfo> {
+        let run = run.commit()?;
         self.head = Some(run.id.checkpoint);
         self.deltas.pop_front();
-        Ok(Some(run))
+        Ok(run)
     }
 
     /// Encodes about `max_byte_count` bytes of the changes that the operators deferred in

@@ -60,7 +60,7 @@ pub fn save_delta(
     let parent = runs.last().map(|run| run.id.checkpoint);
     let mut writer = DeltaWriter::new(directory.create_file("delta", 0).unwrap(), parent, delta);
     while !writer.write_slice(delta, slice_length).unwrap() {}
-    runs.push(writer.commit().unwrap());
+    runs.push(writer.seal().unwrap().commit().unwrap());
 }
 
 /// Merges consecutive `runs` into one.

@@ -17,10 +17,9 @@ use super::compactor::{Compactor, MergeProgress};
 use super::directory::RunDirectory;
 use super::file_closer::FileCloser;
 use super::metrics::StoreMetrics;
-use super::pacing::TransferMode;
 use super::pacing::{select_save_delay, select_save_pause};
 use super::replication::Replicator;
-use super::run::RunError;
+use super::run::{RunError, SealedRun};
 use super::scrub::Scrubber;
 use super::session::Session;
 
@@ -42,6 +41,9 @@ pub struct WorkerStore {
     /// Whether the newest runs came from another node, and the instance has not overtaken them.
     is_following: bool,
     replicator: Replicator,
+    /// The runs that [`Self::write_slices`] has finished, until the next poll.
+    saved_run: Option<SealedRun>,
+    downloaded_run: Option<SealedRun>,
     compactor: Compactor,
     /// The catalog's version, the committed epoch and the pins for which no garbage was left.
     collected_inputs: (u64, Epoch, [Option<CheckpointId>; 3]),
@@ -79,7 +81,9 @@ impl WorkerStore {
             pending_session: None,
             session: None,
             is_following: false,
-            replicator: Replicator::new(context.node_id, worker, generation, &context.settings),
+            replicator: Replicator::new(context, view, worker),
+            saved_run: None,
+            downloaded_run: None,
             compactor: Compactor::default(),
             collected_inputs: Default::default(),
             scrubber: Scrubber::new(context.settings.checkpoint_scrub_interval),
@@ -205,17 +209,36 @@ impl WorkerStore {
         Ok(())
     }
 
-    /// Saves, transfers and verifies a slice each, and returns when to be polled again.
+    /// Saves and transfers a slice each. [`Self::poll`] must follow before any message.
+    pub fn write_slices(
+        &mut self,
+        now: Instant,
+        view: &ClusterView,
+        outbox: &mut Outbox,
+    ) -> io::Result<()> {
+        if now < self.write_time {
+            return Ok(());
+        }
+        let result = self.try_write_slices(now, view, outbox);
+        self.recover_from_error(now, result)
+    }
+
+    /// Iterates over the runs that the next poll commits.
+    pub fn iterate_sealed_runs(&mut self) -> impl Iterator<Item = &mut SealedRun> {
+        self.saved_run.iter_mut().chain(&mut self.downloaded_run)
+    }
+
+    /// Commits the finished runs, verifies a slice, and returns when to be polled again.
     pub fn poll(
         &mut self,
         now: Instant,
         view: &ClusterView,
         outbox: &mut Outbox,
     ) -> io::Result<Instant> {
-        if now >= self.write_time {
-            let result = self.write_slices(now, view, outbox);
-            self.recover_from_error(now, result)?;
-        }
+        let result = self.commit_delta(now, view, outbox);
+        self.recover_from_error(now, result)?;
+        let result = self.commit_download(outbox);
+        self.recover_from_error(now, result)?;
         let result = self
             .scrubber
             .verify_slice(now, &self.catalog, &self.directory);
@@ -287,22 +310,37 @@ impl WorkerStore {
         (self.save_time).max(self.saved_at + select_save_pause(uncommitted.count()))
     }
 
-    fn write_slices(
+    fn try_write_slices(
         &mut self,
         now: Instant,
         view: &ClusterView,
         outbox: &mut Outbox,
     ) -> Result<(), RunError> {
-        // Deferred changes run the job's code.
-        let _scope = WorkerScope::enter(WorkerId {
-            generation: self.generation,
-            index: self.worker,
-        });
+        let _scope = self.enter_worker_scope();
         if (self.session.as_ref()).is_some_and(Session::has_unsaved_deltas)
             && now >= self.get_next_save_time(view)
             && let Some(session) = &mut self.session
-            && let Some(run) = session.save_slice(&self.directory)?
         {
+            self.saved_run = session.save_slice(&self.directory)?;
+        }
+        let is_masked = self.has_twin && view.workers[self.worker].primary != self.node;
+        let is_urgent = self.is_restoring() && !is_masked;
+        let (catalog, directory) = (&self.catalog, &self.directory);
+        self.downloaded_run =
+            (self.replicator).advance_download(now, is_urgent, catalog, directory, outbox)?;
+        Ok(())
+    }
+
+    /// Commits a finished delta, and lets the instance send further ones.
+    fn commit_delta(
+        &mut self,
+        now: Instant,
+        view: &ClusterView,
+        outbox: &mut Outbox,
+    ) -> Result<(), RunError> {
+        let _scope = self.enter_worker_scope();
+        if let Some((run, session)) = self.saved_run.take().zip(self.session.as_mut()) {
+            let run = session.commit_delta(run)?;
             self.is_following &= Some(run.id.checkpoint.epoch) <= view.checkpoint_epoch();
             self.saved_at = now;
             self.metrics.saved_checkpoints.add(1);
@@ -310,33 +348,35 @@ impl WorkerStore {
             self.catalog.insert(run);
         }
         while let Some(session) = &mut self.session
+            && now >= self.write_time
             && session.take_credit()
         {
             let session = session.id();
             self.send_event(StoreEvent::Saved { session }, outbox);
         }
-        if let Some(event) = self.session.as_mut().and_then(|it| it.panic_event.take()) {
+        if let Some(event) = (self.session.as_mut()).and_then(|session| session.panic_event.take())
+        {
             self.send_event(event, outbox);
         }
-        let placement = &view.workers[self.worker];
-        let is_masked = self.has_twin && placement.primary != self.node;
-        let mode = if self.is_restoring() && !is_masked {
-            TransferMode::Urgent
-        } else if self.has_twin {
-            TransferMode::Repair
-        } else {
-            TransferMode::Background
-        };
-        let (catalog, directory) = (&self.catalog, &self.directory);
-        if let Some(run) = self
-            .replicator
-            .advance_download(now, mode, catalog, directory, outbox)?
-        {
+        Ok(())
+    }
+
+    fn commit_download(&mut self, outbox: &mut Outbox) -> Result<(), RunError> {
+        if let Some(run) = self.downloaded_run.take() {
+            let run = self.replicator.commit_download(run, outbox)?;
             self.is_following = true;
             self.metrics.downloaded_bytes.add(run.byte_count);
             self.catalog.insert(run);
         }
         Ok(())
+    }
+
+    /// Attributes a crash to the worker, because its deferred changes run the job's code.
+    fn enter_worker_scope(&self) -> WorkerScope {
+        WorkerScope::enter(WorkerId {
+            generation: self.generation,
+            index: self.worker,
+        })
     }
 
     /// Fetches the committed checkpoint, opens or closes the session, and offers its head.
@@ -359,18 +399,13 @@ impl WorkerStore {
             // A new copy shares its runs with its twin, so it can be the second holder at little cost.
             let is_needed = self.is_following && view.committed_holders(self.worker).len() == 1;
             if self.is_assigned(view) && (!is_lagging || is_needed) {
-                request_deadline = self.replicator.request_checkpoint(
-                    now,
-                    Some(epoch),
-                    self.has_twin,
-                    view,
-                    outbox,
-                );
+                request_deadline =
+                    self.replicator
+                        .request_checkpoint(now, Some(epoch), view, outbox);
             }
         } else if self.is_restoring() && !view.can_replay_from_checkpoint() {
             // The instance has to start from a later checkpoint, whose commit waits for this holder.
-            request_deadline =
-                (self.replicator).request_checkpoint(now, None, self.has_twin, view, outbox);
+            request_deadline = (self.replicator).request_checkpoint(now, None, view, outbox);
         } else if let Some(session) = self.pending_session.take() {
             let runs = committed
                 .map(|id| self.catalog.find_path(id))

@@ -631,6 +631,9 @@ impl WorkerService {
             if is_report_due {
                 instance.renew_stalled_subscriptions(now);
                 instance.check_convergence();
+                let input_count = instance.get_worker_mut().next_input_epoch();
+                let backlog = input_count.saturating_sub(count_epochs(self.complete_epoch));
+                (self.context.copy_budget).record_backlog(now.since_origin(), backlog);
                 instance.check_batch_space(self.memory_limit);
                 instance.repeat_start_announcement(now, &self.view, outbox);
                 let next_epoch = count_epochs(instance.get_retired_epoch());

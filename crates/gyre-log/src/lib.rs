@@ -53,12 +53,14 @@
 //! ```
 
 mod codec;
+mod copy_budget;
 mod group;
 #[cfg(feature = "injected-bugs")]
 pub mod injected_bugs;
 pub mod partition;
 mod storage;
 
+pub use copy_budget::{CopyBudget, CopyDirection, CopyStream};
 pub use group::{
     GroupEvent, GroupImporter, GroupMessage, GroupStatus, Groups, GroupsConfig, ImportedLog,
     NotLeader, Placement, ReadError, StateMachine, WitnessAnswer, Witnesses,

@@ -33,6 +33,7 @@ pub use config::{
 };
 pub use delivery_queue::DeliveryQueue;
 pub use disk_forecast::{DiskForecast, DiskForecaster, SNAPSHOT_RESERVE_GAUGE};
+pub use gyre_log::{CopyBudget, CopyDirection, CopyStream};
 pub use history::NodeHistory;
 pub use memory::{GuardedAllocator, MemoryReading, guard_mapping, set_release_hook};
 pub use message::{Message, Notice, Reply, RequestId};

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use gyre_archive::{Archive, DirectoryMarker};
-use gyre_log::LogOwner;
+use gyre_log::{CopyBudget, LogOwner};
 use gyre_storage::FileSystem;
 
 use crate::execution::SentHop;
@@ -138,6 +138,8 @@ pub struct ServiceContext {
     pub measure_memory: fn() -> Option<MemoryReading>,
     /// The process id that the status shows. A simulation fixes it, because it affects packet lengths.
     pub process_id: u32,
+    /// The rate that the node's repairs share.
+    pub copy_budget: Arc<CopyBudget>,
     /// The node's counters and gauges.
     pub metrics: Arc<Registry>,
 }

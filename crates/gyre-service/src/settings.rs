@@ -85,6 +85,9 @@ pub struct Settings {
     /// worker sends. If it is 0, a node of a cluster of several machines derives it from its cores
     /// at its start, and otherwise there is no limit.
     pub rebuild_bytes_per_second: u64,
+    /// The rate at which the node sends logs and checkpoints to new replicas and copies, and at which it
+    /// receives them. If it is 0, the node derives it from its cores at its start.
+    pub copy_bytes_per_second: u64,
     /// Has no effect. It is accepted because a configuration of an earlier release may set it.
     pub min_mirrored_bytes: u64,
     /// The time after which a deployment is aborted if its workers have not reduced their lag.
@@ -158,6 +161,7 @@ impl Default for Settings {
             min_large_batch_bytes: 64 << 10,
             max_rebuild_bytes: 0,
             rebuild_bytes_per_second: 0,
+            copy_bytes_per_second: 0,
             min_mirrored_bytes: 768 << 20,
             catch_up_timeout: Duration::from_secs(600),
             checkpoint_scrub_interval: Duration::from_secs(600),

@@ -191,9 +191,7 @@ fn redundancy_returns_after_a_deployment_on_moderately_slow_disks() {
     check_redundancy_after_deployment(0, 60);
 }
 
-/// A known issue, which shows in about half of the schedules. See `journal/bug-candidate-copy-never-starts.md`.
 #[test]
-#[should_panic(expected = "stall: waited for")]
 fn redundancy_returns_after_a_deployment_on_very_slow_disks() {
     (0..16).for_each(|seed| check_redundancy_after_deployment(seed, 200));
 }

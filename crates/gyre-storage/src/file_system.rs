@@ -40,6 +40,9 @@ pub trait FileSystem: Debug + Send + Sync {
     /// Makes earlier creations, renames and removals of files directly under `path` durable.
     fn sync_directory(&self, path: &Path) -> io::Result<()>;
 
+    /// Runs `tasks` at the same time, so that their syncs wait for the device together.
+    fn run_concurrently(&self, tasks: &mut [&mut (dyn FnMut() + Send)]);
+
     /// Returns the capacity and free space of the underlying device.
     fn get_disk_space(&self) -> io::Result<DiskSpace>;
 

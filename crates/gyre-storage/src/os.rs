@@ -4,10 +4,14 @@ use std::fs;
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 use rustix::io::Errno;
 
 use crate::{DiskSpace, File, FileSystem};
+
+/// The most threads of [`FileSystem::run_concurrently`].
+const MAX_THREAD_COUNT: usize = 32;
 
 /// A directory of the operating system's file system.
 #[derive(Clone, Debug)]
@@ -77,6 +81,21 @@ impl FileSystem for OsFileSystem {
 
     fn sync_directory(&self, path: &Path) -> io::Result<()> {
         self.run_operation("sync", path, sync_path)
+    }
+
+    fn run_concurrently(&self, tasks: &mut [&mut (dyn FnMut() + Send)]) {
+        let (thread_count, queue) = (
+            tasks.len().min(MAX_THREAD_COUNT),
+            Mutex::new(tasks.iter_mut()),
+        );
+        let take_task = || queue.lock().expect("no holder of the lock panics").next();
+        let run_tasks = || std::iter::from_fn(take_task).for_each(|task| task());
+        std::thread::scope(|scope| {
+            // The other threads run the tasks of one that cannot be started.
+            (1..thread_count)
+                .for_each(|_| _ = std::thread::Builder::new().spawn_scoped(scope, run_tasks));
+            run_tasks();
+        });
     }
 
     fn get_disk_space(&self) -> io::Result<DiskSpace> {

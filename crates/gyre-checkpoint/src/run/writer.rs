@@ -82,8 +82,17 @@ impl PendingFile {
         Ok(())
     }
 
+    /// Declares that the file is the whole run `id`.
+    pub fn seal(self, id: RunId) -> SealedRun {
+        SealedRun {
+            file: self,
+            id,
+            result: None,
+        }
+    }
+
     /// Durably makes the file the run `id`.
-    pub fn commit(mut self, id: RunId) -> io::Result<RunInfo> {
+    fn commit(&mut self, id: RunId) -> io::Result<RunInfo> {
         self.sync()?;
         let path = self.path.as_ref().expect("only commit clears path");
         self.file_system
@@ -106,6 +115,25 @@ impl PendingFile {
             .evict_passed_pages(self.synced_length..self.length);
         self.synced_length = self.length;
         Ok(())
+    }
+}
+
+/// A run that has been written, and needs two syncs to be durable.
+pub struct SealedRun {
+    file: PendingFile,
+    id: RunId,
+    result: Option<io::Result<RunInfo>>,
+}
+
+impl SealedRun {
+    /// Does the work of [`Self::commit`] in advance, on any thread.
+    pub fn prepare_commit(&mut self) {
+        self.result.get_or_insert_with(|| self.file.commit(self.id));
+    }
+
+    /// Makes the run durable under its name.
+    pub fn commit(mut self) -> io::Result<RunInfo> {
+        self.result.unwrap_or_else(|| self.file.commit(self.id))
     }
 }
 
@@ -207,8 +235,8 @@ impl RunWriter {
         hasher.digest()
     }
 
-    /// Durably stores the finished tables as the run `id`.
-    pub fn commit(mut self, id: RunId) -> io::Result<RunInfo> {
+    /// Ends the file, whose finished tables are the run `id`.
+    pub fn seal(mut self, id: RunId) -> io::Result<SealedRun> {
         let directory_offset = self.get_offset();
         let directory = Directory {
             id,
@@ -220,7 +248,7 @@ impl RunWriter {
         self.frames
             .extend_from_slice(&directory_offset.to_le_bytes());
         self.file.append(&self.frames)?;
-        self.file.commit(id)
+        Ok(self.file.seal(id))
     }
 
     fn get_offset(&self) -> u64 {

@@ -36,13 +36,16 @@ use self::router::ServiceRouter;
 use self::supervisor::Supervisor;
 pub use self::worker_queries::Workers;
 use gyre_service::control::FirstJob;
-use gyre_service::{Fatal, JobMismatch, ServiceContext, Settings};
+use gyre_service::{CopyBudget, Fatal, JobMismatch, ServiceContext, Settings};
 use gyre_transport::{CredentialsError, PeerTls, Transport, TransportConfig, resolve_address};
 
 use crate::{DataDirectory, PERMANENT_SERVICES};
 
 /// The default `rebuild_bytes_per_second` per core: about 50 full messages. See `journal/readers-at-scale.md`.
 const REBUILD_RATE_PER_CORE: u64 = 12 << 20;
+
+/// The default `copy_bytes_per_second` per core, for at least two cores. See `journal/copy-budget.md`.
+const COPY_RATE_PER_CORE: u64 = 16 << 20;
 
 /// Why a node could not be started.
 #[derive(Debug, thiserror::Error)]
@@ -112,9 +115,12 @@ impl Node {
                 config.node.peer_address.clone(),
             ));
         }
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from) as u64;
         if settings.rebuild_bytes_per_second == 0 && !config.cluster.is_on_one_machine() {
-            let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-            settings.rebuild_bytes_per_second = REBUILD_RATE_PER_CORE * core_count as u64;
+            settings.rebuild_bytes_per_second = REBUILD_RATE_PER_CORE * core_count;
+        }
+        if settings.copy_bytes_per_second == 0 {
+            settings.copy_bytes_per_second = COPY_RATE_PER_CORE * core_count.max(2);
         }
         settings.descriptor = Some(config.node.clone());
         let file_system = Arc::new(OsFileSystem::new(directory.path())?);
@@ -129,6 +135,7 @@ impl Node {
                 job_identity,
                 ..config.cluster.clone()
             }),
+            copy_budget: Arc::new(CopyBudget::new(settings.copy_bytes_per_second)),
             settings: Arc::new(settings),
             history: Arc::new(history),
             file_system,

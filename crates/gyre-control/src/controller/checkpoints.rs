@@ -181,7 +181,7 @@ fn loses_spread(draft: &Draft, former_holders: &[NodeId], holders: &[NodeId]) ->
 /// With two copies, a commit waits only for the [delay](TwinDelays) for a second holder that is down,
 /// is still fetching the committed checkpoint, or is a whole checkpoint interval behind.
 ///
-/// A candidate has no such delay, but always waits for a holder that is fetching. A copy starts only from
+/// A candidate always waits for a holder that is fetching. A copy starts only from
 /// the committed checkpoint, which a candidate with a backlog would replace faster than any transfer.
 fn may_commit_alone(
     draft: &Draft,
@@ -196,16 +196,19 @@ fn may_commit_alone(
             && view.is_up(node)
             && (draft.get_instance(node, worker)).is_none_or(|it| it.retired_epoch.is_none())
     };
+    let has_checkpoint = view.committed_checkpoint.is_some();
+    let is_delayed = delays.is_holder_awaited(draft, worker);
     let must_wait = match view.get_role() {
         DeploymentRole::Candidate => {
-            (view.workers[worker].checkpoint_holders.iter()).any(is_fetching)
+            let mut holders = view.workers[worker].checkpoint_holders.iter();
+            is_delayed || (has_checkpoint && holders.any(is_fetching))
         }
-        _ => delays.is_holder_awaited(draft, worker),
+        _ => is_delayed && has_checkpoint,
     };
-    if must_wait && view.committed_checkpoint.is_some() {
+    if must_wait {
         return false;
     }
-    let is_only_holder = view.committed_checkpoint.is_some()
+    let is_only_holder = has_checkpoint
         && (view.committed_holders(worker).iter())
             .all(|&node| node == writer || !view.is_live(node));
     let stored = draft.observations.get_checkpoints(view, writer, worker);

@@ -5,11 +5,16 @@
 //! restore, and one that returns still has the committed checkpoint if its twin's turns out corrupt.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use gyre_service::control::{CHECKPOINT_COPY_COUNT, StoredCheckpoints};
+use gyre_service::control::{CHECKPOINT_COPY_COUNT, DeploymentRole, StoredCheckpoints};
 use gyre_service::{Instant, NodeId};
 
 use super::draft::Draft;
+
+/// The longest delay of a candidate, whose takeover should not wait for a slow copy. It covers the
+/// time between two twins' saves.
+const MAX_CANDIDATE_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct TwinDelays {
@@ -72,6 +77,10 @@ impl TwinDelays {
 
     fn is_recent(&self, draft: &Draft, since: Option<&Instant>) -> bool {
         let now = draft.state.now;
-        !self.is_space_short && now - *since.unwrap_or(&now) < draft.settings.max_repair_delay
+        let delay = match draft.view.get_role() {
+            DeploymentRole::Candidate => MAX_CANDIDATE_DELAY.min(draft.settings.max_repair_delay),
+            _ => draft.settings.max_repair_delay,
+        };
+        !self.is_space_short && now - *since.unwrap_or(&now) < delay
     }
 }

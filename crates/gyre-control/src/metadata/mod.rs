@@ -8,9 +8,12 @@ mod summary_reader;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_log::{GroupEvent, GroupId, GroupMessage, Groups, GroupsConfig, NotLeader, Placement};
+use gyre_log::{
+    CopyStream, GroupEvent, GroupId, GroupMessage, Groups, GroupsConfig, NotLeader, Placement,
+};
 
 use self::state::MetadataChange;
 pub(super) use self::state::{MetadataCommand, MetadataState, SummaryTail};
@@ -63,7 +66,8 @@ impl MetadataReplica {
             election_timeout: context.settings.failure_timeout,
             random_seed: context.random_seed,
         };
-        let groups = Groups::open(config, context.clock.now().since_origin())?;
+        let mut groups = Groups::open(config, context.clock.now().since_origin())?;
+        groups.share_copy_budget(Arc::clone(&context.copy_budget), CopyStream::MetadataLog);
         let voters = groups.get_status(GROUP).map(|it| it.membership.voters);
         Ok(Self {
             node: context.node_id,

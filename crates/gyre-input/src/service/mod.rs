@@ -12,7 +12,7 @@ use gyre_archive::Archive;
 use gyre_log::partition::{
     DiskShortage, MemoryBudget, PartitionResponse, Partitions, PartitionsConfig, SealClaim,
 };
-use gyre_log::{Groups, GroupsConfig, Placement};
+use gyre_log::{CopyStream, Groups, GroupsConfig, Placement};
 use gyre_service::control::{
     ClusterSettings, ClusterView, ControlMessage, PartitionPlacement, RebuildGoal, RebuildStage,
     build_initial_view,
@@ -88,7 +88,8 @@ impl LogService {
             election_timeout: settings.failure_timeout * 4 / 5,
             random_seed: context.random_seed,
         };
-        let groups = Groups::open(groups_config, context.clock.now().since_origin())?;
+        let mut groups = Groups::open(groups_config, context.clock.now().since_origin())?;
+        groups.share_copy_budget(Arc::clone(&context.copy_budget), CopyStream::InputLog);
         let partitions_config = PartitionsConfig {
             max_pending_bytes: settings.max_pending_bytes,
             has_seal_timer: !settings.epoch_interval.is_zero(),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_storage::corruption_error;
@@ -13,7 +14,7 @@ use super::pacing::CopyRate;
 use super::replica::Replica;
 use super::{GroupEvent, GroupMessage, GroupsConfig, HEARTBEAT_TICKS, Placement, StateMachine};
 use crate::storage::{DiskActivity, Wal, WalRecord, tolerate_full_disk};
-use crate::{GroupId, NodeId};
+use crate::{CopyBudget, CopyStream, GroupId, NodeId};
 
 /// A node without replicas has only obsolete files to delete, so it wakes less often.
 const SKIPPED_IDLE_TICKS: u32 = 9;
@@ -43,6 +44,7 @@ pub struct Groups<S: StateMachine> {
     pub(super) tick_count: usize,
     /// The rate of all appends to learners.
     pub(super) copy_rate: CopyRate,
+    pub(super) copy_budget: (Arc<CopyBudget>, CopyStream),
 }
 
 /// What the replicas of a node have in common.
@@ -53,7 +55,7 @@ pub(super) struct Shared<Output> {
     /// See [`Groups::set_stable_election_timeout`].
     pub stable_election_ticks: usize,
     /// See [`FollowerState`](super::message::FollowerState).
-    pub copy_rate_divisor: u32,
+    pub copy_bytes_per_second: u64,
     pub wal: Wal,
     pub directories: Directories,
     /// The desired placement of each group, once known.
@@ -129,7 +131,7 @@ impl<S: StateMachine> Groups<S> {
                 incarnation: config.incarnation,
                 election_ticks,
                 stable_election_ticks: election_ticks,
-                copy_rate_divisor: 0,
+                copy_bytes_per_second: 0,
                 wal,
                 directories,
                 placements: vec![None; placements.len()],
@@ -155,6 +157,7 @@ impl<S: StateMachine> Groups<S> {
             is_out_of_space: false,
             tick_count: 0,
             copy_rate: CopyRate::default(),
+            copy_budget: (Arc::default(), CopyStream::InputLog),
         };
 
         let create_wal_error = || {
@@ -277,7 +280,7 @@ impl<S: StateMachine> Groups<S> {
             self.next_tick_at = now + self.tick_interval;
             self.is_waiting_for_space = false;
             self.tick_replicas()?;
-            self.update_copy_rates();
+            self.update_copy_rates(now);
         }
         if now >= self.submit_at {
             self.replicas

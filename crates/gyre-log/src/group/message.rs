@@ -123,8 +123,8 @@ pub(super) struct RaftMessage {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct FollowerState {
     pub incarnation: u64,
-    /// The number by which the rate of a copy to the node is divided.
-    pub copy_rate_divisor: u32,
+    /// The rate of a copy to the node, or 0 if it states none.
+    pub copy_bytes_per_second: u64,
 }
 
 impl RaftMessage {

@@ -1,24 +1,27 @@
 //! Limits the rate at which a node copies logs to new members, and at which it receives them.
 //!
 //! Raft reads the next entries only when earlier ones are acknowledged. Delaying the appends therefore
-//! also limits the reads, and leaves the thread and the link to the voters. A leader keeps to the
-//! node's rate over all of its learners, and to the share of it that each learner states.
+//! also limits the reads, and leaves the thread and the link to the voters. A leader keeps to its
+//! share of the node's [`CopyBudget`] over all of its learners, and to the rate that each learner states.
 //!
 //! New entries come on top of the rate. Otherwise a log that grows faster would never be copied.
 
 use std::collections::VecDeque;
+use std::num::NonZero;
+use std::sync::Arc;
 use std::time::Duration;
 
 use raft::eraftpb;
 
+use super::replica::Replica;
 use super::{GroupMessage, Groups, StateMachine};
-use crate::{GroupId, NodeId};
+use crate::{CopyBudget, CopyDirection, CopyStream, GroupId, NodeId};
 
-/// The rate of a node in each direction. It is about a quarter of what one core can send.
-const COPY_BYTES_PER_SECOND: f64 = (20 << 20) as f64;
+/// The rate for a learner that has stated none yet.
+const INITIAL_BYTES_PER_SECOND: u64 = 20 << 20;
 
 /// The rate is divided by this after a tick in which a group that the node leads was late to commit.
-const LATE_COMMIT_DIVISOR: u32 = 4;
+const LATE_COMMIT_DIVISOR: u64 = 4;
 
 /// A late poll is made up for by at most this time's worth of bytes.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(50);
@@ -50,11 +53,11 @@ impl AppendExtent {
     }
 }
 
-/// A fraction of [`COPY_BYTES_PER_SECOND`].
+/// The schedule of appends at one rate.
 #[derive(Default)]
 pub(super) struct CopyRate {
-    /// The rate is divided by this, unless it is 0.
-    pub divisor: u32,
+    /// The rate, or 0 if it is not known yet.
+    pub bytes_per_second: u64,
     next_send_at: Duration,
     /// The part of the time since `next_send_at` that new entries have earned. It does not expire.
     credit: Duration,
@@ -62,8 +65,9 @@ pub(super) struct CopyRate {
 
 impl CopyRate {
     fn get_duration(&self, cost_bytes: u64) -> Duration {
-        let seconds = cost_bytes as f64 * f64::from(self.divisor.max(1)) / COPY_BYTES_PER_SECOND;
-        Duration::from_secs_f64(seconds)
+        let rate =
+            NonZero::new(self.bytes_per_second).map_or(INITIAL_BYTES_PER_SECOND, NonZero::get);
+        Duration::from_secs_f64(cost_bytes as f64 / rate as f64)
     }
 
     fn credit_bytes(&mut self, cost_bytes: u64) {
@@ -104,17 +108,30 @@ impl PacedAppends {
 }
 
 impl<S: StateMachine> Groups<S> {
-    /// Sets the rate of this node as a sender, and the share that it asks of each leader.
-    pub(super) fn update_copy_rates(&mut self) {
+    /// Makes the copies of these groups the `stream` of `budget`, instead of a budget of their own.
+    pub fn share_copy_budget(&mut self, budget: Arc<CopyBudget>, stream: CopyStream) {
+        self.copy_budget = (budget, stream);
+    }
+
+    /// Sets the rate of this node as a sender, and the rate that it asks of each leader.
+    pub(super) fn update_copy_rates(&mut self, now: Duration) {
         let replicas = self.replicas.values();
         let divisor = match replicas.clone().any(|replica| replica.is_commit_late()) {
             true => LATE_COMMIT_DIVISOR,
             false => 1,
         };
         let node = self.shared.node;
+        let (budget, stream) = &self.copy_budget;
+        let claim_rate = |direction| budget.claim_rate(now, direction, *stream).div_ceil(divisor);
+        let mut queues = replicas.clone().flat_map(Replica::iterate_paced_appends);
+        if queues.any(|(_, queue)| !queue.is_empty()) {
+            self.copy_rate.bytes_per_second = claim_rate(CopyDirection::Send);
+        }
         let learners = replicas.filter(|replica| !replica.membership().voters.contains(&node));
-        self.copy_rate.divisor = divisor;
-        self.shared.copy_rate_divisor = divisor * learners.count() as u32;
+        self.shared.copy_bytes_per_second = match learners.count() as u64 {
+            0 => 0,
+            learner_count => claim_rate(CopyDirection::Receive).div_ceil(learner_count),
+        };
     }
 
     /// Raises the rates by `command`, which `group` is about to append, for each of its learners.

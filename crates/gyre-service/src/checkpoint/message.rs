@@ -124,6 +124,8 @@ pub enum StorePeerMessage {
         offset: u64,
         /// The number of bytes.
         length: u32,
+        /// Whether the transfer is part of the sender's [`CopyBudget`](crate::CopyBudget).
+        is_repair: bool,
     },
     /// Part of a run's file.
     Chunk {
@@ -133,6 +135,8 @@ pub enum StorePeerMessage {
         offset: u64,
         /// The content.
         data: Bytes,
+        /// The rate that the sender can afford, if the transfer is a repair.
+        bytes_per_second: Option<u64>,
     },
     /// The sender holds `checkpoint` durably.
     Acknowledge {

@@ -110,6 +110,7 @@ pub fn create_context(
         directory_marker: None,
         measure_memory: || None,
         process_id: 1,
+        copy_budget: Arc::default(),
         metrics: Arc::default(),
     }
 }

@@ -215,6 +215,7 @@ impl World {
             directory_marker: None,
             measure_memory: memory::measure_memory,
             process_id: self.process_count,
+            copy_budget: Arc::default(),
             metrics: Arc::default(),
         };
         machine.process = Some(Process {

@@ -43,7 +43,7 @@ pub struct DiskStatistics {
     pub read_bytes: u64,
     /// Bytes accepted by writes.
     pub written_bytes: u64,
-    /// Successful file and directory syncs.
+    /// Successful file and directory syncs. Of concurrent tasks, only the one with the most counts.
     pub sync_count: u64,
 }
 

@@ -154,6 +154,17 @@ impl FileSystem for SimulatedFileSystem {
         Ok(())
     }
 
+    fn run_concurrently(&self, tasks: &mut [&mut (dyn FnMut() + Send)]) {
+        let start_count = self.lock_disk().statistics.sync_count;
+        let mut end_count = start_count;
+        for task in tasks {
+            task();
+            let sync_count = &mut self.lock_disk().statistics.sync_count;
+            end_count = end_count.max(std::mem::replace(sync_count, start_count));
+        }
+        self.lock_disk().statistics.sync_count = end_count;
+    }
+
     fn get_disk_space(&self) -> io::Result<DiskSpace> {
         let disk = self.lock_disk();
         Ok(DiskSpace {

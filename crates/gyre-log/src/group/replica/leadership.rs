@@ -179,7 +179,7 @@ impl<S: StateMachine> Replica<S> {
         if self.membership.learners.contains(&node)
             && let Some(queue) = self.get_paced_appends(node)
         {
-            queue.rate.divisor = state.copy_rate_divisor;
+            queue.rate.bytes_per_second = state.copy_bytes_per_second;
         }
         if let Some(leadership) = &mut self.leadership
             && message.term == leadership.term

@@ -223,7 +223,7 @@ impl<S: StateMachine> Replica<S> {
             _ => {
                 let follower = FollowerState {
                     incarnation: shared.incarnation,
-                    copy_rate_divisor: shared.copy_rate_divisor,
+                    copy_bytes_per_second: shared.copy_bytes_per_second,
                 };
                 Body::Raft(RaftMessage::from_raft(message, follower))
             }

@@ -1,0 +1,27 @@
+# The speed of a new copy
+
+## Problem
+
+A lost 4-core machine of the full load must be replaced within 180 s, over links of 100 MB/s of which the job uses about 22. These are counts, not measurements:
+
+| Part | Size |
+|---|---|
+| The repair delay | 30 s |
+| Its checkpoints | 4 to 5 GB, mostly from one twin |
+| Full deltas meanwhile, at 157 bytes per event and copy | 31 MB/s, against 11 MB/s while ranks are skipped |
+| Its log replicas, ten minutes after the load | About 6 GB |
+
+Each checkpoint transfer had its own 61 MB/s, so four of them filled the twin's link. Log copies had 20 MiB/s per node, which is five minutes. Any failure ended the skipping on all workers.
+
+## Changes
+
+**One budget per node and direction,** of 16 MiB/s per core. It is divided into shares, and is not a token bucket: a log append is twenty times a checkpoint's read, and would win every race for tokens.
+The sender states its share in each chunk, as a learner already did in each reply, so nothing queues at the sender. A share that the other end cannot use is lost.
+Workers report their backlog to the budget, and the rate falls with its square beyond six epochs. A node without workers has only the log's own signal, a late commit.
+
+The deltas to the backup of a worker with one copy are outside the budget, because no commit happens if they fall behind.
+
+**Skipping continues during a transfer.** At 64 MB/s, a successor then gains 53 instead of 33 MB/s, and the survivors do not encode ranks every three seconds. The cost is that a failure of the
+last copy rolls all workers back by up to two minutes, until the repair has ended instead of for its first 15 s.
+
+**A silent copy keeps its batches for 30 s.** A copy that was paused or cut off for that long replays them, instead of fetching a checkpoint and restoring it.
