@@ -28,3 +28,8 @@ The target was the last complete epoch, so a candidate never had to run the epoc
 ## Cost
 
 The gap in completions at a takeover grows by a metadata read and a report. Reports and offers changed on the wire.
+
+## A pause that timed out
+
+`takeover_leaves_no_gap_in_completions` later had a gap of 1 s in one schedule. The candidate's target epoch rose by one during the pause, when the leader learned of a seal, and the workers' next
+reports were a second away. It now rises only while the active job has not completed that epoch.

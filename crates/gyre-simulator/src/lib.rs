@@ -50,6 +50,7 @@ use futures::executor::LocalPool;
 use futures::future::{Either, select, select_all};
 use futures::task::LocalSpawnExt;
 use gyre_dataflow::Epoch;
+use tracing_subscriber::EnvFilter;
 
 pub use crate::failovers::{FailedRole, Outage, run_failovers};
 use crate::handle::WorldHandle;
@@ -182,6 +183,8 @@ fn run_world(
     scenario: &Scenario,
     script: impl AsyncFnOnce(WorldHandle) -> Result<(), Violation> + 'static,
 ) -> Report {
+    #[cfg(test)]
+    install_logger();
     tracing::info!("{scenario:?}");
     let handle = WorldHandle::new(World::new(scenario));
     let script_handle = handle.clone();
@@ -330,4 +333,11 @@ async fn audit_history(handle: &WorldHandle) -> Result<(), Violation> {
         wait_until(handle, "an answer to a query", is_answered).await?;
     }
     rebuilds::audit_old_epoch(handle).await
+}
+
+/// Prints the logs that `RUST_LOG` selects, unless a logger is installed already.
+pub fn install_logger() {
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("off"));
+    let logger = tracing_subscriber::fmt().with_env_filter(filter);
+    _ = logger.without_time().with_ansi(false).try_init();
 }

@@ -11,8 +11,6 @@ use gyre_simulator::{
     FailedRole, Outage, Profile, Report, Scenario, run_failovers, run_scale_test, run_simulations,
 };
 
-use tracing_subscriber::EnvFilter;
-
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
@@ -62,12 +60,7 @@ struct Arguments {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("off"));
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .without_time()
-        .with_ansi(false)
-        .init();
+    gyre_simulator::install_logger();
     if let (Some(node_count), Some(worker_count)) = (arguments.scale_test, arguments.workers) {
         return test_large_cluster(
             arguments.seed,

@@ -23,6 +23,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 pub(super) struct CheckpointScheduler {
     /// The complete epoch, and since when an instance has been waiting for a checkpoint at it.
     stalled_since: Option<(Option<Epoch>, Instant)>,
+    /// The committed epoch, and since when this leader has known it.
+    committed_since: Option<(Epoch, Instant)>,
 }
 
 impl CheckpointScheduler {
@@ -38,7 +40,8 @@ impl CheckpointScheduler {
         let mut schedule = draft.view.get_checkpoint_schedule();
         let epochs = &mut schedule.skippable_epochs;
         let notice_epoch = count_epochs(draft.state.complete_epoch) + NOTICE_EPOCHS;
-        match draft.view.checkpoint_epoch().filter(|_| may_skip(draft)) {
+        let checkpoint_epoch = draft.view.checkpoint_epoch();
+        match checkpoint_epoch.filter(|&epoch| self.is_recent(draft, epoch) && may_skip(draft)) {
             None => epochs.end = epochs.end.min(notice_epoch),
             Some(checkpoint_epoch) => {
                 let epoch_count = count_epochs_in(draft, draft.settings.max_checkpoint_interval);
@@ -62,6 +65,15 @@ impl CheckpointScheduler {
         if schedule != draft.view.get_checkpoint_schedule() {
             draft.view.checkpoint_schedule = schedule;
         }
+    }
+
+    /// Returns whether `checkpoint_epoch` was committed within `max_checkpoint_interval`. That ends
+    /// before the skippable epochs do if an overload has lengthened them.
+    fn is_recent(&mut self, draft: &Draft, checkpoint_epoch: Epoch) -> bool {
+        let now = draft.state.now;
+        (self.committed_since).take_if(|(epoch, _)| *epoch != checkpoint_epoch);
+        let (_, since) = *self.committed_since.get_or_insert((checkpoint_epoch, now));
+        now - since < draft.settings.max_checkpoint_interval
     }
 
     fn needs_rollback(&mut self, draft: &Draft) -> bool {

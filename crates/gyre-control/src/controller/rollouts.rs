@@ -203,7 +203,9 @@ impl RolloutPlanner {
         // In a large cluster, some copy is being replaced at most times.
         (self.redundant_workers).extend((0..instances.len()).filter(|&it| is_redundant(draft, it)));
         let incomplete_epoch = Some(count_epochs(complete_epoch));
-        let target_epoch = match incomplete_epoch < find_open_epoch(draft) {
+        // The target must not rise during the pause of the summaries, which would then time out.
+        let is_stuck = complete_epoch == draft.state.complete_epoch;
+        let target_epoch = match is_stuck && incomplete_epoch < find_open_epoch(draft) {
             true => incomplete_epoch,
             false => complete_epoch,
         };

@@ -209,6 +209,9 @@ impl Checker {
         if Some(epoch) > self.announced_epoch {
             self.announced_epoch = Some(epoch);
             let gap = now - std::mem::replace(&mut self.announcement_time, now);
+            if gap >= Duration::from_millis(500) {
+                tracing::debug!(time = ?now, "epoch {epoch} is announced after a gap of {gap:?}");
+            }
             if let Some(fault) = self.faults.last_mut() {
                 fault.longest_gap = fault.longest_gap.max(gap);
             }

@@ -173,3 +173,29 @@ fn skipping_ends_only_when_the_successors_have_finished_their_transfers() {
     assert_eq!(model.view.get_checkpoint_schedule().rollback_version, 0);
     model.run_until(|model| !model.view.can_replay_from_checkpoint());
 }
+
+#[test]
+fn skipping_continues_beside_a_lagging_copy() {
+    let mut model = start_skipping_model();
+    let (schedule, epoch) = (model.view.get_checkpoint_schedule(), model.complete_epoch);
+    model.lagging_nodes.insert(NODE, epoch.unwrap());
+    model.run_for_seconds(40);
+    assert!(model.view.get_released_batch_epoch() <= epoch);
+    model.lagging_nodes.clear();
+    model.run_for_seconds(4);
+    assert!(model.view.get_released_batch_epoch() > epoch);
+    let skippable_epochs = model.view.get_checkpoint_schedule().skippable_epochs;
+    assert_eq!(skippable_epochs, schedule.skippable_epochs);
+}
+
+#[test]
+fn skipping_ends_after_max_checkpoint_interval_even_if_few_epochs_complete() {
+    let mut model = start_skipping_model();
+    model.has_job_failed = true;
+    model.run_for_seconds(121);
+    let end_epoch = model.view.get_checkpoint_schedule().skippable_epochs.end;
+    assert!(
+        end_epoch < model.complete_epoch.unwrap() + 10,
+        "{end_epoch}"
+    );
+}
