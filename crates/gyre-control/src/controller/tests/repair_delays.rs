@@ -179,7 +179,8 @@ fn skipping_continues_beside_a_lagging_copy() {
     let mut model = start_skipping_model();
     let (schedule, epoch) = (model.view.get_checkpoint_schedule(), model.complete_epoch);
     model.lagging_nodes.insert(NODE, epoch.unwrap());
-    model.run_for_seconds(40);
+    model.run_for_seconds(25);
+    assert!(model.view.is_up(NODE), "the copy is about to be replaced");
     assert!(model.view.get_released_batch_epoch() <= epoch);
     model.lagging_nodes.clear();
     model.run_for_seconds(4);
