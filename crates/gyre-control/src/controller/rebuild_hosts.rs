@@ -43,7 +43,8 @@ pub(super) fn place_workers(
     let view = &draft.view;
     let avoids_critical = !rebuild.uses_all_nodes();
     // The memory of one large node should not bring it all temporary files of a merge.
-    let max_budget_bytes = match avoids_critical && is_merge(view, rebuild.goal) {
+    let ignores_memory = avoids_critical && is_merge(view, rebuild.goal);
+    let max_budget_bytes = match ignores_memory {
         true => MERGE_BUDGET_BYTES,
         false => u64::MAX,
     };
@@ -72,7 +73,13 @@ pub(super) fn place_workers(
         }
         omit_recent_failures(&mut candidates, health, draft.state.now);
     }
-    Some(choose_hosts(candidates, avoids_critical))
+    let mut hosts = choose_hosts(candidates, avoids_critical);
+    if ignores_memory && let Some(exponent) = hosts.len().checked_ilog2() {
+        // Only as many hosts reuse the parts of an interrupted attempt, so a failure should rarely
+        // change their number.
+        hosts.drain(..hosts.len() - (1 << exponent));
+    }
+    Some(hosts)
 }
 
 /// Returns the `candidates` with the build that has the most capacity.

@@ -286,12 +286,7 @@ fn candidate_replays_the_log_once_its_snapshot_makes_no_progress() {
 #[test]
 fn stalled_snapshot_keeps_its_attempt_and_does_not_block_the_queue() {
     let mut model = Model::start(3, 0, 3);
-    let goal = RebuildGoal::WriteSnapshot {
-        next_epoch: 1,
-        is_for_rollout: false,
-    };
-    let after_number = 0;
-    (model.administer(AdminCommand::Rebuild { goal, after_number })).unwrap();
+    let goal = request_snapshot(&mut model);
     (1..=2).for_each(|epoch| request_replica(&mut model, epoch));
     let get_attempt = |model: &Model| model.view.find_rebuild(goal, 0).unwrap().attempt.clone();
     model.run_for_seconds(5);
@@ -318,12 +313,7 @@ fn snapshot_of_the_pruner_precedes_queued_rebuilds() {
     let mut model = Model::start(3, 0, 3);
     (1..=2).for_each(|epoch| request_replica(&mut model, epoch));
     model.run_until(|model| get_stage(model, 1) == Some(&RebuildStage::Running));
-    let goal = RebuildGoal::WriteSnapshot {
-        next_epoch: 1,
-        is_for_rollout: false,
-    };
-    let after_number = 0;
-    (model.administer(AdminCommand::Rebuild { goal, after_number })).unwrap();
+    let goal = request_snapshot(&mut model);
     end_attempt(&mut model, 1, RebuildReport::Ready(Duration::ZERO));
     model.run_for_seconds(5);
     assert_eq!(
@@ -339,12 +329,7 @@ fn queued_snapshot_does_not_start_from_a_later_one() {
         let mut model = Model::start(3, 0, 3);
         request_replica(&mut model, 2);
         model.run_until(|model| get_stage(model, 2) == Some(&RebuildStage::Running));
-        let goal = RebuildGoal::WriteSnapshot {
-            next_epoch: 1,
-            is_for_rollout: false,
-        };
-        let after_number = 0;
-        (model.administer(AdminCommand::Rebuild { goal, after_number })).unwrap();
+        let goal = request_snapshot(&mut model);
         model.view.input_snapshot = Some(InputSnapshot {
             next_epoch: committed_next_epoch,
             ..InputSnapshot::default()
@@ -360,4 +345,46 @@ fn queued_snapshot_does_not_start_from_a_later_one() {
             "{stage:?}"
         );
     }
+}
+
+/// Requests a snapshot, and returns its goal.
+fn request_snapshot(model: &mut Model) -> RebuildGoal {
+    let goal = RebuildGoal::WriteSnapshot {
+        next_epoch: 1,
+        is_for_rollout: false,
+    };
+    let after_number = 0;
+    (model.administer(AdminCommand::Rebuild { goal, after_number })).unwrap();
+    goal
+}
+
+#[test]
+fn snapshot_keeps_its_id_after_the_loss_of_a_host() {
+    let mut model = Model::start(12, 0, 12);
+    let goal = request_snapshot(&mut model);
+    let get_attempt = |model: &Model| model.view.find_rebuild(goal, 0).unwrap().attempt.clone();
+    model.run_until(|model| get_attempt(model).is_some());
+    let attempt = get_attempt(&model).unwrap();
+    let writer_hash = model.view.compute_writer_hash(&attempt);
+    model.stopped_nodes.insert(attempt.hosts[0]);
+    model.run_until(|model| get_attempt(model).is_some_and(|next| next.hosts != attempt.hosts));
+    let attempt = get_attempt(&model).unwrap();
+    assert_eq!(model.view.compute_writer_hash(&attempt), writer_hash);
+}
+
+#[test]
+fn merge_that_lacks_memory_takes_more_passes_before_it_fails() {
+    let mut model = Model::start(3, 0, 3);
+    let goal = request_snapshot(&mut model);
+    let get_rebuild = |model: &Model| model.view.find_rebuild(goal, 0).unwrap().clone();
+    let error = RebuildError::InsufficientMemory("too large".to_owned());
+    for expected_pass_count in [1, 1, 4, 16, 64] {
+        model.run_until(|model| get_rebuild(model).attempt.is_some());
+        let rebuild = get_rebuild(&model);
+        assert_eq!(rebuild.get_pass_count(), expected_pass_count);
+        let report = RebuildReport::Failed(error.clone());
+        (model.rebuild_reports).insert(rebuild.attempt.unwrap().generation, report);
+        model.run_until(|model| get_rebuild(model).attempt.is_none());
+    }
+    assert_eq!(get_rebuild(&model).stage, RebuildStage::Failed(error));
 }
