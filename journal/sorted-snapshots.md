@@ -39,10 +39,62 @@ and needs no further code or retention. An extension keeps the rebuild, which al
 
 **Wrong guess.** I lowered the disk reserve to the size of a sorted snapshot, and `input_leaves_space_for_the_snapshot_that_replaces_it` failed. The reserve now also covers the parts' copy in the write-ahead log.
 
+**Deletions and views.** A `delete_account` goes to every shard. A change has the position of its batch and the number of deletions before it, and the merge drops it if a deletion of either
+account follows. A compaction then forgets the deletions behind its frontier. The newest catalog of views is the last part of shard 0.
+
+## Snapshots stay in the log
+
+The plan was a second Raft group per partition, whose log starts at the committed snapshot. It needs a way to create a group that an empty disk cannot repeat, moves that wait for both groups,
+and a section in backups and in the archive. I counted first what it would save. S is the snapshot, R the retained input, and I the expired input that triggers the next snapshot. All are per replica.
+
+| Design | Peak | Standard load, `max_age` of an hour: S = 14 GB, R = 120 GB | Of a day: R = 2,660 GB | Snapshot bytes per byte of input, at an hour |
+|---|---|---|---|---|
+| In the log, I = S/2, as before | R + I + 2S + RS/I | 395 GB | 8,015 GB | 2 |
+| Separate files, I = S/2 | R + I + 2S | 155 GB | 2,695 GB | 2 |
+| Separate files, I = √(RS) | The same | 189 GB | 2,881 GB | 0.34 |
+| **In the log, I = √(RS)** | R + 2√(RS) + 2S | 230 GB | 3,074 GB | 0.34 |
+
+The old rule tripled the log, which nobody had seen because no run had a long `max_age`. Separate files with that rule would write a snapshot without a pause, and triple the log's disk and network bytes.
+At an equal rate of writing they save 18% at an hour and 6% at a day, and nothing before the first prune. So I changed only the rule. The pruner takes R/I from the numbers of epochs, and needs no count of retained bytes.
+A manual prune keeps I = S/2, since its operator sets the pace.
+
+It is not as good in one respect: a deleted account's id stays in the parts of earlier snapshots until their epochs are pruned.
+
+**A load and ten minutes.** With 50 million edges on six nodes and two copies, the disks peaked at the end of the load, with 19 bytes per edge of log, 22 of retained batches and 13 of checkpoints.
+The stream then added 62 bytes per event to the log and 39 to the checkpoints. For 2 billion edges the load's log has 30 bytes per edge, so each of 15 machines should peak at 8.7 GB in the load and
+reach 11.8 GB after ten minutes. Its reserve is a further 3.3 GB of free space. A fully sorted load outside the log would save 1.3 GB. These figures are extrapolated.
+
+## A full disk beside full memory
+
+The runs need one more copy of the snapshot, on disk or in memory.
+
+| Option | Verdict |
+|---|---|
+| Add the runs to the reserve | One node with 2 billion edges would reserve about 38 GB instead of 17 |
+| Merge the previous snapshot in place | It does not help the first snapshot, or other numbers of hosts |
+| **Leave the reserve alone, use memory, and then 4, 16 or 64 passes** | Each pass reads the whole input, but only a cluster that is short of both pays that |
+
+A merge whose runs are on disk no longer has a memory budget. The measured growth included that of the live job, so a worker that moved in could fail a snapshot for ten minutes.
+One node with 20 million edges, a disk that refused input, and 70 MB of memory for about 150 MB of runs was freed in 31 s.
+
+## Cost
+
+| Run | Extra resident memory | Time |
+|---|---|---|
+| 24 million edges, four nodes of 370 MB, buffers of 8 MiB; two snapshots | 12.5% and 9.6% | 25 and 27 s |
+| The same, with buffers of 1/512 of the memory limit, here 3.9 MB | 6.8% and 4.7% | 25 and 34 s |
+| 100 million edges, one node of 1.6 GB, 8 MiB | 3.6%, which is 57 MB | 105 s, of which 60 s at the rate limit of the parts |
+
+The last took 0.4 µs of processor time per edge for both merges, and 7.4 bytes per edge of temporary files for a snapshot of 5.9. A snapshot of the standard load once per √(RS) then costs about 0.4 µs per event at an
+hour, besides reading the expired input. Hashing the parts would take about 20 ns per edge, so the check is ten times its floor.
+
+In the first run with faults, a node that had just returned had the most free memory and got the whole merge. At the full load that would be 20 GB of files on one disk, so hosts now count equally.
+Their number is a power of two, because an attempt on another number writes other parts and leaves the earlier ones in the log.
+
 ## What remains
 
-- **Snapshots are still in the log.** With a long `max_age`, each stays for that time, live feeds read and skip its parts, and the reserve and its known issue remain. The plan is a second Raft group per
-  partition with the same placement, whose log starts at the committed snapshot. That reuses segments, labels, scrubbing and repair. It needs a way to create a group in an existing cluster that an empty disk
-  cannot repeat, a report that counts a move only when both groups have finished it, and a section in backups.
-- The previous snapshot is shuffled and sorted again, although it is already sorted. A partition takes one part per 200 ms.
+- **A snapshot starts over if a host fails,** or freezes for longer than the failure timeout. By my count, one fault a minute makes a write at the standard load take about 14 minutes instead of 4.
+- **Summaries are not archived.** They take 108 GB a year on each of three nodes. They could be a further chain of objects whose head is in the view, but the Control service would have to wait for the store
+  in its reads by epoch and by time, and in those for `max_age`.
+- The previous snapshot is shuffled and sorted again, although it is already sorted. If the summary of the snapshot's own epoch were kept until the commit, the check could hash the parts without a sort.
 - Rebuilds and deployments still receive a snapshot as one epoch.
