@@ -9,8 +9,12 @@ use std::sync::OnceLock;
 use crate::growth::assert_array_length;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// A smaller array lives in the global allocator, where it shares huge pages with other blocks.
-const MIN_MAPPED_BYTES: usize = 3 * HUGE_PAGE_BYTES;
+/// A smaller array lives in the global allocator.
+const MIN_MAPPED_BYTES: usize = HUGE_PAGE_BYTES;
+/// A multiple of every page size.
+const MAPPING_UNIT_BYTES: usize = 64 << 10;
+/// The size from which a partly used huge page wastes little. A smaller mapping ends in small pages.
+const MIN_ROUNDED_BYTES: usize = 3 * HUGE_PAGE_BYTES;
 /// The most spare capacity that a growth adds to a mapping.
 const MAX_SPARE_BYTES: usize = 8 << 20;
 
@@ -32,7 +36,7 @@ pub fn set_mapping_hook(hook: fn(MappingEvent)) {
 
 /// A growable array for large operator state, and for the large buffers of a load.
 ///
-/// On Linux, an array of 6 MiB or more grows without a copy and by at most an eighth, asks for
+/// On Linux, an array of 2 MiB or more grows without a copy and by at most an eighth, asks for
 /// huge pages, and returns its pages to the operating system when it shrinks or is dropped.
 ///
 /// # Panics
@@ -55,10 +59,11 @@ fn is_mapped(byte_count: usize) -> bool {
 }
 
 fn round_capacity(byte_count: usize) -> usize {
-    match is_mapped(byte_count) {
-        true => byte_count.next_multiple_of(HUGE_PAGE_BYTES),
-        false => byte_count,
-    }
+    byte_count.next_multiple_of(match byte_count {
+        ..MIN_MAPPED_BYTES => 1,
+        MIN_MAPPED_BYTES..MIN_ROUNDED_BYTES => MAPPING_UNIT_BYTES,
+        _ => HUGE_PAGE_BYTES,
+    })
 }
 
 /// Returns the spare capacity that an array of `byte_count` bytes gets when it grows.
@@ -227,19 +232,24 @@ unsafe fn resize_mapping(address: *mut u8, old_size: usize, size: usize) -> *mut
     report_event(MappingEvent::Resize(size as isize - old_size as isize));
     // SAFETY: The calls affect only the caller's mapping, or a new one.
     unsafe {
-        let address = if size == 0 {
+        if size == 0 {
             libc::munmap(address.cast(), old_size);
             return std::ptr::null_mut();
-        } else if old_size == 0 {
-            let protection = libc::PROT_READ | libc::PROT_WRITE;
-            let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
-            libc::mmap(std::ptr::null_mut(), size, protection, flags, -1, 0)
-        } else {
-            libc::mremap(address.cast(), old_size, size, libc::MREMAP_MAYMOVE)
+        }
+        let protection = libc::PROT_READ | libc::PROT_WRITE;
+        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
+        // The kernel aligns a new address to a huge page only if the size is a multiple of that.
+        let aligned_size = size.next_multiple_of(HUGE_PAGE_BYTES);
+        let address = match old_size {
+            0 => libc::mmap(std::ptr::null_mut(), aligned_size, protection, flags, -1, 0),
+            _ => libc::mremap(address.cast(), old_size, aligned_size, libc::MREMAP_MAYMOVE),
         };
         if address == libc::MAP_FAILED {
             report_event(MappingEvent::Failure);
             return std::ptr::null_mut();
+        }
+        if aligned_size > size {
+            libc::munmap(address.byte_add(size), aligned_size - size);
         }
         if old_size == 0 {
             libc::madvise(address, size, libc::MADV_HUGEPAGE);

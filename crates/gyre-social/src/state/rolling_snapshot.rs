@@ -20,7 +20,7 @@ struct RewritePace {
 /// The pace after a load, which bounds the memory of the unsaved blocks.
 const LOAD_PACE: RewritePace = RewritePace {
     checkpoint_count: 8,
-    min_bytes_per_checkpoint: 16 << 20,
+    min_bytes_per_checkpoint: 2 << 20,
 };
 
 /// The pace of an array that skips checkpoints. Its log is expensive, and is needed until the end.

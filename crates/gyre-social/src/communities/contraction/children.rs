@@ -153,6 +153,11 @@ impl Children {
         })
     }
 
+    /// Prefetches the children of the first `parents`.
+    pub fn prefetch_children(&self, parents: impl Iterator<Item = Vertex>) {
+        (self.rows).prefetch_rows(parents.map(|parent| [get_prefix(parent, false), 0]));
+    }
+
     /// Returns the least parent after `previous_parent`.
     pub fn find_next_parent(&self, previous_parent: Option<Vertex>) -> Option<Vertex> {
         let prefix = previous_parent.map_or(0, |parent| get_prefix(parent, false) + 1);

@@ -83,7 +83,9 @@ pub(super) fn build_contraction(
     builder.build_stateless(move |context: &mut Context| {
         let level = &shared_levels.borrow()[context.iteration().counter() as usize];
         let get_parents = |vertex| level.get_parents(vertex, context.epoch());
-        next_edges.send_all(contract_edges(neighbors.take(context), get_parents));
+        let neighbors = neighbors.take(context);
+        level.prefetch_edges(neighbors.iter().map(|change| change.vertex));
+        next_edges.send_all(contract_edges(neighbors, get_parents));
     });
     child_feedback.connect(&child_stream);
     edge_feedback.connect(&edge_stream);

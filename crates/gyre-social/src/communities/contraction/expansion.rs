@@ -4,6 +4,7 @@
 //! or its children change.
 
 use gyre_dataflow::Epoch;
+use itertools::Itertools;
 
 use super::level::Level;
 use super::records::{ChildChange, ClusterUpdate, LabelChange};
@@ -28,6 +29,7 @@ impl Level {
         max_record_count: usize,
     ) -> ExpansionOutput {
         let mut output = ExpansionOutput::default();
+        (self.children).prefetch_children(labels.iter().rev().map(|label| label.vertex).dedup());
         while let Some(vertex) = labels.last().map(|label| label.vertex)
             && output.labels[0].len() < max_record_count
         {

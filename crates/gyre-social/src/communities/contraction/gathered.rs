@@ -101,6 +101,7 @@ impl GatheredLevels {
         let get_key = |vertex: Vertex| [vertex.0.into(), level.into()];
         let mut children = update.children;
         children.sort_unstable_by_key(|change| (change.vertex, change.is_added));
+        (self.parents).prefetch_rows(children.iter().map(|change| get_key(change.vertex)));
         for change in &children {
             let key = get_key(change.vertex);
             let row = [key[0], key[1], change.parent.0.into()];

@@ -10,7 +10,7 @@ use super::children::Children;
 use super::output::{LevelOutput, Parent, consolidate_edges};
 use super::priority::Priorities;
 use super::records::{ChildChange, EdgeChange, LabelChange, Node, RootChange};
-use crate::communities::tables::StoredMap;
+use crate::communities::tables::{PREFETCH_COUNT, StoredMap};
 use crate::graph::Vertex;
 
 /// The number of checkpoint tables of one level.
@@ -165,9 +165,14 @@ impl Level {
         let vertices = (children.iter().map(|change| change.parent))
             .merge(edges.iter().map(|change| change.vertex))
             .merge(redirected_vertices);
+        let vertices = Vec::from_iter(vertices.dedup());
         let (mut remaining_children, mut remaining_edges) = (&children[..], &edges[..]);
         let (mut old_parents, mut edited_neighbors) = (Vec::new(), Vec::new());
-        for vertex in vertices.dedup() {
+        for (position, &vertex) in vertices.iter().enumerate() {
+            if position % PREFETCH_COUNT == 0 {
+                self.prefetch_edges(vertices[position..].iter().copied());
+                (self.children).prefetch_children(vertices[position..].iter().copied());
+            }
             let old_parent = self.select_parent(vertex, is_gathered[0]);
             edited_neighbors.clear();
             for change in split_off_prefix(&mut remaining_edges, |change| change.vertex == vertex) {
@@ -207,6 +212,11 @@ impl Level {
             [change.vertex.0, priority].map(u64::from),
             change.difference,
         )
+    }
+
+    /// Prefetches the edges of the first `vertices`.
+    pub fn prefetch_edges(&self, vertices: impl Iterator<Item = Vertex>) {
+        (self.edges).prefetch_rows(vertices.map(|vertex| [vertex.0.into(), 0]));
     }
 
     /// Returns `None` if `vertex` has no neighbor.

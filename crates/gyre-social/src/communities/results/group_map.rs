@@ -16,6 +16,8 @@ pub(super) struct GroupMap {
     partitioner: Partitioner,
     /// The rows replaced since the last [`Self::commit_epoch`].
     replaced_rows: Vec<[u64; 3]>,
+    /// The changes to `keys_by_group` since then.
+    index_differences: Vec<([u64; 2], i64)>,
 }
 
 fn get_group([_, kind, id]: [u64; 3]) -> Option<Group> {
@@ -42,6 +44,7 @@ impl GroupMap {
             keys_by_group: RowMap::default(),
             partitioner,
             replaced_rows: Vec::new(),
+            index_differences: Vec::new(),
         }
     }
 
@@ -51,6 +54,12 @@ impl GroupMap {
         get_group((self.history.find_row(key, epoch)).or_else(|| self.newest.get([key]))?)
     }
 
+    /// Prefetches what [`Self::get`] and [`Self::set`] read, as [`RowMap::prefetch_rows`] does.
+    pub fn prefetch_keys(&self, keys: impl Iterator<Item = u64> + Clone, epoch: Epoch) {
+        self.history.prefetch_rows(keys.clone(), epoch);
+        self.newest.prefetch_rows(keys.map(|key| [key]));
+    }
+
     /// Sets or removes the `group` of `key`, and returns the previous one. An epoch's keys must ascend.
     pub fn set(&mut self, key: u64, group: Option<Group>, epoch: Epoch) -> Option<Group> {
         let row = group.map(|_| encode_row(key, group));
@@ -58,7 +67,7 @@ impl GroupMap {
         if epoch > 0 && previous != group {
             self.replaced_rows.push(encode_row(key, previous));
             if let Some(group) = group {
-                (self.keys_by_group).add_count([hash_group(self.partitioner, group), key], 1);
+                (self.index_differences).push(([hash_group(self.partitioner, group), key], 1));
             }
         }
         previous
@@ -67,11 +76,13 @@ impl GroupMap {
     /// Ends the changes of `epoch`.
     pub fn commit_epoch(&mut self, epoch: Epoch) {
         let replaced_rows = std::mem::take(&mut self.replaced_rows);
+        let mut differences = std::mem::take(&mut self.index_differences);
         self.history.record_epoch(epoch, &replaced_rows, |row| {
             if let Some(group) = get_group(row) {
-                (self.keys_by_group).add_count([hash_group(self.partitioner, group), row[0]], -1);
+                differences.push(([hash_group(self.partitioner, group), row[0]], -1));
             }
         });
+        self.keys_by_group.add_counts(differences);
         if epoch == 0 {
             self.rebuild_index();
         }

@@ -72,7 +72,9 @@ impl RootTable {
         let mut rows = Vec::from_iter(changes.into_iter().map(encode_change));
         rows.sort_unstable_by_key(|&[index, attributes]| (index, attributes == 0));
         rows.dedup_by_key(|row| row[0]);
-        let mut replaced_rows = Vec::new();
+        self.newest.prefetch_rows(rows.iter().map(|row| [row[0]]));
+        let (mut replaced_rows, mut size_differences) = (Vec::new(), Vec::new());
+        let [mut removed_rows, mut added_rows] = [Vec::new(), Vec::new()];
         for row @ [index, attributes] in rows {
             let old_row = self
                 .newest
@@ -85,19 +87,20 @@ impl RootTable {
             replaced_rows.push([index, old_attributes, account]);
             if let Some(root) = decode_root([index, old_attributes, account]) {
                 self.count_root(root, -1);
-                self.ordered.remove(get_order_row(root));
+                removed_rows.push(get_order_row(root));
             }
             if let Some(root) = decode_root([index, attributes, account]) {
                 self.count_root(root, 1);
-                self.ordered.insert(get_order_row(root));
-                get_size_key(root).inspect(|&key| self.names_by_size.add_count(key, 1));
+                added_rows.push(get_order_row(root));
+                size_differences.extend(get_size_key(root).map(|key| (key, 1)));
             }
         }
         self.history.record_epoch(epoch, &replaced_rows, |row| {
-            if let Some(key) = decode_root(row).and_then(get_size_key) {
-                self.names_by_size.add_count(key, -1);
-            }
+            size_differences.extend(decode_root(row).and_then(get_size_key).map(|key| (key, -1)));
         });
+        self.ordered.assign_rows(removed_rows.into_iter(), false);
+        self.ordered.assign_rows(added_rows.into_iter(), true);
+        self.names_by_size.add_counts(size_differences);
         if epoch == 0 {
             self.build_indexes(graph);
         }

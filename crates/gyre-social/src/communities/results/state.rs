@@ -11,9 +11,10 @@ use super::group_map::GroupMap;
 use super::roots::RootTable;
 use crate::communities::contraction::LabelChange;
 use crate::communities::labels::MAX_CORE_COUNT;
+use crate::communities::tables::PREFETCH_COUNT;
 use crate::communities::{ClusterChange, ClusterId, Group, GroupChange};
 use crate::graph::SharedGraph;
-use crate::state::Bitmap;
+use crate::state::{Bitmap, Lookahead};
 
 /// The group of an account with edges unless another is stored. On a social graph it holds nearly
 /// all accounts.
@@ -61,8 +62,15 @@ impl ResultState {
         labels.sort_unstable_by_key(|label| (label.vertex, !label.is_added));
         labels.dedup_by_key(|label| label.vertex);
         let (graph, mut changes) = (self.graph.borrow(), Vec::new());
-        for label in labels {
-            let index = graph.space().index(label.vertex);
+        let get_index = |label: &LabelChange| graph.space().index(label.vertex);
+        let mut lookahead = Lookahead::new(labels.iter().map(get_index));
+        for (position, label) in labels.iter().enumerate() {
+            if position % PREFETCH_COUNT == 0 && epoch > 0 {
+                let keys = labels[position..].iter().map(get_index).map(u64::from);
+                self.groups.prefetch_keys(keys, epoch);
+            }
+            lookahead.advance(|later| graph.prefetch_account_id(later));
+            let index = get_index(label);
             let new = label.is_added.then(|| label.get_group());
             let was_default = self
                 .default_indexes
@@ -116,6 +124,9 @@ impl ResultState {
     /// Returns the group of each of `accounts`, with overlapping cache misses.
     pub fn list_groups(&self, accounts: &[AccountId], epoch: Epoch) -> Vec<Group> {
         let indexes = self.graph.borrow().find_indexes(accounts);
+        let stored_indexes =
+            (indexes.iter().flatten()).filter(|&&index| !self.default_indexes.contains(index));
+        (self.groups).prefetch_keys(stored_indexes.map(|&index| index.into()), epoch);
         (accounts.iter().zip(indexes))
             .map(|(&account, index)| self.get_group_at_index(account, index, epoch))
             .collect()

@@ -1,16 +1,19 @@
 //! A list of rows in which each column takes only the bytes that the range of its values needs.
 
-use std::cmp::Ordering;
-
 use gyre_dataflow::DecodeError;
 
-use crate::state::{Decoder, write_varint};
+use super::directory::is_at_most;
+use crate::state::{Decoder, prefetch, write_varint};
 
 /// A cell is read as a whole word, so this many bytes follow the last row.
 const WORD_BYTES: usize = size_of::<u64>();
 
 /// The bytes by which the capacity grows. Up to twice as many stay unused after removals.
 const CAPACITY_STEP: usize = 64;
+
+/// The distance within which a search expects a row from its estimated position.
+const SEARCH_RADIUS: usize = 8;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// Rows of `N` columns. A cell holds the wrapping difference between its value and its column's base.
 pub(in crate::communities) struct Block<const N: usize> {
@@ -72,7 +75,7 @@ impl<const N: usize> Block<N> {
         position * usize::from(self.row_bytes)
     }
 
-    #[inline]
+    #[inline(always)]
     fn get_cell(&self, position: usize, column: usize) -> u64 {
         let offset = self.get_offset(position) + usize::from(self.offsets[column]);
         let word = self.bytes[offset..].first_chunk().expect("bytes is padded");
@@ -80,9 +83,19 @@ impl<const N: usize> Block<N> {
             .wrapping_add(self.bases[column])
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_row(&self, position: usize) -> [u64; N] {
-        std::array::from_fn(|column| self.get_cell(position, column))
+        self.get_columns(position)
+    }
+
+    /// Returns the first `K` columns of the row at `position`.
+    #[inline(always)]
+    fn get_columns<const K: usize>(&self, position: usize) -> [u64; K] {
+        let mut columns = [0; K];
+        for (column, value) in columns.iter_mut().enumerate() {
+            *value = self.get_cell(position, column);
+        }
+        columns
     }
 
     pub fn iterate_from(&self, position: usize) -> impl Iterator<Item = [u64; N]> {
@@ -92,18 +105,48 @@ impl<const N: usize> Block<N> {
     /// Like [`slice::binary_search`] for the row that starts with `key`. The rows must ascend.
     #[inline]
     pub fn search_key<const K: usize>(&self, key: &[u64; K]) -> Result<usize, usize> {
-        let (mut start, mut end) = (0, self.len());
+        self.search_near(key, self.len() / 2)
+    }
+
+    /// Like [`Self::search_key`], but faster if the result is near `estimated_position`.
+    pub fn search_near<const K: usize>(
+        &self,
+        key: &[u64; K],
+        estimated_position: usize,
+    ) -> Result<usize, usize> {
+        self.prefetch_rows(estimated_position);
+        let is_before = |position| !is_at_most(key, &self.get_columns(position));
+        let mut start = estimated_position
+            .min(self.len())
+            .saturating_sub(SEARCH_RADIUS);
+        let mut end = self.len().min(start + 2 * SEARCH_RADIUS - 1);
+        if start > 0 && !is_before(start - 1) {
+            (start, end) = (0, start - 1);
+        } else if end < self.len() && is_before(end) {
+            (start, end) = (end + 1, self.len());
+        }
         while start < end {
             let middle = start.midpoint(end);
-            let mut orderings =
-                (0..K).map(|column| self.get_cell(middle, column).cmp(&key[column]));
-            match orderings.find(|ordering| ordering.is_ne()) {
-                None => return Ok(middle),
-                Some(Ordering::Less) => start = middle + 1,
-                Some(_) => end = middle,
-            }
+            (start, end) = std::hint::select_unpredictable(
+                is_before(middle),
+                (middle + 1, end),
+                (start, middle),
+            );
         }
-        Err(start)
+        match start < self.len() && self.get_columns(start) == *key {
+            true => Ok(start),
+            false => Err(start),
+        }
+    }
+
+    /// Prefetches the rows that [`Self::search_near`] reads first.
+    #[inline]
+    pub fn prefetch_rows(&self, estimated_position: usize) {
+        let start = self.get_offset(estimated_position.saturating_sub(SEARCH_RADIUS + 1));
+        let length = self.get_offset(2 * SEARCH_RADIUS + 1);
+        for line in 0..5 {
+            prefetch(&self.bytes, start + length.min(line * CACHE_LINE_BYTES));
+        }
     }
 
     /// Returns whether the columns are wide enough for `row`.

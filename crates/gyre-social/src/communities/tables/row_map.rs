@@ -1,9 +1,10 @@
 //! A sorted map whose leaves are packed blocks.
 
-use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Unbounded};
+use gyre_dataflow::consolidate_by;
+use itertools::Itertools;
 
 use super::block::Block;
+use super::directory::{Cursor, Directory};
 use crate::state::LargeArray;
 
 /// A longer block is split.
@@ -11,17 +12,22 @@ const MAX_BLOCK_LENGTH: usize = if cfg!(test) { 16 } else { 192 };
 /// A block that shrinks below this length is merged with its successor.
 const MIN_BLOCK_LENGTH: usize = MAX_BLOCK_LENGTH / 3;
 
+/// The rows near this many keys fit in the second-level cache.
+pub(in crate::communities) const PREFETCH_COUNT: usize = 1024;
+/// A smaller map has few cache misses.
+const MIN_PREFETCHED_ROW_COUNT: usize = 32 * MAX_BLOCK_LENGTH;
+
 /// Rows of `N` columns in ascending order. The first `K` columns are a row's unique key.
 pub(in crate::communities) struct RowMap<const N: usize, const K: usize> {
-    /// A block's keys are at least its own key. The first block has the least possible key.
-    blocks: BTreeMap<[u64; K], Block<N>>,
+    /// A block's keys are at least its own key.
+    blocks: Directory<K, Block<N>>,
     row_count: usize,
 }
 
 impl<const N: usize, const K: usize> Default for RowMap<N, K> {
     fn default() -> Self {
         Self {
-            blocks: BTreeMap::from([([0; K], Block::from_rows(&[]))]),
+            blocks: Directory::new(Block::from_rows(&[])),
             row_count: 0,
         }
     }
@@ -60,29 +66,61 @@ impl<const N: usize, const K: usize> RowMap<N, K> {
         self.row_count
     }
 
+    /// Returns the block of `key`, and the position that it would have if the first column were uniform.
     #[inline]
-    fn find_block(&self, key: [u64; K]) -> (&[u64; K], &Block<N>) {
-        (self.blocks.range(..=key).next_back()).expect("the first block has the least key")
+    fn estimate_position(&self, key: &[u64; K]) -> (Cursor, usize) {
+        let cursor = self.blocks.find_entry(key);
+        let (start, length) = (
+            self.blocks.get_key(cursor)[0],
+            self.blocks.get_value(cursor).len(),
+        );
+        let end = (self.blocks.get_next(cursor)).map_or(start, |next| self.blocks.get_key(next)[0]);
+        let fraction = (key[0] - start) as f32 / (end - start) as f32;
+        let position = if end > start {
+            (fraction * length as f32) as usize
+        } else {
+            length / 2
+        };
+        (cursor, position)
+    }
+
+    /// Returns the block of `key`, and the result of [`Block::search_key`].
+    #[inline]
+    fn search_key(&self, key: &[u64; K]) -> (Cursor, Result<usize, usize>) {
+        let (cursor, position) = self.estimate_position(key);
+        (
+            cursor,
+            self.blocks.get_value(cursor).search_near(key, position),
+        )
+    }
+
+    /// Prefetches the rows near the first [`PREFETCH_COUNT`] of `keys`. Their cache misses overlap,
+    /// unlike those of searches.
+    pub fn prefetch_rows(&self, keys: impl Iterator<Item = [u64; K]>) {
+        if self.row_count < MIN_PREFETCHED_ROW_COUNT {
+            return;
+        }
+        for key in keys.take(PREFETCH_COUNT) {
+            let (cursor, position) = self.estimate_position(&key);
+            self.blocks.get_value(cursor).prefetch_rows(position);
+        }
     }
 
     #[inline]
     pub fn get(&self, key: [u64; K]) -> Option<[u64; N]> {
-        let (_, block) = self.find_block(key);
-        Some(block.get_row(block.search_key(&key).ok()?))
+        let (cursor, search_result) = self.search_key(&key);
+        Some(self.blocks.get_value(cursor).get_row(search_result.ok()?))
     }
 
     /// Iterates over the rows whose key is at least `key`.
     #[inline]
     pub fn iterate_from(&self, key: [u64; K]) -> impl Iterator<Item = [u64; N]> + Clone {
-        let (mut block_key, mut block) = self.find_block(key);
-        let (Ok(mut position) | Err(mut position)) = block.search_key(&key);
+        let (mut cursor, Ok(mut position) | Err(mut position)) = self.search_key(&key);
+        let mut block = self.blocks.get_value(cursor);
         std::iter::from_fn(move || {
             while position == block.len() {
-                (block_key, block) = self
-                    .blocks
-                    .range((Excluded(*block_key), Unbounded))
-                    .next()?;
-                position = 0;
+                cursor = self.blocks.get_next(cursor)?;
+                (block, position) = (self.blocks.get_value(cursor), 0);
             }
             position += 1;
             Some(block.get_row(position - 1))
@@ -98,17 +136,29 @@ impl<const N: usize, const K: usize> RowMap<N, K> {
             .take_while(move |row| row[0] == prefix)
     }
 
-    pub fn insert(&mut self, row: [u64; N]) {
-        self.update_row(get_key(&row), |_| Some(row));
+    /// Adds each of `differences` to the count of its key, which is the last column. A count of 0 has no row.
+    pub fn add_counts(&mut self, mut differences: Vec<([u64; K], i64)>) {
+        let length = consolidate_by(
+            &mut differences,
+            |left, right| left.0.cmp(&right.0),
+            |entry| &mut entry.1,
+        );
+        for chunk in differences[..length].chunks(PREFETCH_COUNT) {
+            self.prefetch_rows(chunk.iter().map(|entry| entry.0));
+            for &(key, difference) in chunk {
+                self.update_row(key, |row| add_to_count(key, row, difference));
+            }
+        }
     }
 
-    pub fn remove(&mut self, key: [u64; K]) {
-        self.update_row(key, |_| None);
-    }
-
-    /// Adds `difference` to the count of `key`, which is the last column. A count of 0 has no row.
-    pub fn add_count(&mut self, key: [u64; K], difference: i64) {
-        self.update_row(key, |row| add_to_count(key, row, difference));
+    /// Inserts `rows` if `is_present`, and otherwise removes their keys.
+    pub fn assign_rows(&mut self, rows: impl Iterator<Item = [u64; N]>, is_present: bool) {
+        for chunk in Vec::from_iter(rows).chunks(PREFETCH_COUNT) {
+            self.prefetch_rows(chunk.iter().map(get_key));
+            for row in chunk {
+                self.update_row(get_key(row), |_| is_present.then_some(*row));
+            }
+        }
     }
 
     /// Replaces the row of `key` by `update` of that row. Returns the old and the new row.
@@ -118,9 +168,8 @@ impl<const N: usize, const K: usize> RowMap<N, K> {
         key: [u64; K],
         update: impl FnOnce(Option<[u64; N]>) -> Option<[u64; N]>,
     ) -> [Option<[u64; N]>; 2] {
-        let (&block_key, block) =
-            (self.blocks.range_mut(..=key).next_back()).expect("the first block has the least key");
-        let search_result @ (Ok(position) | Err(position)) = block.search_key(&key);
+        let (cursor, search_result @ (Ok(position) | Err(position))) = self.search_key(&key);
+        let block = self.blocks.get_value_mut(cursor);
         let old_row = search_result.is_ok().then(|| block.get_row(position));
         let new_row = update(old_row);
         self.row_count += usize::from(new_row.is_some());
@@ -130,7 +179,7 @@ impl<const N: usize, const K: usize> RowMap<N, K> {
             (Some(_), None) => {
                 block.remove_row(position);
                 if block.len() < MIN_BLOCK_LENGTH {
-                    self.merge_with_successor(block_key);
+                    self.merge_with_successor(cursor);
                 }
             }
             (Some(_), Some(row)) if block.can_hold(&row) => block.set_row(position, &row),
@@ -141,7 +190,7 @@ impl<const N: usize, const K: usize> RowMap<N, K> {
                 let mut rows = Vec::with_capacity(block.len() + 1);
                 rows.extend(block.iterate_from(0));
                 rows.splice(position..position + usize::from(old_row.is_some()), [row]);
-                self.replace_block(block_key, &rows);
+                self.replace_block(cursor, &rows);
             }
         }
         [old_row, new_row]
@@ -149,39 +198,44 @@ impl<const N: usize, const K: usize> RowMap<N, K> {
 
     /// Appends the ascending `rows`, whose keys must exceed all others.
     pub fn append_rows(&mut self, rows: impl Iterator<Item = [u64; N]>) {
-        let (mut block_key, last_block) = self.blocks.pop_last().expect("a map has a block");
-        let mut rows = last_block.iterate_from(0).chain(rows).peekable();
-        self.row_count -= last_block.len();
-        loop {
-            let block_rows = Vec::from_iter(rows.by_ref().take(MAX_BLOCK_LENGTH * 7 / 8));
-            self.row_count += block_rows.len();
-            self.replace_block(block_key, &block_rows);
-            let Some(row) = rows.peek() else { return };
-            block_key = get_key(row);
+        let cursor = self.blocks.find_entry(&[u64::MAX; K]);
+        let last_rows = Vec::from_iter(self.blocks.get_value(cursor).iterate_from(0));
+        let rows = rows.inspect(|_| self.row_count += 1);
+        let chunks = last_rows
+            .into_iter()
+            .chain(rows)
+            .chunks(MAX_BLOCK_LENGTH * 7 / 8);
+        for (number, chunk) in chunks.into_iter().enumerate() {
+            let rows = Vec::from_iter(chunk);
+            match number {
+                0 => *self.blocks.get_value_mut(cursor) = Block::from_rows(&rows),
+                _ => (self.blocks).insert(get_key(&rows[0]), Block::from_rows(&rows)),
+            }
         }
     }
 
-    fn merge_with_successor(&mut self, block_key: [u64; K]) {
-        let mut blocks = self.blocks.range(block_key..);
-        if let (Some((_, block)), Some((&next_key, next_block))) = (blocks.next(), blocks.next()) {
-            let rows = Vec::from_iter(block.iterate_from(0).chain(next_block.iterate_from(0)));
-            self.blocks.remove(&next_key);
-            self.replace_block(block_key, &rows);
+    fn merge_with_successor(&mut self, cursor: Cursor) {
+        if let Some(next_cursor) = self.blocks.get_next(cursor) {
+            let mut rows = Vec::from_iter(self.blocks.get_value(cursor).iterate_from(0));
+            rows.extend(self.blocks.remove(next_cursor).iterate_from(0));
+            self.replace_block(cursor, &rows);
         }
     }
 
-    fn replace_block(&mut self, block_key: [u64; K], mut rows: &[[u64; N]]) {
-        if rows.len() > MAX_BLOCK_LENGTH {
-            let upper_rows;
-            (rows, upper_rows) = rows.split_at(rows.len() / 2);
-            (self.blocks).insert(get_key(&upper_rows[0]), Block::from_rows(upper_rows));
+    fn replace_block(&mut self, cursor: Cursor, rows: &[[u64; N]]) {
+        let divisor = if rows.len() > MAX_BLOCK_LENGTH { 2 } else { 1 };
+        let (lower_rows, upper_rows) = rows.split_at(rows.len() / divisor);
+        *self.blocks.get_value_mut(cursor) = Block::from_rows(lower_rows);
+        if let Some(row) = upper_rows.first() {
+            (self.blocks).insert(get_key(row), Block::from_rows(upper_rows));
         }
-        self.blocks.insert(block_key, Block::from_rows(rows));
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use rand::prelude::*;
 
     use super::*;

@@ -40,7 +40,7 @@ impl<const N: usize, const K: usize> StoredMap<N, K> {
         self.update_row(key, |_| row)[0]
     }
 
-    /// Like [`RowMap::add_count`]. Returns whether the row appeared or disappeared.
+    /// Like [`RowMap::add_counts`] for one key. Returns whether the row appeared or disappeared.
     pub fn add_count(&mut self, key: [u64; K], difference: i64) -> bool {
         (self.update_row(key, |row| add_to_count(key, row, difference))).contains(&None)
     }

@@ -26,14 +26,12 @@ impl<const N: usize> UndoLog<N> {
     ) {
         // The changes of the oldest readable epoch are never undone, but can be listed.
         while let Some((old_epoch, block)) = self.epochs.remove_expired(epoch, HISTORY_EPOCHS + 1) {
-            for row in block.iterate_from(0) {
-                self.changed_keys.remove([row[0], old_epoch]);
-                expire_row(row);
-            }
+            let rows = block.iterate_from(0).inspect(|&row| expire_row(row));
+            (self.changed_keys).assign_rows(rows.map(|row| [row[0], old_epoch]), false);
         }
         // No query asks about the state before epoch 0.
         if epoch > 0 && !previous_rows.is_empty() {
-            (previous_rows.iter()).for_each(|row| self.changed_keys.insert([row[0], epoch]));
+            (self.changed_keys).assign_rows(previous_rows.iter().map(|row| [row[0], epoch]), true);
             (self.epochs).insert(epoch, (epoch, Block::from_rows(previous_rows)));
             self.last_changed_epoch = epoch;
         }
@@ -49,6 +47,13 @@ impl<const N: usize> UndoLog<N> {
         let [_, next_epoch] = next_change.filter(|change| change[0] == key)?;
         let (_, block) = self.epochs.get(next_epoch)?;
         Some(block.get_row(block.search_key(&[key]).ok()?))
+    }
+
+    /// Prefetches what [`Self::find_row`] reads first.
+    pub fn prefetch_rows(&self, keys: impl Iterator<Item = u64>, epoch: Epoch) {
+        if epoch < self.last_changed_epoch {
+            (self.changed_keys).prefetch_rows(keys.map(|key| [key, epoch + 1]));
+        }
     }
 
     /// Returns the number of keys that `epoch` changed.
@@ -74,7 +79,7 @@ impl<const N: usize> UndoLog<N> {
     pub fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
         self.epochs.restore_with(key, |epoch| {
             let block = Block::decode(value)?;
-            (block.iterate_from(0)).for_each(|row| self.changed_keys.insert([row[0], epoch]));
+            (self.changed_keys).assign_rows(block.iterate_from(0).map(|row| [row[0], epoch]), true);
             self.last_changed_epoch = epoch;
             Ok((epoch, block))
         })
