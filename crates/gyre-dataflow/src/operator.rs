@@ -61,6 +61,14 @@ pub trait Operator: 'static {
     ///
     /// The operator may compact its state, but may not change its logical content.
     fn retire_epoch(&mut self, epoch: Epoch) {}
+
+    /// Does a few milliseconds of the next run's work while the worker waits for other workers, and
+    /// returns whether more remains. See [`Context::request_idle_work`].
+    ///
+    /// The number of calls depends on timing, so they may send nothing and may change no later output.
+    fn do_idle_work(&mut self) -> bool {
+        false
+    }
 }
 
 /// The capability that an operator holds during one run: it may send at this timestamp, and
@@ -73,6 +81,7 @@ pub struct Context {
     pub(crate) notifications: SmallVec<[Iteration; 1]>,
     pub(crate) is_in_bounded_loop: bool,
     pub(crate) resumes: bool,
+    pub(crate) has_idle_work: bool,
     pub(crate) explanation: Option<String>,
     pub(crate) refusal_reason: Option<String>,
 }
@@ -86,6 +95,7 @@ impl Context {
             notifications: SmallVec::new(),
             is_in_bounded_loop: false,
             resumes: false,
+            has_idle_work: false,
             explanation: None,
             refusal_reason: None,
         }
@@ -146,6 +156,11 @@ impl Context {
     /// next round. This bounds the memory of a large output; input may stay untaken until then.
     pub fn resume_next_round(&mut self) {
         self.resumes = true;
+    }
+
+    /// Asks for calls of [`Operator::do_idle_work`] until one returns `false`.
+    pub fn request_idle_work(&mut self) {
+        self.has_idle_work = true;
     }
 
     /// Explains why this epoch will take long. Status reports show `explanation` until it ends.

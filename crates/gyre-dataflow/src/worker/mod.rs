@@ -112,6 +112,8 @@ pub struct Worker {
     statistics: WorkerStatistics,
     /// By operator, what its last run passed to [`Context::refuse_input`].
     refusal_reasons: BTreeMap<Location, String>,
+    /// The operators that have [idle work](Context::request_idle_work), with the epochs of their requests.
+    idle_operators: BTreeMap<Location, Epoch>,
 }
 
 impl Worker {
@@ -219,6 +221,7 @@ impl Worker {
             events: VecDeque::new(),
             statistics: WorkerStatistics::default(),
             refusal_reasons: BTreeMap::new(),
+            idle_operators: BTreeMap::new(),
         })
     }
 
@@ -321,12 +324,12 @@ impl Worker {
     /// A driver that minimizes latency calls this instead of [`Self::step`], and only after it has
     /// sent the batches of [`Self::advance_epochs`].
     pub fn do_idle_work(&mut self) -> Result<bool, WorkerError> {
-        self.advance_checkpoint(Epoch::MAX)
+        Ok(self.run_idle_operator()? || self.advance_checkpoint(Epoch::MAX)?)
     }
 
     /// Returns whether [`Self::do_idle_work`] may have something to do.
     pub fn has_idle_work(&self) -> bool {
-        self.stages.oldest_open_checkpoint().is_some()
+        !self.idle_operators.is_empty() || self.stages.oldest_open_checkpoint().is_some()
     }
 
     /// Does one unit of work for an epoch in flight, and returns whether there was any.

@@ -86,6 +86,9 @@ impl Worker {
         for &(_, pointstamp) in self.triggers.iter().filter(|it| it.0 == location) {
             state.add_pending(pointstamp, false);
         }
+        if context.has_idle_work {
+            self.idle_operators.insert(location, timestamp.epoch);
+        }
         if context.explanation.is_some() {
             state.explanation = context.explanation;
         }
@@ -105,6 +108,25 @@ impl Worker {
         }
         self.flush_outputs(index, task.pointstamp);
         Ok(())
+    }
+
+    /// Calls [`Operator::do_idle_work`](crate::Operator::do_idle_work) of the first operator that has
+    /// asked for it, and returns whether there is one.
+    pub(super) fn run_idle_operator(&mut self) -> Result<bool, WorkerError> {
+        let Some((location, epoch)) = self.idle_operators.pop_first() else {
+            return Ok(false);
+        };
+        let (vertex, mut has_more) = (&mut self.vertices[location], false);
+        let call = || has_more = vertex.operator.do_idle_work();
+        JobPhase::Epoch(epoch)
+            .catch_panic(|| crate::profiling::observe_call(&vertex.name, call))
+            .map_err(|message| WorkerError::Panicked {
+                operator: vertex.name.clone(),
+                epoch,
+                message,
+            })?;
+        (self.idle_operators).extend(has_more.then_some((location, epoch)));
+        Ok(true)
     }
 
     /// Runs `action`, which calls the job's routing functions, and reports a panic as one of `operator`.

@@ -7,7 +7,9 @@
 
 use std::collections::VecDeque;
 
-use gyre_dataflow::{Context, Dataflow, DecodeError, InputBatch, Partitioner, Stream};
+use gyre_dataflow::{
+    Context, Dataflow, DecodeError, Input, InputBatch, Operator, Output, Partitioner, Stream,
+};
 use gyre_model::{AccountId, EventBatch, GraphEvent};
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +25,7 @@ use crate::state::{Decoder, write_varint};
 /// [`VertexSpace::get_round_scale`] times [`gyre_dataflow::Scope::part_bytes`], which bounds a load's memory.
 const BYTES_PER_EVENT: usize = 32;
 
-/// The id is that of the previous endpoint, and is omitted.
+/// The id is that of the previous endpoint of the same direction, and is omitted.
 const REPEATED_ACCOUNT: u32 = 1;
 const REMOVAL: u32 = 2;
 const SEED: u32 = 4;
@@ -87,31 +89,86 @@ pub(super) fn build(
     let (worker, partitioner) = (dataflow.worker_index(), dataflow.partitioner());
     let event_limit = dataflow.root().part_bytes().div_ceil(BYTES_PER_EVENT)
         * VertexSpace::new(partitioner.worker_count()).get_round_scale();
-    let (mut pending_batches, mut deletions) = (VecDeque::new(), LocalDeletions::default());
-    let mut writer = EndpointWriter::new(partitioner.worker_count());
-    builder.build(move |context: &mut Context| {
-        for batch in input.take(context) {
-            deletions.scan_batch(&open_batch(&batch), batch.get_section());
-            pending_batches.push_back(batch);
-        }
-        let mut event_count = 0;
-        while event_count < event_limit
-            && let Some(batch) = pending_batches.pop_front()
+    builder.build(Decode {
+        input,
+        output,
+        sum_output,
+        worker,
+        partitioner,
+        event_limit,
+        pending_batches: VecDeque::new(),
+        deletions: LocalDeletions::default(),
+        writer: EndpointWriter::new(partitioner.worker_count()),
+        event_count: 0,
+        next_packets: None,
+    });
+    (Packet::exchange(&packets), event_sums)
+}
+
+struct Decode {
+    input: Input<InputBatch>,
+    output: Output<Packet>,
+    sum_output: Output<u64>,
+    worker: usize,
+    partitioner: Partitioner,
+    event_limit: usize,
+    // The remaining fields are empty between epochs.
+    pending_batches: VecDeque<InputBatch>,
+    deletions: LocalDeletions,
+    writer: EndpointWriter,
+    /// The number of events that `writer` has received for the next round.
+    event_count: usize,
+    next_packets: Option<Vec<Packet>>,
+}
+
+impl Decode {
+    /// Decodes one batch of the next round, or else encodes that round's packets.
+    fn prepare_packets(&mut self) {
+        if self.event_count < self.event_limit
+            && let Some(batch) = self.pending_batches.pop_front()
         {
-            event_count += write_batch(&batch, &partitioner, &mut deletions, &mut writer);
+            self.event_count += write_batch(
+                &batch,
+                &self.partitioner,
+                &mut self.deletions,
+                &mut self.writer,
+            );
+        } else {
+            self.next_packets = Some(self.writer.take_packets(self.worker));
+            self.event_count = 0;
         }
-        output.send_all(writer.take_packets(worker));
-        if pending_batches.is_empty() {
-            writer.shrink_buffers();
-            deletions = LocalDeletions::default();
-            if writer.event_sum != 0 {
-                sum_output.send(std::mem::take(&mut writer.event_sum));
+    }
+}
+
+impl Operator for Decode {
+    fn run(&mut self, context: &mut Context) {
+        for batch in self.input.take(context) {
+            (self.deletions).scan_batch(&open_batch(&batch), batch.get_section());
+            self.pending_batches.push_back(batch);
+        }
+        while self.next_packets.is_none() {
+            self.prepare_packets();
+        }
+        (self.output).send_all(self.next_packets.take().unwrap_or_default());
+        if self.pending_batches.is_empty() {
+            self.writer.shrink_buffers();
+            self.deletions = LocalDeletions::default();
+            if self.writer.event_sum != 0 {
+                (self.sum_output).send(std::mem::take(&mut self.writer.event_sum));
             }
         } else {
             context.resume_next_round();
+            context.request_idle_work();
         }
-    });
-    (Packet::exchange(&packets), event_sums)
+    }
+
+    fn do_idle_work(&mut self) -> bool {
+        let has_events = self.event_count > 0 || !self.pending_batches.is_empty();
+        if has_events && self.next_packets.is_none() {
+            self.prepare_packets();
+        }
+        has_events && self.next_packets.is_none()
+    }
 }
 
 fn open_batch(batch: &InputBatch) -> EventBatch<'_> {
@@ -129,6 +186,8 @@ fn write_batch(
     let events = open_batch(batch).graph_events();
     let event_count = events.len();
     writer.section = batch.get_section();
+    let describe_source = |source| (source, partitioner.worker_for(source), hash_source(source));
+    let mut last_source = describe_source(0);
     for event in events {
         if !deletions.is_empty() && deletions.cancel_event(event, writer.section) {
             continue;
@@ -145,11 +204,15 @@ fn write_batch(
             GraphEvent::RemoveSeed { source } => (source, source, SEED | REMOVAL),
             GraphEvent::DeleteAccount { source } => (source, source, SEED | REMOVAL | DELETION),
         };
-        let [source_worker, target_worker] = [source, target].map(|it| partitioner.worker_for(it));
+        if source != last_source.0 {
+            last_source = describe_source(source);
+        }
+        let ((_, source_worker, source_hash), target_worker) =
+            (last_source, partitioner.worker_for(target));
         writer.write_endpoint(source_worker, source, target_worker, Direction::Out, flags);
         if source != target {
             writer.write_endpoint(target_worker, target, source_worker, Direction::In, flags);
-            let hash = hash_edge(hash_source(source), target);
+            let hash = hash_edge(source_hash, target);
             let difference = if flags == REMOVAL {
                 hash.wrapping_neg()
             } else {
@@ -166,6 +229,8 @@ fn write_batch(
 struct PacketContent {
     headers: Vec<u32>,
     accounts: Vec<AccountId>,
+    /// By direction.
+    last_accounts: [AccountId; 2],
     /// Each section that differs from its predecessor or from 0, after its position in `headers`.
     sections: Vec<(usize, u16)>,
 }
@@ -204,7 +269,7 @@ impl EndpointWriter {
         if content.sections.last().map_or(0, |it| it.1) != self.section {
             (content.sections).push((content.headers.len(), self.section));
         }
-        if content.accounts.last() == Some(&account) {
+        if std::mem::replace(&mut content.last_accounts[direction as usize], account) == account {
             flags |= REPEATED_ACCOUNT;
         } else {
             content.accounts.push(account);
@@ -225,6 +290,7 @@ impl EndpointWriter {
             }
             content.headers.clear();
             content.accounts.clear();
+            content.last_accounts = [0; 2];
         })
     }
 
@@ -246,13 +312,14 @@ pub(super) fn read_endpoints(
 ) -> Result<(), DecodeError> {
     let (mut decoder, flag_shift) = (Decoder::new(&packet.bytes), get_flag_shift(worker_count));
     let (headers, mut ids) = (read_column(&mut decoder)?, read_column(&mut decoder)?);
-    let (start, mut account) = (endpoints.len(), AccountId::default());
+    let (start, mut last_accounts) = (endpoints.len(), [0; 2]);
     accounts.reserve(headers.len());
     endpoints.reserve(headers.len());
     for header in headers {
         let flags = (header >> flag_shift) as u32;
+        let account = &mut last_accounts[header as usize & 1];
         if flags & REPEATED_ACCOUNT == 0 {
-            account = (ids.next()).ok_or_else(|| DecodeError::new("an endpoint has no id"))?;
+            *account = (ids.next()).ok_or_else(|| DecodeError::new("an endpoint has no id"))?;
         }
         let endpoint = Endpoint {
             peer: ((header & !(u64::MAX << flag_shift)) >> 1) as u16,
@@ -262,7 +329,7 @@ pub(super) fn read_endpoints(
             is_addition: flags & REMOVAL == 0,
             is_deletion: flags & DELETION != 0,
         };
-        accounts.push(account);
+        accounts.push(*account);
         endpoints.push(ResolvedEndpoint { index: 0, endpoint });
     }
     let mut sections = Vec::new();

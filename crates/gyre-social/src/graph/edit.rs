@@ -9,15 +9,17 @@ use gyre_dataflow::{
 };
 
 use super::checkpoint::{decode_changes, encode_changes};
-use super::column::read_column;
 use super::decode::{Position, RETAINED_CAPACITY};
 use super::deletion::{Deletion, DeletionPositions, DeletionStreams, read_removals};
 use super::digests::IneffectiveEvents;
 use super::event_sorter::EventSorter;
+use super::neighbors::NeighborReader;
 use super::packet::Packet;
 use super::resolve::{ResolvedEndpoint, ResolvedStreams};
-use super::{Direction, EdgeChanges, Graph, GraphChanges, ListSnapshot, SharedGraph, Vertex};
-use crate::state::{Assignment, Decoder, LargeArray, ListEdit, Lookahead, PackedLists};
+use super::{
+    Direction, EdgeChanges, Graph, GraphChanges, ListSnapshot, SharedGraph, Vertex, VertexSpace,
+};
+use crate::state::{Assignment, LargeArray, ListEdit, Lookahead, PackedLists};
 
 /// The bytes of a [part](gyre_dataflow::Scope::part_bytes) per event of a sorted run.
 const BYTES_PER_RUN_EVENT: usize = 8;
@@ -55,6 +57,8 @@ pub(super) fn build(
         output,
         ineffective_output,
         graph: graph.clone(),
+        pending_endpoints: Vec::new(),
+        pending_neighbors: Vec::new().into_iter(),
         unpaired_endpoints: vec![VecDeque::new(); dataflow.worker_count()],
         edge_events: Direction::BOTH.map(|_| EventSorter::new(run_length)),
         seed_events: EventSorter::new(run_length),
@@ -74,6 +78,9 @@ struct Edit {
     output: Output<Rc<GraphChanges>>,
     ineffective_output: Output<IneffectiveEvents>,
     graph: SharedGraph,
+    /// The input of the last run, which a large epoch processes while the worker is idle.
+    pending_endpoints: Vec<ResolvedEndpoint>,
+    pending_neighbors: std::vec::IntoIter<Packet>,
     /// The endpoints whose neighbors have not arrived, by peer.
     unpaired_endpoints: Vec<VecDeque<ResolvedEndpoint>>,
     /// The events of the current epoch so far, by direction.
@@ -140,9 +147,10 @@ impl EditEffects {
 }
 
 impl Edit {
-    /// Pairs the endpoints with the neighbors that have arrived.
-    fn receive_events(&mut self, context: &Context, graph: &Graph) {
-        for resolved in self.endpoints.take(context) {
+    /// Queues the pending endpoints, and pairs those of one pending packet with their neighbors.
+    /// Returns whether there was a packet.
+    fn pair_events(&mut self, space: VertexSpace) -> bool {
+        for resolved in std::mem::take(&mut self.pending_endpoints) {
             match resolved.endpoint.direction {
                 Some(_) => {
                     self.unpaired_endpoints[usize::from(resolved.endpoint.peer)].push_back(resolved)
@@ -150,22 +158,26 @@ impl Edit {
                 None => self.seed_events.push(resolved, Vertex(0)),
             }
         }
-        for Packet { sender, bytes, .. } in self.neighbors.take(context) {
-            let indexes = read_column(&mut Decoder::new(&bytes));
-            let endpoints = &mut self.unpaired_endpoints[sender];
-            for index in indexes.expect("graph.resolve writes valid packets") {
-                let resolved = endpoints
-                    .pop_front()
-                    .expect("an endpoint precedes its neighbor");
-                let side = usize::from(resolved.endpoint.direction == Some(Direction::In));
-                self.edge_events[side].push(resolved, graph.space().vertex(sender, index as u32));
-            }
+        let Some(Packet { sender, bytes, .. }) = self.pending_neighbors.next() else {
+            return false;
+        };
+        let mut reader = NeighborReader::new(&bytes).expect("graph.resolve writes valid packets");
+        for resolved in self.unpaired_endpoints[sender].drain(..reader.len()) {
+            let direction = resolved.endpoint.direction.unwrap_or(Direction::Out);
+            let index = reader
+                .read_index(direction)
+                .expect("a packet has an index per flag");
+            self.edge_events[direction as usize].push(resolved, space.vertex(sender, index));
         }
-        for deletion in self.deletions.take(context) {
+        true
+    }
+
+    fn receive_deletions(&mut self, deletions: Vec<Deletion>, removals: &[Packet]) {
+        for deletion in deletions {
             self.deletion_positions.insert(deletion);
         }
-        for packet in self.removals.take(context) {
-            read_removals(&packet, |direction, index, neighbor| {
+        for packet in removals {
+            read_removals(packet, |direction, index, neighbor| {
                 self.edge_events[direction as usize].push_removal(index, neighbor);
             });
         }
@@ -240,7 +252,15 @@ impl Operator for Edit {
     fn run(&mut self, context: &mut Context) {
         let shared_graph = self.graph.clone();
         let graph = &mut *shared_graph.borrow_mut();
-        self.receive_events(context, graph);
+        while self.pair_events(graph.space()) {}
+        self.pending_endpoints = self.endpoints.take(context);
+        self.pending_neighbors = self.neighbors.take(context).into_iter();
+        let (deletions, removals) = (self.deletions.take(context), self.removals.take(context));
+        if !context.is_complete() && deletions.is_empty() && removals.is_empty() {
+            return context.request_idle_work();
+        }
+        while self.pair_events(graph.space()) {}
+        self.receive_deletions(deletions, &removals);
         if !context.is_complete() {
             return;
         }
@@ -250,6 +270,11 @@ impl Operator for Edit {
             graph.history.insert(context.epoch(), changes.clone());
             self.output.send(changes);
         }
+    }
+
+    fn do_idle_work(&mut self) -> bool {
+        let space = self.graph.borrow().space();
+        self.pair_events(space)
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter) {

@@ -18,6 +18,7 @@ pub(crate) mod digests;
 mod edit;
 mod event_sorter;
 mod idle_accounts;
+mod neighbors;
 pub(crate) mod packet;
 mod resolve;
 mod store;

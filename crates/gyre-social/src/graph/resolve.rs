@@ -7,11 +7,11 @@ use gyre_model::AccountId;
 
 use super::accounts::AccountDirectory;
 use super::capacity::check_capacity;
-use super::column::write_column;
-use super::decode::{Endpoint, RETAINED_CAPACITY, read_endpoints};
+use super::decode::{Endpoint, read_endpoints};
 use super::deletion::Deletion;
+use super::neighbors::NeighborWriter;
 use super::packet::Packet;
-use super::{Graph, SharedGraph};
+use super::{Direction, Graph, SharedGraph};
 use crate::state::{
     Decoder, LargeArray, Lookahead, PackedLists, RollingSnapshot, SnapshotRecord, write_varint,
 };
@@ -34,8 +34,8 @@ pub(super) struct ResolvedEndpoint {
 /// Two workers receive the events that they share in the same order, so a neighbor needs no key.
 pub(super) struct ResolvedStreams {
     pub endpoints: Stream<ResolvedEndpoint>,
-    /// One round later, from each peer, a column with one value per edge endpoint with that peer and
-    /// in their order: the local index of the neighbor.
+    /// One round later, from each peer, the [neighbor](super::neighbors) of each edge endpoint with
+    /// that peer, in their order.
     pub neighbors: Stream<Packet>,
     /// The deletions of this worker's accounts.
     pub deletions: Stream<Deletion>,
@@ -59,7 +59,7 @@ pub(super) fn build(
         neighbor_output,
         deletion_output,
         worker: dataflow.worker_index(),
-        neighbor_indexes: vec![Vec::new(); dataflow.worker_count()],
+        neighbor_indexes: vec![NeighborWriter::default(); dataflow.worker_count()],
         graph: graph.clone(),
         snapshot: RollingSnapshot::new(2),
         restored_ids: LargeArray::new(),
@@ -79,7 +79,7 @@ struct Resolve {
     deletion_output: Output<Deletion>,
     worker: usize,
     /// By peer; empty between runs.
-    neighbor_indexes: Vec<Vec<u32>>,
+    neighbor_indexes: Vec<NeighborWriter>,
     graph: SharedGraph,
     snapshot: RollingSnapshot,
     restored_ids: LargeArray<Option<AccountId>>,
@@ -134,24 +134,18 @@ impl Resolve {
     /// Returns the packets that tell each peer the indexes of `endpoints`.
     fn encode_neighbors(&mut self, endpoints: &[ResolvedEndpoint]) -> Vec<Packet> {
         let buffers = &mut self.neighbor_indexes;
-        let mut endpoints = endpoints
-            .iter()
-            .filter(|it| it.endpoint.direction.is_some());
-        while let Some(resolved) = endpoints.next() {
+        let mut endpoints = (endpoints.iter())
+            .filter_map(|resolved| Some((resolved, resolved.endpoint.direction?)));
+        while let Some((resolved, direction)) = endpoints.next() {
             let peer = usize::from(resolved.endpoint.peer);
             // Both endpoints of an edge within this worker are here, and each needs the other.
             if peer == self.worker {
-                let target = endpoints.next().expect("a target follows its source");
-                buffers[peer].push(target.index);
+                let (target, _) = endpoints.next().expect("a target follows its source");
+                buffers[peer].push(Direction::Out, target.index);
             }
-            buffers[peer].push(resolved.index);
+            buffers[peer].push(direction.reverse(), resolved.index);
         }
-        Packet::encode_all(self.worker, buffers, |indexes, bytes| {
-            if !indexes.is_empty() {
-                write_column(indexes, bytes);
-                indexes.clear();
-            }
-        })
+        Packet::encode_all(self.worker, buffers, NeighborWriter::take_bytes)
     }
 
     fn record_change(&mut self, accounts: &AccountDirectory, index: u32) {
@@ -201,7 +195,7 @@ impl Operator for Resolve {
         let packets = self.encode_neighbors(&endpoints);
         if context.is_complete() {
             graph.accounts.update_order();
-            (self.neighbor_indexes.iter_mut()).for_each(|it| it.shrink_to(RETAINED_CAPACITY));
+            (self.neighbor_indexes.iter_mut()).for_each(NeighborWriter::shrink_buffers);
         }
         self.neighbor_output.send_all(packets);
         self.endpoint_output.send_all(endpoints);
