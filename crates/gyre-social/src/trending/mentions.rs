@@ -12,6 +12,10 @@ use super::frequent::{FrequentAuthorFilter, Subscription};
 use super::totals::write_request_entry;
 use crate::graph::packet::Packet;
 
+/// The number of distinct topics after which the search for repeated ones starts again. Its table
+/// then stays in the second-level cache, and a larger epoch requests some topics more than once.
+const MAX_SEARCHED_TOPIC_COUNT: usize = 7 << 10;
+
 /// The mentions that one worker read in one epoch.
 #[derive(Clone, Default)]
 pub(super) struct UnresolvedMentions {
@@ -19,7 +23,7 @@ pub(super) struct UnresolvedMentions {
     pub authors: Vec<AccountId>,
     /// The topic of each mention, as an index of `topic_owners`.
     pub topic_numbers: Vec<u32>,
-    /// The owner of each distinct topic. Each request lists its topics in this order.
+    /// The owner of each requested topic. Each request lists its topics in this order.
     pub topic_owners: Vec<usize>,
     /// The [frequent](super::frequent) authors, in ascending order.
     pub frequent_authors: Vec<AccountId>,
@@ -101,9 +105,13 @@ impl Decode {
         mentions.authors.reserve(message_count * 3 / 2);
         mentions.topic_numbers.reserve(message_count * 3 / 2);
         let mut topics = Vec::<DistinctTopic>::with_capacity(message_count);
-        let mut numbers = HashTable::<u32>::with_capacity(message_count);
+        let mut numbers =
+            HashTable::<u32>::with_capacity(message_count.min(MAX_SEARCHED_TOPIC_COUNT));
         for message in messages.flatten() {
             for bytes in message.topics {
+                if numbers.len() == MAX_SEARCHED_TOPIC_COUNT {
+                    numbers.clear();
+                }
                 let exchange_key = self.partitioner.hash_bytes(bytes);
                 let entry = numbers.entry(
                     exchange_key,

@@ -55,26 +55,6 @@ pub(super) struct Stage {
     pub input: StageInput,
 }
 
-/// The standard graph leaves 1/4,700 of all degrees outside its core. A larger share is not gathered,
-/// because the epoch that ends the gathering handles all of it.
-const MIN_GATHERED_DIVISOR: u64 = 1024;
-
-/// Nor is more than this fraction of a base worker's share of all degrees.
-const GATHERED_SHARE_DIVISOR: u64 = 4;
-
-/// Returns whether the accounts outside `coverage` are too many to be gathered on one worker.
-fn is_residual_large(
-    coverage: &Coverage,
-    was_large: bool,
-    environment: &StageEnvironment<'_>,
-) -> bool {
-    let worker_count = environment.partitioner.worker_count() as u64;
-    let divisor = (GATHERED_SHARE_DIVISOR * worker_count).max(MIN_GATHERED_DIVISOR);
-    let max_volume =
-        (environment.parameters.max_gathered_volume).max(coverage.total_volume / divisor);
-    reaches_with_hysteresis(coverage.outside_volume, max_volume, was_large)
-}
-
 impl Stage {
     pub fn new(core: u8, rule: Rule) -> Self {
         Self {
@@ -145,7 +125,12 @@ impl Stage {
         }
         let was_large = self.is_residual_large;
         let is_last = self.rule == Rule::Election(CoreKind::Disabled);
-        self.is_residual_large = is_last && is_residual_large(&coverage, was_large, environment);
+        self.is_residual_large = is_last
+            && reaches_with_hysteresis(
+                coverage.outside_volume,
+                parameters.max_gathered_volume,
+                was_large,
+            );
 
         let affected_indexes = self.list_affected_indexes(old_rule, was_large, graph);
         (input.visits).extend(affected_indexes.into_iter().map(|index| (index, 0)));

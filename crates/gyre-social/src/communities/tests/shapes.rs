@@ -354,7 +354,7 @@ fn gathering_worker_gets_a_small_part_of_a_large_graph_of_any_shape() {
 }
 
 #[test]
-fn gathering_on_few_workers_ends_with_a_thousandth_of_the_graph() {
+fn gathering_ends_at_max_gathered_volume_beside_a_large_core() {
     const FIRST_PAIR_ID: AccountId = 1 << 20;
     let parameters = Parameters {
         max_gathered_volume: 4,
@@ -368,7 +368,7 @@ fn gathering_on_few_workers_ends_with_a_thousandth_of_the_graph() {
         let create_pair = |it| (FIRST_PAIR_ID + 2 * it, FIRST_PAIR_ID + 2 * it + 1);
         (fixture.run_epoch(&Vec::from_iter(indexes.map(create_pair)), &[])).round_count
     };
-    let [gathered_round_count, round_count] = [0..15, 15..25].map(&mut add_pairs);
+    let [gathered_round_count, round_count] = [0..1, 1..3].map(&mut add_pairs);
     assert!(
         round_count > gathered_round_count,
         "round_count {round_count} shows no distributed level; gathering took {gathered_round_count}"
