@@ -131,6 +131,8 @@ fn read_view_file(file_system: &dyn FileSystem) -> io::Result<Option<ViewFile>> 
 pub(super) fn has_same_membership(left: &ClusterView, right: &ClusterView) -> bool {
     left.metadata_replicas == right.metadata_replicas
         && left.nodes.keys().eq(right.nodes.keys())
+        && (left.nodes.values().zip(right.nodes.values()))
+            .all(|(left, right)| left.peer_address == right.peer_address)
         && left.removed_nodes().eq(right.removed_nodes())
 }
 
@@ -139,6 +141,16 @@ mod tests {
     use gyre_storage::SimulatedFileSystem;
 
     use super::*;
+
+    #[test]
+    fn change_of_an_address_is_a_change_of_membership() {
+        let cluster = gyre_service::testing::build_cluster(3, 0, 3);
+        let view = gyre_service::control::build_initial_view(&cluster);
+        let mut changed_view = view.clone();
+        assert!(has_same_membership(&view, &changed_view));
+        changed_view.nodes.values_mut().last().unwrap().peer_address = "other:8400".to_owned();
+        assert!(!has_same_membership(&view, &changed_view));
+    }
 
     #[test]
     fn view_of_another_cluster_is_ignored() {

@@ -84,7 +84,7 @@ impl Fixture {
         let credentials = authority.map(|authority| authority.issue_credentials(&[]).unwrap());
         let metrics = Arc::new(Registry::default());
         let (transport, network_thread) = Transport::new(TransportConfig {
-            peer_address: String::new(),
+            peer_address: self.cluster.initial_members[index].peer_address.clone(),
             node_id: NodeId(index as u32),
             incarnation: rand::random(),
             cluster: Arc::new(self.cluster.clone()),
@@ -247,6 +247,17 @@ fn restarted_peer_is_reported_and_reachable_again() {
     drop(second);
     first.expect_event(Event::Disconnected(NodeId(1)));
     first.connect_to(&fixture.start_endpoint(1, None));
+}
+
+#[test]
+fn peer_connects_from_a_new_address_while_its_former_one_is_silent() {
+    let (fixture, former_listener) = (Fixture::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let [endpoint, moved_endpoint] = [0, 1].map(|index| fixture.start_endpoint(index, None));
+    let former_address = former_listener.local_addr().unwrap().to_string();
+    endpoint.transport.add_peer(NodeId(1), &former_address);
+    endpoint.send_packets([(Lane::Normal, 0, 8)]);
+    let _unanswered_connection = former_listener.accept().unwrap();
+    moved_endpoint.connect_to(&endpoint);
 }
 
 #[test]

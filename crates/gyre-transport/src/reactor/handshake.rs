@@ -232,10 +232,16 @@ impl Reactor {
 
     /// Returns whether the accepted connection that sent `hello` loses to this node's own.
     ///
-    /// When two nodes connect at once, the one with the smaller id keeps its connection.
+    /// When two nodes connect at once, the one with the smaller id keeps its connection, unless
+    /// that goes to an address which the other has left.
     fn is_duplicate(&self, hello: &Hello) -> bool {
         match self.peers.get(&hello.sender) {
-            Some(PeerState::Connecting(_)) => self.node_id < hello.sender,
+            Some(PeerState::Connecting(_)) => {
+                let peer_addresses = self.transport.peer_addresses.read();
+                let has_same_address = (peer_addresses.get(&hello.sender))
+                    .is_some_and(|address| hash_address(address) == hello.stamp.address_hash);
+                self.node_id < hello.sender && has_same_address
+            }
             Some(PeerState::Established(token)) => hello
                 .stamp
                 .is_older_than(self.connections[token].peer_stamp),
@@ -280,6 +286,10 @@ impl Reactor {
         self.ready_sockets.push((token, false));
         handler.handle_connect(peer);
     }
+}
+
+pub(super) fn hash_address(peer_address: &str) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(peer_address.as_bytes())
 }
 
 /// Returns the first address of `host:port`, preferring IPv4. A node must listen on the address that

@@ -154,7 +154,7 @@ impl Reactor {
             last_stamp: HandshakeStamp {
                 incarnation: config.incarnation,
                 sequence: 0,
-                address_hash: xxhash_rust::xxh3::xxh3_64(config.peer_address.as_bytes()),
+                address_hash: handshake::hash_address(&config.peer_address),
             },
             tls: config.tls,
             metrics: SocketMetrics::register(&config.metrics),
