@@ -4,9 +4,6 @@ use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::ops::{Bound, Range, RangeBounds};
 
-/// The entries at the end of a map among which most lookups end.
-const RECENT_ENTRY_COUNT: usize = 17;
-
 /// A map whose entries lie in key order in one ring buffer, which it keeps when it becomes empty.
 ///
 /// An insertion or removal moves the entries between its key and the nearer end. That beats a
@@ -111,6 +108,17 @@ impl<K: Ord, V> SortedMap<K, V> {
         self.entries.iter_mut().map(|(_, value)| value)
     }
 
+    /// Iterates over the entries in ascending order.
+    #[inline]
+    pub fn iter_mut(&mut self) -> impl DoubleEndedIterator<Item = (&K, &mut V)> {
+        self.entries.iter_mut().map(|(key, value)| (&*key, value))
+    }
+
+    /// Removes the entries for which `is_kept` returns `false`. It visits them in ascending order.
+    pub fn retain(&mut self, mut is_kept: impl FnMut(&K, &V) -> bool) {
+        self.entries.retain(|(key, value)| is_kept(key, value));
+    }
+
     /// Iterates over the entries in `keys`, in ascending order.
     #[inline]
     pub fn range(&self, keys: impl RangeBounds<K>) -> impl Iterator<Item = &(K, V)> {
@@ -140,12 +148,13 @@ impl<K: Ord, V> SortedMap<K, V> {
             Some(Ordering::Equal) => return Ok(length - 1),
             Some(Ordering::Greater) => {}
         }
-        let mut start = length.saturating_sub(RECENT_ENTRY_COUNT);
-        if start > 0 && self.entries[start].0 > *key {
-            start = 0;
+        // Most keys lie near the end, and the older entries are not in the cache.
+        let (mut start, mut count) = (length - 1, 0);
+        while start > 0 && (count == 0 || self.entries[start].0 > *key) {
+            count = (2 * count + 1).min(start);
+            start -= count;
         }
         // Epochs in flight advance in no fixed order, so a branch on a key would be mispredicted.
-        let mut count = length - 1 - start;
         while count > 1 {
             let middle = start + count / 2;
             start = std::hint::select_unpredictable(self.entries[middle].0 > *key, start, middle);

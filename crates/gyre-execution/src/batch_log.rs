@@ -10,8 +10,8 @@ use gyre_storage::File;
 
 use super::spill::{SpillFiles, SpillLocation};
 
-/// Bounds the memory that an epoch wastes if it has fewer rounds than expected.
-const MAX_RESERVED_ROUNDS: usize = 48;
+/// Bounds the memory that an epoch wastes if it has fewer batches than expected.
+const MAX_RESERVED_BATCHES: usize = 4096;
 
 enum Payload {
     Resident(Bytes),
@@ -24,33 +24,32 @@ struct RetainedBatch {
     payload: Payload,
 }
 
-/// Batches by receiving worker, epoch and round. Each map grows at its end.
+/// The batches of one epoch, by round and receiving worker. A hop appends to it, and so touches few cache lines.
+type EpochBatches = SortedMap<(u32, u32), RetainedBatch>;
+
 #[derive(Default)]
-struct Batches(SortedMap<usize, SortedMap<Epoch, SortedMap<u32, RetainedBatch>>>);
+struct Batches(SortedMap<Epoch, EpochBatches>);
 
 impl Batches {
     fn get(&self, receiver: usize, position: RoundPosition) -> &RetainedBatch {
-        let rounds = (self.0.get(&receiver)).and_then(|epochs| epochs.get(&position.epoch));
-        (rounds.and_then(|rounds| rounds.get(&position.round)))
+        (self.0.get(&position.epoch))
+            .and_then(|batches| batches.get(&(position.round, receiver as u32)))
             .unwrap_or_else(|| panic!("no batch for receiver {receiver} at {position:?}"))
     }
 
-    fn get_rounds_mut(
-        &mut self,
-        receiver: usize,
-        epoch: Epoch,
-    ) -> &mut SortedMap<u32, RetainedBatch> {
-        let epochs = self.0.get_or_insert_with(receiver, SortedMap::default);
-        // Most epochs have as many rounds as the oldest, and growing a map copies it.
-        let oldest_length = epochs.range(..).next().map_or(0, |entry| entry.1.len());
-        let capacity = oldest_length.min(MAX_RESERVED_ROUNDS);
-        epochs.get_or_insert_with(epoch, || SortedMap::with_capacity(capacity))
+    fn get_epoch_mut(&mut self, epoch: Epoch) -> &mut EpochBatches {
+        // Most epochs have as many batches as the oldest, and growing a map copies it.
+        let oldest_length = self.0.range(..).next().map_or(0, |entry| entry.1.len());
+        let capacity = oldest_length.min(MAX_RESERVED_BATCHES);
+        (self.0).get_or_insert_with(epoch, || SortedMap::with_capacity(capacity))
     }
 }
 
 /// Retains batches for subscribers that start later, the newest in memory and the rest on disk.
 pub struct BatchLog {
     batches: Batches,
+    /// One more than the greatest receiver of any batch so far.
+    receiver_count: usize,
     /// The keys and lengths of the resident batches, in order of production.
     resident: VecDeque<(usize, RoundPosition, usize)>,
     resident_byte_count: u64,
@@ -63,6 +62,7 @@ impl BatchLog {
     pub fn new(spill_files: SpillFiles, max_resident_bytes: u64) -> Self {
         Self {
             batches: Batches::default(),
+            receiver_count: 0,
             resident: VecDeque::new(),
             resident_byte_count: 0,
             max_resident_bytes,
@@ -96,6 +96,7 @@ impl BatchLog {
     ///
     /// Panics if there is one already.
     pub fn insert(&mut self, receiver: usize, position: RoundPosition, hop: u8, payload: Bytes) {
+        self.receiver_count = self.receiver_count.max(receiver + 1);
         self.resident_byte_count += payload.len() as u64;
         self.resident.push_back((receiver, position, payload.len()));
         let batch = RetainedBatch {
@@ -105,8 +106,8 @@ impl BatchLog {
         };
         let previous = self
             .batches
-            .get_rounds_mut(receiver, position.epoch)
-            .insert(position.round, batch);
+            .get_epoch_mut(position.epoch)
+            .insert((position.round, receiver as u32), batch);
         assert!(
             previous.is_none(),
             "second batch for receiver {receiver} at {position:?}"
@@ -119,14 +120,18 @@ impl BatchLog {
         receiver: usize,
         start: RoundPosition,
     ) -> impl Iterator<Item = RoundPosition> {
-        (self.batches.0.get(&receiver).into_iter())
-            .flat_map(move |epochs| epochs.range(start.epoch..))
-            .flat_map(|&(epoch, ref rounds)| {
-                rounds
-                    .keys()
-                    .map(move |&round| RoundPosition { epoch, round })
-            })
-            .skip_while(move |&position| position < start)
+        (self.batches.0.range(start.epoch..)).flat_map(move |&(epoch, ref batches)| {
+            let first_round = if epoch == start.epoch { start.round } else { 0 };
+            (batches.range((first_round, 0)..))
+                .filter(move |(key, _)| key.1 as usize == receiver)
+                .map(move |&((round, _), _)| RoundPosition { epoch, round })
+        })
+    }
+
+    /// Returns whether a batch for `receiver` at `position` is retained.
+    pub fn has_batch(&self, receiver: usize, position: RoundPosition) -> bool {
+        (self.batches.0.get(&position.epoch))
+            .is_some_and(|batches| batches.contains_key(&(position.round, receiver as u32)))
     }
 
     /// Returns the hop and payload of the retained batch for `receiver` at `position`.
@@ -156,8 +161,8 @@ impl BatchLog {
             };
             let spilled = self.resident.drain(..locations.len());
             for ((receiver, position, length), location) in spilled.zip(locations) {
-                let rounds = self.batches.get_rounds_mut(receiver, position.epoch);
-                let batch = rounds.get_mut(&position.round);
+                let batches = self.batches.get_epoch_mut(position.epoch);
+                let batch = batches.get_mut(&(position.round, receiver as u32));
                 batch.expect("a resident batch is retained").payload = Payload::Spilled(location);
                 self.resident_byte_count -= length as u64;
             }
@@ -177,17 +182,17 @@ impl BatchLog {
 
     /// Moves all spilled batches back to memory, and removes their files.
     pub fn load_spilled_batches(&mut self) -> io::Result<()> {
-        for receiver in Vec::from_iter(self.batches.0.keys().copied()) {
-            let positions =
-                Vec::from_iter(self.list_positions(receiver, RoundPosition::start_of(0)));
-            for position in positions.into_iter().rev() {
-                let rounds = self.batches.get_rounds_mut(receiver, position.epoch);
-                let batch = (rounds.get_mut(&position.round)).expect("a listed batch is retained");
+        for (&epoch, batches) in self.batches.0.iter_mut().rev() {
+            for (&(round, receiver), batch) in batches.iter_mut().rev() {
                 if let Payload::Spilled(location) = batch.payload {
                     batch.payload = Payload::Resident(self.spill_files.read_payload(location)?);
                     self.spill_files.release_payload(location);
-                    self.resident
-                        .push_front((receiver, position, batch.length as usize));
+                    let position = RoundPosition { epoch, round };
+                    (self.resident).push_front((
+                        receiver as usize,
+                        position,
+                        batch.length as usize,
+                    ));
                     self.resident_byte_count += batch.length;
                 }
             }
@@ -201,34 +206,37 @@ impl BatchLog {
         &mut self,
         get_end: impl Fn(usize) -> RoundPosition,
     ) -> io::Result<BTreeMap<usize, RoundPosition>> {
-        let mut last_positions = BTreeMap::new();
-        for receiver in Vec::from_iter(self.batches.0.keys().copied()) {
-            let (end, mut last_position) = (get_end(receiver), None);
-            let mut release_batch = |epoch, (round, batch): (u32, RetainedBatch)| {
-                last_position = Some(RoundPosition { epoch, round });
+        let ends = Vec::from_iter((0..self.receiver_count).map(get_end));
+        let Some(last_end) = ends.iter().max() else {
+            return Ok(BTreeMap::new());
+        };
+        let mut last_positions = vec![None; ends.len()];
+        for (&epoch, batches) in self.batches.0.iter_mut() {
+            if RoundPosition::start_of(epoch) >= *last_end {
+                break;
+            }
+            batches.retain(|&(round, receiver), batch| {
+                let position = RoundPosition { epoch, round };
+                if position >= ends[receiver as usize] {
+                    return true;
+                }
+                last_positions[receiver as usize] = Some(position);
                 match batch.payload {
                     Payload::Resident(_) => self.resident_byte_count -= batch.length,
                     Payload::Spilled(location) => self.spill_files.release_payload(location),
                 }
-            };
-            let epochs = self
-                .batches
-                .0
-                .get_or_insert_with(receiver, SortedMap::default);
-            for (epoch, mut rounds) in epochs.drain(..end.epoch) {
-                rounds.drain(..).for_each(|it| release_batch(epoch, it));
-            }
-            if let Some(rounds) = epochs.get_mut(&end.epoch) {
-                (rounds.drain(..end.round)).for_each(|it| release_batch(end.epoch, it));
-            }
-            last_positions.extend(last_position.map(|position| (receiver, position)));
+                false
+            });
         }
-        if !last_positions.is_empty() {
-            (self.resident)
-                .retain(|(receiver, position, _)| Some(position) > last_positions.get(receiver));
+        if last_positions.iter().any(Option::is_some) {
+            self.batches.0.retain(|_, batches| !batches.is_empty());
+            (self.resident).retain(|&(receiver, position, _)| position >= ends[receiver]);
             self.spill_files.remove_released_segments()?;
         }
-        Ok(last_positions)
+        let last_positions = last_positions.into_iter().enumerate();
+        Ok(BTreeMap::from_iter(last_positions.filter_map(
+            |(receiver, position)| Some((receiver, position?)),
+        )))
     }
 }
 

@@ -21,8 +21,8 @@ use super::publisher::InstanceId;
 /// The digests of the batches that an instance has received since the released checkpoint.
 #[derive(Default)]
 pub struct ReceivedDigests {
-    /// Indexed by sender.
-    digests: Vec<SortedMap<Epoch, BatchDigest>>,
+    /// By epoch and sender, so that the digests of one hop are adjacent.
+    digests: SortedMap<Epoch, SortedMap<usize, BatchDigest>>,
     /// Batches that overtook an earlier round's, as a small one can on a separate connection.
     early_batches: BTreeMap<(usize, RoundPosition), Bytes>,
 }
@@ -36,10 +36,8 @@ impl ReceivedDigests {
         payload: &Bytes,
     ) -> Result<(), DecodeError> {
         let RoundPosition { epoch, round } = position;
-        if sender >= self.digests.len() {
-            self.digests.resize_with(sender + 1, SortedMap::default);
-        }
-        let digest = self.digests[sender].get_or_insert_with(epoch, BatchDigest::default);
+        let digests = self.digests.get_or_insert_with(epoch, SortedMap::default);
+        let digest = digests.get_or_insert_with(sender, BatchDigest::default);
         if round > digest.round_count() {
             self.early_batches
                 .insert((sender, position), payload.clone());
@@ -58,18 +56,15 @@ impl ReceivedDigests {
 
     /// Returns the digest of each epoch of `sender`.
     pub fn list_digests(&self, sender: usize) -> Vec<(Epoch, BatchDigest)> {
-        (self.digests.get(sender).into_iter())
-            .flat_map(|digests| digests.range(..))
+        (self.digests.range(..))
+            .filter_map(|(epoch, digests)| Some((*epoch, digests.get(&sender)?.clone())))
             .filter(|(_, digest)| digest.round_count() > 0)
-            .cloned()
             .collect()
     }
 
     /// Forgets the epochs up to and including `epoch`, which no instance will replay.
     pub fn release_through(&mut self, epoch: Epoch) {
-        for digests in &mut self.digests {
-            digests.drain(..=epoch).for_each(drop);
-        }
+        self.digests.drain(..=epoch).for_each(drop);
         self.early_batches.retain(|key, _| key.1.epoch > epoch);
     }
 }
@@ -185,7 +180,7 @@ impl ExpectedDigests {
             let previous_round_count = actual.round_count();
             for round in previous_round_count..expected.round_count() {
                 let position = RoundPosition { epoch, round };
-                if log.list_positions(receiver, position).next() != Some(position) {
+                if !log.has_batch(receiver, position) {
                     break;
                 }
                 let (_, payload) = log.read_batch(receiver, position)?;

@@ -37,6 +37,8 @@ pub struct Subscriber {
     generation: u64,
     session: u64,
     sources: BTreeMap<InstanceId, SenderSubscription>,
+    /// Whether any of `sources` may need a `Subscribe`. It only saves a pass per poll.
+    has_due_sources: bool,
     /// The fragments so far of each sender's incomplete batch.
     ///
     /// A former source keeps sending, and repeats nothing if it becomes a source again.
@@ -50,6 +52,7 @@ impl Subscriber {
             generation,
             session,
             sources: BTreeMap::new(),
+            has_due_sources: false,
             partial_batches: BTreeMap::new(),
         }
     }
@@ -63,6 +66,7 @@ impl Subscriber {
             (instance, source)
         };
         self.sources = instances.map(keep_state).collect();
+        self.has_due_sources = true;
     }
 
     /// Repeats the subscription to each instance of `senders`, for which the subscriber has long waited.
@@ -71,6 +75,7 @@ impl Subscriber {
     pub fn repeat_subscriptions(&mut self, senders: &[usize]) {
         for (_, source) in (self.sources.iter_mut()).filter(|(it, _)| senders.contains(&it.0)) {
             source.subscribed_position = None;
+            self.has_due_sources = true;
         }
     }
 
@@ -82,6 +87,7 @@ impl Subscriber {
             .filter(|(instance, _)| may_be_lost(**instance))
         {
             (source.subscribed_position, source.has_digests) = (None, false);
+            self.has_due_sources = true;
         }
     }
 
@@ -89,6 +95,7 @@ impl Subscriber {
     pub fn handle_credit_request(&mut self, instance: InstanceId) {
         if let Some(source) = self.sources.get_mut(&instance) {
             source.needs_credit = true;
+            self.has_due_sources = true;
         }
     }
 
@@ -126,6 +133,9 @@ impl Subscriber {
         self.partial_batches.retain(|sender, (batch_position, _)| {
             *batch_position >= get_position(sender.0) || self.sources.contains_key(sender)
         });
+        if !std::mem::take(&mut self.has_due_sources) {
+            return;
+        }
         for (&(worker, node), source) in &mut self.sources {
             if source.subscribed_position.is_some() && !source.needs_credit && !source.has_changed {
                 continue;
@@ -157,6 +167,7 @@ impl Subscriber {
                 source.subscribed_position = Some(position);
                 (source.needs_credit, source.has_changed) = (false, false);
             }
+            self.has_due_sources |= source.needs_credit;
         }
     }
 }

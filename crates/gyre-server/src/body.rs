@@ -19,6 +19,9 @@ const MAX_BUFFERED_BYTES: usize = 256 << 20;
 /// The limit of a body that is one JSON document.
 const MAX_DOCUMENT_BYTES: usize = 1 << 20;
 
+/// A buffer starts with the declared length, up to this multiple of the first chunk.
+const MAX_PREALLOCATION_FACTOR: usize = 16;
+
 /// How long a body may pause, and how far it may lag behind [`MIN_BYTES_PER_SECOND`].
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -53,7 +56,8 @@ impl BodyBudget {
                 format!("the body exceeds {max_bytes} bytes; nothing was saved; split it");
             Err(ApiError::new(ErrorCode::PayloadTooLarge, message))
         };
-        check_length(body.size_hint().lower())?;
+        let declared_length = body.size_hint().lower();
+        check_length(declared_length)?;
 
         let mut chunks = body.into_data_stream();
         let mut bytes = Vec::new();
@@ -81,6 +85,11 @@ impl BodyBudget {
             })?;
             check_length((bytes.len() + chunk.len()) as u64)?;
             reservation.merge(self.reserve(chunk.len())?);
+            if bytes.is_empty() {
+                bytes.reserve(
+                    (declared_length as usize).min(MAX_PREALLOCATION_FACTOR * chunk.len()),
+                );
+            }
             bytes.extend_from_slice(&chunk);
         }
     }

@@ -140,6 +140,8 @@ pub struct PacketWriter {
     /// The first `peer_count` entries are in use. The others keep their buffers for reuse.
     buffers: Vec<(NodeId, RecordBuffer)>,
     peer_count: usize,
+    /// The messages and bytes of each class since the last flush. The metrics are shared by all threads.
+    traffic: [(u64, u64); TRAFFIC_CLASSES.len()],
 }
 
 impl PacketWriter {
@@ -148,19 +150,12 @@ impl PacketWriter {
     /// # Errors
     ///
     /// Returns an error if the packet exceeds the size limit, which is a bug in its sender.
-    pub fn push(
-        &mut self,
-        transport: &Transport,
-        peer: NodeId,
-        lane: Lane,
-        packet: &Packet,
-    ) -> Result<(), Fatal> {
+    pub fn push(&mut self, peer: NodeId, lane: Lane, packet: &Packet) -> Result<(), Fatal> {
         let priority = packet.get_priority(lane);
         let byte_count = packet::encode_record(self.get_buffer(peer), priority, packet)
             .map_err(|error| Fatal::new(format!("message to {}: {error}", packet.to)))?;
-        let traffic = &transport.traffic[classify_packet(packet)];
-        traffic.message_count.add(1);
-        traffic.byte_count.add(byte_count as u64);
+        let traffic = &mut self.traffic[classify_packet(packet)];
+        *traffic = (traffic.0 + 1, traffic.1 + byte_count as u64);
         Ok(())
     }
 
@@ -174,6 +169,13 @@ impl PacketWriter {
     /// Queues everything that was pushed, and returns the peers that need a
     /// [`Transport::write_queue`]. Any other thread's write to such a peer carries it too.
     pub fn enqueue(&mut self, transport: &Transport) -> Vec<NodeId> {
+        let traffic = std::mem::take(&mut self.traffic);
+        for (metrics, (message_count, byte_count)) in transport.traffic.iter().zip(traffic) {
+            if message_count > 0 {
+                metrics.message_count.add(message_count);
+                metrics.byte_count.add(byte_count);
+            }
+        }
         let buffers = &mut self.buffers[..std::mem::take(&mut self.peer_count)];
         for (peer, records) in &mut *buffers {
             transport.get_link(*peer).lock().enqueue(records);

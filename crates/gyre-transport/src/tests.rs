@@ -135,9 +135,7 @@ impl Endpoint {
                 to: ServiceId::Log,
                 message,
             };
-            writer
-                .push(&self.transport, self.peer, lane, &packet)
-                .unwrap();
+            writer.push(self.peer, lane, &packet).unwrap();
         }
         writer.flush(&self.transport);
     }

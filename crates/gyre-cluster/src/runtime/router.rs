@@ -130,7 +130,7 @@ impl Dispatcher {
             to: to.service,
             message: Some(message),
         };
-        if let Err(error) = (self.writer).push(&self.router.transport, to.node, lane, &packet) {
+        if let Err(error) = (self.writer).push(to.node, lane, &packet) {
             // The message is too long. Stopping would not help, because the next node would repeat it.
             tracing::error!("dropping a {error}");
             self.deliver_undeliverable(from, to);
@@ -162,8 +162,7 @@ impl Dispatcher {
             to: sender.service,
             message: None,
         };
-        self.writer
-            .push(&self.router.transport, sender.node, Lane::Normal, &packet)
+        self.writer.push(sender.node, Lane::Normal, &packet)
     }
 
     /// Wakes the local receivers, and writes once to each remote node.

@@ -1,16 +1,21 @@
 //! Channels: the records of one exchange while they travel along the grid.
 
 use std::cell::RefCell;
+use std::rc::Rc;
 
 use super::port::RecordQueue;
 use super::round_trip::RoundTripCheck;
 use super::{Message, Output, Scope};
 use crate::batch::HopWriter;
 use crate::codec::DecodeError;
-use crate::progress::{Location, Pointstamp};
-use crate::{Epoch, Iteration, Timestamp, clear_buffer};
+use crate::progress::Location;
+use crate::{Epoch, Iteration, SortedMap, Timestamp, clear_buffer};
 
 pub(super) type Combiner<T> = Box<dyn Fn(&mut Vec<T>)>;
+
+/// The epoch, channel and iteration of all records that wait for their first hop. A round therefore
+/// visits only the channels that have any.
+pub(crate) type UnsentIndex = Rc<RefCell<SortedMap<(Epoch, usize, Iteration), ()>>>;
 
 /// Which workers receive a record.
 pub(super) enum Destination<F> {
@@ -26,9 +31,6 @@ pub(super) enum Destination<F> {
 pub(crate) trait Channel {
     /// Returns the vertex that emits the delivered records.
     fn receiver(&self) -> Location;
-
-    /// Appends the receiver's pointstamps for the records of `epoch` that wait for the first hop.
-    fn list_pointstamps(&self, epoch: Epoch, pointstamps: &mut Vec<Pointstamp>);
 
     /// Writes the records of `epoch` that wait for the first hop.
     fn send(&self, epoch: Epoch, writer: &mut HopWriter);
@@ -110,24 +112,35 @@ pub(super) struct TypedChannel<T, F> {
     router: MessageRouter<T, F>,
     /// The records that wait for the first hop.
     unsent: RecordQueue<T>,
+    unsent_index: UnsentIndex,
     /// The records of the hop that is being consumed.
     received: RefCell<Vec<T>>,
     output: Output<T>,
 }
 
 impl<T: Message, F: Fn(&T) -> usize + 'static> TypedChannel<T, F> {
-    pub(super) fn new(index: usize, router: MessageRouter<T, F>, output: Output<T>) -> Self {
+    pub(super) fn new(
+        index: usize,
+        router: MessageRouter<T, F>,
+        unsent_index: UnsentIndex,
+        output: Output<T>,
+    ) -> Self {
         Self {
             index,
             router,
             unsent: RecordQueue::default(),
+            unsent_index,
             received: RefCell::default(),
             output,
         }
     }
 
     pub(super) fn push(&self, timestamp: Timestamp, records: Vec<T>) {
-        self.unsent.append(timestamp, records);
+        if !records.is_empty() {
+            let key = (timestamp.epoch, self.index, timestamp.iteration);
+            self.unsent_index.borrow_mut().insert(key, ());
+            self.unsent.append(timestamp, records);
+        }
     }
 
     fn write_records(
@@ -155,20 +168,6 @@ fn span_epoch(epoch: Epoch) -> std::ops::Range<Timestamp> {
 impl<T: Message, F: Fn(&T) -> usize + 'static> Channel for TypedChannel<T, F> {
     fn receiver(&self) -> Location {
         self.output.0.location
-    }
-
-    fn list_pointstamps(&self, epoch: Epoch, pointstamps: &mut Vec<Pointstamp>) {
-        let unsent = self.unsent.0.borrow();
-        if unsent.is_empty() {
-            return;
-        }
-        let location = self.receiver();
-        for (timestamp, _) in unsent.range(span_epoch(epoch)) {
-            pointstamps.push(Pointstamp {
-                iteration: timestamp.iteration,
-                location,
-            });
-        }
     }
 
     fn send(&self, epoch: Epoch, writer: &mut HopWriter) {

@@ -106,7 +106,8 @@ impl<T: Message> Stream<T> {
         };
         let channel = {
             let mut graph = self.scope.graph();
-            let channel = Rc::new(TypedChannel::new(graph.channels.len(), router, output));
+            let (index, unsent_index) = (graph.channels.len(), graph.unsent_index.clone());
+            let channel = Rc::new(TypedChannel::new(index, router, unsent_index, output));
             graph.edges.push(edge);
             graph.channels.push(channel.clone());
             channel

@@ -21,7 +21,7 @@ use std::rc::Rc;
 pub(crate) use bounded_loop::Repetition;
 pub use bounded_loop::{BoundedFeedback, BoundedLoop};
 pub use builder::{OperatorBuilder, SharedState};
-pub(crate) use channel::Channel;
+pub(crate) use channel::{Channel, UnsentIndex};
 pub(crate) use link::Link;
 pub use link::Route;
 pub use message::{Message, Record};
@@ -106,6 +106,7 @@ pub(crate) struct Graph {
     pub(crate) edges: Vec<Edge>,
     pub(crate) loop_limits: Vec<LoopLimit>,
     pub(crate) channels: Vec<Rc<dyn Channel>>,
+    pub(crate) unsent_index: UnsentIndex,
     /// The links between different groups.
     pub(crate) links: Vec<Link>,
     pub(crate) declared_links: Vec<DeclaredLink>,

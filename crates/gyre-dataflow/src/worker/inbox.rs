@@ -165,19 +165,21 @@ impl Inbox {
             .insert(position, batch.payload)
     }
 
-    /// Returns those of `senders` whose batches of an unread hop have not arrived.
+    /// Returns those of the ascending `senders` whose batches of an unread hop have not arrived.
     pub(super) fn list_missing_senders(
         &self,
         (epoch, round, hop): HopId,
         senders: impl Iterator<Item = usize>,
     ) -> Vec<usize> {
         let payloads = (self.epochs.get(&epoch)).map_or(&[][..], |batches| &batches.payloads);
-        let is_missing =
-            |position| (payloads.binary_search_by_key(&position, |entry| entry.0)).is_err();
+        let mut positions = payloads.iter().map(|entry| entry.0).peekable();
+        let mut is_missing = |position| {
+            while positions.next_if(|&arrived| arrived < position).is_some() {}
+            positions.peek() != Some(&position)
+        };
         let mut senders = Vec::from_iter(senders);
         senders.retain(|&sender| {
-            self.find_position(round, hop, sender)
-                .is_some_and(is_missing)
+            (self.find_position(round, hop, sender)).is_some_and(&mut is_missing)
         });
         senders
     }

@@ -25,7 +25,7 @@ use segment::SegmentAgreement;
 pub use status::{EpochProgress, FrontierElement, Waiting, WorkerStatistics};
 
 use crate::batch::HopWriter;
-use crate::graph::{Channel, Link, Schedule, Validator, Vertex};
+use crate::graph::{Channel, Link, Schedule, UnsentIndex, Validator, Vertex};
 use crate::profiling::observe_call;
 use crate::progress::{Edge, Location, Pointstamp, Reachability};
 use crate::{
@@ -78,6 +78,7 @@ pub struct Worker {
     vertices: Vec<Vertex>,
     edges: Vec<Edge>,
     channels: Vec<Rc<dyn Channel>>,
+    unsent_index: UnsentIndex,
     links: Vec<Link>,
     /// Each vertex that starts a bounded loop, with each pointstamp that it activates.
     triggers: Vec<(Location, Pointstamp)>,
@@ -210,6 +211,7 @@ impl Worker {
             vertices,
             edges: graph.edges,
             channels: graph.channels,
+            unsent_index: graph.unsent_index,
             reachability,
             input: graph.input.expect("Dataflow::new adds the input"),
             outputs: graph.output,

@@ -7,7 +7,7 @@ use super::{Phase, Worker, WorkerError, WorkerEvent};
 use crate::batch::{Payload, RoundHeader, Section};
 use crate::graph::Vertex;
 use crate::progress::Pointstamp;
-use crate::{Batch, BatchDigest, DecodeError, Epoch};
+use crate::{Batch, BatchDigest, DecodeError, Epoch, Iteration};
 
 /// The lists of a hop need no allocation up to this length.
 const INLINE_COUNT: usize = 32;
@@ -110,11 +110,16 @@ impl Worker {
         let pointstamps = &mut self.pointstamp_buffer;
         pointstamps.extend(state.pending_pointstamps());
         let mut sending_channels = SmallVec::<[usize; INLINE_COUNT]>::new();
-        for (channel_index, channel) in self.channels.iter().enumerate() {
-            let previous_count = pointstamps.len();
-            channel.list_pointstamps(state.epoch, pointstamps);
-            sending_channels.extend((pointstamps.len() > previous_count).then_some(channel_index));
+        let get_first_key = |epoch| (epoch, 0, Iteration::ROOT);
+        let keys = get_first_key(state.epoch)..get_first_key(state.epoch + 1);
+        for ((_, channel_index, iteration), ()) in self.unsent_index.borrow_mut().drain(keys) {
+            pointstamps.push(Pointstamp {
+                iteration,
+                location: self.channels[channel_index].receiver(),
+            });
+            sending_channels.push(channel_index);
         }
+        sending_channels.dedup();
         for pointstamp in pointstamps.drain(..) {
             self.reachability
                 .insert_into(&mut state.next_frontier, pointstamp);

@@ -23,8 +23,9 @@ use crate::extract::Query;
 use crate::job_catalog::JobRequest;
 use crate::{ApiError, EncodedBatch, TokenScope};
 
-/// A longer body is encoded on the blocking pool, so that it does not delay other requests.
-const MAX_INLINE_BODY_BYTES: usize = 128 << 10;
+/// A longer body is encoded on the blocking pool, so that it does not delay other requests. This
+/// length takes about a millisecond, and the pool costs two wakeups.
+const MAX_INLINE_BODY_BYTES: usize = 512 << 10;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
