@@ -48,7 +48,11 @@ impl FlushPolicy {
 #[derive(Default)]
 pub struct FlushScheduler {
     /// The time after which a poll is interrupted.
-    pub max_run_time: Duration,
+    max_run_time: Duration,
+    /// Whether all workers of the group are on this node, so that a hop needs no packet.
+    is_group_local: bool,
+    /// The time of the polls since the last one that sent anything.
+    unsent_run_time: Duration,
     max_delay: Duration,
     is_shared: bool,
     /// The start of the computation for which the flush is postponed.
@@ -60,7 +64,7 @@ pub struct FlushScheduler {
 }
 
 impl FlushScheduler {
-    /// Adapts to a node whose `worker_count` workers exchange batches with `peer_count` other nodes.
+    /// Adapts to a node whose `worker_count` workers share their rounds with `peer_count` other nodes.
     pub fn set_peer_count(
         &mut self,
         context: &ServiceContext,
@@ -69,6 +73,7 @@ impl FlushScheduler {
     ) {
         let is_on_one_machine = context.cluster.is_on_one_machine();
         // On one machine there is no transfer time for the computation to overlap with.
+        self.is_group_local = peer_count == 0 && !is_on_one_machine;
         self.is_shared = context.settings.shared_tick
             && (is_on_one_machine
                 || peer_count
@@ -83,9 +88,25 @@ impl FlushScheduler {
         };
     }
 
+    /// Returns whether a poll ends after `run_time`, given whether it `has_output` to send.
+    ///
+    /// Unless epochs share their writes, the batches of one must not wait for an operator run of another.
+    pub fn is_poll_finished(&self, run_time: Duration, has_output: bool) -> bool {
+        let is_output_due =
+            self.is_group_local || self.unsent_run_time + run_time >= self.max_run_time;
+        run_time >= self.max_run_time || has_output && !self.is_shared && is_output_due
+    }
+
+    /// Records that a poll has taken `run_time`, and whether it `has_output`.
+    pub fn record_poll(&mut self, run_time: Duration, has_output: bool) {
+        self.unsent_run_time = (self.unsent_run_time + run_time) * u32::from(!has_output);
+    }
+
     /// Records that the worker has queued a batch of `hop`.
     pub fn record_hop(&mut self, hop: SentHop) {
-        self.new_hops.insert(hop.position.epoch, hop);
+        if !self.is_group_local {
+            self.new_hops.insert(hop.position.epoch, hop);
+        }
     }
 
     /// Forgets `epoch`.
@@ -134,6 +155,22 @@ impl FlushScheduler {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn batches_of_a_long_run_leave_before_the_next_run() {
+        let mut scheduler = FlushScheduler {
+            max_run_time: MAX_PIPELINED_RUN_TIME,
+            ..FlushScheduler::default()
+        };
+        assert!(!scheduler.is_poll_finished(Duration::ZERO, true));
+        scheduler.record_poll(MAX_PIPELINED_RUN_TIME, false);
+        assert!(!scheduler.is_poll_finished(Duration::ZERO, false));
+        assert!(scheduler.is_poll_finished(Duration::ZERO, true));
+        scheduler.record_poll(Duration::ZERO, true);
+        assert!(!scheduler.is_poll_finished(Duration::ZERO, true));
+        scheduler.is_group_local = true;
+        assert!(scheduler.is_poll_finished(Duration::ZERO, true));
+    }
 
     #[test]
     fn interrupted_polls_postpone_the_flush_up_to_the_limit() {

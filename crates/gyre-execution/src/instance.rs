@@ -251,7 +251,10 @@ impl Instance {
             has_permanent_copies,
             now,
         );
-        let nodes = (self.senders.iter()).map(|&sender| self.sources.get_preferred_node(sender));
+        let own_group = self.worker.group().workers();
+        let nodes = (self.senders.iter())
+            .filter(|sender| own_group.contains(sender))
+            .map(|&sender| self.sources.get_preferred_node(sender));
         let peer_count = BTreeSet::from_iter(nodes.filter(|&peer| peer != node)).len();
         (self.flush_scheduler).set_peer_count(
             &self.context,
@@ -497,6 +500,7 @@ impl Instance {
             }
         };
         let end_time = self.context.clock.now();
+        (self.flush_scheduler).record_poll(end_time - start_time, self.worker.has_events());
         // No summary or checkpoint leaves before the batches that precede it have been checked.
         let mut deferred_events = Vec::new();
         while let Some(event) = self.worker.poll_event() {
@@ -589,7 +593,8 @@ impl Instance {
         (self.activity).record_run(start_time, end_time, missing_neighbors);
         self.substitution_time = match &waiting {
             Waiting::Batches { hop, senders } if self.sources.can_substitute(senders) => {
-                Some(self.progress.get_substitution_time(*hop))
+                let is_local = |&sender: &usize| self.sources.is_local(sender);
+                Some((self.progress).get_substitution_time(*hop, senders.iter().all(is_local)))
             }
             _ => None,
         };
@@ -685,14 +690,16 @@ impl Instance {
                 has_idle_work: false,
             });
         }
-        let max_run_time = self.flush_scheduler.max_run_time;
         let mut step_count = 0;
         while self.advance_epochs()? {
             step_count += 1;
             self.step_count += 1;
             if step_count == MAX_STEP_COUNT
                 || self.worker.take_urgent_flag()
-                || self.context.clock.now() - start_time >= max_run_time
+                || (self.flush_scheduler).is_poll_finished(
+                    self.context.clock.now() - start_time,
+                    self.worker.has_events(),
+                )
             {
                 return Ok(RunOutcome::Interrupted);
             }

@@ -14,6 +14,10 @@ const STALL_TIME: Duration = Duration::from_millis(200);
 const MIN_SUBSTITUTION_DELAY: Duration = Duration::from_millis(60);
 const MAX_SUBSTITUTION_DELAY: Duration = Duration::from_secs(30);
 
+/// The least wait for senders on the same node. They are rarely gone while it runs, and their
+/// substitutes would put batches on the network that no layout has planned for.
+const LOCAL_SUBSTITUTION_DELAY: Duration = Duration::from_millis(500);
+
 /// The number of recent rounds that the mean duration of a round represents.
 const SMOOTHED_ROUND_COUNT: u32 = 16;
 
@@ -146,9 +150,10 @@ impl ProgressMonitor {
     ///
     /// That doubles the bytes, and a bulk epoch has long ordinary waits. The delay therefore grows
     /// with the time for which the epoch ran before it.
-    pub fn get_substitution_time(&self, hop: usize) -> Instant {
+    pub fn get_substitution_time(&self, hop: usize, are_senders_local: bool) -> Instant {
         let running_time = self.last_transfer_at - self.epoch_started_at;
         let min_delay = match hop {
+            _ if are_senders_local => LOCAL_SUBSTITUTION_DELAY,
             Batch::LINK_HOP => STALL_TIME,
             _ => MIN_SUBSTITUTION_DELAY,
         };
@@ -221,7 +226,10 @@ mod tests {
         ] {
             let mut monitor = ProgressMonitor::new(7, get_time(0));
             monitor.record_transfer(epoch, get_time(arrival_ms));
-            assert_eq!(monitor.get_substitution_time(0), get_time(expected_ms));
+            assert_eq!(
+                monitor.get_substitution_time(0, false),
+                get_time(expected_ms)
+            );
         }
     }
 }

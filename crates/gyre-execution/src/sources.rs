@@ -98,6 +98,8 @@ impl SenderSources {
 #[derive(Default)]
 pub struct SourceSelector {
     senders: BTreeMap<usize, SenderSources>,
+    /// The node of the receiving instance.
+    node: Option<NodeId>,
     evaluated_at: Instant,
     has_changed: bool,
     /// Whether the last changed sources included a substitute. It only saves a lookup per batch.
@@ -118,6 +120,7 @@ impl SourceSelector {
         has_permanent_copies: bool,
         now: Instant,
     ) {
+        self.node = Some(node);
         let is_copy = view.workers[receiver].primary != node;
         for &sender in senders {
             let (primary, copy) = (view.workers[sender].primary, view.workers[sender].copy);
@@ -173,6 +176,11 @@ impl SourceSelector {
         self.senders[&sender].preferred_node
     }
 
+    /// Returns whether the preferred instance of `sender` is on the receiver's node.
+    pub fn is_local(&self, sender: usize) -> bool {
+        self.node == Some(self.get_preferred_node(sender))
+    }
+
     /// Returns whether `sender` has two instances.
     pub fn has_standby(&self, sender: usize) -> bool {
         self.senders[&sender].standby_node.is_some()
@@ -225,8 +233,9 @@ impl SourceSelector {
             if is_wait_due {
                 let previous_time =
                     std::mem::replace(&mut sources.wait_time, get_wait_time(sender));
-                let is_slow =
-                    (sources.wait_time - previous_time) * SLOW_WAIT_DIVISOR > elapsed_time;
+                // The workers of a group within one node always wait for that node alone.
+                let is_slow = self.node != Some(sources.preferred_node)
+                    && (sources.wait_time - previous_time) * SLOW_WAIT_DIVISOR > elapsed_time;
                 self.has_changed |=
                     is_slow && now >= sources.backoff_end_time && sources.start_substitution(now);
             }
@@ -295,6 +304,14 @@ mod tests {
             selector.evaluate_senders(get_time(time_ms), |_| Duration::ZERO);
             assert_eq!(take_sending_nodes(&mut selector), expected_nodes);
         }
+    }
+
+    #[test]
+    fn sender_on_the_same_node_is_never_slow() {
+        let mut selector = create_selector();
+        selector.node = Some(PREFERRED);
+        selector.evaluate_senders(get_time(500), |_| Duration::from_millis(400));
+        assert_eq!(take_sending_nodes(&mut selector), None);
     }
 
     #[test]

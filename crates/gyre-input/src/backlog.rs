@@ -7,12 +7,15 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use gyre_log::partition::PartitionState;
-use gyre_service::{Epoch, Instant};
+use gyre_service::control::ClusterView;
+use gyre_service::{ClusterConfig, Epoch, Instant};
 
 /// While the workers are behind, no seal follows one that is this much later than the seal of the oldest
 /// incomplete epoch, and at least [`MIN_SPAN_INTERVALS`] intervals later.
 const MAX_SEAL_SPAN: Duration = Duration::from_millis(350);
 const MIN_SPAN_INTERVALS: u32 = 3;
+/// The epochs in flight that keep the network busy, and the workers that a hop does not wait for.
+const NETWORK_STAGE_COUNT: usize = 2;
 /// The sealed, incomplete input of partition 0, and the input of its open epoch, from which the input can
 /// count as a spike.
 const MIN_SPIKE_BACKLOG_BYTES: u64 = 1 << 20;
@@ -29,6 +32,13 @@ pub(super) fn has_input_spike(state: &PartitionState, first_incomplete_epoch: Ep
     let baseline_bytes = state.count_bytes_from(first_baseline_epoch) - pending_bytes;
     open_bytes >= MIN_SPIKE_EPOCH_BYTES
         && pending_bytes >= open_bytes + baseline_bytes.max(MIN_SPIKE_BACKLOG_BYTES)
+}
+
+/// Returns the number of epochs that can make progress at the same time. With fewer in flight, some stage is
+/// idle, and epochs would keep growing although none is overloaded.
+pub(super) fn count_pipeline_stages(view: &ClusterView, cluster: &ClusterConfig) -> usize {
+    view.get_worker_layout(cluster).groups().count()
+        + NETWORK_STAGE_COUNT * usize::from(!cluster.is_on_one_machine())
 }
 
 /// The times at which the timer has sealed the incomplete epochs.
@@ -57,10 +67,26 @@ impl SealBacklog {
     ///
     /// If fast completions just stop, the cause is usually a failure, and short epochs then let the first
     /// results appear soon after the recovery.
-    pub fn is_full(&self, interval: Duration) -> bool {
+    pub fn is_full(&self, interval: Duration, count_stages: impl FnOnce() -> usize) -> bool {
         let max_span = MAX_SEAL_SPAN.max(interval * MIN_SPAN_INTERVALS);
         let ends = self.seals.front().zip(self.seals.back());
         self.last_latency > max_span
             && ends.is_some_and(|(oldest, newest)| newest.1 - oldest.1 > max_span)
+            && self.seals.len() > count_stages()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_epochs_are_sealed_until_each_stage_has_one() {
+        let get_time = |seconds| Instant::ZERO + Duration::from_secs(seconds);
+        let mut backlog = SealBacklog::default();
+        (0..4).for_each(|epoch| backlog.record_seal(get_time(epoch), epoch));
+        backlog.remove_complete_epochs(get_time(4), 1);
+        let is_full = |stage_count| backlog.is_full(Duration::from_millis(100), || stage_count);
+        assert_eq!([1, 2, 3].map(is_full), [true, true, false]);
     }
 }

@@ -12,14 +12,15 @@
 //! An empty epoch costs as many wakeups as a full one. So an idle cluster seals several epochs at
 //! once, at the same average rate, until a leader reports a batch.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_log::partition::Partitions;
 use gyre_service::control::{ClusterView, ControlMessage};
 use gyre_service::input::{PeerBody, PeerQueue, list_seal_branches};
-use gyre_service::{Address, Epoch, Instant, NodeId, Outbox, Settings};
+use gyre_service::{Address, ClusterConfig, Epoch, Instant, NodeId, Outbox, Settings};
 
-use crate::backlog::{SealBacklog, has_input_spike};
+use crate::backlog::{SealBacklog, count_pipeline_stages, has_input_spike};
 
 /// The delay after which the seal of an incomplete epoch is announced again.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
@@ -35,6 +36,7 @@ const REPORT_EPOCH_COUNT: u64 = 20;
 
 pub(super) struct Sealer {
     node: NodeId,
+    cluster: Arc<ClusterConfig>,
     interval: Duration,
     /// The version of the cluster settings that `interval` is from.
     settings_version: u64,
@@ -60,9 +62,10 @@ pub(super) struct Sealer {
 }
 
 impl Sealer {
-    pub fn new(node: NodeId, settings: &Settings) -> Self {
+    pub fn new(node: NodeId, cluster: Arc<ClusterConfig>, settings: &Settings) -> Self {
         Self {
             node,
+            cluster,
             interval: settings.epoch_interval,
             settings_version: 0,
             interval_version: 0,
@@ -231,7 +234,9 @@ impl Sealer {
             && open_epoch < end_epoch
             && open_epoch < committed_open_epoch + MAX_UNCOMMITTED_SEALS
             && !committed_state.is_some_and(|state| has_input_spike(state, first_incomplete_epoch))
-            && !self.backlog.is_full(interval)
+            && !self
+                .backlog
+                .is_full(interval, || count_pipeline_stages(view, &self.cluster))
         {
             let seal_at = seal_at + interval * (due_count - 1) as u32;
             // Keep the rate despite late wake-ups, but do not make up for a long delay.

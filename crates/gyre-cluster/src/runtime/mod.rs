@@ -9,6 +9,8 @@ mod disk_probe;
 mod gateway;
 mod handle;
 mod hedging;
+#[cfg(target_os = "linux")]
+mod idle_pollers;
 mod mailbox;
 mod query_deadlines;
 #[cfg(target_os = "linux")]

@@ -21,6 +21,8 @@ use tokio::sync::watch;
 
 use self::worker_starts::FailedStarts;
 use super::disk_probe::DiskProbe;
+#[cfg(target_os = "linux")]
+use super::idle_pollers::IdlePollers;
 use super::mailbox::{Closure, Mailbox};
 use super::router::{Dispatcher, ServiceRouter};
 use super::watchdog::Watchdog;
@@ -49,11 +51,18 @@ pub struct Supervisor {
     /// The most recent thread of each service.
     threads: Mutex<HashMap<ServiceId, JoinHandle<()>>>,
     failed_starts: Mutex<Option<FailedStarts>>,
+    #[cfg(target_os = "linux")]
+    idle_pollers: Option<IdlePollers>,
 }
 
 impl Supervisor {
     pub fn new(router: Arc<ServiceRouter>, context: ServiceContext, job: Arc<dyn Job>) -> Self {
         Self {
+            #[cfg(target_os = "linux")]
+            idle_pollers: IdlePollers::start_if_useful(&context).unwrap_or_else(|error| {
+                tracing::info!(%error, "cannot start the idle pollers");
+                None
+            }),
             router,
             context,
             view: watch::Sender::new(None),
@@ -268,7 +277,8 @@ impl Supervisor {
                 self.dispatch_outbox(id, &mut outbox, &mut dispatcher)?;
                 dispatcher.flush();
             }
-            let mut deadline = service.poll(clock.now(), &mut outbox)?;
+            let poll_start = clock.now();
+            let mut deadline = service.poll(poll_start, &mut outbox)?;
             mailbox.set_restoring(service.is_restoring());
             self.dispatch_outbox(id, &mut outbox, &mut dispatcher)?;
             if id == ServiceId::Control {
@@ -285,6 +295,10 @@ impl Supervisor {
                     .into_iter()
                     .chain(dispatcher.write_deadline())
                     .min();
+                #[cfg(target_os = "linux")]
+                if let Some(pollers) = &self.idle_pollers {
+                    pollers.record_work(now - poll_start, || self.router.list_workers().len());
+                }
                 if blocks_network_stack && has_work && write_count >= MIN_HOP_WRITE_COUNT {
                     std::thread::sleep(PACKET_SEND_TIME * write_count as u32);
                 }

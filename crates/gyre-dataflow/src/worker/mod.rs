@@ -361,6 +361,11 @@ impl Worker {
         Ok(self.start_epoch())
     }
 
+    /// Returns whether [`Self::poll_event`] has an event.
+    pub fn has_events(&self) -> bool {
+        !self.events.is_empty()
+    }
+
     /// Returns the next event for the driver.
     pub fn poll_event(&mut self) -> Option<WorkerEvent> {
         self.events.pop_front()

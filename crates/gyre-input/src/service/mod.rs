@@ -105,7 +105,7 @@ impl LogService {
             feeds: BTreeMap::new(),
             rebuild_limiter: RateLimiter::new(context.settings.rebuild_bytes_per_second),
             next_read_id: 0,
-            sealer: Sealer::new(node, settings),
+            sealer: Sealer::new(node, context.cluster.clone(), settings),
             claim_votes: BTreeMap::new(),
             archive_reader: ArchiveReader::new(&context),
             archive_writer: ArchiveWriter::new(&context),
