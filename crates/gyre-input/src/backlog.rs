@@ -14,8 +14,6 @@ use gyre_service::{ClusterConfig, Epoch, Instant};
 /// incomplete epoch, and at least [`MIN_SPAN_INTERVALS`] intervals later.
 const MAX_SEAL_SPAN: Duration = Duration::from_millis(350);
 const MIN_SPAN_INTERVALS: u32 = 3;
-/// The epochs in flight that keep the network busy, and the workers that a hop does not wait for.
-const NETWORK_STAGE_COUNT: usize = 2;
 /// The sealed, incomplete input of partition 0, and the input of its open epoch, from which the input can
 /// count as a spike.
 const MIN_SPIKE_BACKLOG_BYTES: u64 = 1 << 20;
@@ -34,11 +32,10 @@ pub(super) fn has_input_spike(state: &PartitionState, first_incomplete_epoch: Ep
         && pending_bytes >= open_bytes + baseline_bytes.max(MIN_SPIKE_BACKLOG_BYTES)
 }
 
-/// Returns the number of epochs that can make progress at the same time. With fewer in flight, some stage is
-/// idle, and epochs would keep growing although none is overloaded.
+/// Returns the number of groups and of the links between them. With fewer epochs in flight, some are idle,
+/// and epochs would keep growing although none is overloaded.
 pub(super) fn count_pipeline_stages(view: &ClusterView, cluster: &ClusterConfig) -> usize {
-    view.get_worker_layout(cluster).groups().count()
-        + NETWORK_STAGE_COUNT * usize::from(!cluster.is_on_one_machine())
+    2 * view.get_worker_layout(cluster).groups().count() - 1
 }
 
 /// The times at which the timer has sealed the incomplete epochs.
