@@ -1,6 +1,7 @@
 //! Loops with a fixed number of iterations, which may span worker groups.
 
 use std::cell::OnceCell;
+use std::ops::Range;
 use std::rc::Rc;
 
 use super::{Message, OperatorBuilder, Output, Route, Schedule, Scope, Stream};
@@ -68,6 +69,8 @@ pub struct BoundedLoop {
     scope: Scope,
     /// The iterations of this worker's group.
     repetition: Repetition,
+    iteration_count: u32,
+    is_pipelined: bool,
     /// Has a record on every worker in each epoch in which the loop runs.
     trigger: Stream<bool>,
     /// The order that all feedback links of the loop share.
@@ -87,15 +90,46 @@ impl Scope {
         iteration_count: u32,
         trigger: &Stream<T>,
     ) -> BoundedLoop {
+        let iterations = self.group_index() as u32..iteration_count;
+        self.create_bounded_loop(name, iteration_count, iterations, false, trigger)
+    }
+
+    /// Like [`Self::new_bounded_loop`], but each group runs consecutive iterations, and then passes the
+    /// epoch to the next group. Only that step leaves a group, and the groups work on different epochs.
+    ///
+    /// The last iteration is that of the last of `costs`. Each group gets about an equal part of their sum.
+    pub fn new_pipelined_loop<T: Clone + 'static>(
+        &self,
+        name: &str,
+        costs: &[u64],
+        trigger: &Stream<T>,
+    ) -> BoundedLoop {
+        let iterations =
+            divide_iterations(costs, self.group_count()).swap_remove(self.group_index());
+        self.create_bounded_loop(name, costs.len() as u32, iterations, true, trigger)
+    }
+
+    fn create_bounded_loop<T: Clone + 'static>(
+        &self,
+        name: &str,
+        iteration_count: u32,
+        iterations: Range<u32>,
+        is_pipelined: bool,
+        trigger: &Stream<T>,
+    ) -> BoundedLoop {
         let trigger = (trigger.map_batch(|_| vec![true]).all_reduce(|_, _| {}))
             .link_to(self, Route::nested_broadcast());
         let mut builder = self.new_operator("start loop");
         let input = builder.new_input(&trigger);
         let repetition = Repetition {
             trigger: builder.location(),
-            first: self.group_index() as u32,
-            stride: self.group_count() as u32,
-            end: iteration_count,
+            first: iterations.start,
+            stride: if is_pipelined {
+                1
+            } else {
+                self.group_count() as u32
+            },
+            end: iterations.end,
         };
         builder.build_built_in(Schedule::Complete, move |context: &mut Context| {
             drop(input.take(context))
@@ -105,9 +139,31 @@ impl Scope {
             trigger: trigger.enter(&scope),
             scope,
             repetition,
+            iteration_count,
+            is_pipelined,
             link_order: Rc::default(),
         }
     }
+}
+
+/// Returns the iterations of each of `group_count` groups. Only groups beyond the length of `costs` have none.
+fn divide_iterations(costs: &[u64], group_count: usize) -> Vec<Range<u32>> {
+    let (mut end, mut remaining_cost) =
+        (0, costs.iter().map(|&cost| u128::from(cost)).sum::<u128>());
+    let take_iterations = |later_count: usize| {
+        let (start, mut cost) = (end, 0);
+        // The group takes an iteration if half of that still fits in its part of the remaining cost.
+        while let Some(next_cost) = costs.get(end).map(|&cost| u128::from(cost))
+            && (end == start
+                || end + later_count < costs.len()
+                    && (2 * cost + next_cost) * (later_count as u128 + 1) <= 2 * remaining_cost)
+        {
+            (end, cost) = (end + 1, cost + next_cost);
+        }
+        remaining_cost -= cost;
+        start as u32..end as u32
+    };
+    (0..group_count).rev().map(take_iterations).collect()
 }
 
 impl BoundedLoop {
@@ -116,9 +172,9 @@ impl BoundedLoop {
         (self.repetition.first..self.repetition.end).step_by(self.repetition.stride as usize)
     }
 
-    /// Returns the number of groups that take turns. Group `i % group_count` runs iteration `i`.
+    /// Returns the number of groups that share the iterations.
     pub fn get_group_count(&self) -> u32 {
-        self.repetition.stride
+        self.scope.group_count() as u32
     }
 
     /// Brings the records of `stream` into the loop, at iteration 0. On every group, its
@@ -181,30 +237,54 @@ impl BoundedLoop {
         *(self.link_order).get_or_init(|| self.scope.graph().declared_links.len())
     }
 
+    /// Returns the records of `stream` before the last iteration of this group, and those at it.
+    fn split_at_last_iteration<T: Message>(&self, stream: &Stream<T>) -> [Stream<T>; 2] {
+        let end = self.repetition.end;
+        [false, true].map(|is_last| {
+            let mut builder = self.scope.new_operator("select iterations");
+            let input = builder.new_input(stream);
+            let (output, selected) = builder.new_output();
+            if !is_last {
+                self.scope.graph().loop_limits.push(LoopLimit {
+                    location: builder.location(),
+                    last_counter: end.saturating_sub(1),
+                });
+            }
+            builder.build_stateless(move |context: &mut Context| {
+                let records = input.take(context);
+                if is_last == (context.iteration().counter() + 1 == end) {
+                    output.send_all(records);
+                }
+            });
+            selected
+        })
+    }
+
     /// Returns `stream` at the next iteration, on the group that runs it.
     fn link_to_next_group<T: Message>(&self, stream: &Stream<T>, route: Route<T>) -> Stream<T> {
         let Repetition {
             first, stride, end, ..
         } = self.repetition;
-        let sending = Repetition {
-            end: end.saturating_sub(1),
-            ..self.repetition
-        };
-        let receiving = Repetition {
-            first: if first == 0 { stride } else { first },
-            ..self.repetition
-        };
+        let (mut sending, mut receiving) = (self.repetition, self.repetition);
+        sending.end = end.min(self.iteration_count.saturating_sub(1));
+        if first == 0 {
+            receiving.first = stride;
+        }
+        if self.is_pipelined {
+            (sending.first, receiving.end) = (end.saturating_sub(1), end.min(first + 1));
+        }
+        let (group_index, group_count) = (self.scope.group_index(), self.scope.group_count());
         let find_group = |offset| {
             let key = (
                 self.scope.path.region_index,
-                ((first + offset) % stride) as usize,
+                (group_index + offset) % group_count,
             );
             let groups = self.scope.shared.layout.groups();
             Vec::from_iter(groups.filter(|it| (it.region_index, it.group_index) == key))
         };
         stream.add_link(
             [sending, receiving].map(|it| self.new_repeated_operator("link", it)),
-            [stride - 1, 1].map(find_group),
+            [group_count - 1, 1].map(find_group),
             self.get_link_order(),
             route,
         )
@@ -228,7 +308,7 @@ impl<T: Message> BoundedFeedback<T> {
             mut builder,
             output,
         } = self;
-        let (scope, Repetition { stride, end, .. }) = (&owner.scope, owner.repetition);
+        let (scope, end) = (&owner.scope, owner.iteration_count);
         let mut limiter = scope.new_operator("limit iterations");
         let input = limiter.new_input(stream);
         let (limited_output, limited) = limiter.new_output();
@@ -242,13 +322,37 @@ impl<T: Message> BoundedFeedback<T> {
                 limited_output.send_all(records);
             }
         });
-        let delayed = if stride == 1 {
-            (limited.route_within_group(scope, owner.get_link_order(), route))
+        let delay_within_group = |stream: &Stream<T>, route| {
+            (stream.route_within_group(scope, owner.get_link_order(), route))
                 .summarize(scope.clone(), PathSummary::advance(1, 1))
+        };
+        let delayed = if scope.group_count() == 1 {
+            delay_within_group(&limited, route)
+        } else if owner.is_pipelined {
+            let [staying, leaving] = owner.split_at_last_iteration(&limited);
+            let [staying_route, leaving_route] = route.duplicate();
+            delay_within_group(&staying, staying_route)
+                .concat(&owner.link_to_next_group(&leaving, leaving_route))
         } else {
             owner.link_to_next_group(&limited, route)
         };
         let input = builder.new_input(&delayed);
         builder.build_stateless(move |context: &mut Context| output.send_all(input.take(context)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn groups_get_consecutive_iterations_of_about_equal_cost() {
+        assert_eq!(
+            divide_iterations(&[5, 4, 3, 2, 2, 1, 1], 3),
+            [0..1, 1..3, 3..7]
+        );
+        assert_eq!(divide_iterations(&[0, 0, 0, 9], 3), [0..2, 2..3, 3..4]);
+        assert_eq!(divide_iterations(&[9, 0, 0], 2), [0..1, 1..3]);
+        assert_eq!(divide_iterations(&[1, 1], 3), [0..1, 1..2, 2..2]);
     }
 }

@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::rc::Rc;
 
 use super::channel::Destination;
 use super::round_trip::RoundTripCheck;
@@ -79,6 +80,26 @@ impl<T> Route<T> {
     /// Sends each record to every worker that [`Self::nested`] allows.
     pub(super) fn nested_broadcast() -> Self {
         Self::new(Topology::Nested, Destination::All)
+    }
+
+    /// Returns two routes that share the functions of this one.
+    pub(super) fn duplicate(self) -> [Self; 2]
+    where
+        T: 'static,
+    {
+        let inspect = self.inspect.map(Rc::new);
+        let select_worker = match self.destination {
+            Destination::To(select_worker) => Some(Rc::new(select_worker)),
+            Destination::All => None,
+        };
+        [(); 2].map(|()| Self {
+            topology: self.topology,
+            destination: (select_worker.clone()).map_or(Destination::All, |select_worker| {
+                Destination::To(Box::new(move |record| select_worker(record)))
+            }),
+            inspect: (inspect.clone())
+                .map(|inspect| Box::new(move |epoch, record: &T| inspect(epoch, record)) as _),
+        })
     }
 
     /// Passes each record to `inspect` as soon as it reaches its worker, which can be long before

@@ -34,6 +34,7 @@ enum Stage {
     BoundedLoop {
         link: Link,
         iteration_count: u32,
+        is_pipelined: bool,
         body: Shape,
         feedback_routes: Vec<RouteKind>,
     },
@@ -58,10 +59,11 @@ fn generate_stages(shape: BoxedStrategy<Shape>) -> impl Strategy<Value = Vec<Sta
     let routes = prop::collection::vec(generate_route(), 1..3);
     let leaf = prop_oneof![
         (generate_link(), shape.clone()).prop_map(|(link, shape)| Stage::Shape(link, shape)),
-        (generate_link(), 0..7_u32, shape, routes).prop_map(
-            |(link, iteration_count, body, feedback_routes)| Stage::BoundedLoop {
+        (generate_link(), 0..7_u32, any::<bool>(), shape, routes).prop_map(
+            |(link, iteration_count, is_pipelined, body, feedback_routes)| Stage::BoundedLoop {
                 link,
                 iteration_count,
+                is_pipelined,
                 body,
                 feedback_routes
             }
@@ -128,11 +130,18 @@ fn build_stage(stage: &Stage, tokens: &Stream<Token>, regions: &[Scope]) -> Stre
         &Stage::BoundedLoop {
             link,
             iteration_count,
+            is_pipelined,
             ref body,
             ref feedback_routes,
         } => {
-            let bounded_loop =
-                regions[link.region_index].new_bounded_loop("bounded", iteration_count, tokens);
+            let (region, costs) = (
+                &regions[link.region_index],
+                vec![1; iteration_count as usize],
+            );
+            let bounded_loop = match is_pipelined {
+                true => region.new_pipelined_loop("pipelined", &costs, tokens),
+                false => region.new_bounded_loop("bounded", iteration_count, tokens),
+            };
             let mut tokens = bounded_loop.enter(&build_link(tokens, regions, link));
             let mut feedbacks = Vec::new();
             for &kind in feedback_routes {

@@ -190,32 +190,36 @@ impl<const LENGTH: usize> ChangeDecoder<LENGTH> {
     }
 }
 
-/// Passes the changes of `lists` to `visit` in slices.
-pub(super) fn try_decode_lists(
-    lists: &[impl AsRef<[u8]>],
-    mut visit: impl FnMut(Changes),
-) -> Result<(), DecodeError> {
-    if lists.is_empty() {
-        return Ok(());
-    }
-    let mut decoder = ChangeDecoder::<{ SLICE_LENGTH + PADDED_LENGTH }>::default();
-    for mut list in lists.iter().map(AsRef::as_ref) {
-        while !list.is_empty() {
-            if decoder.add_chunk(&Chunk::split_off(&mut list)?)? {
-                visit(decoder.take_changes());
+/// The working memory for whole lists.
+pub(super) type ListDecoder = ChangeDecoder<{ SLICE_LENGTH + PADDED_LENGTH }>;
+
+impl ListDecoder {
+    /// Passes the changes of `lists` to `visit` in slices.
+    pub fn decode_lists(
+        &mut self,
+        lists: &[impl AsRef<[u8]>],
+        mut visit: impl FnMut(Changes),
+    ) -> Result<(), DecodeError> {
+        for mut list in lists.iter().map(AsRef::as_ref) {
+            while !list.is_empty() {
+                if self.add_chunk(&Chunk::split_off(&mut list)?)? {
+                    visit(self.take_changes());
+                }
             }
         }
+        visit(self.take_changes());
+        Ok(())
     }
-    visit(decoder.take_changes());
-    Ok(())
 }
 
 /// The reason why lists in memory decode without an error.
 pub(super) const VALID_LIST: &str = "a ChangeEncoder wrote the list";
 
-/// Like [`try_decode_lists`], for lists that this job has encoded.
+/// Like [`ListDecoder::decode_lists`], for lists that this job has encoded.
 pub(super) fn decode_lists(lists: &[Bytes], visit: impl FnMut(Changes)) {
-    try_decode_lists(lists, visit).expect(VALID_LIST);
+    if !lists.is_empty() {
+        (ListDecoder::default().decode_lists(lists, visit)).expect(VALID_LIST);
+    }
 }
 
 /// Returns the sum of the changes of `lists` at `index`.
@@ -294,7 +298,7 @@ pub(super) mod tests {
                 prop_assert_eq!(sum_changes_at(&lists, change.index), { change.difference });
             }
             if let Some((_, truncated)) = lists[0].split_last() {
-                let result = try_decode_lists(&[truncated], |_| {});
+                let result = ListDecoder::default().decode_lists(&[truncated], |_| {});
                 prop_assert!(result.is_err());
             }
         }

@@ -7,7 +7,7 @@ use gyre_dataflow::{DecodeError, StateWriter, TableDelta};
 use hashbrown::HashMap;
 
 use super::change_sums::ChangeSums;
-use super::changes::{Change, try_decode_lists};
+use super::changes::{Change, ListDecoder};
 use super::mass_block::{LARGE, MassBlock};
 use super::plan::Slot;
 use crate::state::{LargeArray, RollingSnapshot, SnapshotRecord, prefetch};
@@ -205,7 +205,7 @@ impl<C: Cell> Column<C> {
         // A change takes about two bytes.
         let change_count = count_bytes(lists) / 2;
         if (self.snapshot).count_changes(change_count, self.values.cells.len()) {
-            self.log.push(lists.concat().into());
+            self.log.extend_from_slice(lists);
         } else if change_count > 0 {
             self.log.clear();
         }
@@ -240,13 +240,15 @@ impl<C: Cell> Column<C> {
         match self.snapshot.restore(key, value)? {
             SnapshotRecord::Progress => {}
             SnapshotRecord::Block(number) => values.append_block(number, MassBlock::decode(value)?),
-            SnapshotRecord::Log(scope) => try_decode_lists(&[value], |changes| {
-                for change in changes.iter() {
-                    if scope.contains(change.index as usize / BLOCK_LENGTH) {
-                        values.add(change);
+            SnapshotRecord::Log(scope) => {
+                ListDecoder::default().decode_lists(&[value], |changes| {
+                    for change in changes.iter() {
+                        if scope.contains(change.index as usize / BLOCK_LENGTH) {
+                            values.add(change);
+                        }
                     }
-                }
-            })?,
+                })?
+            }
         }
         Ok(())
     }

@@ -1,5 +1,7 @@
 //! The records that leave an iteration.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +22,7 @@ pub(super) struct MassReport {
     pub base_worker: usize,
     /// The slot of the masses, if they belong to a shadow.
     pub shadow_slot: Option<Slot>,
-    /// The last of those iterations.
-    pub iteration: u32,
+    pub iterations: Range<u32>,
     /// The encoded changes, by local index.
     pub lists: Vec<Bytes>,
 }

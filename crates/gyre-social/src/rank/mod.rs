@@ -73,6 +73,23 @@ pub struct RankOutput {
     pub local_summary: Stream<RankSummary>,
 }
 
+/// Estimates the work of each iteration in a stream.
+///
+/// An edit changes every iteration in proportion to its mass, and the change decays like the mass. Iteration
+/// `i` therefore has `i * damping^i` messages. Its rounds and its visits of edited accounts are constant.
+fn estimate_costs(settings: RankSettings) -> Vec<u64> {
+    let masses = std::iter::successors(Some(1_u64 << 32), |mass| {
+        Some(mass * u64::from(settings.damping_percent) / 100)
+    });
+    let message_counts = Vec::from_iter(
+        (0..=settings.iterations.into())
+            .zip(masses)
+            .map(|(iteration, mass): (u64, u64)| iteration * mass),
+    );
+    let constant_cost = message_counts.iter().sum::<u64>() / message_counts.len() as u64 / 3;
+    Vec::from_iter(message_counts.iter().map(|count| count + constant_cost))
+}
+
 /// Builds the rank loop over `graph`. The summary lists the `top_k` highest ranks.
 pub fn build(
     dataflow: &Dataflow,
@@ -88,7 +105,7 @@ pub fn build(
     let trigger = graph.changes.map(drop).concat(&local_activity.map(drop));
     let region = dataflow.new_region(REGION_NAME);
     let placement = Placement::new(dataflow, &region);
-    let rank_loop = region.new_bounded_loop("rank", settings.iterations + 1, &trigger);
+    let rank_loop = region.new_pipelined_loop("rank", &estimate_costs(settings), &trigger);
     let rank_worker = placement.get_rank_worker(dataflow.worker_index());
     let deltas = delta::build(&graph.graph, &plans, placement, !region.is_on_base_group())
         .link_to(&region, Route::nested(move |_| rank_worker));
@@ -102,14 +119,7 @@ pub fn build(
         placement,
         settings,
     );
-    let (results, summaries) = sum::build(
-        dataflow,
-        &graph.graph,
-        &plans,
-        &reports,
-        top_k,
-        rank_loop.get_group_count(),
-    );
+    let (results, summaries) = sum::build(dataflow, &graph.graph, &plans, &reports, top_k);
     RankOutput {
         results,
         units_per_seed: plans.map(|plan| plan.units.current),

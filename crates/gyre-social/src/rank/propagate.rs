@@ -11,8 +11,8 @@ use gyre_dataflow::{
 use gyre_model::RankSettings;
 
 use super::change_sums::ChangeSums;
-use super::changes::{Change, ChangeEncoder};
-use super::column::{Columns, count_bytes};
+use super::changes::{Change, ChangeEncoder, ListDecoder};
+use super::column::Columns;
 use super::delta::SeedMass;
 use super::edit::{EdgeStore, SharedRankGraph};
 use super::masses::MassCell;
@@ -78,9 +78,10 @@ pub(super) fn build(
             .map(create_stage)
             .collect(),
         min_large_bytes: region.part_bytes().div_ceil(8),
-        unreported_lists: BTreeMap::new(),
+        unsent_reports: BTreeMap::new(),
         spare_columns,
         spare_sums: Vec::new(),
+        decoder: Box::default(),
         writer: MessageWriter::new(placement, region.part_bytes().div_ceil(2)),
     };
     builder.build(operator);
@@ -113,7 +114,8 @@ fn split_report(
     let create_report = |(base_worker, encoder): (usize, &mut ChangeEncoder)| MassReport {
         base_worker,
         lists: vec![encoder.take_list()],
-        ..*report
+        iterations: report.iterations.clone(),
+        shadow_slot: report.shadow_slot,
     };
     base_workers.zip(&mut encoders).map(create_report).collect()
 }
@@ -134,8 +136,9 @@ struct Stage {
 #[derive(Default)]
 struct StageInput {
     seed_masses: BTreeMap<u32, u64>,
-    lists: Vec<Bytes>,
-    /// Replaces `lists` in a large iteration.
+    /// The concatenated lists, so that the log and the report share one allocation.
+    list: Vec<u8>,
+    /// Replaces `list` in a large iteration.
     sums: Option<ChangeSums>,
 }
 
@@ -152,10 +155,11 @@ struct Propagate {
     /// An iteration that receives this many bytes is *large*. To bound the memory, it sums its input as
     /// that arrives, and is reported at once.
     min_large_bytes: usize,
-    unreported_lists: BTreeMap<(Epoch, Slot), Vec<Bytes>>,
+    unsent_reports: BTreeMap<(Epoch, Slot), MassReport>,
     spare_columns: SpareColumns,
     /// The working memory of finished large iterations, until an epoch retires.
     spare_sums: Vec<ChangeSums>,
+    decoder: Box<ListDecoder>,
     writer: MessageWriter,
 }
 
@@ -169,14 +173,22 @@ impl Propagate {
         for (slot, (index, mass)) in self.seed_masses.take(context) {
             inputs[usize::from(slot)].seed_masses.insert(index, mass);
         }
-        for batch in self.batches.take(context) {
-            inputs[usize::from(batch.slot)].lists.push(batch.list);
+        let batches = self.batches.take(context);
+        for (slot, input) in (0..).zip(&mut *inputs) {
+            let batches = batches.iter().filter(|batch| batch.slot == slot);
+            input
+                .list
+                .reserve_exact(batches.clone().map(|batch| batch.list.len()).sum());
+            batches.for_each(|batch| input.list.extend_from_slice(&batch.list));
         }
         for input in inputs {
-            if input.sums.is_some() || count_bytes(&input.lists) >= self.min_large_bytes {
+            if input.sums.is_some() || input.list.len() >= self.min_large_bytes {
                 let create_sums = || self.spare_sums.pop().unwrap_or_default();
-                let lists = std::mem::take(&mut input.lists);
-                input.sums.get_or_insert_with(create_sums).add_lists(&lists);
+                let list = std::mem::take(&mut input.list);
+                input
+                    .sums
+                    .get_or_insert_with(create_sums)
+                    .add_lists(&[list.into()]);
             }
         }
     }
@@ -239,42 +251,40 @@ impl Propagate {
                 let difference = mass.wrapping_sub(step.masses.values.get(index)) as i64;
                 encoder.extend([Change { index, difference }]);
             }
-            input.lists.push(encoder.take_list());
+            input.list.extend_from_slice(&encoder.take_list());
         }
         let is_large = input.sums.is_some();
+        let mut list = Bytes::from(input.list);
         if let Some(mut sums) = input.sums {
             let mut encoder = ChangeEncoder::default();
             sums.drain(&mut |changes| {
                 step.apply_sums(changes);
                 encoder.extend(changes.iter().copied());
             });
-            input.lists.push(encoder.take_list());
+            list = encoder.take_list();
             self.spare_sums.push(sums);
         } else {
-            step.receive_lists(&input.lists);
+            step.receive_list(&list, &mut self.decoder);
         }
         step.prepare_slack(match edits {
-            Some(_) => count_bytes(&input.lists) / BYTES_PER_PREPARED_ACCOUNT,
+            Some(_) => list.len() / BYTES_PER_PREPARED_ACCOUNT,
             None => usize::MAX,
         });
-        step.masses.log_changes(&input.lists);
+        step.masses.log_changes(std::slice::from_ref(&list));
         (stage.unsent_parts).extend(self.writer.take_parts(sources, set.slot));
 
-        let mut lists = input.lists;
-        lists.extend(
-            self.unreported_lists
-                .remove(&(epoch, set.slot))
-                .unwrap_or_default(),
-        );
-        if stage.is_reported || is_large {
-            self.report_output.send(MassReport {
-                base_worker: self.worker,
-                shadow_slot: set.get_shadow_slot(),
-                iteration,
-                lists,
-            });
-        } else {
-            self.unreported_lists.insert((epoch, set.slot), lists);
+        let key = (epoch, set.slot);
+        let mut report = self.unsent_reports.remove(&key).unwrap_or(MassReport {
+            base_worker: self.worker,
+            shadow_slot: set.get_shadow_slot(),
+            iterations: iteration..iteration,
+            lists: Vec::new(),
+        });
+        report.iterations.end += 1;
+        report.lists.push(list);
+        match stage.is_reported || is_large {
+            true => self.report_output.send(report),
+            false => _ = self.unsent_reports.insert(key, report),
         }
     }
 }

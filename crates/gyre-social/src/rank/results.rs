@@ -1,6 +1,7 @@
 //! The ranks of one worker's accounts: in flight, finished and historical.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use gyre_dataflow::{DecodeError, Epoch, StateWriter};
@@ -53,8 +54,10 @@ impl RankSummary {
 /// An epoch that has entered the loop and not left it.
 #[derive(Debug, Default)]
 pub(super) struct PendingEpoch {
-    /// By rank group, the last iteration that it has reported. A base worker has one peer per group.
-    reported_iterations: Vec<Option<u32>>,
+    /// The number of leading iterations that have been reported.
+    reported_count: u32,
+    /// The start and the end of each reported range of iterations that follows an unreported one.
+    early_reports: BTreeMap<u32, u32>,
     /// The changes to the masses so far.
     pub lists: Vec<Bytes>,
     byte_count: usize,
@@ -65,17 +68,18 @@ pub(super) struct PendingEpoch {
 impl PendingEpoch {
     /// Returns the last iteration through which `lists` lacks none, since groups report independently.
     pub fn get_reported_iteration(&self) -> Option<u32> {
-        let group_count = self.reported_iterations.len() as u32;
-        let missing_iterations = ((0..).zip(&self.reported_iterations))
-            .map(|(group_index, last)| last.map_or(group_index, |last| last + group_count));
-        let last_iteration = (*self.reported_iterations.iter().max()?)?;
-        Some(last_iteration.min(missing_iterations.min()?.checked_sub(1)?))
+        self.reported_count.checked_sub(1)
     }
 
-    fn add_report(&mut self, report: &MassReport, group_count: u32, sums: &mut ChangeSums) {
-        self.reported_iterations.resize(group_count as usize, None);
-        let last = &mut self.reported_iterations[(report.iteration % group_count) as usize];
-        *last = Some(report.iteration).max(*last);
+    fn add_report(&mut self, report: &MassReport, sums: &mut ChangeSums) {
+        let Range { start, end } = report.iterations;
+        match start == self.reported_count {
+            true => self.reported_count = end,
+            false => _ = self.early_reports.insert(start, end),
+        }
+        while let Some(end) = self.early_reports.remove(&self.reported_count) {
+            self.reported_count = end;
+        }
         self.byte_count += count_bytes(&report.lists);
         self.lists.extend_from_slice(&report.lists);
         if self.byte_count > MIN_SUMMED_BYTES && self.byte_count > 4 * self.lists[0].len() {
@@ -158,12 +162,10 @@ pub struct RankResults {
     /// Working memory.
     sums: ChangeSums,
     snapshot: RankSnapshot,
-    /// The number of groups that run the loop.
-    group_count: u32,
 }
 
 impl RankResults {
-    pub(super) fn new(top_k: usize, group_count: u32) -> Self {
+    pub(super) fn new(top_k: usize) -> Self {
         Self {
             finished: FinishedRanks {
                 ranks: NarrowArray::default(),
@@ -177,7 +179,6 @@ impl RankResults {
             sampled_accounts: SampledAccounts::default(),
             sums: ChangeSums::default(),
             snapshot: RankSnapshot::default(),
-            group_count,
         }
     }
 
@@ -228,7 +229,7 @@ impl RankResults {
                 .or_default(),
             None => self.pending_epochs.entry(epoch).or_default(),
         };
-        pending.add_report(report, self.group_count, &mut self.sums);
+        pending.add_report(report, &mut self.sums);
     }
 
     /// Applies the changes of `epoch`, whose last iteration has finished.

@@ -2,9 +2,7 @@
 //!
 //! The work is split into passes over short lists, so that each pass can prefetch what it reads.
 
-use bytes::Bytes;
-
-use super::changes::{Change, decode_lists};
+use super::changes::{Change, Changes, ListDecoder, VALID_LIST};
 use super::column::READ_LENGTH;
 use super::masses::MassColumn;
 use super::message_writer::MessageWriter;
@@ -49,12 +47,14 @@ impl<S: Sources> Step<'_, S> {
         }
     }
 
-    /// Adds the messages of `lists` to the masses, at a cost proportional to their number.
-    pub fn receive_lists(&mut self, lists: &[Bytes]) {
+    /// Adds the messages of `list` to the masses, at a cost proportional to their number.
+    pub fn receive_list(&mut self, list: &[u8], decoder: &mut ListDecoder) {
         let mut exceeding = Vec::new();
-        decode_lists(lists, |messages| {
-            self.masses.add_within_slack(messages, &mut exceeding)
-        });
+        let add_messages =
+            |messages: Changes| self.masses.add_within_slack(messages, &mut exceeding);
+        decoder
+            .decode_lists(&[list], add_messages)
+            .expect(VALID_LIST);
         sort_by_radix(&mut exceeding, |message| message.index);
         exceeding.dedup_by(|message, sum| {
             let is_repeated = message.index == sum.index;

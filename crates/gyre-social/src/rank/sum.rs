@@ -20,9 +20,8 @@ pub(super) fn build(
     plans: &Stream<RankPlan>,
     reports: &Stream<MassReport>,
     top_k: usize,
-    group_count: u32,
 ) -> (Rc<RefCell<RankResults>>, Stream<RankSummary>) {
-    let results = Rc::new(RefCell::new(RankResults::new(top_k, group_count)));
+    let results = Rc::new(RefCell::new(RankResults::new(top_k)));
     let inspected_results = results.clone();
     // The order of arrival does not affect the sums, and provisional results need the reports early.
     let route = Route::nested(|report: &MassReport| report.base_worker).inspect_arrivals(
