@@ -38,6 +38,9 @@ struct Arguments {
     /// Defines, deletes and reads views throughout each run.
     #[arg(long)]
     views: bool,
+    /// Also deletes accounts, and queries ranks from any seeds and paths.
+    #[arg(long)]
+    investigate: bool,
     /// Puts the machines in three or more zones, and fails whole zones too.
     #[arg(long)]
     zones: bool,
@@ -78,6 +81,7 @@ fn main() -> ExitCode {
         has_deployments: arguments.deploy,
         has_resource_limits: arguments.limits,
         has_views: arguments.views,
+        has_investigations: arguments.investigate,
         ..generate(seed, arguments.profile)
     });
     let thread_count = arguments

@@ -3,11 +3,15 @@
 use std::convert::Infallible;
 
 use gyre_dataflow::{Epoch, HISTORY_EPOCHS, QueryError};
-use gyre_model::api::ResultStatus;
+use gyre_model::AccountId;
+use gyre_model::api::{PathRequest, RankRequest, ResultStatus, TraversalDirection};
 use gyre_service::control::{ControlReply, ControlRequest};
 use gyre_service::input::{BatchKind, LogRequest, LogResponse, ReadRequest};
 
+use gyre_social::{TraversalError, TraversalLimits};
+
 use crate::Violation;
+use crate::checker::DAMPING_PERCENT;
 use crate::handle::WorldHandle;
 use crate::workload::get_account_id;
 use crate::world::MachineIndex;
@@ -99,16 +103,32 @@ pub async fn read_account_of(
 ) -> Result<bool, Violation> {
     let account_count = handle.world().scenario.account_count;
     let account = get_account_id(handle.draw_number(0..account_count + 1));
+    let has_traversals = handle.world().scenario.has_investigations;
+    let requests = has_traversals.then(|| draw_traversals(handle, account));
     let result = handle.read_results(machine, rebuild, Some(epoch), async |reader| {
+        let mut replies = None;
+        if let Some((rank_request, path_request)) = &requests {
+            let limits = TraversalLimits::default();
+            let rank = reader.compute_rank(epoch, rank_request, DAMPING_PERCENT, limits);
+            let traversals =
+                futures::try_join!(rank, reader.find_path(epoch, path_request, limits));
+            replies = Some(traversals.map_err(|error| match error {
+                TraversalError::Query(error) => error,
+                TraversalError::WorkLimitExceeded(message) => QueryError::Invalid(message),
+            })?);
+        }
         let rows = reader.get_accounts(epoch, &[account], 1).await?;
-        Ok((rows, reader.get_community(epoch, account).await?))
+        Ok((rows, reader.get_community(epoch, account).await?, replies))
     });
     let result = result.await;
     let checker = &handle.world().checker;
     match result {
         // The server replies 410, and workers that started from a snapshot have no such epoch.
         _ if rebuild.is_none() && epoch < checker.get_oldest_epoch() => Ok(false),
-        Ok((rows, community)) => {
+        Ok((rows, community, replies)) => {
+            if let Some((requests, replies)) = requests.zip(replies) {
+                (checker.results).check_traversals(epoch, &requests, &replies)?;
+            }
             checker.results.check_account(epoch, &rows[0])?;
             checker
                 .results
@@ -126,6 +146,28 @@ pub async fn read_account_of(
             checker.announced_epoch
         ))),
     }
+}
+
+/// Draws a rank query and a path query that start at `account`.
+fn draw_traversals(handle: &WorldHandle, account: AccountId) -> (RankRequest, PathRequest) {
+    let account_count = handle.world().scenario.account_count;
+    let other_account = get_account_id(handle.draw_number(0..account_count));
+    let direction = match handle.draw_number(0..4) {
+        0 => TraversalDirection::Forward,
+        1 => TraversalDirection::Reverse,
+        _ => TraversalDirection::Both,
+    };
+    let rank_request = RankRequest {
+        direction,
+        limit: handle.draw_number(1..20),
+        ..RankRequest::new(vec![account, other_account])
+    };
+    let path_request = PathRequest {
+        direction,
+        max_degree: handle.draw_number(2..20),
+        ..PathRequest::new(account, other_account)
+    };
+    (rank_request, path_request)
 }
 
 /// Checks that `partition` holds exactly the delivered batches through `to_epoch`, and returns

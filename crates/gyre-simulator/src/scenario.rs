@@ -61,6 +61,8 @@ pub struct Scenario {
     pub has_resource_limits: bool,
     /// Whether a client defines and reads views.
     pub has_views: bool,
+    /// Whether writers also delete accounts, and readers also ask for ranks from any seeds and for paths.
+    pub has_investigations: bool,
     /// Whether old input moves to an archive.
     pub has_archive: bool,
     /// The typical one-way network delay.
@@ -177,6 +179,7 @@ impl Scenario {
             has_deployments: false,
             has_resource_limits: false,
             has_views: false,
+            has_investigations: false,
             has_archive: seed % 3 == 1,
             has_large_batches: random.random_bool(0.1),
             network_delay: Duration::from_micros(choose(random, &[50, 300, 1000])),
@@ -235,6 +238,7 @@ impl Scenario {
             has_deployments: false,
             has_resource_limits: false,
             has_views: false,
+            has_investigations: false,
             has_archive: false,
             has_large_batches: false,
             network_delay: Duration::from_micros(300),

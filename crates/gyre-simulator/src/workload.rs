@@ -30,6 +30,7 @@ pub fn generate_batch(
     account_count: u64,
     event_count: u64,
     padding_bytes: usize,
+    has_deletions: bool,
 ) -> GeneratedBatch {
     let mut writer = BatchWriter::new();
     for _ in 0..event_count {
@@ -42,6 +43,9 @@ pub fn generate_batch(
         let seed = get_account_id(index % 4);
         match random.random_range(0..100) {
             0..25 => writer.push_graph_event(GraphEvent::Follow { source, target }),
+            25..28 if has_deletions => {
+                writer.push_graph_event(GraphEvent::DeleteAccount { source: target });
+            }
             25..70 => writer.push_graph_event(GraphEvent::Unfollow { source, target }),
             70..73 => writer.push_graph_event(GraphEvent::AddSeed { source: seed }),
             73..74 => writer.push_graph_event(GraphEvent::RemoveSeed { source: seed }),

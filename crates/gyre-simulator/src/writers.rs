@@ -167,6 +167,7 @@ fn prepare_batch(
         world.scenario.account_count,
         event_count,
         padding_bytes,
+        world.scenario.has_investigations,
     );
     let id = world
         .checker

@@ -84,6 +84,19 @@ fn fixed_seeds_with_few_partitions_keep_every_promise() {
 }
 
 #[test]
+fn fixed_seeds_with_deletions_and_traversals_keep_every_promise() {
+    let scenarios = (40..48).map(|seed| Scenario {
+        has_investigations: true,
+        has_deployments: seed % 4 == 3,
+        has_resource_limits: seed >= 45,
+        ..Scenario::generate(seed, None)
+    });
+    run_simulations(scenarios, 4, |Scenario { seed, .. }, report| {
+        assert!(report.violation.is_none(), "seed {seed}: {report}");
+    });
+}
+
+#[test]
 fn seed_determines_the_whole_run() {
     for seed in [21, 22] {
         let scenario = Scenario {

@@ -26,6 +26,9 @@ pub use self::times::TimeHistory;
 pub use self::zones::check_zone_spread;
 use crate::{FaultRecord, Profile, Scenario, Violation};
 
+/// The damping of the readers' rank queries.
+pub const DAMPING_PERCENT: u64 = 85;
+
 /// Identifies a sealed batch, whichever instances exchange it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct BatchKey {

@@ -7,6 +7,9 @@ use gyre_reference::{Reference, Results, ViewResult};
 use gyre_service::control::JobVersion;
 
 use super::InputHistory;
+use gyre_model::api::{PathReply, PathRequest, RankReply, RankRequest};
+
+use super::DAMPING_PERCENT;
 use crate::{Scenario, Violation};
 
 /// The expected results of every epoch that the cluster has claimed to have finished.
@@ -111,6 +114,21 @@ impl ResultHistory {
                 expected.out_degree,
             ],
         )
+    }
+
+    /// Checks the `replies` to a rank query with [`DAMPING_PERCENT`] and to a path query.
+    pub fn check_traversals(
+        &self,
+        epoch: Epoch,
+        requests: &(RankRequest, PathRequest),
+        replies: &(RankReply, PathReply),
+    ) -> Result<(), Violation> {
+        let results = &self.expected[epoch as usize];
+        let expected = (
+            results.compute_rank(&requests.0, DAMPING_PERCENT),
+            results.find_path(&requests.1),
+        );
+        compare_values(&format!("{requests:?}"), epoch, replies, &expected)
     }
 
     /// Checks the community of `member` at the complete `epoch`.
