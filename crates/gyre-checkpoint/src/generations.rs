@@ -57,6 +57,15 @@ fn parse_generation_name(name: &str) -> Option<(u64, &str)> {
     Some((number.parse().ok()?, suffix))
 }
 
+/// Returns whether `file_system` has a directory of a generation before `generation`.
+pub fn has_generation_before(file_system: &dyn FileSystem, generation: u64) -> io::Result<bool> {
+    let names = list_names(file_system, Path::new(ROOT_DIRECTORY))?;
+    Ok(
+        (names.iter().filter_map(|name| parse_generation_name(name)))
+            .any(|(number, _)| number < generation),
+    )
+}
+
 /// Makes the runs of releases 0.1.0 and 0.2.0 name `cluster_id` and `history_id`, once `labeler` is flushed.
 pub fn add_run_owners(
     file_system: &dyn FileSystem,

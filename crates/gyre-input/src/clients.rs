@@ -200,6 +200,7 @@ impl Clients {
                     "partition {partition} must be less than partition_count {partition_count}"
                 )));
             }
+            LogRequest::EraseBefore(_) => unreachable!("the service answers an erasure itself"),
             LogRequest::CaptureState { partition } => (partition, PartitionRequest::CaptureState),
             LogRequest::Read(read) | LogRequest::ReadCommands(read) => {
                 let range = RecordRange {

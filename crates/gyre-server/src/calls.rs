@@ -25,6 +25,7 @@ pub(crate) enum Endpoint {
     Job,
     Changes,
     Settings,
+    Erasure,
 }
 
 /// A request to another node. Its reply is the encoding of a `Result` with an [`ApiError`].

@@ -2,26 +2,34 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use gyre_client::{Client, Method};
 use gyre_model::Epoch;
-use gyre_model::api::{PruneProgress, Retention, SnapshotState};
+use gyre_model::api::{
+    Deployments, ErasureProgress, NewDeployment, PruneProgress, Retention, SnapshotState,
+};
 use gyre_tools::{ConnectionArgs, print_outcome};
+
+use crate::deploy::run_deployment;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Delete old epochs, except those that are pinned
 #[derive(clap::Args)]
-#[command(after_help = "Example:
+#[command(after_help = "Examples:
   gyre prune --before-epoch 100000
+  gyre prune --before-epoch 100000 --erase
 
 This cannot be undone, and `gyre verify` no longer works afterwards. The command waits until a
 snapshot has replaced the input of the deleted epochs, and fails if none can be written. The
-cluster continues if the command is interrupted.")]
+cluster continues if the command is interrupted, but an erasure must then be repeated.")]
 pub struct PruneCommand {
     /// The first epoch to keep. It must be complete
     #[arg(long, value_name = "N")]
     before_epoch: Epoch,
+    /// Also remove deleted accounts from all files. This needs further epochs, and the memory of a deployment
+    #[arg(long)]
+    erase: bool,
     #[command(flatten)]
     connection: ConnectionArgs,
 }
@@ -45,16 +53,64 @@ impl PruneCommand {
                 "The pinned epochs {pins:?} remain. No disk space is freed from epoch {first_pin} on."
             ))?;
         }
-        wait_for_snapshot(&client, oldest_epoch).await
+        wait_for_snapshot(&client, oldest_epoch, self.erase).await?;
+        if self.erase {
+            replace_checkpoints(&client).await?;
+            erase_files(&client, oldest_epoch).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Deploys the current layout and job again. Workers that start from the snapshot never see a deleted account.
+async fn replace_checkpoints(client: &Client) -> Result<()> {
+    let deployments: Deployments = client.request(Method::GET, "/v1/deployments").await?;
+    let deployment = NewDeployment {
+        layout: deployments.layout,
+        job: None,
+        job_build: None,
+        is_confirmed: false,
+        is_snapshot_sufficient: false,
+    };
+    let last_number = deployments.latest.map_or(0, |progress| progress.number);
+    run_deployment(client, last_number + 1, deployment).await
+}
+
+/// Waits until the members' files hold nothing that only the epochs before `oldest_epoch` need.
+async fn erase_files(client: &Client, oldest_epoch: Epoch) -> Result<()> {
+    let path = format!("/v1/prune/erasure?before_epoch={oldest_epoch}");
+    let mut last_cause = None;
+    loop {
+        let progress: ErasureProgress = client.request(Method::POST, &path).await?;
+        let Some(cause) = progress.waiting_for else {
+            let (epoch, exceptions) = (progress.before_epoch, progress.exceptions.join("\n  "));
+            ensure!(
+                exceptions.is_empty(),
+                "the erasure of the accounts that were deleted before epoch {epoch} is incomplete:\n  {exceptions}"
+            );
+            return Ok(print_outcome(format_args!(
+                "The accounts that were deleted before epoch {epoch} are erased, unless a later event names them."
+            ))?);
+        };
+        if last_cause.as_ref() != Some(&cause) {
+            print_outcome(format_args!("Waiting for {cause}."))?;
+            last_cause = Some(cause);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
 /// Waits until the cluster has freed as much input before `oldest_epoch` as it can, and reports the outcome.
-async fn wait_for_snapshot(client: &Client, oldest_epoch: Epoch) -> Result<()> {
-    let path = format!("/v1/prune?before_epoch={oldest_epoch}");
+/// If `is_forced`, any amount is freed, and the wait includes that for a further epoch.
+async fn wait_for_snapshot(client: &Client, oldest_epoch: Epoch, is_forced: bool) -> Result<()> {
+    let (method, path) = match is_forced {
+        true => (Method::POST, "/v1/prune/snapshot"),
+        false => (Method::GET, "/v1/prune"),
+    };
+    let path = format!("{path}?before_epoch={oldest_epoch}");
     let mut last_reason = None;
     loop {
-        let progress: PruneProgress = client.request(Method::GET, &path).await?;
+        let progress: PruneProgress = client.request(method.clone(), &path).await?;
         if progress.snapshot == SnapshotState::Failed {
             bail!(
                 "the pruned input cannot be freed: {}",
@@ -70,7 +126,8 @@ async fn wait_for_snapshot(client: &Client, oldest_epoch: Epoch) -> Result<()> {
             ))?;
             last_reason = Some(reason);
         }
-        if progress.snapshot != SnapshotState::Running {
+        let is_waiting = is_forced && progress.snapshot == SnapshotState::Waiting;
+        if progress.snapshot != SnapshotState::Running && !is_waiting {
             let epoch = progress.first_log_epoch;
             print_outcome(format_args!(
                 "The log keeps the input from epoch {epoch} on."

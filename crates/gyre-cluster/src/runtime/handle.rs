@@ -12,8 +12,8 @@ use gyre_service::control::{
     RebuildReport,
 };
 use gyre_service::input::{
-    AppendRequest, LogError, LogMessage, LogReply, LogRequest, LogResponse, ProducerRange,
-    ProducerSelection, ProducerStatus, ReadPage, ReadRequest, Receipt,
+    AppendRequest, LogErasure, LogError, LogMessage, LogReply, LogRequest, LogResponse,
+    ProducerRange, ProducerSelection, ProducerStatus, ReadPage, ReadRequest, Receipt,
 };
 use gyre_service::memory::MemoryLimit;
 use gyre_service::metrics::Registry;
@@ -207,6 +207,33 @@ impl NodeHandle {
             LogResponse::State(state) => Ok(state),
             response => unreachable!("a capture was answered with {response:?}"),
         }
+    }
+
+    /// See [`LogRequest::EraseBefore`].
+    pub async fn erase_input(&self, before_epoch: Epoch) -> Result<LogErasure, LogError> {
+        match self
+            .request_log(LogRequest::EraseBefore(before_epoch))
+            .await?
+        {
+            LogResponse::Erasure(erasure) => Ok(erasure),
+            response => unreachable!("an erasure was answered with {response:?}"),
+        }
+    }
+
+    /// See [`ControlRequest::EraseBefore`].
+    pub async fn erase_summaries(&self, before_epoch: Epoch) -> Result<bool, ControlError> {
+        match self
+            .request_control(ControlRequest::EraseBefore(before_epoch))
+            .await?
+        {
+            ControlReply::Erased(is_finished) => Ok(is_finished),
+            reply => unreachable!("an erasure was answered with {reply:?}"),
+        }
+    }
+
+    /// Returns whether this node stores checkpoints of a generation before `generation`. It blocks.
+    pub fn has_checkpoints_before(&self, generation: u64) -> std::io::Result<bool> {
+        gyre_checkpoint::has_generation_before(&*self.supervisor.context.file_system, generation)
     }
 
     /// Returns one page of the stored commands of one partition.

@@ -189,7 +189,10 @@ impl MetadataReplica {
         let record = view.witness_record.as_ref();
         (self.groups)
             .set_voters_frozen(record.is_some_and(|record| record.former_witnesses.is_some()));
-        let first_epoch = view.get_first_summary_epoch();
+        self.prune_summaries(view.get_first_summary_epoch());
+    }
+
+    fn prune_summaries(&mut self, first_epoch: Epoch) {
         if self.pruned_epoch < first_epoch
             && let Some(index) =
                 SummaryReader::new(&self.groups).find_first_needed_index(first_epoch)
@@ -197,6 +200,14 @@ impl MetadataReplica {
             self.groups.prune(GROUP, index);
             self.pruned_epoch = first_epoch;
         }
+    }
+
+    /// Returns whether the local files hold no entry that only the summaries before the pruned `epoch` need,
+    /// and otherwise starts their erasure.
+    pub fn erase_before(&mut self, epoch: Epoch) -> bool {
+        self.prune_summaries(epoch);
+        let is_pruned = self.pruned_epoch >= epoch || self.groups.get_status(GROUP).is_none();
+        is_pruned && self.groups.erase_pruned_entries(epoch)
     }
 
     /// Returns the leader that the local replica knows of.

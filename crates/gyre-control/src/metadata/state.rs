@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use gyre_log::StateMachine;
-use gyre_service::control::{ClusterView, EncodedSummary, SummaryOffer, ViewDelta, count_epochs};
+use gyre_service::control::{
+    ClusterView, EncodedSummary, MAX_DELTA_BASE_AGE, SummaryOffer, ViewDelta, count_epochs,
+};
 use gyre_service::{Epoch, tagged};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -145,10 +147,13 @@ impl SummaryTail {
 
     /// Returns the stored form of the next summary's `payload`, which is a delta only if `allows_deltas`.
     fn encode_payload(&self, payload: &Bytes, allows_deltas: bool) -> StoredPayload {
-        if (self.latest.as_ref()).is_some_and(|latest| latest.payload == payload) {
+        let is_recent = |base: &DeltaBase| base.epoch + MAX_DELTA_BASE_AGE >= self.next_epoch();
+        if (self.latest.as_ref()).is_some_and(|latest| latest.payload == payload)
+            && self.delta_base.as_ref().is_none_or(is_recent)
+        {
             StoredPayload::SameAs(self.payload_epoch)
         } else if allows_deltas
-            && let Some(base) = self.get_delta_base()
+            && let Some(base) = self.get_delta_base().filter(is_recent)
             && let Some(delta) = base.compute_delta(payload)
         {
             let base_epoch = base.epoch;

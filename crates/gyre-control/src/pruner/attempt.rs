@@ -47,6 +47,8 @@ pub(super) struct SnapshotProgress {
     /// The epochs whose input only a snapshot still needs, as far as they have been measured.
     pub expired_epochs: Range<Epoch>,
     pub expired_bytes: u64,
+    /// The input that only earlier epochs need is replaced, however small it is.
+    pub forced_epoch: Epoch,
     /// The `next_epoch` of the snapshot that is being written.
     pub requested_epoch: Option<Epoch>,
     /// Kept after a failed verification, so that retries do not fill the disks with copies.

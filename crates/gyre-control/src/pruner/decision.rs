@@ -123,7 +123,9 @@ impl Decision {
         }
         let break_even_bytes = self.compute_break_even_bytes()?;
         let required_bytes = compute_required_bytes(&view, next_epoch, complete_epoch);
-        if !self.is_snapshot_due(required_bytes, break_even_bytes, progress)? {
+        let is_forced =
+            view.get_first_log_epoch() < get_window_start(progress.forced_epoch, window_epochs);
+        if !self.is_snapshot_due(required_bytes, break_even_bytes, progress)? && !is_forced {
             return stop_idle(format!(
                 "it is less than the {required_bytes} bytes that are worth a new snapshot"
             ));

@@ -180,6 +180,13 @@ impl Pruner {
         }
     }
 
+    /// Replaces the input that only epochs before `first_stored_epoch` need, even if that frees little space.
+    pub fn force_snapshot(&mut self, first_stored_epoch: Epoch) {
+        if first_stored_epoch > self.progress.forced_epoch {
+            (self.progress.forced_epoch, self.last_attempt) = (first_stored_epoch, None);
+        }
+    }
+
     /// Ends the delay after a failed attempt. Each request to prune calls this.
     pub fn discard_failed_attempt(&mut self) {
         (self.last_attempt).take_if(|attempt| matches!(attempt.outcome, PruneOutcome::Failed(_)));

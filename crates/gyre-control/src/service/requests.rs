@@ -339,6 +339,12 @@ impl ControlService {
                 let retention = epoch.map_or(Ok(()), |epoch| view.check_retained(epoch));
                 Some(retention.map(|()| ControlReply::Summaries(Vec::from_iter(summary))))
             }
+            ControlRequest::EraseBefore(epoch) => {
+                let is_pruned = epoch <= self.feed.view().get_first_summary_epoch();
+                Some(Ok(ControlReply::Erased(
+                    is_pruned && self.replica.erase_before(epoch),
+                )))
+            }
             ControlRequest::GetSettings => self.try_describe_settings(now).map(Ok),
             ControlRequest::GetRebuildReport(generation) if is_confirmed_leader => {
                 self.describe_rebuild(now, generation).map(Ok)

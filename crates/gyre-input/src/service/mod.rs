@@ -17,7 +17,9 @@ use gyre_service::control::{
     ClusterSettings, ClusterView, ControlMessage, PartitionPlacement, RebuildGoal, RebuildStage,
     build_initial_view,
 };
-use gyre_service::input::{Attempt, ClientKey, LogError, LogMessage, LogRequest, PeerQueue};
+use gyre_service::input::{
+    Attempt, ClientKey, LogErasure, LogError, LogMessage, LogRequest, LogResponse, PeerQueue,
+};
 use gyre_service::{
     Address, Fatal, Instant, Message, NodeId, Notice, Outbox, RateLimiter, Reply, Service,
     ServiceContext, ServiceId,
@@ -343,7 +345,15 @@ impl Service for LogService {
                 _,
             ) => {
                 let is_append = matches!(request, LogRequest::Append(_));
-                let action = if is_append && self.partitions.groups().is_out_of_space() {
+                let action = if let LogRequest::EraseBefore(epoch) = request {
+                    let snapshot = self.view.input_snapshot.unwrap_or_default();
+                    Action::Reply(Ok(LogResponse::Erasure(LogErasure {
+                        is_finished: self.partitions.erase_before(epoch),
+                        superseded_part_epoch: (self.partitions)
+                            .find_last_superseded_part(snapshot.id, snapshot.last_part_epoch),
+                        has_archive: self.partitions.has_archived_records(),
+                    })))
+                } else if is_append && self.partitions.groups().is_out_of_space() {
                     let node = self.context.node_id;
                     let message = format!("the disk of node {node} is full; free space on it");
                     Action::Reply(Err(LogError::Refused(message)))

@@ -44,6 +44,19 @@ fn upgrade_job(cluster: &Cluster, options: &str) -> Result<String, String> {
     )
 }
 
+#[test]
+fn erasure_is_not_guaranteed_for_a_users_job() {
+    let cluster = Cluster::start_program(MUTUAL_FOLLOWS, 3, "");
+    let api = cluster.get_api(0);
+    api.wait_for_summary(2);
+    let arguments = format!("prune --before-epoch 2 --erase --url {}", api.url);
+    let error = run_program(MUTUAL_FOLLOWS.as_ref(), cluster.path(), &arguments).unwrap_err();
+    assert!(
+        error.contains("not guaranteed for a job other than the built-in one"),
+        "{error}"
+    );
+}
+
 /// Prunes the epochs before `epoch`, and waits until their input is deleted.
 pub fn delete_input(cluster: &Cluster, epoch: u64) {
     let api = cluster.get_api(0);

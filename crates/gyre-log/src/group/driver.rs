@@ -9,6 +9,7 @@ use gyre_storage::corruption_error;
 use raft::eraftpb::MessageType;
 
 use super::directories::Directories;
+use super::erasure::ErasurePhase;
 use super::message::{Body, ProbeReply};
 use super::pacing::CopyRate;
 use super::replica::Replica;
@@ -45,6 +46,8 @@ pub struct Groups<S: StateMachine> {
     /// The rate of all appends to learners.
     pub(super) copy_rate: CopyRate,
     pub(super) copy_budget: (Arc<CopyBudget>, CopyStream),
+    /// The last `request_id` of [`Groups::erase_pruned_entries`], and its progress.
+    pub(super) erasure: Option<(u64, ErasurePhase)>,
 }
 
 /// What the replicas of a node have in common.
@@ -158,6 +161,7 @@ impl<S: StateMachine> Groups<S> {
             tick_count: 0,
             copy_rate: CopyRate::default(),
             copy_budget: (Arc::default(), CopyStream::InputLog),
+            erasure: None,
         };
 
         let create_wal_error = || {
@@ -279,6 +283,7 @@ impl<S: StateMachine> Groups<S> {
         if now >= self.next_tick_at {
             self.next_tick_at = now + self.tick_interval;
             self.is_waiting_for_space = false;
+            tolerate_full_disk(self.continue_erasure(now))?;
             self.tick_replicas()?;
             self.update_copy_rates(now);
         }

@@ -3,6 +3,7 @@
 mod api;
 mod directories;
 mod driver;
+mod erasure;
 mod import;
 mod maintenance;
 mod message;

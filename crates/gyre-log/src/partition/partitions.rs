@@ -187,6 +187,49 @@ impl<Ticket> Partitions<Ticket> {
         }
     }
 
+    /// Returns whether the local files hold no record before `epoch`, and otherwise starts their
+    /// [erasure](Groups::erase_pruned_entries) once [`Self::prune_before`] has reached `epoch`.
+    pub fn erase_before(&mut self, epoch: Epoch) -> bool {
+        self.prune_archived_records();
+        let groups = &mut self.context.groups;
+        let is_pruned = |partition| {
+            let archive_head = (groups.get_state(partition)).and_then(PartitionState::archive_head);
+            let pruned_epoch = self
+                .pruned_epochs
+                .get(&partition)
+                .map_or(0, |target| target.0);
+            pruned_epoch.max(archive_head.map_or(0, |head| head.end.epoch)) >= epoch
+        };
+        let are_all_pruned = groups.iterate_groups().all(is_pruned);
+        are_all_pruned && groups.erase_pruned_entries(epoch)
+    }
+
+    /// Returns the last epoch in which a local partition has a part of another snapshot than
+    /// `snapshot_id`. Snapshots that start after `last_part_epoch` do not count.
+    pub fn find_last_superseded_part(
+        &self,
+        snapshot_id: u64,
+        last_part_epoch: Epoch,
+    ) -> Option<Epoch> {
+        let groups = &self.context.groups;
+        (groups
+            .iterate_groups()
+            .filter_map(|partition| groups.get_state(partition)))
+        .filter_map(|state| (state.saved_parts).find_last_other_epoch(snapshot_id, last_part_epoch))
+        .max()
+    }
+
+    /// Returns whether a local partition has archived any records.
+    pub fn has_archived_records(&self) -> bool {
+        let groups = &self.context.groups;
+        (groups.iterate_groups()).any(|partition| {
+            groups
+                .get_state(partition)
+                .and_then(PartitionState::archive_head)
+                .is_some()
+        })
+    }
+
     /// Returns each partition that this node leads, with its last archived object.
     pub fn list_archive_heads(&self) -> Vec<(usize, Option<ObjectId>)> {
         let leaders = self.leaders.iter();

@@ -7,6 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::state::{BatchPosition, push_bounded};
 use super::{AppendRequest, BatchKind, LogError, SNAPSHOT_PART_PREFIX};
+use crate::Epoch;
 
 /// The snapshots whose parts are recognized. Attempts on different numbers of hosts differ.
 const RETAINED_SNAPSHOT_COUNT: usize = 4;
@@ -64,6 +65,21 @@ impl SavedParts {
             (id.snapshot_id, parts),
             RETAINED_SNAPSHOT_COUNT,
         );
+    }
+
+    /// Returns the last epoch with a part of a snapshot other than `snapshot_id`, among those that
+    /// have a part by `last_start_epoch`.
+    pub fn find_last_other_epoch(
+        &self,
+        snapshot_id: u64,
+        last_start_epoch: Epoch,
+    ) -> Option<Epoch> {
+        let snapshots = self.0.iter().filter(|(id, _)| *id != snapshot_id);
+        let last_epochs = snapshots.filter_map(|(_, parts)| {
+            let epochs = parts.values().map(|(_, position)| position.epoch);
+            (epochs.clone().max()).filter(|_| epochs.min() <= Some(last_start_epoch))
+        });
+        last_epochs.max()
     }
 
     /// Returns the position of `request` if it is a saved part. It fails if their payloads differ.

@@ -46,7 +46,7 @@ pub struct PartitionState {
 /// A [`Receipt`] without its partition.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct BatchPosition {
-    epoch: Epoch,
+    pub epoch: Epoch,
     offset: u64,
     event_count: u32,
 }

@@ -13,6 +13,8 @@ use super::{Entry, SegmentOwner};
 pub(super) struct SegmentRepair {
     /// The index that names the segment.
     pub segment_index: u64,
+    /// The index of the first entry that is written.
+    pub first_index: u64,
     file: Box<dyn File>,
     /// The entries that do not fill a block yet.
     pending: Block,
@@ -33,6 +35,7 @@ impl SegmentRepair {
         file.write_all_at(&header, 0)?;
         Ok(Self {
             segment_index,
+            first_index,
             file,
             pending: Block {
                 first_index,

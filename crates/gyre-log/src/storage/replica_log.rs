@@ -1,5 +1,7 @@
 //! The Raft log of one replica: segments on disk, followed by recent entries in memory.
 
+mod erasure;
+
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io;
@@ -48,6 +50,10 @@ pub(crate) struct ReplicaLog {
     term_starts: Vec<EntryId>,
     /// The first index whose segment a restart from the last checkpoint would expect.
     checkpointed_first_index: u64,
+    /// The greatest argument of [`Self::prune`].
+    prunable_index: u64,
+    /// The index before which [`Self::trim_segments`] removes all entries.
+    trim_index: Option<u64>,
     /// The next entry that [`Self::scrub_blocks`] verifies.
     scrub_index: u64,
     store: SegmentStore,
@@ -88,6 +94,8 @@ impl ReplicaLog {
             base,
             term_starts: Vec::new(),
             checkpointed_first_index: base.index + 1,
+            prunable_index: 0,
+            trim_index: None,
             scrub_index: 0,
             tail: VecDeque::new(),
             tail_bytes: 0,
@@ -490,6 +498,7 @@ impl ReplicaLog {
 
     /// Stops retaining the flushed entries before `index`.
     pub fn prune(&mut self, index: u64) {
+        self.prunable_index = self.prunable_index.max(index);
         let index = index.min(self.first_tail_index()).saturating_sub(1);
         if index > self.base.index {
             let term = self.get_term(index);

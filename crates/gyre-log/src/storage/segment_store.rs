@@ -2,6 +2,8 @@
 //!
 //! A block is *pending* until its entries are applied. Only pending blocks are ever replaced.
 
+mod trimming;
+
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io;
@@ -13,6 +15,7 @@ use bytes::Bytes;
 use gyre_storage::{File, FileSystem, corruption_error};
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::trimming::TrimProgress;
 use super::repair::SegmentRepair;
 use super::segment::{
     BLOCK_BYTES, Block, SegmentReader, build_segment_path, encode_segment_header,
@@ -81,6 +84,12 @@ pub(super) struct SegmentStore {
     cached_block: RefCell<Option<Rc<Block>>>,
     scrub_reader: Option<SegmentReader>,
     repair: Option<SegmentRepair>,
+    /// Whether the next block starts a segment.
+    is_last_segment_closed: bool,
+    /// The unfinished copy of the first segment without its pruned entries.
+    trimmed_copy: Option<SegmentRepair>,
+    /// No file has an entry before this index.
+    trimmed_index: u64,
 }
 
 impl SegmentStore {
@@ -107,6 +116,9 @@ impl SegmentStore {
             cached_block: RefCell::default(),
             scrub_reader: None,
             repair: None,
+            is_last_segment_closed: false,
+            trimmed_copy: None,
+            trimmed_index: 0,
         }
     }
 
@@ -265,8 +277,9 @@ impl SegmentStore {
             let max_length = MAX_SEGMENT_BYTES.min(SEGMENT_STEP_BYTES * segment_count as u64);
             segment.length < max_length && segment.block_count < MAX_SEGMENT_BLOCKS
         };
-        let open_segment =
-            (manifest.last_segment).filter(|segment| has_space(segment, self.segments.len()));
+        let open_segment = (manifest.last_segment).filter(|segment| {
+            !self.is_last_segment_closed && has_space(segment, self.segments.len())
+        });
         let segment_count = self.segments.len() + usize::from(open_segment.is_none());
         let mut segment = open_segment.unwrap_or(LastSegment {
             first_index: blocks[0].first_index,
@@ -296,7 +309,7 @@ impl SegmentStore {
         file.evict_passed_pages(offset..segment.length);
 
         (self.segments).extend(open_segment.is_none().then_some(segment.first_index));
-        manifest.last_segment = Some(segment);
+        (manifest.last_segment, self.is_last_segment_closed) = (Some(segment), false);
         let last_sector = match (buffer.len()).checked_sub(segment.length as usize % SECTOR_BYTES) {
             Some(start) => Bytes::copy_from_slice(&buffer[start..]),
             None => self.read_last_sector(segment),

@@ -17,6 +17,8 @@ struct Schedule {
     min_replica_count: usize,
     /// Messages that may be delivered at any later time, any number of times.
     delayed_packets: Vec<Packet>,
+    /// Whether each prune is followed by an erasure.
+    has_erasures: bool,
 }
 
 impl Schedule {
@@ -61,6 +63,16 @@ impl Schedule {
             0 => network.restart_node(node).unwrap(),
             1 => network.isolated_node = Some(node),
             2 => network.get_disk(node).set_capacity(0),
+            3..6 if self.has_erasures => {
+                let groups = network.get_groups(node);
+                let applied_index =
+                    (groups.get_status(GROUP)).map_or(0, |status| status.applied_index);
+                groups.prune(
+                    GROUP,
+                    applied_index.saturating_sub(random.random_range(0..20)),
+                );
+                groups.erase_pruned_entries(random.random());
+            }
             3..6 => network.get_groups(node).prune(GROUP, u64::MAX),
             6..9 => network
                 .get_groups(node)
@@ -89,6 +101,7 @@ fn run_schedule(seed: u64) {
         random: SmallRng::seed_from_u64(seed),
         min_replica_count: if seed % 4 == 3 { 1 } else { 3 },
         delayed_packets: Vec::new(),
+        has_erasures: seed % 80 >= 40,
     };
     let victim = schedule.random.random_range(0..MEMBER_COUNT);
     let mut images = vec![DiskImage::default()];
@@ -113,7 +126,7 @@ fn run_schedule(seed: u64) {
 /// `GYRE_GROUP_SEEDS=FIRST..END` selects other schedules.
 #[test]
 fn replicas_agree_and_converge() {
-    let seeds = std::env::var("GYRE_GROUP_SEEDS").unwrap_or("0..40".into());
+    let seeds = std::env::var("GYRE_GROUP_SEEDS").unwrap_or("0..80".into());
     let bounds: Vec<u64> = seeds
         .split("..")
         .map(|text| text.parse().unwrap())

@@ -92,3 +92,14 @@ pub enum SnapshotState {
     /// The snapshot cannot be written. The cluster keeps trying.
     Failed,
 }
+
+/// How far the members have got in removing pruned input and summaries from their files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ErasureProgress {
+    /// What the erasure waits for. It is null once it has finished.
+    pub waiting_for: Option<String>,
+    /// The erasure covers the accounts whose last event is a deletion before this epoch.
+    pub before_epoch: Epoch,
+    /// Why some files may still hold those accounts afterwards.
+    pub exceptions: Vec<String>,
+}

@@ -1,5 +1,6 @@
 //! Finds the workers that answer an epoch, and has the cluster rebuild it if there are none.
 
+mod erasure;
 mod rebuilds;
 mod replay;
 mod retention;
@@ -45,6 +46,7 @@ impl HistoryAccess {
         });
         tokio::spawn(Arc::clone(&history).update_snapshot_reserve());
         history.start_pruner(calls);
+        history.serve_erasure_requests(calls);
         history
     }
 

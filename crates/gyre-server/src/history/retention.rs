@@ -37,6 +37,8 @@ enum Request {
     GetPruneProgress(Epoch),
     /// Makes the pruner discard a failed attempt, so that the next one starts at once.
     RetrySnapshot,
+    /// Like `GetPruneProgress`, after [`Pruner::force_snapshot`].
+    ForceSnapshot(Epoch),
 }
 
 impl Call for Request {
@@ -74,6 +76,10 @@ impl HistoryAccess {
                 match request {
                     Request::CountInput(read) => encode(&count_page(&history.node, read).await),
                     Request::GetPruneProgress(epoch) => encode(&history.describe_attempts(epoch)),
+                    Request::ForceSnapshot(epoch) => {
+                        history.prune_state.pruner.lock().force_snapshot(epoch);
+                        encode(&history.describe_attempts(epoch))
+                    }
                     Request::RetrySnapshot => {
                         history.prune_state.pruner.lock().discard_failed_attempt();
                         encode(&Ok::<_, ApiError>(()))
@@ -117,15 +123,23 @@ impl HistoryAccess {
     }
 
     /// Returns how far the cluster has got in freeing the input of the epochs that were pruned
-    /// before the call, and that precede `before_epoch`.
-    pub async fn get_prune_progress(&self, before_epoch: Epoch) -> Result<PruneProgress, ApiError> {
+    /// before the call, and that precede `before_epoch`. If `is_forced`, any amount is worth a snapshot.
+    pub async fn get_prune_progress(
+        &self,
+        before_epoch: Epoch,
+        is_forced: bool,
+    ) -> Result<PruneProgress, ApiError> {
         // After this linearizable read, the view has every committed prune.
         self.node.get_latest(false).await?;
         let view = self.node.get_view().unwrap_or_default();
         let pruner = find_pruner(&view).ok_or_else(|| {
             ApiError::new(ErrorCode::Unavailable, "no metadata replica is reachable")
         })?;
-        let request = Request::GetPruneProgress(view.get_first_stored_epoch().min(before_epoch));
+        let epoch = view.get_first_stored_epoch().min(before_epoch);
+        let request = match is_forced {
+            true => Request::ForceSnapshot(epoch),
+            false => Request::GetPruneProgress(epoch),
+        };
         call_node(&self.node, pruner, &request).await
     }
 

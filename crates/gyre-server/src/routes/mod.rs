@@ -167,6 +167,8 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
             .routes(routes!(command_fences::get_command_fence))
             .routes(routes!(command_fences::get_membership_fence))
             .routes(routes!(retention::list_pins))
+            .routes(routes!(retention::force_snapshot))
+            .routes(routes!(retention::erase_files))
             .routes(routes!(retention::add_pin, retention::delete_pin))
             .routes(routes!(
                 retention::prune_epochs,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::{Extension, Json};
 use gyre_model::Epoch;
-use gyre_model::api::{ErrorCode, ErrorReply, PruneProgress, Retention};
+use gyre_model::api::{ErasureProgress, ErrorCode, ErrorReply, PruneProgress, Retention};
 use gyre_service::control::{AdminCommand, ClusterView, CommandFence};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -115,9 +115,38 @@ pub(super) async fn get_prune_progress(
     let before_epoch = parameters.before_epoch.unwrap_or(Epoch::MAX);
     server
         .history
-        .get_prune_progress(before_epoch)
+        .get_prune_progress(before_epoch, false)
         .await
         .map(Json)
+}
+
+/// Replace the input of the pruned epochs by a snapshot, however little space that frees.
+#[utoipa::path(
+    post, path = "/v1/prune/snapshot", tag = "history", params(PruneParameters),
+    responses((status = 200, description = "The state of the snapshot. Repeat the request while it is running.", body = PruneProgress)),
+)]
+pub(super) async fn force_snapshot(
+    State(server): State<Arc<Server>>,
+    Query(PruneParameters { before_epoch }): Query<PruneParameters>,
+) -> Result<Json<PruneProgress>, ApiError> {
+    Ok(Json(
+        server
+            .history
+            .get_prune_progress(before_epoch, true)
+            .await?,
+    ))
+}
+
+/// Remove the replaced input and the pruned summaries from every file of the live members.
+#[utoipa::path(
+    post, path = "/v1/prune/erasure", tag = "history", params(PruneParameters),
+    responses((status = 200, description = "The progress. Repeat the request until `waiting_for` is null.", body = ErasureProgress)),
+)]
+pub(super) async fn erase_files(
+    State(server): State<Arc<Server>>,
+    Query(PruneParameters { before_epoch }): Query<PruneParameters>,
+) -> Result<Json<ErasureProgress>, ApiError> {
+    Ok(Json(server.history.erase_files(before_epoch).await?))
 }
 
 async fn change_retention(

@@ -138,6 +138,9 @@ pub enum ControlRequest {
     GetCommandFence,
     /// Like [`Self::GetCommandFence`], but without a quorum it returns a fence of [`CommandFence::OUTAGE_TERM`].
     GetMembershipFence,
+    /// Starts to remove the pruned summaries before this epoch from the receiving node's files, and returns
+    /// [`ControlReply::Erased`].
+    EraseBefore(Epoch),
 }
 
 /// A position in the sequence of the commands that the leaders have run or refused.
@@ -262,6 +265,8 @@ pub enum ControlReply {
         /// A view that includes the change.
         view: std::sync::Arc<super::ClusterView>,
     },
+    /// Whether the erasure has finished.
+    Erased(bool),
 }
 
 /// Why a [`ControlRequest`] failed.

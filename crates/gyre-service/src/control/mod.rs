@@ -59,7 +59,7 @@ pub use report::{
     WorkerReport, WorkerWait, count_epochs,
 };
 pub use required_history::RequiredHistory;
-pub use retention::{InputSnapshot, MAX_PIN_COUNT, SnapshotStart};
+pub use retention::{InputSnapshot, MAX_DELTA_BASE_AGE, MAX_PIN_COUNT, SnapshotStart};
 pub use rollout::{DeploymentRequest, NewJob, Rollout, RolloutPhase};
 pub use state_reset::StateReset;
 pub use status::{

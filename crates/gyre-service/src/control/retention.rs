@@ -9,6 +9,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{ClusterView, ControlError, DeploymentRole, count_epochs, get_window_start};
 use crate::{ClusterId, Epoch};
 
+/// The most epochs by which a stored summary follows a different one that it needs. Pruning keeps that one.
+pub const MAX_DELTA_BASE_AGE: Epoch = 128;
+
 /// The most epochs that can be pinned at once.
 pub const MAX_PIN_COUNT: usize = 16;
 

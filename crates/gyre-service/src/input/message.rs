@@ -123,6 +123,9 @@ pub enum LogRequest {
     },
     /// Returns [`LogResponse::Commands`]. The read may include the open epoch.
     ReadCommands(ReadRequest),
+    /// Starts to remove the records before this pruned epoch from the receiving node's files, and returns
+    /// [`LogResponse::Erasure`].
+    EraseBefore(Epoch),
 }
 
 /// Asks for one page of the batches in a range of sealed epochs of one partition.
@@ -175,6 +178,19 @@ pub enum LogResponse {
     State(CapturedState),
     /// A page with [`RecordPage::commands`].
     Commands(RecordPage),
+    /// The progress of an erasure.
+    Erasure(LogErasure),
+}
+
+/// What the local replicas of one node know about the records before an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogErasure {
+    /// Whether the node's files hold none.
+    pub is_finished: bool,
+    /// The last epoch with a part of a snapshot that the committed one has superseded.
+    pub superseded_part_epoch: Option<Epoch>,
+    /// Whether the archive may hold some.
+    pub has_archive: bool,
 }
 
 /// One committed, sealed epoch of a partition, for a worker that has subscribed to it.

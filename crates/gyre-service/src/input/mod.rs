@@ -15,8 +15,8 @@ pub use gyre_log::partition::{
     TEMPORARY_PRODUCER_PREFIX,
 };
 pub use message::{
-    InputDelivery, LogMessage, LogReply, LogRequest, LogResponse, REQUEST_TIMEOUT, ReadPage,
-    ReadRequest,
+    InputDelivery, LogErasure, LogMessage, LogReply, LogRequest, LogResponse, REQUEST_TIMEOUT,
+    ReadPage, ReadRequest,
 };
 pub use peer::{
     Attempt, ClientKey, LogPeerMessage, PeerBody, PeerQueue, ReservationMessage, ReservationStep,

@@ -6,10 +6,12 @@ use gyre_dataflow::InputBatch;
 use gyre_model::{BatchWriter, Event, EventBatch, ViewCatalog, ViewRule};
 use gyre_social::rank::SeedHint;
 use gyre_workload::Workload;
+use itertools::Itertools;
 use rayon::prelude::*;
 
 const INITIAL_BATCH_LENGTH: u64 = 50_000;
 const SEED_INTERVAL: u64 = 100;
+const DELETED_ACCOUNT: u64 = u64::MAX - 1;
 
 fn encode_batch(events: impl IntoIterator<Item = Event>) -> InputBatch {
     let mut writer = BatchWriter::new();
@@ -90,4 +92,19 @@ pub fn encode_views(conditions: &[String]) -> InputBatch {
         catalog.replace_rule(&format!("view-{index}"), Some(ViewRule::new(condition)));
     }
     InputBatch::new(0, 0, catalog.encode_payload())
+}
+
+/// Returns the follows of `follower_count` accounts of the initial graph to the account that is deleted.
+pub fn encode_followers(workload: &Workload, follower_count: usize) -> Vec<InputBatch> {
+    let accounts = workload.initial_edges().flat_map(<[u64; 2]>::from).unique();
+    let target = DELETED_ACCOUNT;
+    let follows = (accounts.take(follower_count)).map(|source| Event::Follow { source, target });
+    let batches = follows.chunks(INITIAL_BATCH_LENGTH as usize);
+    batches.into_iter().map(encode_batch).collect()
+}
+
+pub fn encode_deletion() -> InputBatch {
+    encode_batch([Event::DeleteAccount {
+        source: DELETED_ACCOUNT,
+    }])
 }

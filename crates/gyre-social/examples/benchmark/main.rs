@@ -63,6 +63,9 @@ struct Arguments {
     /// The condition of a view that epoch 1 defines. It can be repeated.
     #[arg(long = "view", conflicts_with_all = ["lockstep", "peaks", "restore"])]
     views: Vec<String>,
+    /// Loads one more account with this many followers, and deletes it in the last epoch.
+    #[arg(long, conflicts_with_all = ["lockstep", "peaks", "restore", "verify"])]
+    deleted_followers: Option<usize>,
     /// The number of epochs in flight.
     #[arg(long, default_value_t = 8)]
     in_flight: usize,
@@ -196,7 +199,10 @@ fn measure_stream(
     let mut cluster = ThreadedCluster::new(job.clone(), layout, 1);
 
     println!("{ROW_HEADER}");
-    let initial_epoch = input::encode_initial_epoch(workload, worker_count);
+    let mut initial_epoch = input::encode_initial_epoch(workload, worker_count);
+    if let Some(follower_count) = arguments.deleted_followers {
+        initial_epoch[0].extend(input::encode_followers(workload, follower_count));
+    }
     let mut summary = run_epochs(&mut cluster, &job, vec![initial_epoch], 0, arguments)?;
     for epochs in arguments.list_report_epochs() {
         let first_epoch = epochs.start;
@@ -208,6 +214,11 @@ fn measure_stream(
             for (epoch, batches) in (first_epoch..).zip(&mut epochs) {
                 batches[0].extend(input::encode_seed_step(workload, epoch, step_count as u64));
             }
+        }
+        if arguments.deleted_followers.is_some()
+            && let Some(batches) = epochs.get_mut((arguments.epochs - first_epoch) as usize)
+        {
+            batches[0].push(input::encode_deletion());
         }
         summary = run_epochs(&mut cluster, &job, epochs, first_epoch, arguments)?;
     }

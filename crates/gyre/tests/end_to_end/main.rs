@@ -10,6 +10,7 @@ mod closed_output;
 mod command_line;
 mod command_outcomes;
 mod delayed_commands;
+mod deletions;
 mod deploy;
 mod environment;
 mod exports;

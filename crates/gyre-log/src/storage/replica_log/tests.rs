@@ -102,6 +102,83 @@ fn large_entries_are_written_once() {
 }
 
 #[test]
+fn erasure_leaves_only_the_retained_entries_in_the_files_despite_power_losses() {
+    let create_marked_entry = |index: u64, length: usize| {
+        let marker = format!("<entry {index}>");
+        let mut random = SmallRng::seed_from_u64(index);
+        let padding = (0..length).map(|_| random.random::<u8>());
+        Entry {
+            data: marker.bytes().chain(padding).collect(),
+            ..create_entry(1, 0)
+        }
+    };
+    for seed in 0..100 {
+        let (disk, random) = (
+            SimulatedFileSystem::new(seed),
+            &mut SmallRng::seed_from_u64(seed),
+        );
+        let (mut fixture, mut entries) = (Fixture::open(&disk), Vec::new());
+        let mut append_entry = |fixture: &mut Fixture, length| {
+            let index = entries.len() as u64 + 2;
+            entries.push(create_marked_entry(index, length));
+            fixture
+                .save_entries(index, &entries[index as usize - 2..])
+                .unwrap();
+            fixture.log.release_entries(index);
+            index
+        };
+        let (mut last_index, mut pruned_index) = (0, 2);
+        for _ in 0..3 {
+            for _ in 0..*[1, 5, 40].choose(random).unwrap() {
+                last_index =
+                    append_entry(&mut fixture, *[5000, 5000, 200_000].choose(random).unwrap());
+            }
+            pruned_index = random.random_range(pruned_index..=last_index);
+            loop {
+                disk.fail_after_mutations(random.random_range(0..60));
+                let mut erase_entries = || {
+                    fixture.log.prune(pruned_index);
+                    if !fixture.log.isolate_pruned_entries(last_index)? {
+                        return Ok(false);
+                    }
+                    fixture.wal.erase_files();
+                    fixture.write_checkpoint()?;
+                    fixture.write_checkpoint()?;
+                    fixture.log.start_trimming();
+                    while !fixture.log.trim_segments()? {}
+                    io::Result::Ok(true)
+                };
+                let result = erase_entries();
+                disk.fail_after_mutations(u64::MAX);
+                disk.lose_power_with_torn_writes();
+                fixture = Fixture::open(&disk);
+                assert!(!fixture.is_rolled_back && fixture.log.take_read_error().is_none());
+                match result {
+                    Ok(true) => break,
+                    Ok(false) => last_index = append_entry(&mut fixture, 5000),
+                    Err(_) => {}
+                }
+            }
+        }
+        let (erased_entries, retained_entries) = entries.split_at(pruned_index as usize - 2);
+        let stored_entries = (fixture.log).read_entries(pruned_index, last_index + 1, u64::MAX);
+        assert!(stored_entries.unwrap() == retained_entries, "seed {seed}");
+
+        let names = disk.list_directory(Path::new("group")).unwrap_or_default();
+        let paths = (names.iter().map(|name| Path::new("group").join(name)))
+            .chain(["wal-0".into(), "wal-1".into()]);
+        let bytes = Vec::from_iter(paths.flat_map(|path| disk.read_file(&path).unwrap()));
+        let text = String::from_utf8_lossy(&bytes);
+        let is_stored = |index: usize| text.contains(&format!("<entry {}>", index + 2));
+        assert!(!(0..erased_entries.len()).any(is_stored), "seed {seed}");
+        assert!(
+            (erased_entries.len()..entries.len()).all(is_stored),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
 fn power_loss_keeps_the_log_of_the_last_or_the_interrupted_sync() {
     for seed in 0..60 {
         let (disk, mut random) = (

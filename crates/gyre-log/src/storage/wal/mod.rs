@@ -55,6 +55,8 @@ pub(crate) struct Wal {
     referenced_bytes: u64,
     /// Whether a replica has changes that it stages just before the sync.
     is_sync_requested: bool,
+    /// The number of rotations that still overwrite their whole file.
+    erased_file_count: usize,
     /// The encoded records that the next sync writes.
     staged: Vec<u8>,
     frame_buffer: Vec<u8>,
@@ -151,6 +153,7 @@ impl Wal {
             length: 0,
             referenced_bytes: 0,
             is_sync_requested: false,
+            erased_file_count: 0,
             staged: Vec::new(),
             frame_buffer: Vec::new(),
             activity: DiskActivity::default(),
@@ -223,6 +226,11 @@ impl Wal {
             || growth >= limit.max(2 * self.checkpoint_length)
     }
 
+    /// Makes the next two rotations overwrite all frames of earlier generations.
+    pub fn erase_files(&mut self) {
+        self.erased_file_count = FILE_NAMES.len();
+    }
+
     /// Durably starts a generation with `checkpoint`, which supersedes all earlier records,
     /// including the staged ones.
     pub fn rotate(
@@ -244,7 +252,14 @@ impl Wal {
         if file.get_length()? > 4 * self.length.max(MIN_GROWTH_BYTES) {
             file.set_length(self.length)?;
         }
-        file.write_all_at(&frame, 0)?;
+        if self.erased_file_count > 0 {
+            let mut content = frame.clone();
+            content.resize(frame.len().max(file.get_length()? as usize), 0);
+            file.write_all_at(&content, 0)?;
+            self.erased_file_count -= 1;
+        } else {
+            file.write_all_at(&frame, 0)?;
+        }
 
         self.active_file = 1 - self.active_file;
         self.generation = generation;

@@ -104,6 +104,28 @@ fn two_bridges_save_each_record_once() {
 }
 
 #[test]
+fn deletion_in_every_partition_follows_all_earlier_events() {
+    let (_broker, topic) = start_mock_broker(PARTITION_COUNT);
+    let cluster = Cluster::start("");
+    let follow = |source: i32| json!({"type": "follow", "source": source, "target": 7}).to_string();
+    let deletion = json!({"type": "delete_account", "source": 7}).to_string();
+    for partition in 0..PARTITION_COUNT {
+        topic.produce(
+            partition,
+            (0..300).map(|index| follow(1000 * partition + index)),
+        );
+        topic.produce(partition, [&deletion, &format_event(partition, 0)]);
+    }
+    run_to_end(&cluster, &topic.options, "").unwrap();
+    let api = cluster.get_api(0);
+    let summary = api.wait_for_summary(api.complete_epochs(1));
+    assert_eq!(
+        (&summary["edge_count"], &summary["account_count"]),
+        (&json!(3), &json!(4))
+    );
+}
+
+#[test]
 fn invalid_records_stop_the_bridge_or_become_dead_letters() {
     let (_broker, topic) = start_mock_broker(1);
     let cluster = Cluster::start("");

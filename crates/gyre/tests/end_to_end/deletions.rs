@@ -1,0 +1,198 @@
+//! The deletion of an account, and its erasure from the nodes' files.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use gyre_dataflow::codec::encode;
+use gyre_model::{AccountId, EventBatch};
+use gyre_storage::frame::split_frame;
+use serde_json::json;
+
+use crate::support::*;
+
+const DELETED_ACCOUNT: AccountId = 0x9e37_79b9_7f4a_7c15;
+const DELETED_TOPIC: &str = "Zq7-deleted-Kx93";
+const KEPT_ACCOUNT: AccountId = 0xbf58_476d_1ce4_e5b9;
+const KEPT_TOPIC: &str = "Wm2-retained-Pv58";
+
+const JOB: &str = "[epochs]\ninterval_ms = 0\n[trending]\nwindow_epochs = 3\n";
+
+/// Returns `bytes`, and the decompressed content of each of their frames that has any.
+fn decompress_frames(bytes: &[u8]) -> Vec<Vec<u8>> {
+    let (mut contents, mut remainder) = (vec![bytes.to_vec()], bytes);
+    while let Ok((frame, rest)) = split_frame(remainder) {
+        if frame
+            .first_chunk()
+            .is_some_and(|&length| u32::from_le_bytes(length) < 1 << 24)
+        {
+            contents.extend(lz4_flex::block::decompress_size_prepended(frame));
+        }
+        remainder = rest;
+    }
+    contents
+}
+
+/// Returns whether a short sorted batch that names `account` starts at the first of `bytes`.
+fn starts_with_sorted_batch(bytes: &[u8], account: AccountId) -> bool {
+    if !matches!(bytes, [2, _, 0, 0, 0, _, 0, 0, 0, ..]) {
+        return false;
+    }
+    let mut batches =
+        (0..=bytes.len().min(8000)).filter_map(|end| EventBatch::validate(&bytes[..end]).ok());
+    batches.any(|batch| batch.events().any(|event| event.involves_account(account)))
+}
+
+/// Returns whether `bytes` have `topic`, or `account` in any encoding of the stored formats.
+fn has_account(bytes: &[u8], account: AccountId, topic: &str) -> bool {
+    // A packed column starts a value at any bit, and may subtract a small base.
+    let packed_ids =
+        (0..8).map(|shift| (u128::from(account) << shift).to_le_bytes()[2..8].to_vec());
+    let other_patterns = [
+        account.to_be_bytes()[2..].to_vec(),
+        encode(&account)[2..].to_vec(),
+        account.to_string().into(),
+        topic.into(),
+    ];
+    let patterns = Vec::from_iter(packed_ids.chain(other_patterns));
+    (0..bytes.len()).map(|start| &bytes[start..]).any(|suffix| {
+        patterns.iter().any(|pattern| suffix.starts_with(pattern))
+            || starts_with_sorted_batch(suffix, account)
+    })
+}
+
+/// Returns the entries of the nodes' data directories, such as `log`, that hold `account` or `topic`.
+fn find_stored_account(directory: &Path, account: AccountId, topic: &str) -> BTreeSet<String> {
+    let paths = list_files(&directory.join("data"))
+        .into_iter()
+        .filter(|path| {
+            let contents = decompress_frames(&std::fs::read(path).unwrap());
+            contents
+                .iter()
+                .any(|bytes| has_account(bytes, account, topic))
+        });
+    let get_entry = |path: &Path| {
+        let name = path
+            .strip_prefix(directory)
+            .unwrap()
+            .iter()
+            .nth(2)
+            .unwrap_or(path.as_os_str());
+        name.to_string_lossy().into_owned()
+    };
+    paths.map(|path| get_entry(&path)).collect()
+}
+
+/// Runs `gyre prune` with `options` while epochs complete.
+fn run_prune(cluster: &Cluster, options: &str) -> Result<String, String> {
+    let (api, is_finished) = (cluster.get_api(0), AtomicBool::new(false));
+    let arguments = format!("prune {options} --url {}", api.url);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_finished.load(Relaxed) {
+                api.complete_epoch();
+                std::thread::sleep(Duration::from_millis(50));
+            }
+        });
+        let result = run_gyre(cluster.path(), &arguments);
+        is_finished.store(true, Relaxed);
+        result
+    })
+}
+
+fn start_cluster() -> Cluster {
+    let edges = (1..=60).map(|id| format!("{id} {DELETED_ACCOUNT}\n{KEPT_ACCOUNT} {id}\n"));
+    let files = [
+        ("job.toml", JOB),
+        ("edges", &String::from_iter(edges)),
+        ("seeds", &format!("{DELETED_ACCOUNT}\n{KEPT_ACCOUNT}\n")),
+        (
+            "deletion.jsonl",
+            &format!(
+                "{}\n",
+                json!({"type": "delete_account", "source": DELETED_ACCOUNT})
+            ),
+        ),
+    ];
+    Cluster::start_with_files(3, &files, "--job job.toml --edges edges --seeds seeds")
+}
+
+#[test]
+fn erased_account_is_in_no_stored_file() {
+    let mut cluster = start_cluster();
+    let api = cluster.get_api(0);
+    let post = |source, topic| json!({"type": "message", "source": source, "topics": [topic]});
+    let follow = json!({"type": "follow", "source": DELETED_ACCOUNT, "target": 99});
+    api.send_epoch([post(DELETED_ACCOUNT, DELETED_TOPIC), follow]);
+    let all_entries = BTreeSet::from(["checkpoints", "log", "metadata"].map(String::from));
+    let find_deleted_account =
+        |cluster: &Cluster| find_stored_account(cluster.path(), DELETED_ACCOUNT, DELETED_TOPIC);
+    // The pruned input is then smaller than a snapshot, which therefore has to be forced.
+    let epoch = api.complete_epochs(5);
+    run_prune(&cluster, &format!("--before-epoch {epoch}")).unwrap();
+    wait_until("a snapshot", || {
+        api.complete_epoch();
+        api.get_with_retries("/v1/pins").expect_json()["first_log_epoch"] == epoch - 2
+    });
+
+    cluster.run_client(1, "send deletion.jsonl");
+    let summary = api.complete_epoch();
+    assert_eq!(
+        (&summary["event_count"], &summary["edge_count"]),
+        (&json!(1), &json!(60))
+    );
+    let epoch = api.complete_epochs(140);
+    api.send_epoch([post(KEPT_ACCOUNT, KEPT_TOPIC)]);
+    cluster.stop();
+    assert!(find_deleted_account(&cluster).is_superset(&all_entries));
+
+    cluster.restart();
+    let output = run_prune(&cluster, &format!("--before-epoch {epoch} --erase")).unwrap();
+    let expected = format!("deleted before epoch {} are erased", epoch - 2 - 128);
+    assert!(output.contains(&expected), "{output}");
+    cluster.stop();
+    assert_eq!(find_deleted_account(&cluster), BTreeSet::new());
+    assert!(
+        find_stored_account(cluster.path(), KEPT_ACCOUNT, KEPT_TOPIC).is_superset(&all_entries)
+    );
+
+    cluster.restart();
+    let api = cluster.get_api(2);
+    assert_eq!(
+        api.complete_epoch()["digests"]["rank"],
+        summary["digests"]["rank"]
+    );
+    let path = format!("/v1/epochs/{}/communities/1", epoch + 1);
+    assert_eq!(
+        api.get_after_rebuild(&path).expect_json()["trending"][0]["topic"],
+        KEPT_TOPIC
+    );
+}
+
+#[test]
+fn erasure_fails_while_the_log_holds_an_earlier_snapshot() {
+    let mut cluster = start_cluster();
+    let api = cluster.get_api(0);
+    let early_epoch = api.complete_epochs(5);
+    cluster.run_client(1, "send deletion.jsonl");
+    let epoch = api.complete_epochs(140);
+    run_prune(&cluster, &format!("--before-epoch {early_epoch}")).unwrap();
+    wait_until("a snapshot", || {
+        api.complete_epoch();
+        api.get_with_retries("/v1/pins").expect_json()["first_log_epoch"] == early_epoch - 2
+    });
+    let error = run_prune(&cluster, &format!("--before-epoch {epoch} --erase")).unwrap_err();
+    assert!(
+        error.contains("the log holds an earlier snapshot in epoch"),
+        "{error}"
+    );
+
+    let epoch = api.complete_epochs(5);
+    run_prune(&cluster, &format!("--before-epoch {epoch} --erase")).unwrap();
+    cluster.stop();
+    assert_eq!(
+        find_stored_account(cluster.path(), DELETED_ACCOUNT, DELETED_TOPIC),
+        BTreeSet::new()
+    );
+}
