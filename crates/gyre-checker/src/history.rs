@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use gyre_model::api::{GroupDetails, GroupRow};
+use gyre_model::api::{GroupDetails, GroupRow, PathReply, RankReply};
 use gyre_model::{
     AccountId, CommunityRow, Epoch, Event, JobSettings, Summary, ViewDefinition, ViewRule,
 };
@@ -201,6 +201,9 @@ pub enum Query {
     Changes,
     /// The view with this index in [`VIEW_CONDITIONS`].
     View(usize),
+    /// The rank from this seed, with the default parameters.
+    Rank(AccountId),
+    Path(AccountId, AccountId),
 }
 
 /// The reply to a [`Query`].
@@ -230,6 +233,10 @@ pub enum Rows {
     },
     /// A view overflows.
     Overflow,
+    /// The reply to [`Query::Rank`].
+    Rank(RankReply),
+    /// The reply to [`Query::Path`].
+    Path(PathReply),
 }
 
 /// A summary that a node returned.

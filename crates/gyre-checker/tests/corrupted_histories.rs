@@ -6,6 +6,7 @@ use std::time::Duration;
 use gyre_checker::check::{Report, Rule, Timings, check_against_log, check_history};
 use gyre_checker::history::*;
 use gyre_checker::saved_log::SavedBatch;
+use gyre_model::api::{PathRequest, RankRequest};
 use gyre_model::{Digests, Epoch, Event, JobSettings, Summary};
 use gyre_reference::Reference;
 
@@ -238,6 +239,16 @@ impl Run {
                     groups: view.groups,
                 },
             ),
+            (
+                "rank",
+                Query::Rank(ACCOUNT),
+                Rows::Rank(results.compute_rank(&RankRequest::new(vec![ACCOUNT]), 85)),
+            ),
+            (
+                "path",
+                Query::Path(ACCOUNT, ACCOUNT + 2),
+                Rows::Path(results.find_path(&PathRequest::new(ACCOUNT, ACCOUNT + 2))),
+            ),
             ("export", Query::Export, Rows::Digests { communities, rank }),
         ] {
             let (epoch, reply) = (Some(2), Ok(Answer { epoch: 2, rows }));
@@ -346,6 +357,8 @@ define_test!(detects_wrong_topic_count, QueryIsExact, "community", Operation::Qu
 define_test!(detects_missing_member, QueryIsExact, "members", Operation::Query { reply: Ok(Answer { rows: Rows::Accounts(members), .. }), .. } => members.pop());
 define_test!(detects_wrong_group, QueryIsExact, "view", Operation::Query { reply: Ok(Answer { rows: Rows::Groups { groups, .. }, .. }), .. } => groups[0].internal_edges += 1);
 define_test!(detects_wrong_overflow, QueryIsExact, "view", Operation::Query { reply: Ok(Answer { rows, .. }), .. } => *rows = Rows::Overflow);
+define_test!(detects_wrong_degree_in_rank, QueryIsExact, "rank", Operation::Query { reply: Ok(Answer { rows: Rows::Rank(reply), .. }), .. } => reply.accounts[1].degree += 1);
+define_test!(detects_missing_path, QueryIsExact, "path", Operation::Query { reply: Ok(Answer { rows: Rows::Path(reply), .. }), .. } => reply.path = None);
 define_test!(detects_wrong_export, QueryIsExact, "export", Operation::Query { reply: Ok(Answer { rows: Rows::Digests { rank, .. }, .. }), .. } => *rank ^= 1);
 define_test!(detects_wrong_changes, QueryIsExact, "export", Operation::Query { query, reply: Ok(Answer { rows: Rows::Digests { communities, .. }, .. }), .. } => (*query, *communities) = (Query::Changes, 0));
 define_test!(

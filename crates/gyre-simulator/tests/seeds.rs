@@ -87,6 +87,7 @@ fn fixed_seeds_with_few_partitions_keep_every_promise() {
 fn fixed_seeds_with_deletions_and_traversals_keep_every_promise() {
     let scenarios = (40..48).map(|seed| Scenario {
         has_investigations: true,
+        has_views: seed % 2 == 0,
         has_deployments: seed % 4 == 3,
         has_resource_limits: seed >= 45,
         ..Scenario::generate(seed, None)

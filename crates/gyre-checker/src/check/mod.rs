@@ -66,7 +66,7 @@ pub enum Rule {
     EventCount,
     /// An account's row follows from the log.
     AccountIsExact,
-    /// Communities, topics, members, neighbors, seeds and views follow from the log, and an export or
+    /// Communities, topics, members, neighbors, seeds, views, ranks and paths follow from the log, and an export or
     /// a copy that follows the changes has the digests of its summary.
     QueryIsExact,
     /// A whole summary equals the reference over the log.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
+use gyre_model::api::{PathRequest, RankRequest};
 use gyre_model::{AccountId, CommunityRow, Epoch, JobSettings, Summary, TopicCount};
 use gyre_reference::Reference;
 
@@ -196,6 +197,19 @@ impl<'a> ResultChecker<'a> {
                 Query::Followers(account) => list_accounts(graph.list_followers(account)),
                 Query::Following(account) => list_accounts(graph.list_following(account)),
                 Query::Seeds => list_accounts(graph.seeds.clone()),
+                Query::Rank(seed) => {
+                    let settings = self.versions[0].settings;
+                    let (request, damping_percent) =
+                        (RankRequest::new(vec![seed]), settings.rank.damping_percent);
+                    Rows::Rank(
+                        (graph.compute_ranks(settings, 1))
+                            .compute_rank(&request, damping_percent.into()),
+                    )
+                }
+                Query::Path(from, to) => {
+                    let results = graph.compute_ranks(self.versions[0].settings, 1);
+                    Rows::Path(results.find_path(&PathRequest::new(from, to)))
+                }
                 // Only the accounts of other clients can exceed the limit.
                 Query::View(index)
                     if *rows == Rows::Overflow

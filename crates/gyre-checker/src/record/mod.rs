@@ -49,7 +49,7 @@ pub struct RecordOptions {
     /// The length of the run. SIGTERM ends it early.
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     duration: Duration,
-    /// Also changes seeds, seals on request, defines views, exports, follows the changes and queries old epochs.
+    /// Also changes seeds, deletes accounts, seals on request, defines views, exports, follows the changes and queries old epochs.
     /// This needs the admin token and a graph that is exported within 2 s, and it distorts the timings.
     #[arg(long)]
     extended: bool,

@@ -1,10 +1,12 @@
 //! Queries whose replies are lists: communities, members, neighbors, seeds and exports.
 
+use gyre_model::api::{Complete, RankRequest};
 use gyre_model::{AccountId, Epoch};
+use reqwest::Method;
 use serde::Deserialize;
 
-use super::Recorder;
 use super::changes::Mirror;
+use super::{Recorder, parse_json, send_request};
 use crate::history::{Answer, OWN_ACCOUNTS, Operation, Query, Reply, Rows};
 
 /// Small enough that the lists of the recorder's accounts have several pages.
@@ -58,6 +60,25 @@ pub(super) async fn run_query(
         Query::View(index) => {
             let epoch = epoch.expect("a view is read at an epoch that has it");
             super::views::read_view(recorder, node, epoch, index).await
+        }
+        Query::Rank(seed) => {
+            let path = format!("{}/rank", format_epoch_path(epoch));
+            let body = serde_json::to_string(&RankRequest::new(vec![seed]))
+                .expect("a request is serializable");
+            let request = recorder.cluster.build_request(Method::POST, node, &path);
+            let reply = (send_request(request.body(body)).await).and_then(|body| parse_json(&body));
+            reply.map(|Complete { epoch, value, .. }| Answer {
+                epoch,
+                rows: Rows::Rank(value),
+            })
+        }
+        Query::Path(from, to) => {
+            let path = format!("{}/path?from={from}&to={to}", format_epoch_path(epoch));
+            let reply = recorder.get_json(node, &path).await;
+            reply.map(|Complete { epoch, value, .. }| Answer {
+                epoch,
+                rows: Rows::Path(value),
+            })
         }
         Query::Changes => unreachable!("only `follow_changes` has the previous epoch's rows"),
     };

@@ -103,11 +103,13 @@ pub(super) async fn query_with_revoked_token(recorder: Arc<Recorder>) {
 
 fn choose_query() -> Query {
     let account = random_range(OWN_ACCOUNTS);
-    match random_range(0..8) {
+    match random_range(0..10) {
         0 => Query::Members(account),
         1 => Query::Followers(account),
         2 => Query::Following(account),
         3 => Query::Seeds,
+        4 => Query::Rank(account),
+        5 => Query::Path(account, account ^ random_range(0..16)),
         _ => Query::Community(account),
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use gyre_dataflow::codec::encode;
 use gyre_model::{AccountId, EventBatch};
 use gyre_storage::frame::split_frame;
+use reqwest::Method;
 use serde_json::json;
 
 use crate::support::*;
@@ -122,6 +123,8 @@ fn start_cluster() -> Cluster {
 fn erased_account_is_in_no_stored_file() {
     let mut cluster = start_cluster();
     let api = cluster.get_api(0);
+    let request = api.create_request(Method::PUT, "/v1/views/all");
+    Reply::receive(request.body(r#"{"where":"in_degree + out_degree > 0"}"#)).expect_json();
     let post = |source, topic| json!({"type": "message", "source": source, "topics": [topic]});
     let follow = json!({"type": "follow", "source": DELETED_ACCOUNT, "target": 99});
     api.send_epoch([post(DELETED_ACCOUNT, DELETED_TOPIC), follow]);
@@ -163,6 +166,10 @@ fn erased_account_is_in_no_stored_file() {
         api.complete_epoch()["digests"]["rank"],
         summary["digests"]["rank"]
     );
+    let groups = api
+        .get_with_retries("/v1/epochs/latest/views/all")
+        .expect_json();
+    assert_eq!(groups["groups"][0]["size"], 61);
     let path = format!("/v1/epochs/{}/communities/1", epoch + 1);
     assert_eq!(
         api.get_after_rebuild(&path).expect_json()["trending"][0]["topic"],
