@@ -1,0 +1,35 @@
+# Erasing a deleted account
+
+## Problem
+
+After a deletion and a prune, the account's id was still in `log/`, `metadata/` and `checkpoints/`:
+
+| File | Why it keeps the id |
+|---|---|
+| Log and metadata segments | They are deleted whole, and the last one never |
+| Write-ahead logs | A rotation overwrites only the start of a file, and its checkpoint has the unflushed entries |
+| The first retained summary | It can be a delta of a pruned one. An idle cluster referred to that base forever. |
+| Checkpoint runs | A block or a log record is rewritten only when enough else changes, and a worker without input releases no index |
+| The committed snapshot | A new one must be worth its bytes |
+| An earlier snapshot | Its parts lie in the epoch in which they were written, which may be retained |
+| An archived object | It is deleted whole, and its hash names its successor |
+
+## Decisions
+
+- **Checkpoints: deploy the same layout again.** Workers that start from the snapshot never see the account, whatever their operators keep. Rewriting in place needs no second state,
+  but it needs a signal that both copies and all holders obey, and every table would have to prove that it keeps no stale id. It was not built.
+- **Segments: close, copy, rename.** Zeroing pruned blocks in place shares sectors with retained ones, and a torn write could destroy those. The open segment's length is in the
+  write-ahead log, so it is closed first.
+- **Write-ahead logs: two rotations that are padded with zeros.** Truncating would give up the space that lets a full disk keep voting.
+- **Summaries** refer to different content at most 128 epochs back. The bound of an erasure is that much earlier than the window alone would give.
+- **Only on request.** An automatic erasure would start a deployment that nobody has asked for. Nodes keep no state about it, so the command polls, and a restart repeats a node's part.
+
+## Not solved
+
+Earlier snapshots in retained epochs and the first archived object stay until they are pruned. The command detects both and fails. With `max_age`, the retained epochs nearly always hold
+an earlier snapshot. Storing snapshots outside the log would remove that case.
+
+## Tests
+
+The end-to-end test decompresses each frame, decodes sorted batches, and searches for the id as text, as a varint, in both byte orders and at every bit offset. It first has to find the id in
+all three directories, and afterwards a retained account. The storage test loses power at a random write of an erasure, and half of the random Raft schedules erase after each prune.
