@@ -18,3 +18,43 @@ The controller assumed that all three are equally large. The job now estimates t
 3. How long do gaps and repairs last when a machine holds 8 GB of state?
 
 The smallest cluster for these is the target's: 15 machines in three zones, and four that send 110 MB/s of JSON.
+
+## The first cluster
+
+Four clients sent the load. The machines' tunnels carry about 100 MB/s. Three machines lost over half of their processor time, and I replaced them before the figures below.
+Builds had no link-time optimization. Each figure is one run.
+
+| Layout, with two copies | Edges | Upload; epoch 0 | Peak memory; disk, GB | p50 / p99 at 300,000 events/s | At 1.5 million |
+|---|---|---|---|---|---|
+| `base=4x7`, 7 partitions, `f03a9d1b`, before the replacement | 2 billion | 127 s; stopped after 420 s | 8.1; 18.6 | | |
+| `base=28`, 7 partitions, `545ac157` | 2 billion | 162 s; 293 s | 7.1; 16.3 | 0.58 / 1.16 s | 6.1 / 14.6 s |
+| `base=16 rank=3x4` in turns, 16 partitions, `13b0673f` | 1 billion | 152 s; 278 s | 8.2; 11.4 | 0.50 / 0.89 s | 11 / 16 s |
+
+**Neither layout kept up, although workers were busy for a quarter of the time.** Samples of every worker, drawn on one time axis, showed why:
+
+| Cause | Share of an epoch of `base=28` |
+|---|---|
+| One worker per node decoded its partition, and the others waited | A fifth |
+| Worker 0 alone contracted the communities' remainder | A fifth |
+| Waits between rank's iterations | A third |
+
+The rule for bursts then lengthened the epochs to 3 s, and left only three in flight. Rank groups that take turns formed a convoy, in which one machine computed at a time.
+
+### The floor of a round
+
+A Python program exchanged one message between all pairs of seven machines. Cells are the mean time of a round in each of the two halves of the cluster.
+
+| Bytes per pair | Cores may halt | Each core runs an idle loop |
+|---|---|---|
+| 100 | 11.3; 3.4 ms | 5.6; 4.5 ms |
+| 50,000 | 13.7; 3.7 ms | 6.2; 6.1 ms |
+| 200,000 | 25.9; 6.5 ms | 18.1; 11.7 ms |
+
+So 34 rounds among seven machines take 0.12 to 0.4 s before any computation. Only fewer rounds between machines can reach a p99 of 0.5 s.
+
+Most of the stolen time is the wait of a halted core for its host. Under load, idle loops cut it on the worst machines from about 200% of a core to 60%. They did not cure the backlog, and
+neither did workers without real-time priority.
+
+### The upload
+
+It took as long for half the edges, with 16 producers instead of 28. Each had one batch of 5 MB in flight, and sent about 5 MB/s. An initial load now has three producers per partition.

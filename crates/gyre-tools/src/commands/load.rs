@@ -25,6 +25,9 @@ use crate::workload_args::{WorkloadArgs, parse_count};
 const GENERATED_EDGES_PER_BATCH: u64 = 1 << 15;
 /// Keeps several batches in flight per shard, and the shards' parts about equal.
 const MIN_PRODUCERS_PER_SHARD: u64 = 4;
+/// A producer has one batch in flight. The megabytes of a sorted one cross up to three links in turn, so
+/// fewer producers would leave those idle.
+const MIN_INITIAL_PRODUCERS_PER_PARTITION: u64 = 3;
 
 /// The arguments of `gyre load`.
 #[derive(clap::Args)]
@@ -285,8 +288,11 @@ impl Loader {
     }
 
     fn count_producers(&self) -> u64 {
-        (MIN_PRODUCERS_PER_SHARD * self.shard.count)
-            .next_multiple_of(self.cluster.partition_count())
+        let partition_count = self.cluster.partition_count();
+        let initial_count =
+            u64::from(self.is_initial) * MIN_INITIAL_PRODUCERS_PER_PARTITION * partition_count;
+        ((MIN_PRODUCERS_PER_SHARD * self.shard.count).max(initial_count))
+            .next_multiple_of(partition_count)
     }
 
     fn build_batch_filter(&self) -> impl Fn(u64) -> bool + Copy + Send + use<> {
