@@ -58,3 +58,7 @@ neither did workers without real-time priority.
 ### The upload
 
 It took as long for half the edges, with 16 producers instead of 28. Each had one batch of 5 MB in flight, and sent about 5 MB/s. An initial load now has three producers per partition.
+
+## The second cluster
+
+Questions: does `base=28` keep up with a partition per worker, a distributed contraction and polling cores? And do rank groups of one machine, each with consecutive iterations, beat it?
