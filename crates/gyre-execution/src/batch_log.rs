@@ -298,6 +298,24 @@ mod tests {
     }
 
     #[test]
+    fn payload_for_several_receivers_is_spilled_once_and_kept_for_the_last() {
+        let disk = Arc::new(SimulatedFileSystem::new(0));
+        let mut log = BatchLog::new(SpillFiles::open(disk, 0, Default::default()).unwrap(), 0);
+        for epoch in 0..4 {
+            let payload = create_payload(epoch);
+            for receiver in [0, 2, 1] {
+                log.insert(receiver, RoundPosition::start_of(epoch), 0, payload.clone());
+            }
+        }
+        log.spill_excess().unwrap();
+        assert_eq!(log.count_spilled_bytes() as usize / PAYLOAD_LENGTH, 4);
+
+        let get_end = |receiver| RoundPosition::start_of(if receiver == 1 { 0 } else { 4 });
+        log.remove_before(get_end).unwrap();
+        assert_retains(&log, 0..4);
+    }
+
+    #[test]
     fn spilling_leaves_space_for_a_checkpoint() {
         let disk = SimulatedFileSystem::new(0);
         disk.set_capacity(100 << 20);

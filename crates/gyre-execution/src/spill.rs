@@ -106,7 +106,7 @@ impl SpillFiles {
     }
 
     /// Writes about [`WRITE_LENGTH`] bytes from the start of `payloads` in one call, and returns
-    /// the locations of those that it wrote.
+    /// the locations of those that it wrote. Consecutive clones, as for several groups, share one.
     pub fn write_payloads<'a>(
         &mut self,
         payloads: impl Iterator<Item = &'a Bytes>,
@@ -142,8 +142,15 @@ impl SpillFiles {
             .next_back()
             .expect("a segment is open");
         let mut frames = Vec::with_capacity(WRITE_LENGTH);
-        let mut locations = Vec::new();
+        let (mut locations, mut previous_range) = (Vec::new(), None);
         for payload in payloads {
+            if previous_range.replace(payload.as_ptr_range()) == Some(payload.as_ptr_range()) {
+                locations.extend_from_within(locations.len() - 1..);
+                continue;
+            }
+            if frames.len() >= WRITE_LENGTH {
+                break;
+            }
             let start = frames.len();
             append_frame(&mut frames, payload);
             let (offset, length) = (segment.length + start as u64, (frames.len() - start) as u32);
@@ -152,10 +159,6 @@ impl SpillFiles {
                 length,
                 offset,
             });
-
-            if frames.len() >= WRITE_LENGTH {
-                break;
-            }
         }
         segment.file.write_all_at(&frames, segment.length)?;
         let previous_length = segment.length;

@@ -175,8 +175,8 @@ impl Job for SocialJob {
         crate::layouts::estimate_base_bytes_per_edge(layout)
     }
 
-    fn estimate_disk_bytes_per_event(&self, _: &WorkerLayout) -> u64 {
-        crate::layouts::LOAD_DISK_BYTES_PER_EDGE
+    fn estimate_disk_bytes_per_event(&self, layout: &WorkerLayout) -> u64 {
+        crate::layouts::estimate_disk_bytes_per_edge(layout)
     }
 
     fn build(&self, dataflow: &Dataflow) -> Box<dyn QueryHandler> {

@@ -25,13 +25,14 @@ struct Budget {
 /// A base group that also runs rank, and one that does not.
 const SINGLE_GROUP_BUDGET: Budget = Budget {
     memory_bytes_per_edge: 56,
-    disk_bytes_per_edge: LOAD_DISK_BYTES_PER_EDGE,
+    disk_bytes_per_edge: SINGLE_GROUP_DISK_BYTES_PER_EDGE,
     log_bytes_per_edge: 30,
     network_bytes_per_event: 170,
     events_per_second: 55_000,
 };
 const BASE_BUDGET: Budget = Budget {
     memory_bytes_per_edge: 48,
+    disk_bytes_per_edge: BASE_DISK_BYTES_PER_EDGE,
     network_bytes_per_event: 130,
     ..SINGLE_GROUP_BUDGET
 };
@@ -59,12 +60,34 @@ const RING_BUDGET: Budget = Budget {
 /// The rest of a machine's network is for bursts and repairs.
 const MAX_NETWORK_PERCENT: u64 = 60;
 
-/// The peak memory of the base group during a load, if it also runs rank and if it does not.
-const SINGLE_GROUP_PEAK_BYTES_PER_EDGE: u64 = 38;
-const BASE_PEAK_BYTES_PER_EDGE: u64 = 32;
+/// A rank group of one machine in a pipeline, and the base group beside it. The rate of the former
+/// is for the workers of all groups.
+const MACHINE_RANK_BUDGET: Budget = Budget {
+    memory_bytes_per_edge: 8,
+    disk_bytes_per_edge: 8,
+    log_bytes_per_edge: 0,
+    network_bytes_per_event: 60,
+    events_per_second: 125_000,
+};
+const PIPELINE_BASE_BUDGET: Budget = Budget {
+    memory_bytes_per_edge: 34,
+    events_per_second: 100_000,
+    ..BASE_BUDGET
+};
 
-/// The retained batches of a load, and the checkpoints that their nodes hold.
-pub const LOAD_DISK_BYTES_PER_EDGE: u64 = 40;
+/// More stages add replicas of the edges, and leave each too few iterations to balance the work.
+const MAX_RANK_GROUP_COUNT: usize = 8;
+
+/// A smaller machine has too few cores for a whole rank group.
+const MIN_PIPELINE_WORKERS_PER_NODE: usize = 4;
+
+/// The peak memory of the base group during a load, if it also runs rank and if it does not.
+const SINGLE_GROUP_PEAK_BYTES_PER_EDGE: u64 = 32;
+const BASE_PEAK_BYTES_PER_EDGE: u64 = 22;
+
+/// The retained batches of a load and the checkpoints that their nodes hold, in the same two cases.
+const SINGLE_GROUP_DISK_BYTES_PER_EDGE: u64 = 40;
+const BASE_DISK_BYTES_PER_EDGE: u64 = 30;
 
 /// A base group on more nodes leaves rank to narrower groups, since each iteration costs a packet per
 /// pair of nodes and waits for the slowest.
@@ -83,7 +106,6 @@ const MAX_GRID_CANDIDATE_COUNT: usize = 24;
 /// Returns layouts for `request`, best first.
 ///
 /// Packets limit the latency, so every group is as narrow as its budget allows.
-/// A single group is also the smallest layout, because it stores no further copy of the edges.
 pub fn list_layouts(request: &LayoutRequest) -> Vec<WorkerLayout> {
     let workers_per_node = request.workers_per_node;
     let single_group = select_base_grid(request, SINGLE_GROUP_BUDGET, workers_per_node);
@@ -95,7 +117,9 @@ pub fn list_layouts(request: &LayoutRequest) -> Vec<WorkerLayout> {
     ]
     .map(WorkerLayout::from);
     if is_narrow {
-        return single_groups.into();
+        let has_network_hops = single_groups[0].worker_count() > workers_per_node;
+        let pipeline = create_machine_pipeline(request).filter(|_| has_network_hops);
+        return pipeline.into_iter().chain(single_groups).collect();
     }
     let select_width = |budget| round_up_width(count_workers(request, budget), workers_per_node);
     let create_layout = |group_count, width| {
@@ -123,16 +147,52 @@ pub fn list_layouts(request: &LayoutRequest) -> Vec<WorkerLayout> {
     layouts
 }
 
-/// Returns the peak memory per edge that the base group of `layout` needs during a load.
+/// Returns the layout whose rank groups are one machine each, if one holds the graph. Only the last
+/// iteration of each group then crosses the network.
+fn create_machine_pipeline(request: &LayoutRequest) -> Option<WorkerLayout> {
+    let width = request.workers_per_node;
+    let [state_request, rate_request] = [
+        LayoutRequest {
+            events_per_second: 0,
+            ..*request
+        },
+        LayoutRequest {
+            edge_count: 0,
+            ..*request
+        },
+    ];
+    let group_count = count_workers(&rate_request, MACHINE_RANK_BUDGET) / width;
+    let fits = width >= MIN_PIPELINE_WORKERS_PER_NODE
+        && group_count <= MAX_RANK_GROUP_COUNT
+        && count_workers(&state_request, MACHINE_RANK_BUDGET) == width;
+    fits.then(|| {
+        let base = WorkerLayout::from(select_base_grid(request, PIPELINE_BASE_BUDGET, width));
+        base.with_region_grid(rank::REGION_NAME, group_count, Grid::for_nodes(1, width))
+    })
+}
+
+/// Returns whether rank has several workers of its own.
 ///
 /// A cluster expects every worker to grow like a base worker, which understates a sole rank worker.
-/// Such a layout therefore keeps the higher figure.
+/// Such a layout therefore keeps the estimates of a single group.
+fn has_rank_workers(layout: &WorkerLayout) -> bool {
+    (layout.regions().iter())
+        .any(|it| it.name == rank::REGION_NAME && it.group_count * it.grid.worker_count() > 1)
+}
+
+/// Returns the peak memory per edge that the base group of `layout` needs during a load.
 pub fn estimate_base_bytes_per_edge(layout: &WorkerLayout) -> u64 {
-    let has_rank_workers = (layout.regions().iter())
-        .any(|it| it.name == rank::REGION_NAME && it.group_count * it.grid.worker_count() > 1);
-    match has_rank_workers {
+    match has_rank_workers(layout) {
         true => BASE_PEAK_BYTES_PER_EDGE,
         false => SINGLE_GROUP_PEAK_BYTES_PER_EDGE,
+    }
+}
+
+/// Like [`estimate_base_bytes_per_edge`], for the disk space.
+pub fn estimate_disk_bytes_per_edge(layout: &WorkerLayout) -> u64 {
+    match has_rank_workers(layout) {
+        true => BASE_DISK_BYTES_PER_EDGE,
+        false => SINGLE_GROUP_DISK_BYTES_PER_EDGE,
     }
 }
 
@@ -201,7 +261,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn rank_leaves_the_base_group_only_on_many_machines() {
+    fn rank_leaves_the_base_group_if_it_fits_one_machine_or_the_machines_are_many() {
         let count_group_nodes = |edge_count, events_per_second| {
             let layouts = list_layouts(&LayoutRequest {
                 workers_per_node: 4,
@@ -218,7 +278,9 @@ mod tests {
                     .map(|group| group.grid.worker_count() / 4),
             )
         };
-        assert_eq!(count_group_nodes(2_000_000_000, 1_500_000), [7]);
+        assert_eq!(count_group_nodes(2_000_000_000, 1_500_000), [4, 1, 1, 1]);
+        assert_eq!(count_group_nodes(2_500_000_000, 1_500_000), [9]);
+        assert_eq!(count_group_nodes(200_000_000, 150_000), [1]);
         assert_eq!(count_group_nodes(20_000_000_000, 5_000_000), [56, 14]);
     }
 
@@ -233,6 +295,6 @@ mod tests {
             base.with_region(rank::REGION_NAME, 2, 2),
         ];
         let estimates = layouts.each_ref().map(estimate_base_bytes_per_edge);
-        assert_eq!(estimates, [38, 38, 38, 38, 32]);
+        assert_eq!(estimates, [32, 32, 32, 32, 22]);
     }
 }

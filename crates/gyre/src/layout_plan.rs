@@ -110,6 +110,12 @@ impl LayoutPlanner<'_> {
         self.node_count >= MIN_GROUPED_NODE_COUNT
     }
 
+    /// Returns the events per second that are expected or that the plan allows, and otherwise 0.
+    pub fn estimate_event_rate(&self) -> u64 {
+        let find_edge_count = || Some(self.has_many_nodes().then(|| self.find_plan())??.edge_count);
+        self.get_event_rate((self.options.expected_edges.or_else(find_edge_count)).unwrap_or(0))
+    }
+
     fn get_event_rate(&self, edge_count: u64) -> u64 {
         (self.options.expected_rate)
             .unwrap_or(edge_count.saturating_mul(DEFAULT_RATE_PER_MILLION_EDGES) / 1_000_000)
@@ -303,10 +309,10 @@ mod tests {
     fn layout_follows_the_machines_and_the_expected_graph() {
         let full_size = Some(2_000_000_000);
         for (node_count, workers_per_node, edge_count, expected) in [
-            (15, 4, full_size, [28, 0, 0, 2]),
-            (15, 4, None, [28, 0, 0, 2]),
-            (60, 4, full_size, [28, 0, 0, 2]),
-            (9, 4, full_size, [28, 0, 0, 1]),
+            (15, 4, full_size, [16, 3, 4, 2]),
+            (15, 4, None, [16, 3, 4, 2]),
+            (60, 4, full_size, [16, 3, 4, 2]),
+            (9, 4, full_size, [16, 3, 4, 1]),
             (200, 1, full_size, [32, 6, 8, 2]),
             (100, 1, full_size, [30, 0, 0, 2]),
             (70, 1, full_size, [30, 0, 0, 1]),
@@ -333,7 +339,7 @@ mod tests {
             ..create_options(4, Some(edge_count))
         };
         let full_load = create_load(2_000_000_000, 1_500_000);
-        assert_eq!(plan_shape(15, 4, full_load), [28, 0, 0, 2]);
+        assert_eq!(plan_shape(15, 4, full_load), [16, 3, 4, 2]);
         assert_eq!(
             plan_shape(39, 4, create_load(5_000_000_000, 1_250_000)),
             [68, 0, 0, 2]
@@ -345,10 +351,10 @@ mod tests {
         let [mut small_disks, mut slow_network] = [full_load; 2];
         (small_disks.host_disk, slow_network.host_network) = (NonZero::new(12), NonZero::new(50));
         assert_eq!(plan_shape(30, 4, small_disks), [40, 0, 0, 2]);
-        assert_eq!(plan_shape(30, 4, slow_network), [36, 0, 0, 2]);
+        assert_eq!(plan_shape(30, 4, slow_network), [28, 3, 4, 2]);
         assert_eq!(
             plan_shape(30, 4, create_load(1_000, 1_000_000)),
-            [20, 0, 0, 2]
+            [12, 2, 4, 2]
         );
         assert_eq!(
             plan_shape(7, 4, create_load(1_000, 1_000_000)),

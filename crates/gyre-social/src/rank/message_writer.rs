@@ -27,6 +27,8 @@ pub(super) struct MessageWriter {
     messages: Messages,
     /// By handle.
     sums: ChangeSums<true>,
+    /// Whether the current iteration uses `sums`.
+    has_sums: bool,
     parts: PartWriter,
 }
 
@@ -37,6 +39,7 @@ impl MessageWriter {
             changed_shares: Vec::new(),
             messages: Messages::default(),
             sums: ChangeSums::default(),
+            has_sums: false,
             parts: PartWriter::new(placement, max_part_length),
         }
     }
@@ -74,21 +77,18 @@ impl MessageWriter {
         self.changed_shares.truncate(length);
     }
 
+    /// Turns the changed shares so far into messages if they are many, which bounds their memory.
+    pub fn limit_shares(&mut self, sources: &impl Sources) {
+        if self.changed_shares.len() >= self.parts.max_length {
+            self.write_shares(sources);
+        }
+    }
+
     /// Removes the output, and returns it as messages to the masses of `slot`.
-    #[inline(never)]
     pub fn take_parts(&mut self, sources: &impl Sources, slot: Slot) -> impl Iterator<Item = Part> {
-        let mut changed_shares = std::mem::take(&mut self.changed_shares);
-        let (mut shares, max_length) = (&changed_shares[..], self.parts.max_length);
-        let cached_count = CACHED_MESSAGE_COUNT.min(max_length);
-        self.parts.slot = slot;
-        self.expand_shares(sources, &mut shares, cached_count);
-        if !shares.is_empty() && self.is_dense(sources, shares) {
-            while !self.messages.targets.is_empty() {
-                let (targets, differences) = (&self.messages.targets, &self.messages.differences);
-                self.sums.add_changes(targets, differences);
-                self.messages.truncate(0);
-                self.expand_shares(sources, &mut shares, CACHED_MESSAGE_COUNT / 8);
-            }
+        self.write_shares(sources);
+        if std::mem::take(&mut self.has_sums) {
+            let cached_count = CACHED_MESSAGE_COUNT.min(self.parts.max_length);
             self.sums.drain(&mut |sums| {
                 (self.messages.targets).extend(sums.iter().map(|sum| Vertex(sum.index)));
                 (self.messages.differences).extend(sums.iter().map(|sum| sum.difference));
@@ -96,14 +96,30 @@ impl MessageWriter {
                     self.parts.write_messages(&mut self.messages);
                 }
             });
-        }
-        while !self.messages.targets.is_empty() || !shares.is_empty() {
-            self.expand_shares(sources, &mut shares, max_length);
             self.parts.write_messages(&mut self.messages);
+        }
+        self.parts.take_parts(slot)
+    }
+
+    /// Moves the messages, and those of the changed shares, to the sums or to the parts.
+    #[inline(never)]
+    fn write_shares(&mut self, sources: &impl Sources) {
+        let mut changed_shares = std::mem::take(&mut self.changed_shares);
+        let (mut shares, max_length) = (&changed_shares[..], self.parts.max_length);
+        self.expand_shares(sources, &mut shares, CACHED_MESSAGE_COUNT.min(max_length));
+        self.has_sums = self.has_sums || !shares.is_empty() && self.is_dense(sources, shares);
+        while !self.messages.targets.is_empty() || !shares.is_empty() {
+            if self.has_sums {
+                self.expand_shares(sources, &mut shares, CACHED_MESSAGE_COUNT / 8);
+                (self.sums).add_changes(&self.messages.targets, &self.messages.differences);
+                self.messages.truncate(0);
+            } else {
+                self.expand_shares(sources, &mut shares, max_length);
+                self.parts.write_messages(&mut self.messages);
+            }
         }
         changed_shares.clear();
         self.changed_shares = changed_shares;
-        self.parts.take_parts()
     }
 
     /// Turns the first of `shares` into messages, until there are at least `message_count`.

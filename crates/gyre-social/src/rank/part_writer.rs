@@ -47,7 +47,6 @@ pub(super) struct PartWriter {
     placement: Placement,
     /// About the most messages of a part.
     pub max_length: usize,
-    pub slot: Slot,
     /// By worker and then by the high bits of the rank index, the end of a bucket of `sorted_changes`.
     bucket_ends: Vec<u32>,
     sorted_changes: Vec<Change>,
@@ -64,7 +63,6 @@ impl PartWriter {
         Self {
             placement,
             max_length,
-            slot: 0,
             bucket_ends: Vec::new(),
             sorted_changes: Vec::new(),
             encoder: ChangeEncoder::default(),
@@ -157,21 +155,26 @@ impl PartWriter {
         if std::mem::take(&mut self.length) == 0 {
             return;
         }
-        let (mut bytes, slot) = (Bytes::from(self.lists.concat()), self.slot);
+        let mut bytes = Bytes::from(self.lists.concat());
         let mut batches = Vec::with_capacity(self.lists.len());
         for (worker, buffer) in self.lists.iter_mut().enumerate() {
             if !buffer.is_empty() {
                 let list = bytes.split_to(buffer.len());
-                batches.push(MessageBatch { worker, slot, list });
+                batches.push(MessageBatch {
+                    worker,
+                    slot: 0,
+                    list,
+                });
                 gyre_dataflow::clear_buffer(buffer);
             }
         }
         self.parts.push(batches);
     }
 
-    /// Removes the parts, of which the last need not be full.
-    pub fn take_parts(&mut self) -> impl Iterator<Item = Part> {
+    /// Removes the parts, of which the last need not be full, and addresses them to `slot`.
+    pub fn take_parts(&mut self, slot: Slot) -> impl Iterator<Item = Part> {
         self.finish_part();
+        (self.parts.iter_mut().flatten()).for_each(|batch| batch.slot = slot);
         self.parts.drain(..)
     }
 }

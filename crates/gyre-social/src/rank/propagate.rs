@@ -104,11 +104,15 @@ fn split_report(
 ) -> Vec<MassReport> {
     let base_workers = placement.list_base_workers(report.base_worker);
     let mut encoders = vec![ChangeEncoder::default(); base_workers.len()];
+    let mut slices = vec![Vec::new(); encoders.len()];
     sums.add_lists(&report.lists);
     sums.drain(&mut |changes| {
         for &Change { index, difference } in changes {
             let (position, index) = placement.split_index(index);
-            encoders[position].extend([Change { index, difference }]);
+            slices[position].push(Change { index, difference });
+        }
+        for (encoder, slice) in encoders.iter_mut().zip(&mut slices) {
+            encoder.extend(slice.drain(..));
         }
     });
     let create_report = |(base_worker, encoder): (usize, &mut ChangeEncoder)| MassReport {
@@ -259,6 +263,7 @@ impl Propagate {
             let mut encoder = ChangeEncoder::default();
             sums.drain(&mut |changes| {
                 step.apply_sums(changes);
+                step.writer.limit_shares(sources);
                 encoder.extend(changes.iter().copied());
             });
             list = encoder.take_list();

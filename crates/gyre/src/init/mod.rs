@@ -178,7 +178,7 @@ impl InitCommand {
                 ));
             }
         }
-        self.partitions.configure_cluster(cluster)?;
+        (self.partitions).configure_cluster(cluster, planner.estimate_event_rate())?;
         let (worker_count, active_count) =
             (cluster.worker_count(), node_count - cluster.count_spares());
         let layout = describe_layout(cluster);

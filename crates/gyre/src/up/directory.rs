@@ -188,7 +188,8 @@ impl ClusterDirectory {
                 &mut bootstrap_config,
             )?;
         }
-        partitions.configure_cluster(&mut bootstrap_config.cluster)?;
+        partitions
+            .configure_cluster(&mut bootstrap_config.cluster, planner.estimate_event_rate())?;
         write_json(
             &self.path.join(STATE_FILE),
             &State {
