@@ -24,6 +24,8 @@ After a deletion and a prune, the account's id was still in `log/`, `metadata/` 
 - **Summaries** refer to different content at most 128 epochs back. The bound of an erasure is that much earlier than the window alone would give.
 - **Only on request.** An automatic erasure would start a deployment that nobody has asked for. Nodes keep no state about it, so the command polls, and a restart repeats a node's part.
 
+With 20 million edges on three nodes, a window of 100 epochs and 15,000 events/s, the command took 44 s on an overloaded machine, about half of it for the snapshot. No event was refused.
+
 ## Not solved
 
 Earlier snapshots in retained epochs and the first archived object stay until they are pruned. The command detects both and fails. With `max_age`, the retained epochs nearly always hold

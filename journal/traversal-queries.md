@@ -29,3 +29,6 @@ Ids are fetched only for the reply.
 |---|---|---|
 | Rank | 85 / 158 | 170 / 295 |
 | Path | 156 / 293 | 318 / 431 |
+
+With 20 million edges on 3 nodes of 2 workers and 15,000 events/s, at a load average of about 100: rank 71 / 122 ms and path 86 / 170 ms through Python, and 163 / 246 and 217 / 281 ms through `gyre query`.
+A rank query from an account with 5 million followers took 29 ms, and a path to it 72 ms. Neither the standard graph nor the effect on freshness has been measured.

@@ -152,3 +152,14 @@ def test_every_authority_in_ca_file_is_trusted(tmp_path: Path) -> None:
             assert client.wait_for_epoch(0).summary.edge_count == 0
             run_command(f"certificate {step} --url {urls} --token {token} --ca {directory}/ca.pem")
             run_command("certificate install --data-dir data")
+
+
+def test_deleted_account_loses_its_edges(timed_urls: list[str]) -> None:
+    events: list[gyre.Event] = [gyre.Follow(1, 2), gyre.DeleteAccount(2), gyre.Follow(3, 2)]
+    with gyre.Client(timed_urls) as client, client.create_producer() as producer:
+        producer.send_all(events)
+        receipt = producer.flush()
+        client.wait_for_epoch(receipt)
+        assert list(client.get_snapshot().iter_followers(2)) == [3]
+        saved_events = client.iter_events(from_epoch=1, to_epoch=receipt.epoch)
+        assert [saved.event for saved in saved_events] == events
