@@ -36,6 +36,27 @@ interface Account extends RankRow {
   out_degree: number;
 }
 
+interface ViewState {
+  name: string;
+  where: string;
+  min_size: number;
+  max_degree_sum: number;
+  overflow: boolean;
+  group_count: number;
+  account_count: number;
+}
+interface Group {
+  group: string;
+  size: number;
+  internal_edges: number;
+  inbound_edges: number;
+  outbound_edges: number;
+}
+interface GroupDetails extends Group {
+  epoch: number;
+  trending: { topic: string; author_count: number }[];
+}
+
 /** One page of a list, whose items are in a field named after it. */
 interface Page extends Record<string, unknown> {
   epoch: number;

@@ -31,8 +31,9 @@ const ASSETS: &[Asset] = embed_assets! {
     "image/svg+xml": ["icon.svg"],
     "text/javascript": [
         "account.js", "api.js", "charts.js", "communities.js", "delays.js", "details.js", "dom.js",
-        "feed.js", "format.js", "frontier.js", "health.js", "main.js", "nodes.js", "overview.js",
-        "paging.js", "ranks.js", "results.js", "selection.js", "timeline.js", "token.js"
+        "feed.js", "format.js", "frontier.js", "groups.js", "health.js", "main.js", "nodes.js",
+        "overview.js", "paging.js", "ranks.js", "results.js", "selection.js", "timeline.js",
+        "token.js", "traversals.js", "views.js"
     ],
 };
 

@@ -2,10 +2,18 @@
 
 import { fetchJson, pollJson } from "./api.js";
 import { createTopicList } from "./communities.js";
-import { createBadge, createElement, createFacts, createPlaceholder, createResultLabel } from "./dom.js";
-import { formatCount, formatError, formatRank } from "./format.js";
+import {
+  createBadge,
+  createDeferredContent,
+  createElement,
+  createFacts,
+  createPlaceholder,
+  createResultLabel,
+} from "./dom.js";
+import { formatCount, formatRank } from "./format.js";
 import { createPagedList } from "./paging.js";
 import { createAccountLink, createCommunityLink, validateInteger } from "./selection.js";
+import { createTraversalControls } from "./traversals.js";
 
 const INITIAL_NEIGHBOR_COUNT = 6;
 
@@ -43,17 +51,8 @@ function createAccountDetails(account, { isLatest, signal }) {
     createNeighborList(account, "followers", signal),
     createElement("h3", `Following: ${formatCount(account.out_degree)}`),
     createNeighborList(account, "following", signal),
+    createTraversalControls(account.account),
   ];
-}
-
-/** Creates an element that receives `content` or its error. @param {Promise<Element[]>} content */
-function createDeferredContent(content) {
-  const element = createElement("div");
-  content.then(
-    (children) => element.append(...children),
-    (error) => element.append(createElement("p.error", formatError(error))),
-  );
-  return element;
 }
 
 /** @param {Account} account @param {AbortSignal} signal */

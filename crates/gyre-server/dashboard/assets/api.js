@@ -62,10 +62,15 @@ export function sleep(milliseconds) {
   return new Promise((resolve) => setTimeout(resolve, milliseconds));
 }
 
-/** Throws an `ApiError` for an error reply. @param {string} path @param {AbortSignal} signal */
-async function sendRequest(path, signal) {
+/** Throws an `ApiError` for an error reply. @param {string} path @param {AbortSignal} signal @param {RequestInit} [request] */
+async function sendRequest(path, signal, request) {
   const startTime = Date.now();
-  const response = await fetch(`v1/${path}`, { signal, headers: getAuthorizationHeaders(), cache: "no-store" });
+  const response = await fetch(`v1/${path}`, {
+    ...request,
+    signal,
+    headers: getAuthorizationHeaders(),
+    cache: "no-store",
+  });
   adjustClockOffset(response, startTime);
   checkHistoryId(response);
   if (response.ok) return response;
@@ -79,9 +84,15 @@ export function addParameter(path, name, value) {
   return `${path}${path.includes("?") ? "&" : "?"}${name}=${encodeURIComponent(value)}`;
 }
 
-/** Gets the JSON at `path` below `/v1/`. @param {string} path @param {AbortSignal} signal @returns {Promise<any>} */
-export async function fetchJson(path, signal) {
-  const response = await sendRequest(path, AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]));
+/**
+ * Gets the JSON at `path` below `/v1/`.
+ * @param {string} path
+ * @param {AbortSignal} signal
+ * @param {RequestInit} [request] The method and the body, unless it is a GET request.
+ * @returns {Promise<any>}
+ */
+export async function fetchJson(path, signal, request) {
+  const response = await sendRequest(path, AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]), request);
   const reply = await response.json();
   signal.throwIfAborted();
   return reply;
@@ -92,12 +103,13 @@ export async function fetchJson(path, signal) {
  * @param {string} path
  * @param {AbortSignal} signal
  * @param {(message: string, isRebuild: boolean) => void} [onRetry] Receives the cause of each repetition.
+ * @param {RequestInit} [request]
  * @returns {Promise<any>}
  */
-export async function pollJson(path, signal, onRetry) {
+export async function pollJson(path, signal, onRetry, request) {
   for (;;) {
     try {
-      const reply = await fetchJson(addParameter(path, "allow_stale", "true"), signal);
+      const reply = await fetchJson(addParameter(path, "allow_stale", "true"), signal, request);
       if (reply.status !== "rebuilding") return reply;
       onRetry?.(formatRebuild(reply), true);
     } catch (error) {

@@ -1,17 +1,20 @@
-// The panel that shows the selected account, community or list of communities.
+// The panel that shows the selected subject, such as an account, a community or a group.
 
 import { ACCOUNT_VIEW } from "./account.js";
 import { RequestSlot, pollJson, sleep } from "./api.js";
 import { COMMUNITY_LIST_VIEW, COMMUNITY_VIEW } from "./communities.js";
 import { createElement, createPlaceholder, getElement, setContent } from "./dom.js";
 import { formatError } from "./format.js";
+import { GROUP_VIEW } from "./groups.js";
 import { getEpochPath, readSelection, setDraftSubject, updateSelection } from "./selection.js";
+import { CLOSEST_VIEW, PATH_VIEW } from "./traversals.js";
 
 /** @typedef {import("./selection.js").Selection} Selection */
 /**
  * @typedef {object} View
  * @property {string} title
  * @property {(value: string) => string} getPath Returns the first request below the epoch, or throws for an invalid `value`.
+ * @property {(value: string) => RequestInit} [getRequest] Returns its method and body.
  * @property {(reply: any, context: ViewContext) => import("./dom.js").Child[]} createContent
  */
 /** @typedef {{ value: string, isLatest: boolean, signal: AbortSignal }} ViewContext */
@@ -19,7 +22,14 @@ import { getEpochPath, readSelection, setDraftSubject, updateSelection } from ".
 const EPOCH_DEBOUNCE_MS = 500;
 const STALE_AGE_MS = 3000;
 const MIN_VISIBLE_HEIGHT = 120;
-const VIEWS = { account: ACCOUNT_VIEW, community: COMMUNITY_VIEW, sizes: COMMUNITY_LIST_VIEW };
+const VIEWS = {
+  account: ACCOUNT_VIEW,
+  community: COMMUNITY_VIEW,
+  sizes: COMMUNITY_LIST_VIEW,
+  group: GROUP_VIEW,
+  closest: CLOSEST_VIEW,
+  path: PATH_VIEW,
+};
 
 const container = getElement("details", HTMLElement);
 const accountInput = getElement("account-input", HTMLInputElement);
@@ -82,11 +92,13 @@ export async function loadDetails(selection) {
   const { kind, value } = subject;
   try {
     const path = `${getEpochPath(epoch)}/${VIEWS[kind].getPath(value)}`;
-    const reply = await pollJson(path, requestSignal, (message, isRebuild) => {
+    /** @param {string} message @param {boolean} isRebuild */
+    const showRetry = (message, isRebuild) => {
       isRebuilding = isRebuild;
       const prefix = signal.aborted ? "The selected epoch waits for another. " : "";
       container.replaceChildren(createPlaceholder(prefix + message));
-    });
+    };
+    const reply = await pollJson(path, requestSignal, showRetry, VIEWS[kind].getRequest?.(value));
     signal.throwIfAborted();
     if (readSelection().epoch === null) liveDetails = { epoch: reply.epoch, loadTime: performance.now() };
     container.replaceChildren(...VIEWS[kind].createContent(reply, { value, isLatest: epoch === null, signal }));

@@ -1,8 +1,10 @@
 // Builds and updates elements. Strings only ever become text nodes or attribute values.
 
+import { formatError } from "./format.js";
+
 /** @typedef {Node | string} Child */
 
-const SVG_TAGS = new Set(["svg", "path", "polygon", "polyline"]);
+const SVG_TAGS = new Set(["svg", "circle", "title", "path", "polygon", "polyline"]);
 
 let isTouchInput = false;
 addEventListener("pointerover", (event) => (isTouchInput = event.pointerType === "touch"));
@@ -142,4 +144,14 @@ export function createFacts(facts) {
   return Object.entries(facts).map(([name, value]) =>
     createElement("div", [createElement("dt", name), createElement("dd", value)]),
   );
+}
+
+/** Creates an element that receives `content` or its error. @param {Promise<Element[]>} content */
+export function createDeferredContent(content) {
+  const element = createElement("div");
+  content.then(
+    (children) => element.append(...children),
+    (error) => element.append(createElement("p.error", formatError(error))),
+  );
+  return element;
 }

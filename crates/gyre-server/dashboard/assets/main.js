@@ -16,6 +16,7 @@ import { renderNamedResults } from "./results.js";
 import { bindSubjectLinks, readSelection } from "./selection.js";
 import { Timeline } from "./timeline.js";
 import { bindTokenControls } from "./token.js";
+import { bindViewControls, pollViews } from "./views.js";
 
 const MIN_STATUS_INTERVAL_MS = 1000;
 const STATUS_INTERVAL_PER_NODE_MS = 3;
@@ -137,6 +138,15 @@ function reconnect() {
   renderStatus();
   if (!isActive()) return;
   for (const activity of [pollStatus, pollJob, receiveResults]) void repeatUntilAborted(activity, signal);
+  void pollViews(getViewEpoch, signal);
+}
+
+/** Returns the epoch of the views. A slider that is being dragged selects none, because it could start a rebuild. */
+function getViewEpoch() {
+  const { epoch } = readSelection();
+  if (!job?.rank) return undefined;
+  if (epoch === null) return liveSummary?.epoch;
+  return timeline.summary?.epoch === Number(epoch) ? Number(epoch) : undefined;
 }
 
 function loadSelection() {
@@ -149,6 +159,7 @@ function loadSelection() {
 bindTokenControls();
 bindDetailsForms();
 bindSubjectLinks();
+bindViewControls();
 bindNodeControls(renderStatus);
 pauseButton.addEventListener("click", () => {
   isPaused = !isPaused;

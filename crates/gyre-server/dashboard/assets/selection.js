@@ -2,7 +2,7 @@
 
 import { createElement } from "./dom.js";
 
-const SUBJECT_KINDS = /** @type {const} */ (["account", "community", "sizes"]);
+const SUBJECT_KINDS = /** @type {const} */ (["account", "community", "sizes", "group", "closest", "path"]);
 
 /**
  * @typedef {object} Selection
@@ -53,8 +53,8 @@ export function getEpochPath(epoch) {
 }
 
 /** @param {typeof SUBJECT_KINDS[number]} kind @param {string} value */
-function createSubjectLink(kind, value) {
-  return createElement("a.id", value, { href: createFragment({ subject: { kind, value } }) });
+export function createSubjectLink(kind, value, text = value) {
+  return createElement("a.id", text, { href: createFragment({ subject: { kind, value } }) });
 }
 
 /** @param {string} account */

@@ -4,6 +4,7 @@ mod access;
 mod activation;
 mod archive;
 mod backups;
+mod bot_ring_guide;
 mod certificates;
 mod changes;
 mod closed_output;
