@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::FutureExt;
 use gyre_client::EventBatch;
 use gyre_model::{AccountId, Event, mix};
 use gyre_workload::{Workload, WorkloadConfig};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 
 use crate::bench::send_stream_forever;
 use crate::commands::load::Loader;
@@ -19,6 +18,7 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 /// A ring gains one bot per step, and the next ring begins two minutes after it.
 const RING_STEP_INTERVAL: Duration = Duration::from_millis(100);
 const STEPS_PER_RING: u64 = 1200;
+const MAX_STEPS_PER_BATCH: u64 = 50;
 const RING_COUNT: u64 = 10;
 const RING_SIZE: u64 = 200;
 const FIRST_BOT: AccountId = 7_000_000;
@@ -56,10 +56,18 @@ pub async fn run_demo_load(urls: &[String]) -> Result<()> {
 async fn send_ring_steps(cluster: &ClusterClients, workload: &Workload) -> Result<()> {
     let client = (cluster.client).with_timeouts(Duration::from_secs(2), Duration::MAX);
     let mut producer = client.open_producer("demo-bot-rings").await?;
+    let mut next_step = producer.cursor().map_or(Ok(0), str::parse)?;
+    let mut sent_at = Instant::now();
     loop {
-        let events = generate_ring_step(workload, producer.next_sequence());
-        let batch = EventBatch::from_events(&events)?;
-        tokio::try_join!(producer.send(&batch), sleep(RING_STEP_INTERVAL).map(Ok))?;
+        sleep_until(sent_at + RING_STEP_INTERVAL).await;
+        // A slow cluster gets several steps per batch, so that the rings keep their pace.
+        let step_count = sent_at.elapsed().div_duration_f64(RING_STEP_INTERVAL) as u64;
+        let steps = next_step..next_step + step_count.clamp(1, MAX_STEPS_PER_BATCH);
+        (next_step, sent_at) = (steps.end, Instant::now());
+        let events = Vec::from_iter(steps.flat_map(|step| generate_ring_step(workload, step)));
+        let mut batch = EventBatch::from_events(&events)?;
+        batch.cursor = Some(next_step.to_string());
+        producer.send(&batch).await?;
     }
 }
 

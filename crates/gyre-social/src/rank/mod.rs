@@ -24,7 +24,7 @@ mod messages;
 mod part_writer;
 mod placement;
 mod plan;
-mod processor;
+pub(crate) mod processor;
 mod propagate;
 mod provisional;
 mod rank_snapshot;

@@ -4,7 +4,7 @@
 ///
 /// That affects only inlined code, so `function` needs `#[inline(always)]`.
 #[inline(always)]
-pub(super) fn run_optimized<T>(function: impl FnOnce() -> T) -> T {
+pub(crate) fn run_optimized<T>(function: impl FnOnce() -> T) -> T {
     #[cfg(target_arch = "x86_64")]
     {
         #[target_feature(enable = "avx2,bmi1,bmi2")]

@@ -1,35 +1,42 @@
 //! Evaluates a condition for many accounts at once, in the narrowest integers that cannot overflow.
 
+use std::ops::{BitAnd, BitOr};
+
 use gyre_model::{BinaryOperator, Column, Expression};
+
+use crate::rank::processor::run_optimized;
 
 pub(super) const CHUNK_LENGTH: usize = 256;
 
+/// A set of bits for each account of a chunk.
+type Masks = [u16; CHUNK_LENGTH];
+
 /// The values of some accounts.
 pub(super) struct AccountChunk {
-    /// Indexed by [`Column`]. Elements from `length` on are unspecified.
+    /// Indexed by [`Column`].
     columns: [[u64; CHUNK_LENGTH]; 3],
     /// An upper bound of each column.
     bounds: [u64; 3],
-    length: usize,
 }
 
 impl AccountChunk {
-    /// Collects at most [`CHUNK_LENGTH`] `rows`, each indexed by [`Column`].
-    #[inline]
-    pub fn new(rows: impl Iterator<Item = [u64; 3]>) -> Self {
-        let mut chunk = Self {
+    pub fn new() -> Self {
+        Self {
             columns: [[0; CHUNK_LENGTH]; 3],
             bounds: [0; 3],
-            length: 0,
-        };
-        for row in rows {
-            for (column, value) in row.into_iter().enumerate() {
-                chunk.columns[column][chunk.length] = value;
-                chunk.bounds[column] |= value;
-            }
-            chunk.length += 1;
         }
-        chunk
+    }
+
+    /// Sets the first elements of `column` to `values`, and the others to 0.
+    #[inline]
+    pub fn fill_column(&mut self, column: Column, values: impl ExactSizeIterator<Item = u64>) {
+        let (elements, padding) = self.columns[column as usize].split_at_mut(values.len());
+        let mut bound = 0;
+        for (element, value) in elements.iter_mut().zip(values) {
+            (*element, bound) = (value, bound | value);
+        }
+        padding.fill(0);
+        self.bounds[column as usize] = bound;
     }
 
     #[inline]
@@ -39,7 +46,7 @@ impl AccountChunk {
     }
 
     /// Sets bit `bit` in the element of `masks` of each account that satisfies `condition`.
-    pub fn mark_matches(&self, condition: &Expression, bit: usize, masks: &mut [u16]) {
+    pub fn mark_matches(&self, condition: &Expression, bit: usize, masks: &mut Masks) {
         let mut greatest_bound = 0;
         self.compute_bound(condition, &mut greatest_bound);
         match greatest_bound {
@@ -69,64 +76,81 @@ impl AccountChunk {
         bound
     }
 
-    fn mark_with<T: Integer>(&self, condition: &Expression, bit: usize, masks: &mut [u16]) {
-        let values = &mut [T::from(false); CHUNK_LENGTH][..self.length];
-        self.evaluate_into(condition, values);
-        for (mask, &value) in masks.iter_mut().zip(&*values) {
-            *mask |= u16::from(value == T::from(true)) << bit;
-        }
+    fn mark_with<T: Integer>(&self, condition: &Expression, bit: usize, masks: &mut Masks) {
+        let mut values = [T::from(false); CHUNK_LENGTH];
+        self.evaluate_into(condition, &mut values);
+        update_elements(masks, &values, |mask, value| {
+            mask | u16::from(value == T::from(true)) << bit
+        });
     }
 
     /// Fills `values` with those of `expression`. A truth value is 0 or 1.
-    fn evaluate_into<T: Integer>(&self, expression: &Expression, values: &mut [T]) {
+    fn evaluate_into<T: Integer>(&self, expression: &Expression, values: &mut [T; CHUNK_LENGTH]) {
         match expression {
-            Expression::Integer(value) => values.fill(T::from_wide(*value)),
+            Expression::Integer(value) => *values = [T::from_wide(*value); _],
             Expression::Column(column) => {
-                for (value, &source) in values.iter_mut().zip(&self.columns[*column as usize]) {
-                    *value = T::from_wide(source.into());
-                }
+                let column = &self.columns[*column as usize];
+                update_elements(values, column, |_, source| T::from_wide(source.into()));
             }
             Expression::Not(operand) => {
                 self.evaluate_into(operand, values);
-                (values.iter_mut()).for_each(|value| *value = T::from(*value == T::from(false)));
+                apply_operator(BinaryOperator::Equal, values, &[T::from(false); _]);
             }
             Expression::Binary(operator, operands) => {
-                let right_values = &mut [T::from(false); CHUNK_LENGTH][..self.length];
                 self.evaluate_into(&operands[0], values);
-                self.evaluate_into(&operands[1], right_values);
-                apply_operator(*operator, values, right_values);
+                if let Expression::Integer(value) = operands[1] {
+                    return apply_operator(*operator, values, &[T::from_wide(value); _]);
+                }
+                let mut right_values = [T::from(false); _];
+                self.evaluate_into(&operands[1], &mut right_values);
+                apply_operator(*operator, values, &right_values);
             }
         }
     }
 }
 
-/// Replaces each of `values` by the result of `operator` for it and the element of `right_values`.
-fn apply_operator<T: Integer>(operator: BinaryOperator, values: &mut [T], right_values: &[T]) {
-    #[inline(always)]
-    fn combine<T: Integer, U: Into<T>>(values: &mut [T], others: &[T], apply: impl Fn(T, T) -> U) {
-        for (value, &other) in values.iter_mut().zip(others) {
-            *value = apply(*value, other).into();
-        }
-    }
+/// Replaces each of `values` by `apply` of it and the element of `others`, with vector instructions.
+#[inline(always)]
+fn update_elements<T: Copy, U: Copy, V: Into<T>>(
+    values: &mut [T; CHUNK_LENGTH],
+    others: &[U; CHUNK_LENGTH],
+    apply: impl Fn(T, U) -> V,
+) {
+    run_optimized(
+        #[inline(always)]
+        || {
+            for index in 0..CHUNK_LENGTH {
+                values[index] = apply(values[index], others[index]).into();
+            }
+        },
+    );
+}
+
+/// Replaces each of `values` by the result of `operator` for it and the element of `others`.
+fn apply_operator<T: Integer>(
+    operator: BinaryOperator,
+    values: &mut [T; CHUNK_LENGTH],
+    others: &[T; CHUNK_LENGTH],
+) {
     match operator {
-        BinaryOperator::Or => combine(values, right_values, T::max),
-        BinaryOperator::And => combine(values, right_values, T::min),
-        BinaryOperator::Equal => combine(values, right_values, |left, right| left == right),
-        BinaryOperator::NotEqual => combine(values, right_values, |left, right| left != right),
-        BinaryOperator::Less => combine(values, right_values, |left, right| left < right),
-        BinaryOperator::LessOrEqual => combine(values, right_values, |left, right| left <= right),
-        BinaryOperator::Greater => combine(values, right_values, |left, right| left > right),
+        BinaryOperator::Or => update_elements(values, others, T::bitor),
+        BinaryOperator::And => update_elements(values, others, T::bitand),
+        BinaryOperator::Equal => update_elements(values, others, |left, right| left == right),
+        BinaryOperator::NotEqual => update_elements(values, others, |left, right| left != right),
+        BinaryOperator::Less => update_elements(values, others, |left, right| left < right),
+        BinaryOperator::LessOrEqual => update_elements(values, others, |left, right| left <= right),
+        BinaryOperator::Greater => update_elements(values, others, |left, right| left > right),
         BinaryOperator::GreaterOrEqual => {
-            combine(values, right_values, |left, right| left >= right)
+            update_elements(values, others, |left, right| left >= right)
         }
-        BinaryOperator::Add => combine(values, right_values, T::add),
-        BinaryOperator::Subtract => combine(values, right_values, T::subtract),
-        BinaryOperator::Multiply => combine(values, right_values, T::multiply),
+        BinaryOperator::Add => update_elements(values, others, T::add),
+        BinaryOperator::Subtract => update_elements(values, others, T::subtract),
+        BinaryOperator::Multiply => update_elements(values, others, T::multiply),
     }
 }
 
 /// Only `i128` saturates, because the others are used within their range.
-trait Integer: Copy + Ord + From<bool> {
+trait Integer: Copy + Ord + From<bool> + BitAnd<Output = Self> + BitOr<Output = Self> {
     fn from_wide(value: i128) -> Self;
     fn add(self, other: Self) -> Self;
     fn subtract(self, other: Self) -> Self;
@@ -196,10 +220,13 @@ mod tests {
             let (condition, shift) = (parse_condition(&text).unwrap(), random.random_range(0..64));
             let rows =
                 [(); 4].map(|()| [32, 32, 0].map(|it| random.random::<u64>() >> shift.max(it)));
-            let mut masks = [0; 4];
-            AccountChunk::new(rows.into_iter()).mark_matches(&condition, 3, &mut masks);
+            let (mut chunk, mut masks) = (AccountChunk::new(), [0; CHUNK_LENGTH]);
+            for column in [Column::InDegree, Column::OutDegree, Column::RankUnits] {
+                chunk.fill_column(column, rows.iter().map(|row| row[column as usize]));
+            }
+            chunk.mark_matches(&condition, 3, &mut masks);
             let expected = rows.map(|row| u16::from(satisfies_condition(&condition, row)) << 3);
-            assert_eq!(masks, expected, "{text} for {rows:?}");
+            assert_eq!(masks[..4], expected, "{text} for {rows:?}");
         }
     }
 }

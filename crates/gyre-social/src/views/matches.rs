@@ -52,14 +52,29 @@ impl ActiveView {
     }
 }
 
-/// The views that one worker's accounts match. A restore derives `masks` from the graph and the ranks.
+/// What the evaluation of one account needs besides its rank, in one cache line instead of three.
+#[derive(Clone, Copy, Default)]
+pub(super) struct AccountCell {
+    /// The views that it matches.
+    pub mask: SlotMask,
+    /// By [`Direction`], saturated.
+    degrees: [u8; 2],
+}
+
+impl AccountCell {
+    fn set_degree(&mut self, direction: Direction, degree: u32) {
+        self.degrees[direction as usize] = degree.try_into().unwrap_or(u8::MAX);
+    }
+}
+
+/// The views that one worker's accounts match. A restore derives `cells` from the graph and the ranks.
 #[derive(Default)]
 pub(super) struct Matches {
     pub views: [Option<ActiveView>; MAX_VIEW_COUNT],
     catalog_version: u64,
     /// By local index. It is empty without views.
-    pub masks: LargeArray<SlotMask>,
-    /// By slot, the sum of the degrees of the accounts in `masks`.
+    pub cells: LargeArray<AccountCell>,
+    /// By slot, the sum of the degrees of the matching accounts.
     degree_sums: [u64; MAX_VIEW_COUNT],
 }
 
@@ -115,21 +130,29 @@ impl Matches {
         slots: SlotMask,
         mut report: impl FnMut(u32, SlotMask),
     ) {
+        let mut chunk = AccountChunk::new();
         for (chunk_index, chunk_rows) in rows.chunks(CHUNK_LENGTH).enumerate() {
-            let mut later_rows = rows[chunk_index * CHUNK_LENGTH..].iter().skip(16);
-            let chunk = AccountChunk::new(chunk_rows.iter().map(|&(index, rank_units)| {
-                if let Some(&(later_index, _)) = later_rows.next() {
-                    graph.prefetch_degree(Direction::In, later_index);
-                    graph.prefetch_degree(Direction::Out, later_index);
-                    prefetch(&self.masks, later_index as usize);
-                }
-                let get_degree = |direction| graph.degree(direction, index, epoch).into();
-                [
-                    get_degree(Direction::In),
-                    get_degree(Direction::Out),
-                    rank_units,
-                ]
-            }));
+            for (column, direction) in [
+                (Column::InDegree, Direction::In),
+                (Column::OutDegree, Direction::Out),
+            ] {
+                let degrees = chunk_rows.iter().map(|&(index, _)| {
+                    match self.cells[index as usize].degrees[direction as usize] {
+                        u8::MAX => graph.degree(direction, index, epoch).into(),
+                        degree => degree.into(),
+                    }
+                });
+                chunk.fill_column(column, degrees);
+            }
+            chunk.fill_column(Column::RankUnits, chunk_rows.iter().map(|row| row.1));
+            // The next chunk's cache misses overlap with this one's evaluation.
+            for &(index, _) in rows
+                .iter()
+                .skip((chunk_index + 1) * CHUNK_LENGTH)
+                .take(CHUNK_LENGTH)
+            {
+                prefetch(&self.cells, index as usize);
+            }
             let mut new_masks = [0; CHUNK_LENGTH];
             for slot in iterate_slots(slots) {
                 if let Some(view) = &self.views[slot] {
@@ -138,7 +161,10 @@ impl Matches {
             }
             for (position, (&(index, _), new_mask)) in chunk_rows.iter().zip(new_masks).enumerate()
             {
-                let (mask, degree) = (&mut self.masks[index as usize], chunk.sum_degrees(position));
+                let (mask, degree) = (
+                    &mut self.cells[index as usize].mask,
+                    chunk.sum_degrees(position),
+                );
                 let toggled_slots = (*mask ^ if degree > 0 { new_mask } else { 0 }) & slots;
                 if toggled_slots != 0 {
                     *mask ^= toggled_slots;
@@ -156,10 +182,18 @@ impl Matches {
 
     /// Evaluates `slots` for all accounts.
     fn scan_accounts(&mut self, accounts: Accounts, slots: SlotMask) {
-        self.masks.iter_mut().for_each(|mask| *mask &= !slots);
+        for (index, cell) in (0..).zip(self.cells.iter_mut()) {
+            cell.mask &= !slots;
+            for direction in Direction::BOTH {
+                cell.set_degree(
+                    direction,
+                    accounts.graph.degree(direction, index, accounts.epoch),
+                );
+            }
+        }
         iterate_slots(slots).for_each(|slot| self.degree_sums[slot] = 0);
         let slots = slots & self.get_active_slots();
-        let index_count = if slots == 0 { 0 } else { self.masks.len() };
+        let index_count = if slots == 0 { 0 } else { self.cells.len() };
         for start in (0..index_count).step_by(SCAN_PAGE_LENGTH) {
             let mut ranks = vec![0; SCAN_PAGE_LENGTH.min(index_count - start)];
             (accounts.ranks).read_ranks(accounts.epoch, start as u32, &mut ranks);
@@ -172,12 +206,16 @@ impl Matches {
     fn update_accounts(&mut self, accounts: Accounts, slots: SlotMask) -> Vec<(u32, SlotMask)> {
         let (Accounts { ranks, epoch, .. }, mut edited_indexes) = (accounts, Vec::new());
         if let Some(changes) = accounts.graph.changes(epoch) {
-            for change in (Direction::BOTH.iter()).flat_map(|&side| changes.edges(side).iter()) {
-                for slot in iterate_slots(self.masks[change.index as usize] & slots) {
-                    self.degree_sums[slot] += u64::from(change.degree());
-                    self.degree_sums[slot] -= u64::from(change.previous_degree);
+            for direction in Direction::BOTH {
+                for change in changes.edges(direction).iter() {
+                    let cell = &mut self.cells[change.index as usize];
+                    cell.set_degree(direction, change.degree());
+                    for slot in iterate_slots(cell.mask & slots) {
+                        self.degree_sums[slot] += u64::from(change.degree());
+                        self.degree_sums[slot] -= u64::from(change.previous_degree);
+                    }
+                    edited_indexes.push(change.index);
                 }
-                edited_indexes.push(change.index);
             }
         }
         edited_indexes.sort();
@@ -277,8 +315,8 @@ impl Match {
         );
         let active_slots = matches.get_active_slots();
         match active_slots {
-            0 => matches.masks = LargeArray::new(),
-            _ => matches.masks.grow_to(graph.index_count()),
+            0 => matches.cells = LargeArray::new(),
+            _ => matches.cells.grow_to(graph.index_count()),
         }
         if reset_slots != 0 {
             matches.scan_accounts(accounts, reset_slots);

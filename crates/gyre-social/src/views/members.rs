@@ -12,7 +12,9 @@ use gyre_dataflow::{
 use gyre_model::{AccountId, MAX_VIEW_COUNT};
 use serde::{Deserialize, Serialize};
 
-use super::matches::{MatchChanges, MatchStreams, Matches, SlotMask, SumChanges, iterate_slots};
+use super::matches::{
+    AccountCell, MatchChanges, MatchStreams, Matches, SlotMask, SumChanges, iterate_slots,
+};
 use super::{ViewId, get_view_id};
 use crate::graph::{Direction, Graph, SharedGraph, Vertex};
 
@@ -83,7 +85,7 @@ struct Members {
 struct ChangeWriter<'a> {
     graph: &'a Graph,
     epoch: Epoch,
-    masks: &'a [SlotMask],
+    cells: &'a [AccountCell],
     members: &'a mut [StateMap<u32, ()>; MAX_VIEW_COUNT],
     overflowing_slots: SlotMask,
     changes: [Vec<(Vertex, MemberChange)>; MAX_VIEW_COUNT],
@@ -116,7 +118,7 @@ impl ChangeWriter<'_> {
         };
         for direction in Direction::BOTH {
             for list in graph_changes.edges(direction).iter() {
-                for slot in iterate_slots(self.masks[list.index as usize] & slots) {
+                for slot in iterate_slots(self.cells[list.index as usize].mask & slots) {
                     if self.overflowing_slots >> slot & 1 == 1 {
                         self.remove_member(slot, list.index);
                     } else if self.members[slot].get(&list.index).is_some() {
@@ -140,7 +142,7 @@ impl ChangeWriter<'_> {
 
     fn toggle_members(&mut self, toggled_accounts: &[(u32, SlotMask)]) {
         for &(index, toggled_slots) in toggled_accounts {
-            let mask = self.masks[index as usize];
+            let mask = self.cells[index as usize].mask;
             iterate_slots(toggled_slots & !mask).for_each(|slot| self.remove_member(slot, index));
             iterate_slots(toggled_slots & mask & !self.overflowing_slots)
                 .for_each(|slot| self.insert_member(slot, index));
@@ -149,9 +151,9 @@ impl ChangeWriter<'_> {
 
     /// Makes every account that matches one of `slots` a member.
     fn complete_members(&mut self, slots: SlotMask) {
-        let masks = if slots == 0 { &[] } else { self.masks };
-        for (index, &mask) in (0..).zip(masks) {
-            iterate_slots(mask & slots).for_each(|slot| self.insert_member(slot, index));
+        let cells = if slots == 0 { &[] } else { self.cells };
+        for (index, cell) in (0..).zip(cells) {
+            iterate_slots(cell.mask & slots).for_each(|slot| self.insert_member(slot, index));
         }
     }
 }
@@ -187,7 +189,7 @@ impl Operator for Members {
         let mut writer = ChangeWriter {
             graph: &self.graph.borrow(),
             epoch: context.epoch(),
-            masks: &matches.masks,
+            cells: &matches.cells,
             members: &mut self.members,
             overflowing_slots,
             changes: Default::default(),

@@ -235,6 +235,34 @@ fn topics_of_a_frequent_author_span_several_pages() {
     views.assert_group(3, expected, 2);
 }
 
+#[test]
+fn condition_sees_degrees_on_both_sides_of_one_byte() {
+    let mut views = ViewFixture::new(Grid::new(&[2]).into(), 1, 0);
+    for (name, degree) in [("a", 254), ("b", 255), ("c", 256)] {
+        let rule = ViewRule::new(format!(
+            "in_degree = {degree} and out_degree = {degree} and rank_units > 0"
+        ));
+        views.replace_rule(
+            name,
+            Some(ViewRule {
+                min_size: 1,
+                ..rule
+            }),
+        );
+    }
+    let list_follows = |account| [follow(0, account), follow(account, 0), add_seed(0)];
+    views.push_epoch(&Vec::from_iter((1..254).flat_map(list_follows)));
+    for account in 254..258 {
+        views.push_epoch(&list_follows(account));
+    }
+    views.push_epoch(&[unfollow(0, 1), unfollow(1, 0)]);
+    views.fixture.complete_and_assert_summaries();
+    assert_eq!(
+        views.fixture.expected_results[&5].views()[2].groups.len(),
+        1
+    );
+}
+
 fn count_sent_bytes(fixture: &Fixture) -> u64 {
     let statistics = (0..fixture.worker_count).map(|worker| fixture.cluster.statistics(worker));
     statistics.map(|worker| worker.data_bytes).sum()

@@ -11,7 +11,10 @@ fn guide_leads_from_the_view_to_the_deletion_of_the_ring() {
     let blocks = GUIDE.split("```sh\n").skip(1);
     let mut scripts = blocks.map(|block| block.split_once("```").unwrap().0);
     assert_eq!(scripts.next(), Some("gyre up --demo\n"));
-    let (cluster, receiver) = (Cluster::start_with_files(3, &[], "--demo"), WebhookReceiver::start(0));
+    let (cluster, receiver) = (
+        Cluster::start_with_files(3, &[], "--demo"),
+        WebhookReceiver::start(0),
+    );
     let directory = Path::new(env!("CARGO_BIN_EXE_gyre")).parent().unwrap();
     let variables = format!(
         "PATH={}:/usr/bin:/bin GYRE_URL={} ALERT_URL={}",
@@ -30,16 +33,23 @@ fn guide_leads_from_the_view_to_the_deletion_of_the_ring() {
     };
     let expect_output = |mut process: Process, texts: &[&str]| {
         let (status, output) = process.wait_for_exit();
-        assert!(status.success() && texts.iter().all(|text| output.contains(text)), "{output}");
+        assert!(
+            status.success() && texts.iter().all(|text| output.contains(text)),
+            "{output}"
+        );
         output
     };
     let list_rows = || {
         let requests = receiver.list_requests().into_iter();
-        Vec::from_iter(requests.flat_map(|request| request.body["changes"].as_array().unwrap().clone()))
+        Vec::from_iter(
+            requests.flat_map(|request| request.body["changes"].as_array().unwrap().clone()),
+        )
     };
     let wait_for_size = |size: u64| {
         wait_until(&format!("an alert with size {size}"), || {
-            let last_row = list_rows().into_iter().rfind(|row| row["group"] == "7000000");
+            let last_row = list_rows()
+                .into_iter()
+                .rfind(|row| row["group"] == "7000000");
             last_row.is_some_and(|row| row["size"] == size)
         });
     };
@@ -54,7 +64,9 @@ fn guide_leads_from_the_view_to_the_deletion_of_the_ring() {
     expect_output(spawn_script(""), &[]);
     wait_for_size(0);
     assert_eq!(scripts.next(), None);
-    let account = cluster.get_api(0).get_with_retries("/v1/epochs/latest/accounts/7000042");
+    let account = cluster
+        .get_api(0)
+        .get_with_retries("/v1/epochs/latest/accounts/7000042");
     assert_eq!(account.expect_json()["in_degree"], 0);
     // The view has found no real account.
     for row in list_rows() {
