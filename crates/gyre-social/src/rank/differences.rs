@@ -20,6 +20,22 @@ pub(crate) struct RankDifference {
 }
 
 impl RankResults {
+    /// Passes the ascending local indexes whose ranks `epoch` changed to `visit`, with their new ranks.
+    pub(crate) fn visit_changed_ranks(&self, epoch: Epoch, mut visit: impl FnMut(&[(u32, u64)])) {
+        let mut indexes = Vec::new();
+        let mut flush =
+            |indexes: &mut Vec<u32>| visit(&self.look_up_ranks(epoch, indexes.drain(..)));
+        if let Some(changes) = self.history.get(epoch) {
+            changes.iterate_from(0).for_each(|change| {
+                indexes.push(change.index);
+                if indexes.len() == MAX_LOOKUP_COUNT {
+                    flush(&mut indexes);
+                }
+            });
+            flush(&mut indexes);
+        }
+    }
+
     /// Returns some of the changes of `epoch` by at least `min_change` units, in ascending order from
     /// `start_index`, and the `start_index` of the next page. A retired epoch 0 has none.
     pub(crate) fn list_differences(

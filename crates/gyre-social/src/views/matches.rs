@@ -228,12 +228,10 @@ impl Matches {
         let rank_slots = iterate_slots(slots)
             .filter(|&slot| self.views[slot].as_ref().is_some_and(reads_rank))
             .fold(0, |mask, slot| mask | 1 << slot);
-        let mut start_index = (rank_slots != 0).then_some(0);
-        while let Some(start) = start_index {
-            let page;
-            (page, start_index) = ranks.list_differences(epoch, 1, start);
-            let rows = Vec::from_iter(page.iter().map(|row| (row.index, row.units)));
-            self.evaluate_rows(accounts, &rows, rank_slots, &mut report);
+        if rank_slots != 0 {
+            ranks.visit_changed_ranks(epoch, |rows| {
+                self.evaluate_rows(accounts, rows, rank_slots, &mut report)
+            });
         }
         toggled_accounts
     }
