@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ViewId;
 use super::matches::Redefinition;
-use super::members::{MemberChange, MemberUpdate};
+use super::members::{MemberChange, MemberUpdate, NeighborLists};
 use super::store::{Assignment, Key, Value};
 use crate::graph::{Direction, Vertex};
 use crate::state::apply_toggles;
@@ -32,7 +32,7 @@ struct Member {
     /// By [`Direction`].
     degrees: [u32; 2],
     /// The adjacent members by [`Direction`], in ascending order.
-    neighbors: [Vec<Vertex>; 2],
+    neighbors: NeighborLists,
     /// `None` in a component below `min_size`.
     label: Option<Label>,
 }
@@ -97,8 +97,8 @@ impl ViewEditor<'_> {
             });
         }
         for (key, value) in [
-            (Key::Group(row.group), Value::Row(row)),
-            (Key::get_order(&row), Value::Row(row)),
+            (Key::Group(row.group), Value::Row(Box::new(row))),
+            (Key::get_order(&row), Value::Row(Box::new(row))),
             (Key::Name(label), Value::Account(row.group)),
         ] {
             (self.assignments).push(((self.view, key), is_present.then_some(value)));
@@ -114,7 +114,7 @@ impl ViewEditor<'_> {
     }
 
     /// Removes the member `vertex`, and returns its neighbors.
-    fn remove_member(&mut self, vertex: Vertex) -> [Vec<Vertex>; 2] {
+    fn remove_member(&mut self, vertex: Vertex) -> NeighborLists {
         let member = self.tables.members.remove(&(self.view, vertex));
         let member = member.expect("a member is inserted before it is removed");
         self.remove_group(member.label);
@@ -194,7 +194,9 @@ impl ViewEditor<'_> {
                 if let Some(member) = self.get_member_mut(list[0][0]) {
                     let toggled = Vec::from_iter(list.iter().map(|edge| edge[1]));
                     let neighbors = &mut member.neighbors[direction as usize];
-                    *neighbors = apply_toggles(neighbors, &toggled, usize::MAX);
+                    *neighbors = apply_toggles(neighbors, &toggled, usize::MAX)
+                        .into_iter()
+                        .collect();
                 }
             }
             edges.iter_mut().for_each(|edge| edge.reverse());
@@ -259,7 +261,7 @@ impl ViewEditor<'_> {
 }
 
 /// Returns the edges between `vertex` and its `neighbors` as source and target.
-fn list_edges(vertex: Vertex, neighbors: &[Vec<Vertex>; 2]) -> impl Iterator<Item = [Vertex; 2]> {
+fn list_edges(vertex: Vertex, neighbors: &NeighborLists) -> impl Iterator<Item = [Vertex; 2]> {
     let [targets, sources] = Direction::BOTH.map(|side| neighbors[side as usize].iter());
     (targets.map(move |&target| [vertex, target]))
         .chain(sources.map(move |&source| [source, vertex]))

@@ -11,6 +11,7 @@ use gyre_dataflow::{
 };
 use gyre_model::{AccountId, MAX_VIEW_COUNT};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::matches::{
     AccountCell, MatchChanges, MatchStreams, Matches, SlotMask, SumChanges, iterate_slots,
@@ -20,11 +21,14 @@ use crate::graph::{Direction, Graph, SharedGraph, Vertex};
 
 const SUM_TABLE: u8 = MAX_VIEW_COUNT as u8;
 
+/// The neighbors by [`Direction`], in ascending order.
+pub(super) type NeighborLists = [SmallVec<[Vertex; 4]>; 2];
+
 /// A change of one *member*: an account that the view's owner has.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) enum MemberChange {
-    /// Adds the member, with all its neighbors by [`Direction`].
-    Insert(AccountId, [Vec<Vertex>; 2]),
+    /// Adds the member, with all its neighbors.
+    Insert(AccountId, NeighborLists),
     Remove,
     /// Changes one list. Only [`Direction::Out`] names the neighbors, which covers each internal edge once.
     Edit {
@@ -96,7 +100,12 @@ impl ChangeWriter<'_> {
         if self.members[slot].get(&index).is_none() {
             self.members[slot].insert(index, ());
             let graph = self.graph;
-            let neighbors = Direction::BOTH.map(|side| graph.neighbors(side, index, self.epoch));
+            let neighbors = Direction::BOTH.map(|side| {
+                graph
+                    .neighbors(side, index, self.epoch)
+                    .into_iter()
+                    .collect()
+            });
             let change = MemberChange::Insert(graph.account_id(index), neighbors);
             self.changes[slot].push((graph.vertex(index), change));
         }

@@ -22,12 +22,17 @@ mod summary;
 mod versioned_map;
 
 use gyre_dataflow::{Dataflow, Stream};
-use gyre_model::{ViewCatalog, ViewSummary, fnv1a_64};
+use gyre_model::{SummaryContent, ViewCatalog, ViewRule, ViewSummary, fnv1a_64};
 
 pub(crate) use self::query::ViewHandler;
 pub use self::query::ViewReader;
 use crate::graph::GraphOutput;
 use crate::rank::RankOutput;
+
+/// The peak memory of an epoch in which all members arrive, with its checkpoint.
+const BYTES_PER_MEMBER: u64 = 1000;
+const BYTES_PER_GROUP: u64 = 1400;
+const BYTES_PER_EDGE_END: u64 = 40;
 
 /// Identifies a view, and selects its owner.
 type ViewId = u64;
@@ -35,6 +40,15 @@ type ViewId = u64;
 /// Returns the id of the view `name`. The views of a catalog must have distinct ids.
 pub fn get_view_id(name: &str) -> u64 {
     fnv1a_64(name.as_bytes())
+}
+
+/// Returns the most memory that the owner of a view with `rule` needs for one epoch of `graph`.
+pub fn estimate_peak_bytes(rule: &ViewRule, graph: &SummaryContent) -> u64 {
+    let member_count = rule.max_degree_sum.min(graph.account_count);
+    let degree_sum = rule.max_degree_sum.min(2 * graph.edge_count);
+    member_count * BYTES_PER_MEMBER
+        + member_count / rule.min_size * BYTES_PER_GROUP
+        + degree_sum * BYTES_PER_EDGE_END
 }
 
 /// The outputs of the views on one worker.

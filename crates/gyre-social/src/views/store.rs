@@ -61,7 +61,7 @@ impl Key {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Value {
     Definition(Box<ViewDefinition>),
-    Row(GroupRow),
+    Row(Box<GroupRow>),
     Account(AccountId),
     Present,
 }
@@ -69,7 +69,7 @@ pub(super) enum Value {
 impl Value {
     pub fn get_row(&self) -> Option<GroupRow> {
         match self {
-            Self::Row(row) => Some(*row),
+            Self::Row(row) => Some(**row),
             _ => None,
         }
     }

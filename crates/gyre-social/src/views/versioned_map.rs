@@ -1,6 +1,6 @@
 //! An ordered map that is readable as of any recent epoch.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use gyre_dataflow::{DecodeError, Epoch, History, Record, StateWriter, codec};
 
@@ -12,7 +12,8 @@ const HISTORY_TABLE: u8 = 1;
 pub(super) struct VersionedMap<K, V> {
     entries: BTreeMap<K, V>,
     history: History<K, Option<V>>,
-    unsaved_keys: BTreeSet<K>,
+    /// They can repeat.
+    unsaved_keys: Vec<K>,
 }
 
 impl<K: Record + Ord + Copy, V: Record + PartialEq> VersionedMap<K, V> {
@@ -20,7 +21,7 @@ impl<K: Record + Ord + Copy, V: Record + PartialEq> VersionedMap<K, V> {
         Self {
             entries: BTreeMap::new(),
             history: History::default(),
-            unsaved_keys: BTreeSet::new(),
+            unsaved_keys: Vec::new(),
         }
     }
 
@@ -38,8 +39,17 @@ impl<K: Record + Ord + Copy, V: Record + PartialEq> VersionedMap<K, V> {
             *value = previous_value;
             is_changed
         });
+        if self.unsaved_keys.len() + assignments.len() > self.unsaved_keys.capacity() {
+            self.deduplicate_unsaved_keys();
+            (self.unsaved_keys).reserve(self.unsaved_keys.len() + assignments.len());
+        }
         (self.unsaved_keys).extend(assignments.iter().map(|assignment| assignment.0));
         self.history.record(epoch, assignments);
+    }
+
+    fn deduplicate_unsaved_keys(&mut self) {
+        self.unsaved_keys.sort();
+        self.unsaved_keys.dedup();
     }
 
     /// Returns the number of epochs that a lookup at `epoch` searches.
@@ -82,6 +92,7 @@ impl<K: Record + Ord + Copy, V: Record + PartialEq> VersionedMap<K, V> {
     }
 
     pub fn checkpoint(&mut self, writer: &mut StateWriter) {
+        self.deduplicate_unsaved_keys();
         for key in std::mem::take(&mut self.unsaved_keys) {
             (writer.table(ENTRY_TABLE)).set_encoded(&key, self.entries.get(&key));
         }

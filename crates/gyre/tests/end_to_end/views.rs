@@ -320,3 +320,17 @@ fn webhook_sink_posts_each_epoch_in_order_across_refusals_and_a_restart() {
     let bodies = requests.into_iter().map(|request| request.body);
     assert_eq!(Vec::from_iter(bodies), Vec::from_iter(expected_bodies));
 }
+
+#[test]
+fn view_whose_accounts_might_not_fit_in_memory_is_refused() {
+    let edges = String::from_iter((1..300_000).map(|source| format!("{source} {}\n", source + 1)));
+    let options = format!("--edges edges --set memory_limit_bytes={}", 400 << 20);
+    let cluster = Cluster::start_with_files(1, &[("edges", &edges)], &options);
+    let (api, mut rule) = (cluster.get_api(0), json!({"where": "in_degree <= 1"}));
+    let message = send_rule(&api, "a", Some(&rule)).expect_error(507, "insufficient_memory");
+    assert!(message.contains("lower max_degree_sum"), "{message}");
+    rule["max_degree_sum"] = 10_000.into();
+    let epoch = send_rule(&api, "a", Some(&rule)).expect_json()["epoch"].clone();
+    let page = api.get_with_retries(&format!("/v1/epochs/{epoch}/views/a?wait_ms=100000"));
+    assert_eq!(page.expect_json()["overflow"], true);
+}
