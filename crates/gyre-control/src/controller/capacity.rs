@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use gyre_dataflow::{WorkerGroup, WorkerLayout};
 use gyre_service::NodeId;
+use gyre_service::control::{DeploymentRole, NodeState};
 
 use super::draft::Draft;
 use super::health::scores::compute_median;
@@ -109,6 +110,22 @@ impl WorkerSizes {
 
 /// Returns a function that tells whether `worker` fits on a node.
 pub(super) fn estimate_memory_fit(draft: &Draft, worker: usize) -> impl Fn(NodeId) -> MemoryFit {
+    estimate_fit(draft, worker, false)
+}
+
+/// Like [`estimate_memory_fit`], for a second copy. While its twin is healthy, a missing or slow copy does not
+/// fit on a node that has its share of workers and would then refuse input, as the whole cluster would.
+pub(super) fn estimate_copy_fit(draft: &Draft, worker: usize) -> impl Fn(NodeId) -> MemoryFit {
+    let placement = &draft.view.workers[worker];
+    let can_wait = draft.view.get_role() == DeploymentRole::Active
+        && draft.is_healthy(placement.primary, worker)
+        && (placement.copy).is_none_or(|copy| {
+            !draft.view.is_live(copy) || draft.view.nodes[&copy].state == NodeState::Slow
+        });
+    estimate_fit(draft, worker, can_wait)
+}
+
+fn estimate_fit(draft: &Draft, worker: usize, can_wait: bool) -> impl Fn(NodeId) -> MemoryFit {
     let sizes = WorkerSizes::estimate(draft);
     let (typical_bytes, node_sizes) = (
         sizes.estimate_typical_bytes(draft, worker),
@@ -137,9 +154,15 @@ pub(super) fn estimate_memory_fit(draft: &Draft, worker: usize) -> impl Fn(NodeI
         } else {
             usage.resident_bytes
         };
-        if usage.awaited_bytes > 0 || !usage.can_grow_to(used_bytes + min_bytes) {
+        let expected_bytes = used_bytes.max(placed_bytes) + typical_bytes;
+        let stops_input = instance_count >= draft.layout.nominal_worker_count
+            && expected_bytes >= usage.get_max_threshold_bytes();
+        if can_wait && stops_input
+            || usage.awaited_bytes > 0
+            || !usage.can_grow_to(used_bytes + min_bytes)
+        {
             MemoryFit::Impossible
-        } else if usage.can_grow_to(used_bytes.max(placed_bytes) + typical_bytes) {
+        } else if usage.can_grow_to(expected_bytes) {
             MemoryFit::Likely
         } else {
             MemoryFit::Unlikely

@@ -12,7 +12,7 @@ use std::time::Duration;
 use gyre_service::control::DeploymentRole;
 use gyre_service::{Instant, NodeId};
 
-use super::capacity::{MemoryFit, can_fit_workers_of, estimate_memory_fit};
+use super::capacity::{MemoryFit, can_fit_workers_of, estimate_copy_fit};
 use super::draft::Draft;
 use super::health::HealthTracker;
 
@@ -118,7 +118,7 @@ fn start_successor(draft: &mut Draft, worker: usize) {
     if has_checkpoint
         && is_copy_dispensable
         && draft.view.is_up(successor)
-        && estimate_memory_fit(draft, worker)(successor) != MemoryFit::Impossible
+        && estimate_copy_fit(draft, worker)(successor) != MemoryFit::Impossible
     {
         let keeps_copy = draft.view.get_role() == DeploymentRole::Active
             && placement
@@ -186,7 +186,7 @@ fn get_spread_capacity(draft: &Draft) -> usize {
 /// checkpoint stays the best for as long as it is up.
 fn choose_host(draft: &Draft, worker: usize) -> Option<NodeId> {
     let placement = &draft.view.workers[worker];
-    let get_fit = estimate_memory_fit(draft, worker);
+    let get_fit = estimate_copy_fit(draft, worker);
     let current_host = placement.checkpoint_holders.iter().copied().find(|&node| {
         !placement.is_hosted_on(node)
             && draft.view.is_up(node)

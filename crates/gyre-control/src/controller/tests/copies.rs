@@ -327,3 +327,28 @@ fn lagging_copy_continues_when_the_only_holder_loses_its_disk() {
     model.run_for_seconds(5);
     assert_eq!(model.view.generation, 0, "the state is recomputed");
 }
+
+#[test]
+fn missing_copy_waits_for_its_node_rather_than_stop_the_input() {
+    for (resident_mebibytes, is_replaced) in [(350, true), (450, false)] {
+        let mut cluster = build_cluster(4, 0, 2);
+        cluster.copy_count = 2;
+        let mut model = Model::from_cluster(&cluster, create_settings_without_delay());
+        model.resident_bytes = (0..4)
+            .map(|id| (NodeId(id), resident_mebibytes << 20))
+            .collect();
+        model.run_for_seconds(7);
+        let node = model.view.workers[1].copy.unwrap();
+        model.stopped_nodes.insert(node);
+        model.run_for_seconds(60);
+        let copy = model.view.workers[1].copy;
+        assert_eq!(
+            copy.is_some_and(|host| host != node),
+            is_replaced,
+            "{copy:?}"
+        );
+
+        model.stopped_nodes.clear();
+        model.run_until_healed();
+    }
+}
