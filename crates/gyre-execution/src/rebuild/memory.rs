@@ -12,12 +12,17 @@ use super::Failure;
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 const READY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// How long a bounded worker continues at the pause level, which a restore can reach briefly.
+const PAUSE_LEVEL_TIMEOUT: Duration = Duration::from_secs(30);
+
 /// Stops a worker before the node refuses input, or once it has grown by more than its budget.
 pub(super) struct RebuildMemoryBudget {
     limit: MemoryLimit,
     initial_bytes: u64,
     budget_bytes: u64,
     next_check_at: Instant,
+    /// The last measurement below the pause level.
+    unpaused_at: Option<Instant>,
 }
 
 impl RebuildMemoryBudget {
@@ -32,6 +37,7 @@ impl RebuildMemoryBudget {
                 context.settings.max_rebuild_bytes,
             ),
             next_check_at: Instant::ZERO,
+            unpaused_at: None,
         }
     }
 
@@ -59,15 +65,20 @@ impl RebuildMemoryBudget {
             } else {
                 CHECK_INTERVAL
             };
-        let is_exceeded = |usage: MemoryUsage| {
-            if is_bounded && context.settings.max_rebuild_bytes == 0 {
-                return usage.is_at_pause_level();
-            }
+        let Some(usage) = self.limit.measure_usage() else {
+            return Ok(());
+        };
+        if !usage.is_at_pause_level() {
+            self.unpaused_at = Some(now);
+        }
+        let is_exceeded = if is_bounded && context.settings.max_rebuild_bytes == 0 {
+            (self.unpaused_at).is_none_or(|time| now - time >= PAUSE_LEVEL_TIMEOUT)
+        } else {
             usage.resident_bytes > usage.max_rebuild_resident_bytes()
                 || !is_ready
                     && usage.resident_bytes.saturating_sub(self.initial_bytes) > self.budget_bytes
         };
-        if !self.limit.measure_usage().is_some_and(is_exceeded) {
+        if !is_exceeded {
             return Ok(());
         }
         Err(Failure(RebuildError::InsufficientMemory(format!(

@@ -267,6 +267,31 @@ fn snapshot_is_merged_in_passes_while_disks_and_memory_are_full() {
 }
 
 #[test]
+fn merge_continues_through_a_brief_peak_of_memory() {
+    let slow_down_merges = |scenario: &mut Scenario| {
+        scenario.settings.max_resident_batch_bytes = 64;
+        scenario.settings.rebuild_bytes_per_second = 5000;
+    };
+    run_adjusted_script(0, slow_down_merges, async |handle| {
+        prune_complete_epochs(handle).await.unwrap();
+        let (machine, _) = wait_for_spill(handle, false).await;
+        fill_memory(handle, machine, 94);
+        handle.sleep(Duration::from_millis(500)).await;
+        fill_memory(handle, machine, 0);
+        let is_finished = |rebuild: &Rebuild| matches!(rebuild.stage, RebuildStage::Finished(_));
+        wait_for_rebuild(handle, is_finished).await;
+        let rebuilds = &get_view(handle).rebuilds;
+        assert!(
+            rebuilds
+                .values()
+                .all(|rebuild| rebuild.memory_remedy.is_none()),
+            "{rebuilds:?}"
+        );
+        wait_for_idle_pruner(handle, get_view(handle).oldest_epoch).await
+    });
+}
+
+#[test]
 fn memory_at_the_pause_level_stops_input_and_snapshots_until_it_is_freed() {
     run_script(0, async |handle| {
         (0..NODE_COUNT).for_each(|machine| fill_memory(handle, machine, 94));
