@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gyre_service::control::{
-    ClusterView, DiskFault, DiskSpeed, InstanceReport, LogReport, MemoryUsage, NodeReport,
-    RebuildReport, StoreReport, StoredCheckpoints, WaitCause, WatchdogReport, WorkerLoad,
-    WorkerReport, WorkerWait, count_epochs,
+    ClusterView, DiskFault, DiskSpeed, InstanceReport, KeySketch, LogReport, MemoryUsage,
+    NodeReport, RebuildReport, StoreReport, StoredCheckpoints, WaitCause, WatchdogReport,
+    WorkerLoad, WorkerReport, WorkerWait, count_epochs,
 };
 use gyre_service::{Epoch, Instant, NodeId, ServiceContext, WorkerId};
 
@@ -24,6 +24,8 @@ const MIN_REPORTED_WAIT: Duration = Duration::from_millis(500);
 
 /// A change of the pending events by about this many is reported without waiting for the timer.
 const PENDING_EVENT_STEP: u64 = 1 << 15;
+/// So is a change of the initial load's distinct keys by about this many.
+const LOAD_KEY_STEP: u64 = 1 << 13;
 
 /// A worker that has sent no report during this many reports of the watchdog is named in the status.
 const MAX_SILENT_SAMPLE_COUNT: u32 = 3;
@@ -91,6 +93,7 @@ pub(super) struct Reporter {
     log: LogReport,
     memory: Option<MemoryUsage>,
     reference_time: Option<Duration>,
+    load_keys: KeySketch,
     has_significant_change: bool,
     has_urgent_change: bool,
 }
@@ -114,6 +117,7 @@ impl Reporter {
             log: LogReport::default(),
             memory: None,
             reference_time: None,
+            load_keys: KeySketch::default(),
             has_significant_change: false,
             has_urgent_change: false,
         }
@@ -201,6 +205,7 @@ impl Reporter {
             refusal_reason: report.refusal_reason.clone(),
             base_bytes_per_event: report.base_bytes_per_event,
             disk_bytes_per_event: report.disk_bytes_per_event,
+            load_limits: report.load_limits,
             retired_epoch: report.retired_epoch,
             first_uncompared_epoch: report.first_uncompared_epoch,
             restored_byte_count: report.restored_byte_count,
@@ -237,6 +242,13 @@ impl Reporter {
             || report.pending_event_count / PENDING_EVENT_STEP
                 != self.log.pending_event_count / PENDING_EVENT_STEP;
         self.log = report;
+    }
+
+    pub fn record_load_keys(&mut self, keys: &KeySketch) {
+        let previous_count = self.load_keys.estimate_key_count();
+        self.load_keys.merge(keys);
+        self.has_significant_change |=
+            self.load_keys.estimate_key_count() / LOAD_KEY_STEP != previous_count / LOAD_KEY_STEP;
     }
 
     pub fn record_reference_time(&mut self, duration: Duration) {
@@ -308,6 +320,10 @@ impl Reporter {
                 .map(|instance| instance.build_report(complete_epoch, self.failure_timeout))
                 .collect(),
             pending_event_count: log.pending_event_count,
+            load_keys: match complete_epoch {
+                None => self.load_keys.clone(),
+                Some(_) => KeySketch::default(),
+            },
             disk: log.disk,
             free_disk_bytes: self.log.free_disk_bytes,
             disk_speed: log.disk_speed,

@@ -10,6 +10,17 @@ use crate::{Dataflow, DecodeError, Epoch, LayoutRequest, Partitioner, SnapshotRu
 /// The default of [`Job::estimate_base_bytes_per_event`], which suits a typical graph.
 pub const DEFAULT_BYTES_PER_EVENT: u64 = 100;
 
+/// What an initial load may contain, given its events and its distinct keys, such as accounts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct LoadLimits {
+    /// The peak memory of the base group per key, if most keys have only one or two events.
+    pub bytes_per_key: u64,
+    /// The number of keys from which the load is refused.
+    pub max_key_count: u64,
+    /// The number of events from which the load is refused.
+    pub max_event_count: u64,
+}
+
 /// A program that every worker of a cluster runs.
 pub trait Job: Send + Sync + 'static {
     /// Returns the job's name and every setting that determines results, as key-value pairs.
@@ -42,6 +53,12 @@ pub trait Job: Send + Sync + 'static {
     /// batches and the first checkpoint together. By default, each is as large as the state.
     fn estimate_disk_bytes_per_event(&self, layout: &WorkerLayout) -> u64 {
         2 * self.estimate_base_bytes_per_event(layout)
+    }
+
+    /// Returns the limits of an initial load on `layout`, for a job whose batches report their keys.
+    fn get_load_limits(&self, layout: &WorkerLayout) -> Option<LoadLimits> {
+        _ = layout;
+        None
     }
 
     /// Returns how a snapshot can replace old input, unless the job needs it from epoch 0.

@@ -510,6 +510,7 @@ impl WorkerService {
         };
         let layout = self.view.get_worker_layout(&self.context.cluster);
         report.base_bytes_per_event = self.job.estimate_base_bytes_per_event(&layout);
+        report.load_limits = self.job.get_load_limits(&layout);
         report.disk_bytes_per_event = self.job.estimate_disk_bytes_per_event(&layout);
         report.first_uncompared_epoch = (self.get_next_output_epoch())
             .and_then(|it| self.recomputation.get_first_unsettled_epoch(it, &self.plan));

@@ -329,6 +329,10 @@ impl Job for ConfiguredJob {
         })
     }
 
+    fn get_load_limits(&self, layout: &WorkerLayout) -> Option<gyre_dataflow::LoadLimits> {
+        self.base.as_ref()?.as_job().get_load_limits(layout)
+    }
+
     fn get_snapshot_rule(&self) -> Option<SnapshotRule> {
         self.snapshot_rule.clone()
     }

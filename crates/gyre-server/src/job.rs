@@ -7,6 +7,7 @@ use bytes::Bytes;
 use gyre_cluster::NodeHandle;
 use gyre_model::api::ErrorCode;
 use gyre_service::control::EncodedSummary;
+use gyre_service::control::KeySketch;
 use jiff::Timestamp;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -50,6 +51,8 @@ pub struct EncodedBatch {
     pub required_scope: TokenScope,
     /// Whether every event removes data, so that the batch is accepted while memory is short.
     pub is_removal: bool,
+    /// The keys for which the job keeps state, if it has [`LoadLimits`](gyre_dataflow::LoadLimits).
+    pub keys: KeySketch,
 }
 
 impl EncodedBatch {
@@ -61,6 +64,7 @@ impl EncodedBatch {
             event_count,
             required_scope: TokenScope::Write,
             is_removal: false,
+            keys: KeySketch::default(),
         }
     }
 }

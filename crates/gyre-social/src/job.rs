@@ -179,6 +179,10 @@ impl Job for SocialJob {
         crate::layouts::estimate_disk_bytes_per_edge(layout)
     }
 
+    fn get_load_limits(&self, layout: &WorkerLayout) -> Option<gyre_dataflow::LoadLimits> {
+        Some(crate::graph::get_load_limits(layout.base_worker_count()))
+    }
+
     fn build(&self, dataflow: &Dataflow) -> Box<dyn QueryHandler> {
         let operators = self.build_operators(dataflow);
         dataflow.output(&operators.summaries);

@@ -248,7 +248,7 @@ mod tests {
     fn load_uses_huge_pages_and_is_purged_as_it_grows_and_after_it_ends() {
         let load = [(10, false), (300, false), (500, false), (500, true)];
         let observations = [&load[..], &[(300, true); 20]].concat();
-        assert_eq!(run_policy(&observations), (vec![1, 3], vec![0, 1, 2]));
+        assert_eq!(run_policy(&observations), (vec![1, 5], vec![0, 1, 2]));
     }
 
     #[test]

@@ -8,8 +8,8 @@ use gyre_dataflow::Epoch;
 use gyre_log::partition::{CapturedState, RecordPage};
 use gyre_service::control::{
     AdminCommand, ClusterStatus, ClusterView, CommandFence, CommandTicket, ControlError,
-    ControlMessage, ControlReply, ControlRequest, ControlResult, EncodedSummary, MemoryUsage,
-    RebuildReport,
+    ControlMessage, ControlReply, ControlRequest, ControlResult, EncodedSummary, KeySketch,
+    MemoryUsage, RebuildReport,
 };
 use gyre_service::input::{
     AppendRequest, LogErasure, LogError, LogMessage, LogReply, LogRequest, LogResponse,
@@ -186,6 +186,16 @@ impl NodeHandle {
             LogResponse::Page(page) => Ok(page),
             response => unreachable!("a read was answered with {response:?}"),
         }
+    }
+
+    /// See [`ControlMessage::LoadKeys`].
+    pub fn record_load_keys(&self, keys: KeySketch) {
+        // It fails only while the node stops.
+        _ = self.send_envelope(Envelope {
+            to: Address::control(self.node_id()),
+            lane: Lane::Normal,
+            message: ControlMessage::LoadKeys(keys).into(),
+        });
     }
 
     /// See [`LogMessage::SnapshotEstimate`].

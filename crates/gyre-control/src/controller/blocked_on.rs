@@ -74,9 +74,11 @@ pub(super) fn list_failed_instances(
 }
 
 /// Explains the wait for a worker whose node has so little `memory` left that it may have stopped.
+/// Accepted input may take a node to `max_planned_bytes`, where no worker waits yet.
 fn explain_memory_wait(memory: Option<MemoryUsage>, unspilled_bytes: u64) -> Option<String> {
-    let usage = memory
-        .filter(|usage| usage.is_exhausted() || usage.resident_bytes >= usage.threshold_bytes())?;
+    let usage = memory.filter(|usage| {
+        usage.is_exhausted() || usage.resident_bytes >= usage.max_planned_bytes()
+    })?;
     let demand = match usage.awaited_bytes >> 20 {
         0 => String::new(),
         mebibytes => format!(" and needs {mebibytes} MiB more"),
@@ -282,4 +284,24 @@ pub(super) fn list_blocking_workers(
         });
     }
     entries
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_worker_does_not_wait_for_memory_where_only_input_is_refused() {
+        let is_explained = [81, 84, 86, 94].map(|percent| {
+            let usage = MemoryUsage {
+                resident_bytes: percent << 20,
+                growth_bytes: 0,
+                awaited_bytes: 0,
+                limit_bytes: 100 << 20,
+                max_limit_bytes: 100 << 20,
+            };
+            explain_memory_wait(Some(usage), 0).is_some()
+        });
+        assert_eq!(is_explained, [false, false, true, true]);
+    }
 }

@@ -10,6 +10,7 @@ use gyre_service::{Instant, NodeId};
 
 use super::draft::Draft;
 use super::failover_reserve::FailoverReserve;
+use super::load_size::LoadSize;
 
 /// How long the reports of a node may still include the memory of a deployment that has left it.
 const RELEASE_DELAY: Duration = Duration::from_secs(3);
@@ -41,11 +42,13 @@ pub(super) fn plan_input_limits(
     shared_at
         .extend((view.nodes.keys().filter(|&&node| view.is_shared(node))).map(|&node| (node, now)));
     shared_at.retain(|_, time| now - *time < RELEASE_DELAY);
+    let load_size = LoadSize::from_reports(draft);
     let pending_bytes_per_worker =
-        estimate_pending_bytes_per_worker(draft, |instance| instance.base_bytes_per_event);
+        estimate_pending_bytes_per_worker(draft, |instance| instance.base_bytes_per_event)
+            .max(load_size.estimate_key_bytes() / count_input_shares(draft));
     update_shortage(draft, shared_at, pending_bytes_per_worker);
     update_max_pending_bytes(draft);
-    update_job_refusal(draft);
+    update_job_refusal(draft, &load_size);
     update_disk_refusal(draft, shared_at, pending_bytes_per_worker);
     reserve.plan_refusal(draft, !shared_at.is_empty(), pending_bytes_per_worker);
     if is_recovering(draft) {
@@ -94,15 +97,19 @@ fn keep_stricter_limits(draft: &mut Draft) {
 }
 
 /// Iterates over the recent reports of the instances of the deployment that `draft` describes.
-fn list_instance_reports<'a>(draft: &'a Draft) -> impl Iterator<Item = &'a InstanceReport> {
+pub(super) fn list_instance_reports<'a>(
+    draft: &'a Draft,
+) -> impl Iterator<Item = &'a InstanceReport> {
     (draft.observations.list_reports(draft.state.now))
         .flat_map(|report| &report.instances)
         .filter(|instance| instance.generation == draft.view.generation)
 }
 
-fn update_job_refusal(draft: &mut Draft) {
+fn update_job_refusal(draft: &mut Draft, load_size: &LoadSize) {
     let reason = list_instance_reports(draft).find_map(|instance| instance.refusal_reason.clone());
-    draft.view.refusal_reason = reason.map(RefusalReason::JobLimit);
+    draft.view.refusal_reason = reason
+        .or_else(|| load_size.check_capacity().err())
+        .map(RefusalReason::JobLimit);
 }
 
 /// Refuses input whose retained batches would fit neither on some node's disk nor in its memory.

@@ -37,6 +37,7 @@ mod draft;
 mod failover_reserve;
 mod group_health;
 mod health;
+mod load_size;
 mod memory;
 mod memory_rebalancer;
 mod metadata_space;

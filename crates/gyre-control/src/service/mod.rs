@@ -394,6 +394,7 @@ impl Service for ControlService {
             }
             ControlMessage::WatchdogReport(report) => self.reporter.record_watchdog(report),
             ControlMessage::StoreReport(report) => self.reporter.record_store(report),
+            ControlMessage::LoadKeys(keys) => self.reporter.record_load_keys(&keys),
             ControlMessage::LogReport(report) => self.reporter.record_log(report),
             ControlMessage::Peer(message) => {
                 self.handle_peer_message(now, from.node, message, outbox)?

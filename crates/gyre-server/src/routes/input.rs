@@ -121,6 +121,7 @@ pub(super) async fn append_events(
         event_count,
         required_scope,
         is_removal,
+        keys,
     } = encode_batch(&server, media_type, body.bytes, Arc::clone(&reservation)).await?;
     scope.require(required_scope, "an event of this batch")?;
     // Only seed events and deletions require that scope.
@@ -151,6 +152,9 @@ pub(super) async fn append_events(
         .submit_after(confirmation, submission)
         .await?;
     drop(reservation);
+    if is_initial {
+        server.node.record_load_keys(keys);
+    }
 
     Ok(Json(Receipt {
         epoch: receipt.epoch,

@@ -22,10 +22,11 @@ use bytes::Bytes;
 use gyre_cluster::Workers;
 use gyre_model::api::ErrorCode;
 use gyre_model::{
-    BATCH_CONTENT_TYPE, EventBatch, GraphEvent, JobSettings, Summary, SummaryContent,
+    BATCH_CONTENT_TYPE, EventBatch, GraphEvent, JobSettings, Summary, SummaryContent, mix,
     parse_json_lines,
 };
 use gyre_service::control;
+use gyre_service::control::KeySketch;
 use gyre_social::Reader;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -135,27 +136,32 @@ impl SocialApi {
 
 /// Implements [`JobApi::encode_batch`](crate::JobApi::encode_batch) for the social job's events.
 pub(crate) fn encode_batch(media_type: &str, body: Bytes) -> Result<EncodedBatch, ApiError> {
-    let (event_count, has_seed_events, payload) = if media_type == BATCH_CONTENT_TYPE {
-        let batch = EventBatch::validate(&body).map_err(reject_event)?;
-        (
-            batch.event_count() as u32,
-            batch.graph_events().any(GraphEvent::is_seed_event),
-            body,
-        )
+    let payload: Bytes = if media_type == BATCH_CONTENT_TYPE {
+        EventBatch::validate(&body).map_err(reject_event)?;
+        body
     } else {
-        let writer = parse_json_lines(&body).map_err(reject_event)?;
-        (
-            writer.event_count(),
-            writer.has_seed_events(),
-            writer.finish().into(),
-        )
+        parse_json_lines(&body)
+            .map_err(reject_event)?
+            .finish()
+            .into()
     };
+    let batch = EventBatch::new(&payload).map_err(reject_event)?;
+    let (event_count, mut keys) = (batch.event_count() as u32, KeySketch::default());
+    let mut has_seed_events = false;
+    for event in batch.graph_events() {
+        has_seed_events |= event.is_seed_event();
+        if let GraphEvent::Follow { source, target } | GraphEvent::Unfollow { source, target } =
+            event
+        {
+            keys.insert_hash(mix(source));
+            keys.insert_hash(mix(target));
+        }
+    }
     let required_scope = if has_seed_events {
         TokenScope::Admin
     } else {
         TokenScope::Write
     };
-    let batch = EventBatch::new(&payload).map_err(reject_event)?;
     let is_removal = batch.messages().len() == 0
         && (batch.graph_events()).all(|event| {
             matches!(
@@ -165,6 +171,7 @@ pub(crate) fn encode_batch(media_type: &str, body: Bytes) -> Result<EncodedBatch
         });
     Ok(EncodedBatch {
         is_removal,
+        keys,
         payload,
         event_count,
         required_scope,

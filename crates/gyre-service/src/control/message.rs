@@ -64,6 +64,8 @@ pub enum ControlMessage {
     StoreReport(StoreReport),
     /// The state of this node's log replicas.
     LogReport(LogReport),
+    /// The keys of a batch that this node has added to the initial load.
+    LoadKeys(super::KeySketch),
     /// A message from the Control service of another node.
     Peer(ControlPeerMessage),
 }

@@ -4,6 +4,7 @@ mod checkpoint_schedule;
 mod cluster_settings;
 mod deployment;
 mod job_builds;
+mod key_sketch;
 mod layout;
 mod memory_usage;
 mod message;
@@ -32,6 +33,7 @@ pub use cluster_settings::{
 };
 pub use deployment::{Computation, Deployment, DeploymentRole, Deployments, JobVersion};
 pub use job_builds::{BuildDeclaration, find_binary};
+pub use key_sketch::KeySketch;
 pub use layout::{
     CHECKPOINT_COPY_COUNT, InitialPlacement, REPLICA_COUNT, build_initial_view, spread_instances,
 };

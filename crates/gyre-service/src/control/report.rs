@@ -36,6 +36,8 @@ pub struct WorkerReport {
     pub base_bytes_per_event: u64,
     /// See [`Job::estimate_disk_bytes_per_event`](gyre_dataflow::Job::estimate_disk_bytes_per_event).
     pub disk_bytes_per_event: u64,
+    /// See [`Job::get_load_limits`](gyre_dataflow::Job::get_load_limits).
+    pub load_limits: Option<gyre_dataflow::LoadLimits>,
     /// The last epoch that the instance has retired or restored.
     pub retired_epoch: Option<Epoch>,
     /// On worker 0, the first epoch whose output awaits its stored summary. A candidate always has one.
@@ -291,6 +293,8 @@ pub struct NodeReport {
     pub backlog_epoch_count: u64,
     /// See [`LogReport::pending_event_count`].
     pub pending_event_count: u64,
+    /// The keys that the node has added to the initial load since it started, until epoch 0 is complete.
+    pub load_keys: super::KeySketch,
     pub disk: Option<crate::DiskForecast>,
     /// See [`LogReport::free_disk_bytes`].
     pub free_disk_bytes: Option<u64>,
@@ -332,6 +336,7 @@ pub struct InstanceReport {
     pub refusal_reason: Option<String>,
     pub base_bytes_per_event: u64,
     pub disk_bytes_per_event: u64,
+    pub load_limits: Option<gyre_dataflow::LoadLimits>,
     pub retired_epoch: Option<Epoch>,
     /// See [`WorkerReport::first_uncompared_epoch`].
     pub first_uncompared_epoch: Option<Epoch>,

@@ -30,6 +30,7 @@ use std::rc::Rc;
 
 use gyre_dataflow::{Dataflow, InputBatch, Stream};
 
+pub(crate) use capacity::get_load_limits;
 pub use changes::{EdgeChanges, GraphChanges, ListChange};
 pub(crate) use checkpoint::ListSnapshot;
 pub use store::Graph;

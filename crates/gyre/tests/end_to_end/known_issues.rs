@@ -4,17 +4,7 @@ use gyre_storage::{FileSystem, OsFileSystem};
 use reqwest::Method;
 use serde_json::json;
 
-use crate::memory::{NO_RESERVE_OPTION, assert_load_completes_or_is_refused};
 use crate::support::*;
-
-/// Admission charges an initial load per event, but each edge of a pair also creates two accounts.
-#[test]
-#[should_panic(expected = "the accepted load waits for memory")]
-fn initial_load_of_pairs_completes_or_is_refused() {
-    for options in ["", NO_RESERVE_OPTION] {
-        assert_load_completes_or_is_refused(options, |index| (2 * index, 2 * index + 1));
-    }
-}
 
 /// A read of an announced epoch by its number needs no quorum, so that it outlasts an outage.
 #[test]

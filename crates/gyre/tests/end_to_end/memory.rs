@@ -222,7 +222,7 @@ fn format_follows(edges: impl Iterator<Item = (u64, u64)>) -> String {
 }
 
 /// Loads 800,000 edges through all nodes, or fewer after a refusal, and asserts that the saved ones complete.
-pub fn assert_load_completes_or_is_refused(options: &str, create_edge: fn(u64) -> (u64, u64)) {
+fn assert_load_completes_or_is_refused(options: &str, create_edge: fn(u64) -> (u64, u64)) {
     let options = format!("--set memory_limit_bytes={LIMIT_BYTES} {options}");
     let cluster = Cluster::start_awaiting_load_with_options("", &options);
     let apis = cluster.list_apis(CLUSTER_SIZE);
@@ -255,6 +255,13 @@ pub fn assert_load_completes_or_is_refused(options: &str, create_edge: fn(u64) -
 #[test]
 fn initial_load_of_a_dense_graph_completes_or_is_refused() {
     assert_load_completes_or_is_refused("", |index| (index % 1000, 1000 + index / 1000));
+}
+
+#[test]
+fn initial_load_of_pairs_completes_or_is_refused() {
+    for options in ["", NO_RESERVE_OPTION] {
+        assert_load_completes_or_is_refused(options, |index| (2 * index, 2 * index + 1));
+    }
 }
 
 #[test]
@@ -351,8 +358,7 @@ test_with_and_without_reserve!(initial_load_of_short_chains_that_fits_is_accepte
 
 #[test]
 fn epoch_that_does_not_fit_completes_once_a_node_is_added() {
-    let options = format!("--set memory_limit_bytes={LIMIT_BYTES}");
-    let cluster = Cluster::start_awaiting_load_with_options("", &options);
+    let mut cluster = Cluster::start_awaiting_load("");
     let api = cluster.get_api(0);
     let batch_count = 160;
     for index in 0..batch_count {
@@ -362,6 +368,11 @@ fn epoch_that_does_not_fit_completes_once_a_node_is_added() {
             Reply::try_receive(request.body(batch.clone())).is_some_and(|reply| reply.status == 200)
         });
     }
+    // With this limit, some of the batches would have been refused.
+    cluster.stop();
+    cluster.up_arguments += &format!(" --set memory_limit_bytes={LIMIT_BYTES}");
+    cluster.respawn();
+    cluster.up.wait_for_output("Awaiting");
     let pids = [0, 1, 2].map(|node| cluster.get_pid(node));
     api.seal_epoch(0);
     wait_until("a wait for memory that the status explains", || {

@@ -193,6 +193,33 @@ fn further_groups_do_not_dilute_the_unprocessed_input() {
 }
 
 #[test]
+fn distinct_keys_of_an_initial_load_count_toward_the_memory_and_the_capacity() {
+    let mut model = Model::start(4, 0, 4);
+    let mut random = <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(1);
+    (0..100_000).for_each(|_| {
+        model
+            .load_keys
+            .insert_hash(rand::RngCore::next_u64(&mut random))
+    });
+    // All nodes report the same keys.
+    for (bytes_per_key, max_key_count, expected) in [
+        (20_000, 120_000, [false, false]),
+        (40_000, 120_000, [true, false]),
+        (100, 80_000, [false, true]),
+    ] {
+        model.load_limits = Some(gyre_dataflow::LoadLimits {
+            bytes_per_key,
+            max_key_count,
+            max_event_count: u64::MAX,
+        });
+        model.run_for_seconds(1);
+        let is_at_capacity = matches!(model.view.refusal_reason, Some(RefusalReason::JobLimit(_)));
+        let actual = [model.view.memory_shortage.is_some(), is_at_capacity];
+        assert_eq!(actual, expected, "with {:?}", model.load_limits);
+    }
+}
+
+#[test]
 fn single_further_worker_does_not_raise_the_admitted_input() {
     let mut cluster = build_cluster(8, 0, 4);
     cluster.set_worker_layout(&cluster.worker_layout().with_region("communities", 1, 1));

@@ -82,6 +82,8 @@ pub struct Model {
     /// What the job estimates.
     pub base_bytes_per_event: u64,
     pub disk_bytes_per_event: u64,
+    pub load_limits: Option<gyre_dataflow::LoadLimits>,
+    pub load_keys: gyre_service::control::KeySketch,
     pub unspilled_batch_bytes: u64,
     /// What all workers of a rebuild report, by its generation.
     pub rebuild_reports: BTreeMap<u64, RebuildReport>,
@@ -188,6 +190,8 @@ impl Model {
             pending_event_count: 0,
             base_bytes_per_event: 100,
             disk_bytes_per_event: 200,
+            load_limits: None,
+            load_keys: Default::default(),
             unspilled_batch_bytes: 0,
             rebuild_reports: BTreeMap::new(),
             job_builds: BTreeMap::new(),
@@ -580,6 +584,7 @@ impl Model {
                 .or(self.awaits_load.then_some(0)),
             backlog_epoch_count: self.backlog_epoch_count,
             pending_event_count: self.pending_event_count,
+            load_keys: self.load_keys.clone(),
             disk: self
                 .short_disk_nodes
                 .contains(&node)
@@ -686,6 +691,7 @@ impl Model {
                 .or(lagging_epoch),
             base_bytes_per_event: self.base_bytes_per_event,
             disk_bytes_per_event: self.disk_bytes_per_event,
+            load_limits: self.load_limits,
             first_uncompared_epoch: None,
             restored_byte_count: 0,
             step_count: 0,

@@ -87,6 +87,8 @@ impl ResultState {
             let [old, new] = [old, new].map(|group| group.unwrap_or(Group::Small(account)));
             changes.extend((epoch > 0 && old != new).then_some(GroupChange { account, old, new }));
         }
+        // A load has a label per account, and its commit sorts as many rows.
+        drop(labels);
         self.groups.commit_epoch(epoch);
         self.last_labeled_epoch = epoch;
         changes
