@@ -1,4 +1,4 @@
-# An accepted initial load can exceed the memory (open)
+# An accepted initial load can exceed the memory
 
 **Found by** an audit (J19), and reproduced by an independent model tester. **Reproduction:** `known/j19a-initial-load-of-pairs-never-completes`.
 Three nodes of 512 MiB accept 2 million isolated pairs, and epoch 0 then waits for memory. The status says so, nothing is lost, and the epoch completes once nodes or memory are added.
@@ -25,6 +25,10 @@ Graphs with the same two counts differ by a factor of up to four, because the co
 
 A charge by sampled degrees (2db5aab2) covered pairs and chains, but not meshes or random trees, and refused loads that fit. It was [undone](bug-initial-load-admission.md).
 
-**What remains.** The workers could build the graph while epoch 0 is open, so that admission sees real memory. Most of the cost is in the contraction, though, which needs the whole epoch. That is a redesign.
+**Fix.** With the compact state, pairs, chains, trees and meshes peak within a factor of 1.4 of each other per account, so a charge by counts works. Each node keeps a HyperLogLog
+sketch of the ids that it has saved in epoch 0. The controller merges them, and charges the greater of the events' bytes and 250 bytes per account. The same counts are checked against
+the workers' capacity. The refusal takes the usual path through the view, which avoids the faults of the undone attempt.
 
-**Test:** `known_issues::initial_load_of_pairs_completes_or_is_refused`, an expected failure.
+**What remains.** A sketch is lost when its node restarts, and the controller learns of a batch only after it is saved.
+
+**Test:** `memory::initial_load_of_pairs_completes_or_is_refused`.
