@@ -18,8 +18,9 @@ REPRODUCTIONS: dict[str, list[str]] = tomllib.loads(
 
 
 @pytest.mark.parametrize("issue", REPRODUCTIONS)
-def test_readme_lists_issue(issue: str) -> None:
+def test_manual_lists_issue(issue: str) -> None:
     _, _, known_issues = (PROJECT_DIRECTORY / "README.md").read_text().partition("## Known issues")
+    known_issues += (PROJECT_DIRECTORY / "docs/known-issues.md").read_text()
     assert f"**{issue}" in known_issues
 
 
