@@ -66,4 +66,4 @@ and nothing is trimmed while the catalog has a branch. A restore checks the drop
 - A load still retains all of its batches: 26 bytes per edge for two copies of one group in the runs above. Discarding them needs positions from standby subscribers, which send none.
 - A run is still copied twice in memory when it is saved, and once when it is restored.
 - Two changes did not end the stall on very slow disks, and were dropped: a commit that trails by three checkpoints while a successor fetches,
-  and a lagging copy that omits the checkpoints before the committed one once two are unsaved. [Concurrent syncs](bug-candidate-copy-never-starts.md#syncs-of-200-ms) did.
+  and a lagging copy that omits the checkpoints before the committed one once two are unsaved. [Concurrent syncs](bugs/candidate-copy-never-starts.md#syncs-of-200-ms) did.

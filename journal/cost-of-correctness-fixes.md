@@ -1,6 +1,6 @@
 # The cost of the correctness fixes
 
-With tokens, [each write takes a quorum read](bug-revoked-token-takes-effect.md). [A `seal_epoch` batch takes two more round trips](bug-seal-epoch.md),
+With tokens, [each write takes a quorum read](bugs/revoked-token-takes-effect.md). [A `seal_epoch` batch takes two more round trips](bugs/seal-epoch.md),
 and a timed epoch waits for one more commit. These runs compare `f57edf5`, which precedes the fixes, with `f3a439c` and the later `6018275`.
 They measure all commits in between together, and attribute nothing to a single fix. The [latest figures](#release-030-with-sharded-state-maps) are at the end.
 
@@ -161,7 +161,7 @@ memory use; failover and recovery.
 
 ## Release 0.3.0 with sharded state maps
 
-These runs compare `f57edf5` (0.2.0) with `d51482aa`, in which [every `StateMap` lookup is sharded](bug-doubling-tables-stop-job.md), by the same method, on a fifth VM of the same kind.
+These runs compare `f57edf5` (0.2.0) with `d51482aa`, in which [every `StateMap` lookup is sharded](bugs/doubling-tables-stop-job.md), by the same method, on a fifth VM of the same kind.
 They measure all commits in between together. Cells are the median and the range of three alternating runs of each commit, without a warm-up run. No run was discarded.
 
 | Figure | `f57edf5` | `d51482aa` | Ratio |

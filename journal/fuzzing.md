@@ -22,4 +22,4 @@ The fewest inputs went to `worker-batch` (1.8 million), which builds two workers
 and table encodings have no libFuzzer target.
 
 A later run without coverage feedback changed one place in them at a time, behind the checksums. None of 2,887 changed batches ended the process; 64 panicked in a worker, which
-reported an error. Of 1,062 changed checkpoint records, two ended the process with an allocation of 2 GB or more. A restore now [limits its arrays](bug-malformed-record-allocates.md).
+reported an error. Of 1,062 changed checkpoint records, two ended the process with an allocation of 2 GB or more. A restore now [limits its arrays](bugs/malformed-record-allocates.md).

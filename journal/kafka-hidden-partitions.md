@@ -9,7 +9,7 @@ record was saved from the old partition first. `key_of_an_unreported_partition_k
 
 | Option | Verdict |
 |---|---|
-| Every record waits for every listed broker | [Rejected earlier](bug-kafka-key-order.md): each broker failure would stop all topics. Not built. |
+| Every record waits for every listed broker | [Rejected earlier](bugs/kafka-key-order.md): each broker failure would stop all topics. Not built. |
 | Only records with keys wait | Built. It prevents the reordering. |
 | Stop at a record that is older than any saved one | Wrong, not built: the cursors of old partitions are no cut in time, so each growth of a busy topic would stop. |
 | Stop at a record of a **new** partition that is older than one saved **before it was known** | Built. It detects a false proof, but only afterwards. |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A bridge sent 437 Metadata requests a second to 12 brokers, for 97 records a second. Every save [asks all brokers](bug-kafka-key-order.md), and a
+A bridge sent 437 Metadata requests a second to 12 brokers, for 97 records a second. Every save [asks all brokers](bugs/kafka-key-order.md), and a
 save could follow another after 20 ms, however few records it had.
 
 ## Options

@@ -3,7 +3,7 @@
 ## Problem
 
 Release 0.3.0 continued in four situations that have the same bytes as a loss or a reordering, and exited with status 0.
-`07a-kafka-offset-gap` and `07d-kafka-event-time` show two of them. [Earlier fixes](bug-kafka-undetected-loss.md) had each added a rule for a part of one.
+`07a-kafka-offset-gap` and `07d-kafka-event-time` show two of them. [Earlier fixes](bugs/kafka-undetected-loss.md) had each added a rule for a part of one.
 
 | Situation | Harmless cause | Harmful cause | `--assume` |
 |---|---|---|---|

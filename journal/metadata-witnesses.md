@@ -4,7 +4,7 @@
 
 A restarted replica waits for all members that it knows of. If the group has moved, and those members have all missed or forgotten
 that, they elect a leader and acknowledge input that is then lost. That takes two bad disks and a replica that was replaced while it was cut off
-([the first report](bug-old-disk-undoes-a-replica-move.md)). Only three disks were consulted, so release 0.3.0 guessed: beside an empty disk it waited for
+([the first report](bugs/old-disk-undoes-a-replica-move.md)). Only three disks were consulted, so release 0.3.0 guessed: beside an empty disk it waited for
 every node id that anyone had heard of. The guess missed two old disks, and caused three stalls.
 
 ## Options
@@ -44,7 +44,7 @@ The first version reported a loss for every rule, even without a bad disk. It le
   partition although their view named the successors (`two_old_disks_beside_a_lagging_member_do_not_undo_a_move` fails on 0.3.0). Now every starting voter waits for its placement and those nodes,
   which replaces four special cases. The cost is that a restarted log replica does not vote without a metadata quorum.
 - **An empty disk must read too.** In the model's last row it forms a quorum with the lagging replica. It may not adopt a history without a leader, so it keeps the witnesses'
-  views in memory only. Those also give it settings, against which it can check another node's removal. That was the obstacle in [the first stall](bug-removal-misses-empty-disk.md).
+  views in memory only. Those also give it settings, against which it can check another node's removal. That was the obstacle in [the first stall](bugs/removal-misses-empty-disk.md).
 - **The witnesses of a very old disk can be just itself,** in a cluster that grew from one node. So a member's answer to a probe counts only after it has reported its view.
 - **A zone of empty disks is more than two bad disks.** Counting each empty answer would let it fill the read quorum, and counting none would make five nodes wait for all beside one empty
   disk. Together they count as one.
@@ -67,7 +67,7 @@ The first version reported a loss for every rule, even without a bad disk. It le
 Release 0.3.0 moved a group of five real processes, and then only the former replicas started, two of them on images from before the move. With 0.3.0 they had a quorum after 15 s. With the witnesses they had none,
 and redundancy became full once the other two started. Each ran once.
 
-Of 220 new simulator seeds, 40 of them with zones, one failed. In `--zones --seed 71531001` the metadata group left the lost zone, but the rule against crash loops [kept a worker there](bug-zone-loss-looks-like-a-crash-loop.md).
+Of 220 new simulator seeds, 40 of them with zones, one failed. In `--zones --seed 71531001` the metadata group left the lost zone, but the rule against crash loops [kept a worker there](bugs/zone-loss-looks-like-a-crash-loop.md).
 
 ## Tests that changed
 

@@ -42,7 +42,7 @@ Two tests noticed the new schedule:
 
 - `last_estimate_lists_the_top_accounts_after_their_ranks_fall` sampled after a random number of steps, and saw the last iteration only by luck. It now observes every step.
 - On an intermediate commit, simulator seed 15 crashed a node beside its twin's unscrubbed corrupt checkpoint, and all workers restarted. That is the
-  [known issue](bug-corrupt-twin-loses-its-checkpoint.md). The seed passes again only because other changes moved its schedule.
+  [known issue](bugs/corrupt-twin-loses-its-checkpoint.md). The seed passes again only because other changes moved its schedule.
 
 ## `delete_account`
 

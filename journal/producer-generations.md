@@ -3,7 +3,7 @@
 ## Problem
 
 A proxy held an attempt of batch 0 until its producer was deleted. The log then saved it again, and it undid a later unfollow (`open/05a-late-batch`: 3 events
-instead of 2). The [earlier fix](bug-producer-deletion.md) asked the kernel whether the client had left, which a proxy hides. The late copy and a new sender had the
+instead of 2). The [earlier fix](bugs/producer-deletion.md) asked the kernel whether the client had left, which a proxy hides. The late copy and a new sender had the
 same bytes, so only a new parameter can separate them.
 
 Two writers that sent equal events with different cursors both got one receipt (`open/06-two-writers`), although their requests differed.

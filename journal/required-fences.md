@@ -1,6 +1,6 @@
 # Commands that need a fence
 
-A proxy delivered an unpin without a [fence](bug-delayed-commands.md) after the epoch had been pinned again, and the next prune deleted it (`open/05b-late-unpin`). A late
+A proxy delivered an unpin without a [fence](bugs/delayed-commands.md) after the epoch had been pinned again, and the next prune deleted it (`open/05b-late-unpin`). A late
 `retention.max_age` could likewise shorten a longer one.
 
 | Option | |

@@ -36,14 +36,14 @@ Independent model testers read every changed test through 002515f4. This one is 
 
 | Test | Limit |
 |---|---|
-| `detects_early_completion` | It no longer covers a metadata election with all other nodes down, which [now waits](bug-old-disk-undoes-a-replica-move.md) |
+| `detects_early_completion` | It no longer covers a metadata election with all other nodes down, which [now waits](bugs/old-disk-undoes-a-replica-move.md) |
 
 ## Restored after 0.3.0
 
 | Test | Change | Evidence that it can fail, or pass |
 |---|---|---|
 | `accepted_stream_of_new_accounts_fits_in_memory` | It requires 75 batches; 85 fit | Without shards, it peaks at 352 of 340 MiB |
-| `query_of_a_restoring_worker_fails_within_four_seconds` | [Fixed](bug-query-outlasts-a-restore.md) | Without the timer, the query takes 10.0 s |
+| `query_of_a_restoring_worker_fails_within_four_seconds` | [Fixed](bugs/query-outlasts-a-restore.md) | Without the timer, the query takes 10.0 s |
 | Seed 5200017 | Two scripts, for a candidate that gains slowly and one that barely gains | The first fails if a catch-up may not outlast the timeout, and the second if any gain counts |
 | Nine tests with `NO_RESERVE_OPTION` | Each runs with the defaults too, where a failover must succeed | Without the reserve's refusal, that failover stalls |
 | `initial_load_of_pairs_completes_or_is_refused` | An expected failure | A dense graph passes the same check |
@@ -59,7 +59,7 @@ A model reviewer that wrote none of these changes read the removed and altered l
 
 | Tests | Verdict |
 |---|---|
-| Archive and backups | No assertion was lost, but a failed listing started over, which no test covered. [Fixed](bug-object-store-assumptions.md). |
+| Archive and backups | No assertion was lost, but a failed listing started over, which no test covered. [Fixed](bugs/object-store-assumptions.md). |
 | Kafka with `--assume` | As strict: the workloads and the expected records are the same, and each assumption has a test of its refusal. Nothing detects a running recreation without topic ids any more, and such brokers are refused instead. The fake broker now defaults to `LogAppendTime`, unlike Kafka; outside `key_order`, the bridge's tests passed with `CreateTime` too. |
 | Edge lists | Stricter, and ragged rows are refused on purpose. One test had come to accept any error, and checks the cause again. Eight dropped files are back, as exact or refused. One refusal is gone: if every row has the label `#`, the type after it is a comment. |
 | Rank | Exactness and repeated batches are checked under both scales. The forecast's tests went with it, so a stepwise cluster recomputes each doubling in one epoch until it is switched. |

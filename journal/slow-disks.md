@@ -46,7 +46,7 @@ The backup test compared the `sealed_at` of an epoch that the backup held as inc
 
 ## What remains
 
-The interval now [grows with the sync time](bug-bad-disk.md). This section describes the state before that.
+The interval now [grows with the sync time](bugs/bad-disk.md). This section describes the state before that.
 
 Checkpoints are requested at a fixed interval, and each costs two syncs per worker and holder on the node's one store
 thread. A copy or a candidate must save them faster than they are requested, so it needs spare capacity there.

@@ -1,24 +1,0 @@
-# A stack overflow or an abort in a job ended one node after another
-
-It remained from [the fix for panics](bug-job-errors-end-nodes.md), which independent testers of users' jobs had found. It has no script.
-
-**Cause.** Neither unwinds, so the process ended. The worker's next host repeated it, until no quorum was left.
-
-**Fix.** Two thread-local cells name the worker and the phase whose code a thread runs. A handler of `SIGSEGV` and `SIGABRT` reads them, and another thread replaces the
-process, with the crash in its environment. The new process retries, and treats a second such crash like a second panic: the node's workers of that generation stop before the epoch, or a candidate fails.
-A crash in a query is not recorded, so a reader cannot stop the job. One outside a worker, or after a failed allocation, still ends the node, because another node need not repeat it.
-
-**Rejected.** Parking the crashed thread would avoid the restart, but it can hold a lock of the allocator, and its memory would never be freed. A file instead of the environment
-would fail on a full disk, and outlast a corrected binary. A count of failovers in the controller cannot tell a crash from two failed machines.
-
-**Tests.** `stack_overflow_stops_the_job_and_ends_no_node` and `abort_stops_the_job_and_ends_no_node` failed without the handler.
-`stack_overflow_of_a_candidate_aborts_only_its_deployment` covers a candidate.
-
-**Cost.** Two thread-local writes per run of an operator; not measured. The worker may fail over during the restart, so a node can restart several times: a tester saw five restarts with four workers.
-
-**A regression.** At first, one crash stopped the job, so a transient fault needed an operator. An independent model tester of this fix found that with `single-crash-stops-job`.
-Test: `job_continues_after_a_crash_that_does_not_repeat`.
-
-**Open.** A job that calls `std::process::exit` still ends each node that runs it (`exit_in_an_operator_ends_no_node`, expected to fail).
-The same tester found that a crash outside a worker's thread does too: in a thread that the job has spawned (`abort_in_a_thread_of_the_job_ends_no_node`, expected to fail),
-or in a type's JSON conversion on an HTTP thread (`crash_in_a_json_conversion_ends_no_node`, expected to fail). Restarting after every crash would not stop the job, and would turn a node's own faults into endless restarts.

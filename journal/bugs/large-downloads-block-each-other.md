@@ -1,0 +1,28 @@
+# Downloads of a large epoch's changes blocked and reset each other
+
+**Found by** an independent model tester of [the limit on readers' memory](readers-exhaust-memory.md), which caused it.
+
+**Reproductions:** `large-epoch-stops-kafka-sinks` and `slow-download-blocks-readers`. In both, one epoch moves 600,000 accounts.
+
+**How it showed.** Two Kafka sinks with slow brokers made the node reset each other's download until one exited. One client that read
+at 200 kB/s made a subscriber of the same node fail after 81 s.
+
+**Cause.** Each download reserved its own copy of the moves, and only one copy fitted. The others waited, and meanwhile the node reset
+any holder that had not read for 1 s. A download cannot resume, so the reset client became the next waiter.
+
+**Fix.** Downloads of the same epoch and generation share one copy and one reservation, so they neither wait nor reset each other.
+The renames are sent in chunks, so that no download copies them all. A holder of moves is reset after 30 s without reading, not 1 s.
+
+**Rejected.** Reading the moves a second time instead of holding them: a slow download would fail once the epoch has left the undo logs.
+
+**Cost.** A paused download of moves delays other large downloads by up to 30 s.
+
+**Tests:** `paused_downloads_of_large_changes_survive_one_that_reads`, `moves_count_once_until_their_last_download_ends` and
+`holder_of_moves_is_evicted_only_after_a_long_stall`. The first replaces a test that expected the reset. `assert_changes` also
+compares the rows from shared moves with the reference.
+
+## Still open
+
+If the moves of *different* epochs do not fit together, their downloads still take turns, and a turn has no limit while its clients
+read. Downloads of events with batches above 1 MiB wait in the same queue. Two such clients that each pause for more than 30 s can still
+reset each other. `slow_download_does_not_delay_that_of_another_large_epoch` is expected to fail. A fix could keep the moves in a file.
