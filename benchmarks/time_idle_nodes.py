@@ -26,6 +26,8 @@ STATUS_INTERVAL_SECONDS = 1
 # The peak of a phase is its highest mean over this time.
 PEAK_SECONDS = 5
 ZONE_OUTAGE_SECONDS = 20
+# A node with many connections releases the idle ones within this time.
+RELEASE_SECONDS = 45
 
 
 @dataclass
@@ -178,6 +180,7 @@ def run_phases(cluster: Cluster, node_count: int, timeout: float) -> None:
     for node in zone:
         cluster.start_node(node)
     cluster.measure_phase("It restarts", 20, is_healthy, timeout)
+    cluster.measure_phase("Idle again", RELEASE_SECONDS, is_healthy, timeout)
 
 
 def main() -> None:

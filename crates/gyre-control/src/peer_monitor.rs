@@ -123,6 +123,11 @@ impl PeerMonitor {
         self.connected_nodes.remove(&node);
     }
 
+    /// Records that an idle connection was closed, which is no reason for a probe.
+    pub fn record_release(&mut self, node: NodeId) {
+        self.connected_nodes.remove(&node);
+    }
+
     pub fn is_connected(&self, node: NodeId) -> bool {
         self.connected_nodes.contains(&node)
     }

@@ -119,6 +119,10 @@ pub enum Notice {
     /// Any suffix of the messages sent so far, in either direction, may be lost. The next message
     /// to the node opens a new connection, so retry on a timer and not in response to this notice.
     PeerDisconnected(NodeId),
+    /// The Control service gets this instead of [`Self::PeerDisconnected`] for a connection that was idle.
+    PeerReleased(NodeId),
+    /// The nodes whose connections must stay open while they are idle. Only the transport gets it.
+    NeededPeers(std::collections::BTreeSet<NodeId>),
     /// A message from this service was dropped because the address's node does not run that
     /// worker service, which happens while the two nodes have different views.
     Undeliverable(Address),
@@ -127,7 +131,11 @@ pub enum Notice {
 impl Notice {
     /// Returns whether `service` needs the notice. A delivery wakes the service's thread.
     pub fn concerns(&self, service: ServiceId) -> bool {
-        !matches!(self, Self::Complete(_))
-            || matches!(service, ServiceId::Log | ServiceId::Worker(_))
+        match self {
+            Self::Complete(_) => matches!(service, ServiceId::Log | ServiceId::Worker(_)),
+            Self::PeerReleased(_) => service == ServiceId::Control,
+            Self::NeededPeers(_) => false,
+            _ => true,
+        }
     }
 }

@@ -16,7 +16,7 @@ mod stream;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -49,8 +49,9 @@ pub trait PacketHandler: Send + 'static {
     /// Handles a new connection, before any of its packets.
     fn handle_connect(&mut self, peer: NodeId);
 
-    /// Handles a closed connection or a failed attempt to connect.
-    fn handle_disconnect(&mut self, peer: NodeId);
+    /// Handles a closed connection or a failed attempt to connect. With `is_released`, the connection was
+    /// idle and unneeded, so its end is no sign of a failure.
+    fn handle_disconnect(&mut self, peer: NodeId, is_released: bool);
 
     /// Called when the network thread has nothing more to deliver for now.
     fn finish_batch(&mut self);
@@ -76,6 +77,8 @@ pub struct TransportConfig {
 pub struct Transport {
     links: RwLock<HashMap<NodeId, Arc<Mutex<PeerLink>>>>,
     peer_addresses: RwLock<HashMap<NodeId, String>>,
+    /// See [`Self::set_needed_peers`]. `None` stands for all nodes.
+    needed_peers: RwLock<Option<BTreeSet<NodeId>>>,
     commands: CommandSender,
     traffic: [TrafficMetrics; TRAFFIC_CLASSES.len()],
 }
@@ -92,6 +95,7 @@ impl Transport {
         let peer_addresses = initial_members.map(|node| (node.id, node.peer_address.clone()));
         let transport = Arc::new(Self {
             links: RwLock::default(),
+            needed_peers: RwLock::default(),
             peer_addresses: RwLock::new(peer_addresses.collect()),
             commands,
             traffic: TRAFFIC_CLASSES.map(|class| TrafficMetrics::register(&config.metrics, class)),
@@ -103,6 +107,15 @@ impl Transport {
     /// Records the address of `peer` for the next connection.
     pub fn add_peer(&self, peer: NodeId, peer_address: &str) {
         (self.peer_addresses.write()).insert(peer, peer_address.to_owned());
+    }
+
+    /// Lets the connections to all nodes other than `peers` be closed while they are idle.
+    pub fn set_needed_peers(&self, peers: BTreeSet<NodeId>) {
+        *self.needed_peers.write() = Some(peers);
+    }
+
+    fn is_needed(&self, peer: NodeId) -> bool {
+        (self.needed_peers.read().as_ref()).is_none_or(|peers| peers.contains(&peer))
     }
 
     /// Closes all connections and ends the network thread.

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::{Duration, Instant};
 
-use super::frame::{FrameEncoder, RecordBuffer};
+use super::frame::{FrameEncoder, Priority, RecordBuffer};
 use super::stream::PeerStream;
 
 /// The queued bytes above which the queue must shrink within every [`DRAIN_TIMEOUT`].
@@ -61,18 +61,71 @@ pub enum LinkRequest {
     Close,
 }
 
+/// For how long a connection has carried no packet in either direction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum LinkUsage {
+    #[default]
+    Active,
+    /// Since the current interval began.
+    Unused,
+    /// Since the previous interval began.
+    Idle,
+    /// This node has also agreed to close the connection.
+    Released,
+}
+
 /// The sending side of the connection to one peer.
 #[derive(Debug, Default)]
 pub struct PeerLink {
     phase: LinkPhase,
     encoder: FrameEncoder,
     backlog: BacklogMonitor,
+    usage: LinkUsage,
 }
 
 impl PeerLink {
     /// Takes `records`, which the next [`Self::send`] writes.
     pub fn enqueue(&mut self, records: &mut RecordBuffer) {
         self.encoder.append(records);
+        self.record_usage();
+    }
+
+    /// Records that a packet was queued or received.
+    pub fn record_usage(&mut self) {
+        self.usage = LinkUsage::Active;
+    }
+
+    /// Starts the next interval, and returns whether the last one had no packet.
+    pub fn end_idle_interval(&mut self) -> bool {
+        let is_idle = self.usage != LinkUsage::Active && self.encoder.pending_byte_count() == 0;
+        self.usage = if is_idle {
+            LinkUsage::Idle
+        } else {
+            LinkUsage::Unused
+        };
+        is_idle
+    }
+
+    /// Queues the empty record that lets the peer close the connection.
+    pub fn offer_release(&mut self) {
+        let mut records = RecordBuffer::default();
+        (records.push_record(Priority::Urgent, |_| {}))
+            .expect("an empty record is within the limit");
+        self.encoder.append(&mut records);
+        self.usage = LinkUsage::Released;
+    }
+
+    /// Agrees to the peer's offer and returns `true`, unless the current interval has had a packet.
+    pub fn accept_release(&mut self) -> bool {
+        if self.usage != LinkUsage::Active {
+            self.usage = LinkUsage::Released;
+        }
+        self.is_released()
+    }
+
+    /// Returns whether this node has agreed to close the connection, and has not used it since.
+    pub fn is_released(&self) -> bool {
+        self.usage == LinkUsage::Released
     }
 
     /// Writes as much of the queue as the socket accepts, or asks for a connection.

@@ -17,6 +17,7 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 enum Event {
     Connected(NodeId),
     Disconnected(NodeId),
+    Released(NodeId),
     Received { sequence: u64, length: usize },
 }
 
@@ -46,8 +47,12 @@ impl PacketHandler for Sender<Event> {
         _ = self.send(Event::Connected(peer));
     }
 
-    fn handle_disconnect(&mut self, peer: NodeId) {
-        _ = self.send(Event::Disconnected(peer));
+    fn handle_disconnect(&mut self, peer: NodeId, is_released: bool) {
+        _ = self.send(if is_released {
+            Event::Released(peer)
+        } else {
+            Event::Disconnected(peer)
+        });
     }
 
     fn finish_batch(&mut self) {}
@@ -192,6 +197,22 @@ fn simultaneous_senders_share_one_connection_and_lose_nothing() {
             }
         }
     }
+}
+
+#[test]
+fn idle_connection_is_released_once_neither_node_needs_it() {
+    let fixture = Fixture::new();
+    let [first, second] = [0, 1].map(|index| fixture.start_endpoint(index, None));
+    first.connect_to(&second);
+    second.transport.set_needed_peers([second.peer].into());
+    first.transport.set_needed_peers([].into());
+    assert!(first.events.recv_timeout(Duration::from_secs(1)).is_err());
+
+    second.transport.set_needed_peers([].into());
+    for endpoint in [&first, &second] {
+        endpoint.expect_event(Event::Released(endpoint.peer));
+    }
+    first.connect_to(&second);
 }
 
 #[test]

@@ -113,12 +113,16 @@ impl PacketHandler for PacketReceiver {
         self.dispatcher.publish(None, &Notice::PeerConnected(peer));
     }
 
-    fn handle_disconnect(&mut self, peer: NodeId) {
+    fn handle_disconnect(&mut self, peer: NodeId, is_released: bool) {
         let is_lost = |target: Address| target.node == peer;
         self.router.gateway.fail_requests(is_lost);
         (self.relayed_queries).retain(|_, query| query.origin.node != peer);
         self.fail_relayed_queries(is_lost);
-        (self.dispatcher).publish(None, &Notice::PeerDisconnected(peer));
+        if is_released {
+            (self.dispatcher).publish(None, &Notice::PeerReleased(peer));
+        }
+        let excluded_service = is_released.then_some(ServiceId::Control);
+        (self.dispatcher).publish(excluded_service, &Notice::PeerDisconnected(peer));
     }
 
     fn finish_batch(&mut self) {

@@ -331,6 +331,9 @@ impl Supervisor {
             match output {
                 Output::Send(envelope) => dispatcher.send(id, envelope)?,
                 Output::Publish(Notice::Members(view)) => self.add_peers(&view),
+                Output::Publish(Notice::NeededPeers(peers)) => {
+                    self.router.transport.set_needed_peers(peers)
+                }
                 Output::Publish(Notice::View(view)) => {
                     self.add_peers(&view);
                     self.stop_removed_workers(&view);

@@ -411,6 +411,7 @@ impl Service for ControlService {
     ) -> Result<(), Fatal> {
         match notice {
             Notice::PeerConnected(node) => self.monitor.record_connect(now, node),
+            Notice::PeerReleased(node) => self.monitor.record_release(node),
             Notice::PeerDisconnected(node) => {
                 self.monitor.record_disconnect(now, node);
                 self.uplink.record_disconnect(node);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use gyre_service::control::{QueryRoutes, send_to_peer};
 use gyre_service::input::list_seal_relays;
-use gyre_service::{Instant, NodeId, Outbox};
+use gyre_service::{Instant, NodeId, Notice, Outbox};
 
 use super::ControlService;
 use crate::tree::Tree;
@@ -44,7 +44,10 @@ impl ControlService {
             return;
         }
         if self.preconnect_queue.view_version.replace(view.version) != Some(view.version) {
-            self.preconnect_queue.peers = self.list_future_peers().into_iter();
+            let peers = self.list_future_peers();
+            let needed_peers = peers.iter().copied().chain(self.list_worker_peers());
+            outbox.publish(Notice::NeededPeers(needed_peers.collect()));
+            self.preconnect_queue.peers = peers.into_iter();
         }
         let is_missing = |&peer: &NodeId| {
             peer != self.context.node_id
@@ -56,6 +59,24 @@ impl ControlService {
             send_to_peer(outbox, peer, self.build_ping(None));
             self.preconnect_queue.next_connect_at = now + self.context.settings.heartbeat_interval;
         }
+    }
+
+    /// Returns the nodes that this node's workers may need at once: those with their input, their
+    /// checkpoints or any other worker.
+    fn list_worker_peers(&self) -> Vec<NodeId> {
+        let (view, mut peers) = (self.feed.view(), Vec::new());
+        for worker in view.hosted_workers(self.context.node_id) {
+            if peers.is_empty() {
+                peers.extend(
+                    view.workers
+                        .iter()
+                        .flat_map(|placement| placement.instances()),
+                );
+            }
+            peers.extend(view.get_input_replicas(worker));
+            peers.extend(&view.workers[worker].checkpoint_holders);
+        }
+        peers
     }
 
     /// Returns the nodes that this one needs if its parent in the tree fails, if a worker fails whose

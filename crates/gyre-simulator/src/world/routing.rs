@@ -232,6 +232,8 @@ impl World {
         let process = self.get_process(index);
         match &notice {
             Notice::Members(view) => process.known_nodes.extend(view.nodes.keys()),
+            // The simulated network never releases a connection.
+            Notice::NeededPeers(_) => {}
             Notice::View(view) => {
                 process.known_nodes.extend(view.nodes.keys());
                 process.view = Some(Arc::clone(view));

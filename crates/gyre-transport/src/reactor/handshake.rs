@@ -280,6 +280,7 @@ impl Reactor {
                 link,
                 decoder,
                 peer_stamp,
+                has_release_offer: false,
             },
         );
         self.peers.insert(peer, PeerState::Established(token));

@@ -1,6 +1,7 @@
 //! The network thread: an event loop that opens, accepts, reads and closes connections.
 
 mod handshake;
+mod release;
 mod warnings;
 
 use std::collections::{BTreeSet, HashMap};
@@ -73,6 +74,8 @@ struct Connection {
     link: Arc<Mutex<PeerLink>>,
     decoder: FrameDecoder,
     peer_stamp: HandshakeStamp,
+    /// Whether the peer has offered to release the connection, and has no answer yet.
+    has_release_offer: bool,
 }
 
 impl Connection {
@@ -90,8 +93,15 @@ impl Connection {
                 None => Ok(0),
             }
         };
+        let mut has_packets = false;
         while let Some(record) = self.decoder.next_record()? {
-            handler.handle_packet(self.peer, decode_record(&record)?, record.len())?;
+            self.has_release_offer = record.is_empty();
+            if !record.is_empty() {
+                if !std::mem::replace(&mut has_packets, true) {
+                    self.link.lock().record_usage();
+                }
+                handler.handle_packet(self.peer, decode_record(&record)?, record.len())?;
+            }
         }
         result
     }
@@ -112,6 +122,7 @@ enum Timer {
     ConnectTimeout(NodeId, Token),
     AcceptTimeout(Token),
     Accept,
+    Release,
 }
 
 /// The state of the network thread.
@@ -167,7 +178,7 @@ impl Reactor {
             pending_connections: HashMap::new(),
             handshake_warnings: warnings::WarningFilter::default(),
             connections: HashMap::new(),
-            timers: BTreeSet::new(),
+            timers: BTreeSet::from([(Instant::now(), Timer::Release)]),
             ready_sockets: Vec::new(),
             read_buffer: vec![0; READ_BUFFER_BYTES],
         })
@@ -240,6 +251,7 @@ impl Reactor {
                 Timer::ConnectTimeout(..) => {}
                 Timer::AcceptTimeout(token) => drop(self.pending_connections.remove(&token)),
                 Timer::Accept => self.accept_connections(),
+                Timer::Release => self.offer_releases(),
             }
         }
     }
@@ -256,10 +268,14 @@ impl Reactor {
     /// Writes and reads a socket once. A socket with more input is serviced again after the others.
     fn service_socket(&mut self, token: Token, is_closed: bool, handler: &mut impl PacketHandler) {
         let (peer, result) = if let Some(connection) = self.connections.get_mut(&token) {
-            (
-                Some(connection.peer),
+            let (peer, result) = (
+                connection.peer,
                 connection.transfer(&mut self.read_buffer, handler),
-            )
+            );
+            if std::mem::take(&mut connection.has_release_offer) && result.is_ok() {
+                self.answer_release_offer(peer, handler);
+            }
+            (Some(peer), result)
         } else if let Some(pending) = self.pending_connections.remove(&token) {
             (
                 pending.target,
@@ -295,10 +311,13 @@ impl Reactor {
 
     /// Ends the connection or the attempt, and discards the records that wait for it.
     fn close_peer(&mut self, peer: NodeId, error: &io::Error, handler: &mut impl PacketHandler) {
+        let link = std::mem::take(&mut *self.transport.get_link(peer).lock());
         let closed = PeerState::Closed(Instant::now() + RECONNECT_DELAY);
         match self.peers.insert(peer, closed) {
             Some(PeerState::Established(token)) => {
-                tracing::info!(%peer, %error, "lost the connection to a node");
+                if !link.is_released() {
+                    tracing::info!(%peer, %error, "lost the connection to a node");
+                }
                 self.connections.remove(&token);
             }
             Some(PeerState::Connecting(token)) => {
@@ -313,7 +332,6 @@ impl Reactor {
             }
             _ => {}
         }
-        *self.transport.get_link(peer).lock() = PeerLink::default();
-        handler.handle_disconnect(peer);
+        handler.handle_disconnect(peer, link.is_released());
     }
 }
