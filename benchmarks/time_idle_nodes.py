@@ -146,6 +146,7 @@ class Cluster:
             f"{duration:.0f}",
             f"{compute_leader_share(first, last):.0%} / {max(shares, default=0):.0%}",
             f"{node_shares[len(node_shares) // 2]:.1%} / {node_shares[-1]:.0%}",
+            max(map(count_sockets, last.replica_process_ids), default=0),
             f"{socket_counts[len(socket_counts) // 2]} / {socket_counts[-1]}",
             f"{(count_packets() - first_packet_count) / duration / len(process_ids):.0f}",
         )
@@ -165,7 +166,8 @@ def run_phases(cluster: Cluster, node_count: int, timeout: float) -> None:
         cluster.start_node(node)
     cluster.run_client("activate").check_returncode()
     titles = ["Leader's CPU, mean / peak", "Node's CPU, median / greatest"]
-    print_header(["Phase", "Seconds", *titles, "Sockets, median / most", "Packets/s per node"])
+    titles += ["Leader's sockets", "Node's sockets, median / most", "Packets/s per node"]
+    print_header(["Phase", "Seconds", *titles])
     cluster.measure_phase("Start", 20, is_healthy, timeout)
     leader = cluster.measure_phase("Idle", 20, is_healthy, timeout)
     # The zone of the leader, so that its successor also has to learn the whole cluster's state.

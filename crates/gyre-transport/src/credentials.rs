@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
@@ -44,7 +44,7 @@ pub struct CertificateAuthority {
 impl CertificateAuthority {
     /// Generates an authority with a new P-256 key.
     pub fn generate() -> Result<Self, CredentialsError> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
         Ok(Self {
             certificate: create_authority_parameters().self_signed(&key)?.pem(),
             private_key: key.serialize_pem(),
@@ -69,7 +69,7 @@ impl CertificateAuthority {
         ];
         let authority_key = KeyPair::from_pem(&self.private_key)?;
         let issuer = Issuer::new(create_authority_parameters(), authority_key);
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
         Ok(Credentials {
             authority_certificate: self.certificate.clone(),
             certificate: parameters.signed_by(&key, &issuer)?.pem(),
@@ -137,6 +137,8 @@ fn create_provider() -> Arc<rustls::crypto::CryptoProvider> {
     // AES-128 takes 10 rounds per block, and the default, AES-256, takes 14.
     let preferred_suite = rustls::CipherSuite::TLS13_AES_128_GCM_SHA256;
     (provider.cipher_suites).sort_by_key(|suite| suite.suite() != preferred_suite);
+    // The default, P-384, takes milliseconds, and a restarted zone opens thousands of connections.
+    (provider.kx_groups).sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
     Arc::new(provider)
 }
 

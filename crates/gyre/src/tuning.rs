@@ -35,7 +35,7 @@ impl FromStr for Override {
         let value = if default.get("secs").is_some() {
             let duration = humantime::parse_duration(value_text)
                 .ok()
-                .filter(|duration| !duration.is_zero());
+                .filter(|duration| !duration.is_zero() || key == "idle_poll_time");
             serde_json::to_value(
                 duration
                     .with_context(|| format!("{key} must be a positive duration such as 500ms"))?,

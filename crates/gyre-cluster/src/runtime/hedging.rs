@@ -33,6 +33,8 @@ pub struct HedgeBudget {
     /// The number of further queries that would make up for the early hedges so far.
     deficit_query_count: Mutex<u32>,
     early_delay: Mutex<Duration>,
+    /// Whether queries go to the second copies first.
+    prefers_copy: AtomicBool,
 }
 
 impl Default for HedgeBudget {
@@ -40,11 +42,36 @@ impl Default for HedgeBudget {
         Self {
             deficit_query_count: Mutex::new(0),
             early_delay: Mutex::new(MAX_EARLY_HEDGE_DELAY),
+            prefers_copy: AtomicBool::new(false),
         }
     }
 }
 
 impl HedgeBudget {
+    /// Like [`Self::run_query`], but starts with the copy, `query(true)`, if that has won the last hedge.
+    ///
+    /// The faster of the two dataflows completes an epoch, and the other cannot answer for it yet.
+    pub async fn run_on_faster_copy<F: Future<Output = Option<WorkerReply>>>(
+        &self,
+        query: impl Fn(bool) -> F,
+    ) -> Option<WorkerReply> {
+        let (prefers_copy, query) = (self.prefers_copy.load(Ordering::Relaxed), &query);
+        let run_attempt = |is_hedge: bool| async move {
+            let is_copy = is_hedge != prefers_copy;
+            let reply = query(is_copy).await;
+            let is_answer = matches!(reply, Some(Ok(_)));
+            if is_hedge && is_answer {
+                self.prefers_copy.store(is_copy, Ordering::Relaxed);
+            } else if !is_hedge && is_copy && !is_answer {
+                // Only the primary's error counts.
+                self.prefers_copy.store(false, Ordering::Relaxed);
+                return query(false).await;
+            }
+            reply
+        };
+        self.run_query(true, run_attempt).await
+    }
+
     /// Runs `query(false)`, and also `query(true)` if that is late or its instance is unavailable.
     ///
     /// An error of the hedge is ignored, because a new copy retains fewer epochs than its twin.
@@ -137,6 +164,31 @@ mod tests {
             ([(false, 1), (false, 5)], (None, 25)),
         ] {
             assert_eq!(race_routes(&HedgeBudget::default(), routes).await, expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn queries_follow_the_copy_that_is_ahead() {
+        let budget = HedgeBudget::default();
+        // Each step has the latencies of the primary and the copy, which fails at 0 ms.
+        for (route_ms, expects_copy, expected_ms) in [
+            ([300, 5], true, 25),
+            ([300, 5], true, 5),
+            ([5, 300], false, 25),
+            ([5, 300], false, 5),
+            ([300, 5], true, 25),
+            ([7, 0], false, 7),
+        ] {
+            let start_time = Instant::now();
+            let query = |is_copy| async move {
+                let milliseconds = route_ms[usize::from(is_copy)];
+                sleep(Duration::from_millis(milliseconds)).await;
+                let reply = (milliseconds > 0).then(|| vec![u8::from(is_copy)]);
+                Some(reply.ok_or(QueryError::EpochNotRetained { oldest_epoch: 9 }))
+            };
+            let reply = budget.run_on_faster_copy(query).await;
+            assert_eq!(reply, Some(Ok(vec![u8::from(expects_copy)])));
+            assert_eq!(start_time.elapsed().as_millis(), expected_ms);
         }
     }
 

@@ -104,7 +104,13 @@ impl NodeHandle {
         // Two hedges are only a last resort: a provisional one, because the copy may be replaying,
         // and one that bypasses the relay of a single instance, because it opens a connection.
         let may_hedge_early = epoch.is_some() && view.get_copy_count(self.cluster()) > 1;
-        let reply = (self.get_router().gateway.hedge_budget).run_query(may_hedge_early, query);
+        let budget = &self.get_router().gateway.hedge_budget;
+        let reply = async {
+            match may_hedge_early {
+                true => budget.run_on_faster_copy(query).await,
+                false => budget.run_query(false, query).await,
+            }
+        };
         let result = timeout(REQUEST_TIMEOUT, reply).await.ok().flatten();
         result.unwrap_or_else(|| Err(describe_timeout(worker)))
     }
