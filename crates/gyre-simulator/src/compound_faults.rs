@@ -309,7 +309,7 @@ mod tests {
         });
     }
 
-    /// See `journal/bug-corrupt-twin-loses-its-checkpoint.md`.
+    /// See `journal/bugs/corrupt-twin-loses-its-checkpoint.md`.
     #[test]
     #[should_panic(expected = "restarts all workers")]
     fn recovery_of_a_copy_is_confined_if_its_twin_has_a_corrupt_checkpoint() {

@@ -157,7 +157,7 @@ fn abort_of_a_candidate_that_waits_inside_an_allocation_restarts_no_node() {
     );
 }
 
-/// See `journal/bug-large-job-file-cannot-be-deployed.md`.
+/// See `journal/bugs/large-job-file-cannot-be-deployed.md`.
 #[test]
 #[should_panic(expected = "exceed the 1 MiB of a deployment")]
 fn job_file_that_up_accepts_can_be_deployed() {

@@ -195,7 +195,7 @@ mod tests {
         }
     }
 
-    /// Known issue: see journal/bug-large-downloads-block-each-other.md.
+    /// Known issue: see journal/bugs/large-downloads-block-each-other.md.
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "epoch 2 waits for the reader of epoch 1")]
     async fn slow_download_does_not_delay_that_of_another_large_epoch() {

@@ -313,7 +313,7 @@ fn lost_checkpoint_is_fetched_from_a_node_that_is_no_longer_its_holder() {
     }
 }
 
-/// See `journal/bug-corrupt-twin-loses-its-checkpoint.md`.
+/// See `journal/bugs/corrupt-twin-loses-its-checkpoint.md`.
 #[test]
 #[should_panic(expected = "the state is recomputed")]
 fn lagging_copy_continues_when_the_only_holder_loses_its_disk() {
