@@ -167,8 +167,8 @@ fn find_rebuild_thread(node: &Process) -> Option<PathBuf> {
 
 #[test]
 fn graph_that_fits_no_single_node_is_rebuilt_pruned_and_survives_a_failure() {
-    let edges: String = (0..1_000_000)
-        .map(|index| format!("{} {}\n", mix(index / 16), mix(mix(index) % 62_500)))
+    let edges: String = (0..1_600_000)
+        .map(|index| format!("{} {}\n", mix(index / 16), mix(mix(index) % 100_000)))
         .collect();
     let seeds = mix(0).to_string();
     let files = [("job.toml", JOB), ("edges", &edges), ("seeds", &seeds)];
