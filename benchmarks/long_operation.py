@@ -25,6 +25,7 @@ import time
 import urllib.request
 from collections import Counter
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from itertools import groupby
 from pathlib import Path
@@ -105,8 +106,9 @@ class Cluster:
         os.kill(node["pid"], signal.SIGSTOP if fault == "freeze" else signal.SIGKILL)
         time.sleep(OUTAGE_SECONDS)
         arguments = ["node", f"--data-dir={data_directory}"]
-        if fault == "corrupt":
-            corrupt_file(generator.choice(sorted(data_directory.glob("log/*/*.segment"))))
+        # A node whose replicas have moved has no segment.
+        if fault == "corrupt" and (paths := sorted(data_directory.glob("log/*/*.segment"))):
+            corrupt_file(generator.choice(paths))
         elif fault == "wipe":
             shutil.rmtree(data_directory)
             arguments.append(f"--join={self.addresses[index - 1]}")
@@ -225,20 +227,20 @@ def run_load(cluster: Cluster) -> tuple[list[Sample], list[tuple[float, str]]]:
         *[f"--report={directory}/report.json", f"--receipts={directory}/receipts"],
     )
     samples, faults, end_event = list[Sample](), list[tuple[float, str]](), threading.Event()
-    injector = threading.Thread(target=cluster.inject_faults, args=[end_event, faults])
-    if not options.no_faults:
-        injector.start()
-    with (directory / "bench.log").open("w") as log:
+    with (directory / "bench.log").open("w") as log, ThreadPoolExecutor() as executor:
         bench = subprocess.Popen(command, stdout=log, stderr=log)
-    try:
-        while bench.poll() is None:
-            samples.extend(filter(None, [cluster.take_sample()]))
-            time.sleep(SAMPLE_INTERVAL_SECONDS)
-    finally:
-        bench.terminate()
-        end_event.set()
-        if injector.is_alive():
-            injector.join()
+        if options.no_faults:
+            end_event.set()
+        injection = executor.submit(cluster.inject_faults, end_event, faults)
+        try:
+            while bench.poll() is None:
+                if injection.done():
+                    injection.result()
+                samples.extend(filter(None, [cluster.take_sample()]))
+                time.sleep(SAMPLE_INTERVAL_SECONDS)
+        finally:
+            bench.terminate()
+            end_event.set()
     return samples, faults
 
 
