@@ -19,6 +19,8 @@ Local figures are from one run each, on a shared machine at a load average of 30
 | Interpolation and prefetching in the communities' tables | 99 µs per sparse event | 91 | 6M accounts, simultaneous runs |
 | A bounded table of an epoch's distinct topics | | | Not measured; a trace showed four dependent misses per mention in long epochs |
 
+With these changes and one partition per worker, the 15 machines took 55 s for the upload and 170 s for epoch 0, at a peak of 23.5 bytes per edge and 13.9 GB of disk, and kept up with the stream.
+
 The gathered share had grown with the graph, up to 1/1,024 of all degrees. Memory allowed that, but its processor time grows with the event rate.
 
 ## Not built
@@ -38,6 +40,7 @@ The last row is the largest remaining gain.
 - The B-tree and the binary search were 35% of the sparse profile, so a flat index was expected to save a third. It saved 8%, all in the result store. The rest was not profiled again.
 - Huge pages for the whole heap, with purges of whole huge pages only, saved 6% of the user time in a stream and cost 9% more memory. On separate machines their first touch stalls a round, so the
   policy stays. Arrays from 2 MiB have an aligned mapping instead.
+- Prefetching the degrees in `list_groups` changed `trending.authors` from 185 to 180 ns per event, which is noise. It was dropped.
 
 ## Open
 

@@ -26,7 +26,8 @@ Graphs with the same two counts differ by a factor of up to four, because the co
 A charge by sampled degrees (2db5aab2) covered pairs and chains, but not meshes or random trees, and refused loads that fit. It was [undone](initial-load-admission.md).
 
 **Fix.** With the compact state, pairs, chains, trees and meshes peak within a factor of 1.4 of each other per account, so a charge by counts works. Each node keeps a HyperLogLog
-sketch of the ids that it has saved in epoch 0. The controller merges them, and charges the greater of the events' bytes and 250 bytes per account. The same counts are checked against
+sketch of the ids that it has saved in epoch 0. The controller merges them, and charges 230 bytes per account and half of the events' usual bytes, if that is more than all of those.
+The greater of two separate charges came first; by a count it was 29% too low at eight edges per account. The same counts are checked against
 the workers' capacity. The refusal takes the usual path through the view, which avoids the faults of the undone attempt.
 
 **What remains.** A sketch is lost when its node restarts, and the controller learns of a batch only after it is saved.

@@ -13,7 +13,8 @@ pub const DEFAULT_BYTES_PER_EVENT: u64 = 100;
 /// What an initial load may contain, given its events and its distinct keys, such as accounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct LoadLimits {
-    /// The peak memory of the base group per key, if most keys have only one or two events.
+    /// The peak memory of the base group per key. It replaces half of the memory of
+    /// [`Job::estimate_base_bytes_per_event`] if it is more, since that assumes typical keys.
     pub bytes_per_key: u64,
     /// The number of keys from which the load is refused.
     pub max_key_count: u64,

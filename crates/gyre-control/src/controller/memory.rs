@@ -43,9 +43,10 @@ pub(super) fn plan_input_limits(
         .extend((view.nodes.keys().filter(|&&node| view.is_shared(node))).map(|&node| (node, now)));
     shared_at.retain(|_, time| now - *time < RELEASE_DELAY);
     let load_size = LoadSize::from_reports(draft);
-    let pending_bytes_per_worker =
-        estimate_pending_bytes_per_worker(draft, |instance| instance.base_bytes_per_event)
-            .max(load_size.estimate_key_bytes() / count_input_shares(draft));
+    let event_bytes =
+        estimate_pending_bytes_per_worker(draft, |instance| instance.base_bytes_per_event);
+    let key_bytes = load_size.estimate_key_bytes() / count_input_shares(draft);
+    let pending_bytes_per_worker = event_bytes.max(event_bytes / 2 + key_bytes);
     update_shortage(draft, shared_at, pending_bytes_per_worker);
     update_max_pending_bytes(draft);
     update_job_refusal(draft, &load_size);

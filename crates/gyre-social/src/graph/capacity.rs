@@ -7,8 +7,8 @@ use super::VertexSpace;
 /// Offsets have 32 bits. The rest is for unused slots and for input that is already saved.
 const MAX_NEIGHBOR_COUNT: usize = 1 << 31;
 
-/// The peak memory in the load of a sparse graph, with its edges and all results.
-const PEAK_BYTES_PER_ACCOUNT: u64 = 250;
+/// The peak memory in the load of a sparse graph, with all results but without the edges.
+const PEAK_BYTES_PER_ACCOUNT: u64 = 230;
 
 fn get_max_account_count(space: VertexSpace) -> u64 {
     // The last quarter is for input that is already saved.

@@ -202,11 +202,14 @@ fn distinct_keys_of_an_initial_load_count_toward_the_memory_and_the_capacity() {
             .insert_hash(rand::RngCore::next_u64(&mut random))
     });
     // All nodes report the same keys.
-    for (bytes_per_key, max_key_count, expected) in [
-        (20_000, 120_000, [false, false]),
-        (40_000, 120_000, [true, false]),
-        (100, 80_000, [false, true]),
+    for (event_count, bytes_per_key, max_key_count, expected) in [
+        (0, 22_000, 120_000, [false, false]),
+        (6_000_000, 100, 120_000, [false, false]),
+        (6_000_000, 22_000, 120_000, [true, false]),
+        (0, 40_000, 120_000, [true, false]),
+        (0, 100, 80_000, [false, true]),
     ] {
+        model.pending_event_count = event_count;
         model.load_limits = Some(gyre_dataflow::LoadLimits {
             bytes_per_key,
             max_key_count,
