@@ -85,3 +85,35 @@ Another model reviewer read these, and three earlier changes of the previous rev
 | The limit on descriptors | As strict, and now with the default settings. |
 
 New seeds found one stall that is not diagnosed: `--limits --seed 73400185` never ends the drain of one of four nodes with two copies.
+
+## Changes from 71174560 to 8394b4b7
+
+A model tester that wrote none of these changes compared every test function of the two commits, and read the changes to the simulator and the fixtures.
+
+| Tests | Verdict |
+|---|---|
+| `largest_operands_do_not_overflow` | It allowed an error of 1. **Restored:** it compares with the formula in `u128`. |
+| `mentions_of_a_dominant_author_are_stored_on_all_workers` | Its range allowed one worker eight times another's bytes. **Restored** to a third more, over a baseline. |
+| Checkpoint space | **Restored** for keyed state: 1.5 times the state plus three deltas, and the limit on runs for that size. Expiring tables reach 1.65 in exchange for a third of the former bound on copying; their bound is now 1.7 instead of 2. |
+| The limits after a failed checkpoint or a crash (7d4ec71b, 955437f5) | They had no test of their own, and now have two. |
+| Dense and sparse iterations of rank | Their bytes now differ by design, and the choice depends only on the input. `rescales.rs` and `random_streams.rs` check both for exact results and repeated batches. Differences of `i64::MIN` are tested only in single arrays. |
+| Rank's edge index, toggles and a load's change list; the forest's multiset; reserved vertices; mirrors; skipped batches | Deleted with their subjects. Successors have tests in the controller and in `recovery/main.rs`, but none on real processes. |
+| The restore of trending's window | Only the job's tests with failures cover it now. None of them merges runs, so none showed the expired records that a merge revived. |
+| Controller, `copies.rs` | It runs without the repair delay, and a slow copy needs a backlog. Both are deliberate, and `repair_delays.rs` has the defaults. |
+| Communities | Renamed, with the same bounds, and half of the streams are split into rounds. The order of group changes is no longer asserted, and no document promises one. |
+| `known_issues.rs` | Stricter: two expected failures are ordinary tests. |
+| `zone_faults.rs`, `lost_disks.rs`, the dashboard's deployment | Each corrects a precondition or a race of the test, and keeps its assertions. |
+| `world/routing.rs` | It wakes a service by the real runtime's rule, so a missed wakeup now shows as a stall. |
+
+## Changes after 8394b4b7
+
+| Tests | Verdict |
+|---|---|
+| A log leader's slow disk | Less strict, and kept. Every sync takes 450 ms instead of 450 times a random time, so a leader whose single sync outlasts the 3 s of the handover is no longer measured. |
+| `takeover_does_not_wait_for_a_slow_copy` | It forces the lag by a pause, and asserts the same. It no longer runs with coalesced segments. |
+| A full memory and snapshots | The failure now needs 94% instead of 82%, because a merge works below that. A new test covers full disks and memory. |
+| Pacing, admission, the planner, the allocator's purges | The expected numbers follow deliberate changes. The test of growth in place went with that mechanism. |
+| `slack_never_moves_a_mass_out_of_its_cell` | It omits a difference of 0, which now takes the slow path. |
+| `epoch_that_does_not_fit_completes_once_a_node_is_added` | It lowers the limit after the load, which admission would now refuse. The assertions are the same. |
+| `graph_that_fits_no_single_node_is_rebuilt_pruned_and_survives_a_failure` | Its graph is larger, because the former one now fits a node. The assertions are the same. |
+| The loss of both copies, slow disks after a deployment, a load of pairs | Stricter: the first checks confined recovery, and the others are no longer expected failures. |

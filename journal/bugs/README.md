@@ -194,6 +194,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [A node with an empty or old disk formed a second cluster](second-cluster.md)
 - [Settings were decided by whichever nodes were live](settings-vote.md)
 - [A node that restarted itself could lose a SIGTERM](stop-signal-lost-at-restart.md)
+- [A member did not return at a new address](member-at-a-new-address.md)
 - [A node exited while its address was unassigned](unassigned-address.md)
 - [A misleading explanation, an early clock, and two late or stale replies](unclear-delays-and-early-clock.md)
 - [The `view` file was trusted more than the log](view-file-is-trusted.md)
