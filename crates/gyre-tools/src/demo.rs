@@ -23,7 +23,7 @@ const RING_COUNT: u64 = 10;
 const RING_SIZE: u64 = 200;
 const FIRST_BOT: AccountId = 7_000_000;
 
-/// The earlier bots, and the real accounts, that a new bot follows.
+/// The earlier bots, and the seeds, that a new bot follows.
 const FOLLOWS_PER_BOT: u64 = 8;
 
 /// Adds the demo's graph and seeds to epoch 0, without sealing it. A repeated call resumes.
@@ -73,7 +73,7 @@ async fn send_ring_steps(cluster: &ClusterClients, workload: &Workload) -> Resul
 
 /// Returns the events of `step`: a message of a bot in each ring, and a new bot while a ring grows.
 fn generate_ring_step(workload: &Workload, step: u64) -> Vec<Event> {
-    let mut events = Vec::new();
+    let (mut events, seeds) = (Vec::new(), Vec::from_iter(workload.seeds()));
     for ring in 0..RING_COUNT.min(step / STEPS_PER_RING + 1) {
         let (first_bot, age) = (FIRST_BOT + 1000 * ring, step - ring * STEPS_PER_RING);
         let source = first_bot + age % RING_SIZE;
@@ -91,7 +91,8 @@ fn generate_ring_step(workload: &Workload, step: u64) -> Vec<Event> {
             let other_bot = first_bot + random % age.max(1);
             push_follow(source, other_bot);
             push_follow(other_bot, source);
-            push_follow(source, workload.get_queried_account(random >> 32));
+            // An account with little rank would match the guide's view, and be deleted with the ring.
+            push_follow(source, seeds[(random >> 32) as usize % seeds.len()]);
         }
         // These followers join the ring to the giant community.
         if (10..13).contains(&age) {

@@ -62,7 +62,7 @@ export function bindViewControls() {
 
 /** @param {ViewState} view @param {Group[]} groups */
 function createView(view, groups) {
-  const counts = `${formatCount(view.group_count)} groups, ${formatCount(view.account_count)} accounts`;
+  const counts = `groups: ${formatCount(view.group_count)}, accounts: ${formatCount(view.account_count)}`;
   const rows = groups.map((row) => [
     createSubjectLink("group", `${view.name}/${row.group}`, row.group),
     ...[row.size, row.internal_edges, row.inbound_edges, row.outbound_edges].map(formatCount),

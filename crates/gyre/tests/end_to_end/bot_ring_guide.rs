@@ -68,7 +68,9 @@ fn guide_leads_from_the_view_to_the_deletion_of_the_ring() {
         .get_api(0)
         .get_with_retries("/v1/epochs/latest/accounts/7000042");
     assert_eq!(account.expect_json()["in_degree"], 0);
-    // The view has found no real account.
+    let deletions = std::fs::read_to_string(cluster.path().join("deletions.jsonl")).unwrap();
+    assert_eq!(deletions.matches(r#""source":7000"#).count(), 200);
+    assert_eq!(deletions.lines().count(), 200);
     for row in list_rows() {
         assert!(row["group"].as_str().unwrap().starts_with("700"), "{row}");
     }
