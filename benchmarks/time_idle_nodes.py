@@ -133,6 +133,8 @@ class Cluster:
             if len(samples) > 1 and duration >= (min_seconds if is_complete else timeout):
                 break
             time.sleep(STATUS_INTERVAL_SECONDS)
+        if not is_complete:
+            print(self.run_client("status").stdout.decode()[:2000], file=sys.stderr)
         windows = [
             (first, next((s for s in samples if s.time >= first.time + PEAK_SECONDS), None))
             for first in samples

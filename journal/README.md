@@ -102,6 +102,7 @@ Bugs have [their own index](bugs/README.md).
 - [Zone spread as an invariant](zone-spread.md)
 - [Dedicated compute and storage nodes](dedicated-roles.md)
 - [Taking queries off the metadata leader](leader-load.md)
+- [Many idle nodes](idle-nodes.md)
 - [Telling a returning node from its former self](cluster-formation.md)
 - [Witnesses of the metadata group's placement](metadata-witnesses.md)
 - [Settings in the metadata group](cluster-settings.md)

@@ -41,7 +41,7 @@ One source, one wakeup per hop and shared writes were built together, and not ti
 | Freshness p99, ms | 139; 136 | 140; 136 |
 
 An earlier pair at 150,000 events/s ran two minutes apart, and had a p99 of 142 ms before and 578 ms after. The machine's load had risen, which
-may or may not explain it.
+may or may not explain it. Later runs of one build had a p99 from 0.2 to 13 s depending on that load, so the pair shows nothing. No run has slowed one copy on purpose.
 
 One node of 8 workers, 5 million edges and 375-event epochs in a closed loop, one pair each:
 
@@ -50,8 +50,28 @@ One node of 8 workers, 5 million edges and 375-event epochs in a closed loop, on
 | One wakeup per hop: 37% fewer wakeups | -10%, in consecutive runs |
 | Credit released in passes, tables indexed by worker, inline fragments, a search without branches | -7%, in simultaneous runs |
 
-A round still costs such a worker about 55 µs, of which the job's own functions take a quarter. The profile is flat: searches in
-`SortedMap` have 7% of the samples and allocation 6.5%. Indexing by epoch would remove most of the former.
+A round still costs such a worker about 55 µs, of which the job's own functions take a quarter.
+
+With 28 workers per copy, a worker sends and receives 945 batches per epoch, and 56 of them took about 4 cores at 15,000 events/s. The profile was flat, and mostly cache misses in tables
+per neighbor. Retained batches and digests are now indexed by epoch first, searches start at the newest entry, and a round visits only channels with records. In one simultaneous pair on an overloaded
+machine, the runtime's own functions fell from 26.6% to 23.9% of the samples, and the total did not change. I had expected a third. A 4×7 grid took about half the workers' time at that
+rate, but also ran fewer epochs. One message per node for all of its workers is the next step.
+
+At 562,500 events/s on six nodes, before those changes, an event took 12.7 µs: workers 10.2, HTTP 0.8, log 0.8, network 0.7 and control 0.1. Rank had 48% of the samples, and
+the kernel 12%. JSON took only 0.1 µs; the rest of HTTP and the log is a cost per request and per wakeup. Bodies up to 512 KiB now avoid the blocking pool, which was not timed alone.
+Fat link-time optimization with one code unit saved 12% in one pair and cost 11% in another, both too noisy to count.
+
+## On fifteen virtual machines
+
+A bare barrier among seven took 3 to 11 ms, and a round 12 to 25 ms. A halted virtual core took milliseconds to wake. The changes below were not timed apart.
+
+| Change | Reason |
+|---|---|
+| A `SCHED_IDLE` poller per core, for 50 ms after a computation | Spinning in the workers would starve the tunnel while they have real-time priority, and would not help the other threads |
+| A poll ends when it has batches to send | They waited for the next operator run of another epoch |
+| A sender on the same node is never slow, and stalls only after 500 ms | A group within one node always waits for that node alone, so it would fetch its twin's messages over the network |
+| Two epochs per group stay in flight | With `n` in flight and a critical path of `c` seconds per second of input, latency is `F / (1 - c / n)`. Two more for the network made a single overloaded group's latency 1.6 s instead of under 0.9 s in a test, so they were dropped. |
+| Queries go first to the copy that last won a hedge | The faster copy completes the epoch, and the median query waited 211 ms for the late hedge |
 
 ## Decided by a count
 
