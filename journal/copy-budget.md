@@ -25,3 +25,20 @@ The deltas to the backup of a worker with one copy are outside the budget, becau
 last copy rolls all workers back by up to two minutes, until the repair has ended instead of for its first 15 s.
 
 **A silent copy keeps its batches for 30 s.** A copy that was paused or cut off for that long replays them, instead of fetching a checkpoint and restoring it.
+
+## Measured
+
+Five node processes with two copies on a shared machine, with their data in tmpfs, 30 million edges and a window of 600 epochs. One verified run per rate, with no refused event.
+A node holds 1/22 of a full-load machine's share, so the first run has 1/22 of its budget and rate of events. Its repair delay is 5 s instead of 30 s, and its log is one minute old.
+
+| Events/s | Budget | Fault | `full` after | Fetched checkpoints |
+|---|---|---|---|---|
+| 22,500 | 3 MB/s | A node stays frozen | 53 s | 146 MB |
+| 45,000 | Default | A node is frozen for 20 s | 12 s, by its replacement | 164 MB |
+| 45,000 | Default | A node is killed and restarts, twice | 7 s; 10 s | |
+
+The checkpoints were 9 bytes per edge and copy, half of the count above, and a worker restored about 130 MB/s. Scaled to the full load, the first row is about 80 s, plus the copy of an older log.
+The changes were not timed separately, nor against the former code, and no run had a real network. A state this small is replaced before a paused copy returns, so only the controller's model has tested that copy's batches.
+
+With the data on a saturated disk, at a load average of 260, the same runs took over 170 s and 60 s, and freshness was 4 to 9 s at the median. That probably also explains the
+[earlier run](checkpoint-skipping.md#measured) that was not `full` within 60 s.
