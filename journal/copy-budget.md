@@ -42,3 +42,10 @@ The changes were not timed separately, nor against the former code, and no run h
 
 With the data on a saturated disk, at a load average of 260, the same runs took over 170 s and 60 s, and freshness was 4 to 9 s at the median. That probably also explains the
 [earlier run](checkpoint-skipping.md#measured) that was not `full` within 60 s.
+
+## On 15 machines
+
+One run at the full load lost a machine with 2.7 GB of checkpoints and five log replicas of 0.8 GB. Its last new copy started after 182 s, and p99 was 2.2 to 5.5 s meanwhile, against 1.5 s before.
+The twin led four of those partitions, so it sent about 6 GB, in 125 s, while every epoch waited for it. **Wrong guess:** that the backlog had cut the rate to a quarter.
+
+Another voter now leads such a partition until its new replica has caught up. By a count, the twin then sends for about 50 s, and four other nodes for 15 s each. That was not measured.

@@ -95,6 +95,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [One bad disk stopped the job while its node stayed `up`](bad-disk.md)
 - [Checkpoints were never merged again after a shortage of space](compaction-never-resumes.md)
 - [A corrupt spill file ended a second node](corrupt-spill-file-ends-node.md)
+- [New copies never caught up in two simulations](copy-never-catches-up.md)
 - [A crash beside a corrupt twin recomputes the state (fixed for a node that returns)](corrupt-twin-loses-its-checkpoint.md)
 - [A power loss could destroy synced entries](destroyed-sector.md)
 - [A subscription's digests could exceed a message](digests-exceed-a-message.md)

@@ -212,7 +212,7 @@ impl Scenario {
         let settings = &mut self.settings;
         settings.batch_window_bytes = choose(random, &[256, 4 << 10, settings.batch_window_bytes]);
         // A copy that trails by more than its window needs a round trip per iteration, and could then
-        // not compute an epoch in 20 ms. See `journal/bug-copy-never-catches-up.md`.
+        // not compute an epoch in 20 ms. See `journal/bugs/copy-never-catches-up.md`.
         if self.job.epochs.interval_ms == 20 {
             settings.batch_window_bytes = settings.batch_window_bytes.max(4 << 10);
         }

@@ -59,7 +59,7 @@ impl ReplicaPlanner<'_> {
             if let Some(report) = report {
                 self.place_partition(draft, partition, report);
             }
-            choose_partition_leader(draft, self.health, partition);
+            choose_partition_leader(draft, self.health, partition, *report);
         }
 
         let group = Group {
@@ -414,10 +414,31 @@ fn colocate_with_worker(
 
 /// Prefers a node without a slow disk, then the node of the partition's worker, or with dedicated
 /// roles any storage node, and then the current choice.
-fn choose_partition_leader(draft: &mut Draft, health: &HealthTracker, partition: usize) {
+///
+/// A leader sends the log to a new replica. So another voter leads meanwhile if the worker's node has its
+/// only copy: that node sends the checkpoint too, and every epoch waits for it.
+fn choose_partition_leader(
+    draft: &mut Draft,
+    health: &HealthTracker,
+    partition: usize,
+    report: Option<&PartitionReport>,
+) {
     let placement = &draft.view.partitions[partition];
     let reader = draft.view.get_partition_assignment().get_reader(partition);
     let primary = draft.view.workers[reader].primary;
+    let relieves_primary = draft.has_permanent_copies()
+        && draft.view.workers[reader].copy.is_none()
+        && placement
+            .replicas
+            .iter()
+            .all(|&node| draft.view.is_live(node))
+        && report.is_none_or(|report| !is_settled(&placement.replicas, report));
+    // There is no report during a handover.
+    let is_voter = |node| {
+        report.map_or(node == placement.preferred_leader, |report| {
+            report.healthy_voters.contains_key(&node)
+        })
+    };
     let leader = placement.replicas.iter().copied().min_by_key(|&node| {
         let is_unfit = (!draft.view.is_live(node), !draft.view.is_up(node));
         (
@@ -426,6 +447,7 @@ fn choose_partition_leader(draft: &mut Draft, health: &HealthTracker, partition:
             health.get_slow_disk_quarantine_end(node),
             // A new controller does not know which nodes its predecessor avoided.
             node != placement.preferred_leader && !has_fast_disk(draft, node),
+            relieves_primary && (node == primary || !is_voter(node)),
             node != primary && !draft.layout.has_dedicated_roles,
             node != placement.preferred_leader,
         )

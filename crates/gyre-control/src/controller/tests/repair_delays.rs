@@ -200,3 +200,40 @@ fn skipping_ends_after_max_checkpoint_interval_even_if_few_epochs_complete() {
         "{end_epoch}"
     );
 }
+
+#[test]
+fn source_of_a_checkpoint_does_not_also_send_the_log() {
+    let mut model = start_large_model(2);
+    let (lost_node, twin) = (
+        model.view.workers[0].primary,
+        model.view.workers[0].copy.unwrap(),
+    );
+    let partition = &mut model.view.partitions[0];
+    if !partition.replicas.contains(&twin) {
+        let mut others = partition
+            .replicas
+            .iter_mut()
+            .filter(|node| **node != lost_node);
+        let get_zone = |node: &NodeId| &model.view.nodes[node].zone;
+        *others
+            .find(|node| get_zone(node) == get_zone(&twin))
+            .unwrap() = twin;
+    }
+    let former_replicas = partition.replicas.clone();
+    let get_leader = |model: &Model| model.view.partitions[0].preferred_leader;
+    model.stopped_nodes.insert(lost_node);
+    model.run_for_seconds(20);
+    assert_eq!(get_leader(&model), twin);
+    model.run_until(|model| !model.view.partitions[0].replicas.contains(&lost_node));
+    let new_replica = *model.view.partitions[0].replicas.last().unwrap();
+    model.unhealthy_replica_nodes.extend([new_replica]);
+    model.run_for_seconds(5);
+    let leader = get_leader(&model);
+    assert!(
+        leader != twin && former_replicas.contains(&leader),
+        "{leader}"
+    );
+    model.unhealthy_replica_nodes.clear();
+    model.run_for_seconds(2);
+    assert_eq!(get_leader(&model), twin);
+}
