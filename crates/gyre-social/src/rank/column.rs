@@ -1,159 +1,20 @@
-//! Arrays of 64-bit values that are nearly all small, and their checkpoints.
+//! The checkpoints of arrays of masses or ranks.
 
 use std::cell::RefCell;
 
 use bytes::Bytes;
 use gyre_dataflow::{DecodeError, StateWriter, TableDelta};
-use hashbrown::HashMap;
 
 use super::change_sums::ChangeSums;
-use super::changes::{Change, ListDecoder};
-use super::mass_block::{LARGE, MassBlock};
+use super::changes::ListDecoder;
+use super::mass_block::MassBlock;
+use super::narrow_array::{BLOCK_LENGTH, Cell, NarrowArray};
 use super::plan::Slot;
-use crate::state::{LargeArray, RollingSnapshot, SnapshotRecord, prefetch};
-
-pub(super) const BLOCK_LENGTH: usize = 1 << 15;
+use crate::state::{LargeArray, RollingSnapshot, SnapshotRecord};
 
 thread_local! {
     /// The working memory for encoding logs. Its page faults would take as long as the encoding.
     static LOG_SUMS: RefCell<ChangeSums> = RefCell::default();
-}
-
-/// The most indexes of one [`NarrowArray::read_values`].
-pub(super) const READ_LENGTH: usize = 256;
-
-/// An element of a [`NarrowArray`], which holds the *low part* of a value.
-pub(super) trait Cell: Copy + Default {
-    /// A value is *large* from here on, and so is its low part. A smaller value equals its low part.
-    const MIN_LARGE: u64;
-    /// The low part that a large value gets when it is assigned.
-    const ASSIGNED_LOW_PART: u64;
-
-    fn from_low_part(low_part: u64) -> Self;
-    fn get_low_part(self) -> u64;
-}
-
-impl Cell for u32 {
-    const MIN_LARGE: u64 = u32::MAX as u64;
-    const ASSIGNED_LOW_PART: u64 = Self::MIN_LARGE;
-
-    fn from_low_part(low_part: u64) -> Self {
-        low_part as u32
-    }
-
-    fn get_low_part(self) -> u64 {
-        self.into()
-    }
-}
-
-/// Values by index, which are 0 beyond `cells`.
-#[derive(Debug, Default)]
-pub(super) struct NarrowArray<C: Cell> {
-    pub cells: LargeArray<C>,
-    /// Each large value minus its low part.
-    remainders: HashMap<u32, u64>,
-}
-
-impl<C: Cell> NarrowArray<C> {
-    #[inline]
-    pub fn prefetch(&self, index: u32) {
-        prefetch(&self.cells, index as usize);
-    }
-
-    #[inline]
-    pub fn get(&self, index: u32) -> u64 {
-        let low_part = (self.cells.get(index as usize)).map_or(0, |cell| cell.get_low_part());
-        if low_part < C::MIN_LARGE {
-            return low_part;
-        }
-        low_part.wrapping_add(self.remainders[&index])
-    }
-
-    /// Replaces `values` by those at up to [`READ_LENGTH`] `indexes`. Separate passes overlap the cache misses of the
-    /// cells, and then those of the remainders.
-    #[inline]
-    pub fn read_values(&self, indexes: impl Iterator<Item = u32> + Clone, values: &mut Vec<u64>) {
-        indexes.clone().for_each(|index| self.prefetch(index));
-        let get_low_part =
-            |index| (self.cells.get(index as usize)).map_or(0, |cell: &C| cell.get_low_part());
-        values.clear();
-        values.extend(indexes.clone().map(get_low_part));
-        let (mut large_cells, mut large_count) = ([(0, 0); READ_LENGTH], 0);
-        for ((position, index), &low_part) in (0_u32..).zip(indexes).zip(&*values) {
-            large_cells[large_count % READ_LENGTH] = (position, index);
-            large_count += usize::from(low_part >= C::MIN_LARGE);
-        }
-        for (position, index) in &large_cells[..large_count] {
-            let value = &mut values[*position as usize];
-            *value = value.wrapping_add(self.remainders[index]);
-        }
-    }
-
-    /// Applies `change`, and returns the previous value.
-    #[inline]
-    pub fn add(&mut self, change: Change) -> u64 {
-        self.cells.grow_to(change.index as usize + 1);
-        let cell = &mut self.cells[change.index as usize];
-        let low_part = cell.get_low_part();
-        let sum = low_part.wrapping_add_signed(change.difference);
-        if low_part.max(sum) >= C::MIN_LARGE {
-            return self.add_large(change);
-        }
-        *cell = C::from_low_part(sum);
-        low_part
-    }
-
-    #[inline(never)]
-    fn add_large(&mut self, Change { index, difference }: Change) -> u64 {
-        let cell = &mut self.cells[index as usize];
-        let remainder = self.remainders.entry(index).or_default();
-        let previous_value = cell.get_low_part().wrapping_add(*remainder);
-        let value = previous_value.wrapping_add_signed(difference);
-        if value >= C::MIN_LARGE {
-            *cell = C::from_low_part(C::ASSIGNED_LOW_PART);
-            *remainder = value.wrapping_sub(C::ASSIGNED_LOW_PART);
-        } else {
-            *cell = C::from_low_part(value);
-            self.remainders.remove(&index);
-            if self.remainders.len() < self.remainders.capacity() / 8 {
-                self.remainders.shrink_to_fit();
-            }
-        }
-        previous_value
-    }
-
-    pub fn copy_block(&self, number: usize) -> MassBlock {
-        let start = number * BLOCK_LENGTH;
-        let cells = self
-            .cells
-            .chunks(BLOCK_LENGTH)
-            .nth(number)
-            .unwrap_or_default();
-        let narrow = |value: u64| value.min(LARGE.into()) as u16;
-        let mut masses = Vec::from_iter(cells.iter().map(|cell| narrow(cell.get_low_part())));
-        let mut large_masses = Vec::new();
-        for (index, mass) in (start as u32..).zip(&mut masses) {
-            if *mass >= narrow(C::MIN_LARGE) {
-                let value = self.get(index);
-                *mass = narrow(value);
-                large_masses.extend((*mass == LARGE).then_some(value));
-            }
-        }
-        MassBlock {
-            masses,
-            large_masses,
-        }
-    }
-
-    /// Appends `block`, after zeros for the blocks before `number` that were never written.
-    fn append_block(&mut self, number: usize, block: MassBlock) {
-        let start = number * BLOCK_LENGTH;
-        self.cells.grow_to(start + block.masses.len());
-        for (index, mass) in (start as u32..).zip(block.iterate_masses()) {
-            let difference = mass as i64;
-            self.add(Change { index, difference });
-        }
-    }
 }
 
 /// A checkpointed [`NarrowArray`].
@@ -189,7 +50,7 @@ pub(super) fn count_bytes(lists: &[Bytes]) -> usize {
 
 impl<C: Cell> Column<C> {
     fn count_blocks(&self) -> usize {
-        self.values.cells.len().div_ceil(BLOCK_LENGTH)
+        self.values.len().div_ceil(BLOCK_LENGTH)
     }
 
     /// Sets all values to 0, and frees their memory.
@@ -204,7 +65,7 @@ impl<C: Cell> Column<C> {
     pub fn log_changes(&mut self, lists: &[Bytes]) {
         // A change takes about two bytes.
         let change_count = count_bytes(lists) / 2;
-        if (self.snapshot).count_changes(change_count, self.values.cells.len()) {
+        if (self.snapshot).count_changes(change_count, self.values.len()) {
             self.log.extend_from_slice(lists);
         } else if change_count > 0 {
             self.log.clear();
@@ -266,12 +127,9 @@ impl<C: Cell> Columns<C> {
     }
 
     /// Copies `source` to the empty column `target`, in the memory of `cells`.
-    pub fn fill_column(&mut self, target: Slot, source: &NarrowArray<C>, mut cells: LargeArray<C>) {
-        cells.resize(source.cells.len(), C::default());
-        cells.copy_from_slice(&source.cells);
-        let (target, length) = (self.get_or_create(target), cells.len());
-        let remainders = source.remainders.clone();
-        target.values = NarrowArray { cells, remainders };
+    pub fn fill_column(&mut self, target: Slot, source: &NarrowArray<C>, cells: LargeArray<C>) {
+        let (target, length) = (self.get_or_create(target), source.len());
+        target.values = source.copy_into(cells);
         // The next checkpoint then writes the whole column.
         target.snapshot.count_changes(length, length);
     }
@@ -309,6 +167,7 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
+    use crate::rank::changes::Change;
     use crate::rank::changes::tests::{encode_changes, sum_changes};
     use crate::rank::masses::MassColumn;
 

@@ -1,7 +1,8 @@
 //! The masses of one worker's accounts at one iteration, with their slack.
 
 use super::changes::{Change, Changes};
-use super::column::{Cell, Column};
+use super::column::Column;
+use super::narrow_array::Cell;
 use super::share::{MAX_SLACK, Slack};
 use crate::state::prefetch;
 
@@ -153,7 +154,9 @@ mod tests {
                     index: 7,
                     difference,
                 };
-                masses.values.add(create_change(mass as i64));
+                // The first change allocates the cells, even for a mass of 0.
+                masses.values.add(create_change(1));
+                masses.values.add(create_change(mass as i64 - 1));
                 masses.set_slack(7, Slack::MAX);
                 let messages = Changes {
                     indexes: &[7],

@@ -21,6 +21,7 @@ mod mass_block;
 mod masses;
 mod message_writer;
 mod messages;
+mod narrow_array;
 mod part_writer;
 mod placement;
 mod plan;

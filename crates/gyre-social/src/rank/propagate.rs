@@ -244,7 +244,7 @@ impl Propagate {
             writer: &mut self.writer,
         };
         // An array that grows in small steps would start with small pages.
-        step.masses.values.cells.grow_to(sources.index_count());
+        step.masses.values.grow_to(sources.index_count());
         if let Some(edits) = edits {
             step.apply_edits(edits);
         }
@@ -325,7 +325,7 @@ impl Operator for Propagate {
             DecodeError::new(format!("this group has no iteration {iteration:?}"))
         })?;
         let masses = stage.masses.get_or_create(slot);
-        (masses.values.cells).grow_to(self.graph.borrow().index_count());
+        masses.values.grow_to(self.graph.borrow().index_count());
         masses.restore(key, value)
     }
 

@@ -2,9 +2,9 @@
 
 use gyre_dataflow::{DecodeError, Epoch, HISTORY_EPOCHS, TableDelta, codec};
 
-use super::column::{BLOCK_LENGTH, NarrowArray};
 use super::history::RankHistory;
 use super::mass_block::MassBlock;
+use super::narrow_array::{BLOCK_LENGTH, NarrowArray};
 use crate::state::LargeArray;
 
 /// A block is rewritten once in this many epochs, before the history drops a change that it lacks.
@@ -21,7 +21,7 @@ impl RankSnapshot {
     /// Writes the blocks of `ranks` that are due at the checkpoint of `epoch`.
     pub fn write(&mut self, table: &mut TableDelta, epoch: Epoch, ranks: &NarrowArray<u32>) {
         // After a restore, `ranks` ends at the last nonzero rank. Later blocks still expire.
-        let block_count = (ranks.cells.len().div_ceil(BLOCK_LENGTH)).max(self.block_epochs.len());
+        let block_count = (ranks.len().div_ceil(BLOCK_LENGTH)).max(self.block_epochs.len());
         for number in 0..block_count {
             // The offset spreads the rewrites evenly over the checkpoints.
             let get_period = |epoch: Epoch| (epoch + 37 * number as Epoch) / REWRITE_INTERVAL;

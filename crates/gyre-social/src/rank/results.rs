@@ -10,15 +10,17 @@ use serde::{Deserialize, Serialize};
 
 use super::change_sums::ChangeSums;
 use super::changes::{Change, ChangeEncoder, SLICE_LENGTH};
-use super::column::{NarrowArray, count_bytes};
+use super::column::count_bytes;
 use super::history::RankHistory;
 use super::messages::MassReport;
+use super::narrow_array::NarrowArray;
 use super::plan::RankPlan;
 use super::provisional::{ChangeSample, SampledAccounts};
 use super::rank_snapshot::RankSnapshot;
 use super::shadow_ranks::{ShadowRanks, visit_differences};
 use super::top::{RankedAccount, TopCandidates};
 use crate::graph::Graph;
+use crate::state::Lookahead;
 
 const BLOCKS_TABLE: u8 = 0;
 const HISTORY_TABLE: u8 = 1;
@@ -104,34 +106,27 @@ impl FinishedRanks {
     #[inline(never)]
     pub fn apply_changes(&mut self, changes: &[Change], graph: &Graph) {
         let (mut total, mut digest) = (self.total_rank_units, self.digest);
-        // Tight loops overlap more cache misses than one that does everything.
-        for change in changes {
-            self.ranks.prefetch(change.index);
-            graph.prefetch_account_id(change.index);
-        }
-        for &Change { index, difference } in changes {
-            total = total.wrapping_add_signed(difference);
-            digest =
-                digest.wrapping_add(mix(graph.account_id(index)).wrapping_mul(difference as u64));
-        }
-        let threshold_units = self.top_candidates.threshold_units();
+        let mut lookahead = Lookahead::new(changes);
         for &change in changes {
+            lookahead.advance(|later| {
+                self.ranks.prefetch(later.index);
+                graph.prefetch_account_id(later.index);
+            });
             let previous_units = self.ranks.add(change);
-            let rank_units = previous_units.wrapping_add_signed(change.difference);
-            if previous_units.max(rank_units) >= threshold_units {
-                let account = graph.account_id(change.index);
-                let ranked = RankedAccount {
-                    rank_units,
-                    account,
-                };
-                (self.top_candidates).update(change.index, previous_units, ranked);
-            }
+            let ranked = RankedAccount {
+                rank_units: previous_units.wrapping_add_signed(change.difference),
+                account: graph.account_id(change.index),
+            };
+            total = total.wrapping_add_signed(change.difference);
+            digest =
+                digest.wrapping_add(mix(ranked.account).wrapping_mul(change.difference as u64));
+            (self.top_candidates).update(change.index, previous_units, ranked);
         }
         (self.total_rank_units, self.digest) = (total, digest);
     }
 
     fn summarize(&mut self, graph: &Graph) -> RankSummary {
-        let all_accounts = (0..self.ranks.cells.len() as u32).filter_map(|index| {
+        let all_accounts = (0..self.ranks.len() as u32).filter_map(|index| {
             let rank_units = Some(self.ranks.get(index)).filter(|&units| units > 0)?;
             let account = graph.account_id(index);
             Some((
@@ -241,7 +236,7 @@ impl RankResults {
     ) -> RankSummary {
         let pending = self.pending_epochs.remove(&epoch).unwrap_or_default();
         self.sums.grow_to(graph.index_count());
-        self.finished.ranks.cells.grow_to(graph.index_count());
+        self.finished.ranks.grow_to(graph.index_count());
         let (mut encoder, finished) = (ChangeEncoder::default(), &mut self.finished);
         let mut apply_changes = |finished: &mut FinishedRanks, changes: &[Change]| {
             finished.apply_changes(changes, graph);
@@ -285,7 +280,7 @@ impl RankResults {
 
     /// Derives the totals and the top list from the restored ranks.
     pub(super) fn finish_restore(&mut self, graph: &Graph) {
-        self.finished.ranks.cells.grow_to(graph.index_count());
+        self.finished.ranks.grow_to(graph.index_count());
         let ranks = self.snapshot.finish_restore(&self.history);
         for (start, ranks) in (0..).step_by(SLICE_LENGTH).zip(ranks.chunks(SLICE_LENGTH)) {
             let changes =

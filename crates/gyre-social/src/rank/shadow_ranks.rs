@@ -6,7 +6,8 @@ use gyre_dataflow::{DecodeError, Epoch, StateWriter};
 
 use super::change_sums::ChangeSums;
 use super::changes::{Change, SLICE_LENGTH};
-use super::column::{Columns, NarrowArray};
+use super::column::Columns;
+use super::narrow_array::NarrowArray;
 use super::plan::{RankPlan, Slot};
 use super::results::{FinishedRanks, PendingEpoch};
 
@@ -69,7 +70,7 @@ pub(super) fn visit_differences(
     promoted: &NarrowArray<u32>,
     mut visit: impl FnMut(&mut FinishedRanks, &[Change]),
 ) {
-    let index_count = finished.ranks.cells.len().max(promoted.cells.len());
+    let index_count = finished.ranks.len().max(promoted.len());
     let mut changes = Vec::with_capacity(SLICE_LENGTH);
     for start in (0..index_count).step_by(SLICE_LENGTH) {
         let indexes = (start..index_count.min(start + SLICE_LENGTH)).map(|index| index as u32);

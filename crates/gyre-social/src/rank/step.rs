@@ -3,9 +3,9 @@
 //! The work is split into passes over short lists, so that each pass can prefetch what it reads.
 
 use super::changes::{Change, Changes, ListDecoder, VALID_LIST};
-use super::column::READ_LENGTH;
 use super::masses::MassColumn;
 use super::message_writer::MessageWriter;
+use super::narrow_array::READ_LENGTH;
 use super::share::Damping;
 use super::sources::{EpochEdits, Sources};
 use crate::state::sort_by_radix;
