@@ -24,16 +24,15 @@ struct Budget {
 
 /// A base group that also runs rank, and one that does not.
 const SINGLE_GROUP_BUDGET: Budget = Budget {
-    memory_bytes_per_edge: 56,
+    memory_bytes_per_edge: 44,
     disk_bytes_per_edge: SINGLE_GROUP_DISK_BYTES_PER_EDGE,
     log_bytes_per_edge: 30,
-    network_bytes_per_event: 170,
+    network_bytes_per_event: 130,
     events_per_second: 55_000,
 };
 const BASE_BUDGET: Budget = Budget {
-    memory_bytes_per_edge: 48,
+    memory_bytes_per_edge: 34,
     disk_bytes_per_edge: BASE_DISK_BYTES_PER_EDGE,
-    network_bytes_per_event: 130,
     ..SINGLE_GROUP_BUDGET
 };
 
@@ -70,7 +69,6 @@ const MACHINE_RANK_BUDGET: Budget = Budget {
     events_per_second: 125_000,
 };
 const PIPELINE_BASE_BUDGET: Budget = Budget {
-    memory_bytes_per_edge: 34,
     events_per_second: 100_000,
     ..BASE_BUDGET
 };
@@ -82,7 +80,7 @@ const MAX_RANK_GROUP_COUNT: usize = 8;
 const MIN_PIPELINE_WORKERS_PER_NODE: usize = 4;
 
 /// The peak memory of the base group during a load, if it also runs rank and if it does not.
-const SINGLE_GROUP_PEAK_BYTES_PER_EDGE: u64 = 32;
+const SINGLE_GROUP_PEAK_BYTES_PER_EDGE: u64 = 28;
 const BASE_PEAK_BYTES_PER_EDGE: u64 = 22;
 
 /// The retained batches of a load and the checkpoints that their nodes hold, in the same two cases.
@@ -279,9 +277,9 @@ mod tests {
             )
         };
         assert_eq!(count_group_nodes(2_000_000_000, 1_500_000), [4, 1, 1, 1]);
-        assert_eq!(count_group_nodes(2_500_000_000, 1_500_000), [9]);
+        assert_eq!(count_group_nodes(2_500_000_000, 1_500_000), [7]);
         assert_eq!(count_group_nodes(200_000_000, 150_000), [1]);
-        assert_eq!(count_group_nodes(20_000_000_000, 5_000_000), [56, 14]);
+        assert_eq!(count_group_nodes(20_000_000_000, 5_000_000), [42, 14]);
     }
 
     #[test]
@@ -295,6 +293,6 @@ mod tests {
             base.with_region(rank::REGION_NAME, 2, 2),
         ];
         let estimates = layouts.each_ref().map(estimate_base_bytes_per_edge);
-        assert_eq!(estimates, [32, 32, 32, 32, 22]);
+        assert_eq!(estimates, [28, 28, 28, 28, 22]);
     }
 }

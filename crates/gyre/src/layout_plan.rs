@@ -15,7 +15,7 @@ use crate::process::count_cores;
 const MIN_GROUPED_NODE_COUNT: usize = 12;
 
 /// No layout holds an edge in less memory.
-const MIN_BYTES_PER_EDGE: u64 = 50;
+const MIN_BYTES_PER_EDGE: u64 = 40;
 
 /// The memory per worker if this machine does not report its own.
 const ASSUMED_WORKER_MEMORY_BYTES: u64 = 4 << 30;
@@ -342,11 +342,11 @@ mod tests {
         assert_eq!(plan_shape(15, 4, full_load), [16, 3, 4, 2]);
         assert_eq!(
             plan_shape(39, 4, create_load(5_000_000_000, 1_250_000)),
-            [68, 0, 0, 2]
+            [48, 1, 16, 2]
         );
         assert_eq!(
             plan_shape(150, 4, create_load(20_000_000_000, 5_000_000)),
-            [224, 1, 56, 2]
+            [168, 1, 56, 2]
         );
         let [mut small_disks, mut slow_network] = [full_load; 2];
         (small_disks.host_disk, slow_network.host_network) = (NonZero::new(12), NonZero::new(50));
@@ -365,13 +365,13 @@ mod tests {
     #[test]
     fn load_that_does_not_fit_is_refused_with_the_number_of_hosts_that_fits_it() {
         let options = create_options(4, Some(2_000_000_000));
-        let need = "For 2,000,000,000 edges and 1,500,000 events/s, the fewest hosts are 15 with --copies 2 and 7 with --copies 1";
-        let message = plan_cluster(6, 4, options).unwrap_err().to_string();
+        let need = "For 2,000,000,000 edges and 1,500,000 events/s, the fewest hosts are 13 with --copies 2 and 6 with --copies 1";
+        let message = plan_cluster(5, 4, options).unwrap_err().to_string();
         assert!(message.contains(need), "{message}");
-        let (_, description) = plan_cluster(7, 4, options).unwrap();
+        let (_, description) = plan_cluster(6, 4, options).unwrap();
         assert_eq!(
             description.unwrap(),
-            format!("The layout takes 7 of the 7 hosts. {need}.")
+            format!("The layout takes 6 of the 6 hosts. {need}.")
         );
 
         assert!(plan_cluster(32, 1, create_options(1, Some(2_000_000_000))).is_err());
