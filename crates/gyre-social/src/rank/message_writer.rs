@@ -16,8 +16,8 @@ const CACHED_MESSAGE_COUNT: usize = 1 << 15;
 /// array grows only with the worker's own edges. Its sums take less than half the bytes of sorted parts.
 const MAX_HANDLES_PER_MESSAGE: usize = 16;
 
-/// Limits that array to 512 MiB, since a separate rank worker has little other memory per edge.
-const MAX_DENSE_HANDLE_COUNT: usize = 1 << 28;
+/// Limits that array to 1 GiB, since a separate rank worker has little other memory per edge.
+const MAX_DENSE_HANDLE_COUNT: usize = 1 << 29;
 
 /// Collects the output of an iteration, in buffers that it reuses.
 #[derive(Debug)]
