@@ -41,6 +41,7 @@ Bugs have [their own index](bugs/README.md).
 - [Rank: one cache miss per message](rank.md)
 - [Tuning rank with edges at the target's worker](rank-groups-kernel.md)
 - [Where rank's edges live](rank-on-out-lists.md)
+- [Rank's codec, its pipeline and its scale](rank-codec-and-pipeline.md)
 - [Rank sums: in the base group, or partial sums in the rank groups](rank-sums.md)
 - [The choice between a dense and a sparse rank iteration cannot change a batch](rank-iteration-choice.md)
 - [Preparing a rescale in the background](background-rescale.md)

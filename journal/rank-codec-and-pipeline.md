@@ -51,7 +51,10 @@ On the sparse load, columns without cells lower the heap from 111 to 67 bytes pe
 
 With iteration `i` on group `i mod G`, every iteration crossed the network. On real machines, the epochs in flight also queued at one group, so that the others were idle.
 Groups now run consecutive iterations. Iteration `i` has about `i * 0.85^i` messages, plus a constant cost, so the first of three groups gets about half as many iterations as the last.
-A group of one machine then sends only its last iteration and its reports, which are about 52 bytes per event by count. The price is a replica of the out-edges per group, about 4.2 bytes per edge.
+A group of one machine then sends only its last iteration and its reports, which are about 52 bytes per event by count. The price is a replica of the out-edges per group, which I counted as 4.2 bytes per edge.
+
+**At 2 billion edges it does not fit machines of 16 GiB.** With `base=16` and `rank=3x4`, a rank machine held 10.1 GB before it had masses, and the last group reached 15.1 GB.
+Epoch 0 was unfinished after 440 s, whereas one group of 28 takes 170 s. The planner now allows 1.5 billion edges. The pipeline's freshness has not been measured.
 Rings of one-core machines changed with it, and have not been measured again.
 
 ## Growth with the width
@@ -70,15 +73,15 @@ rank on few machines. No array of a worker grows with the whole graph, except th
 
 ## Predicted: 20 billion edges and 5 million events/s
 
-None of this has run. The planner takes 42 base machines and 14 rank machines per copy, 113 machines in all.
+None of this has run. The planner takes 54 base machines and 18 rank machines per copy, 145 machines in all.
 
 | Per machine | Base | Rank |
 |---|---|---|
-| Resident memory | 5.3 GB, and 8.4 in the load | 10.6 GB |
-| Cores for rank | 0.3 | 1 |
-| Sent | 15 MB/s | 59 MB/s: 2.5 bytes per message in lists of 240, and 60 per event of reports |
-| Retained batches of the load | 10 GB, or more for the further hops of the grid | **27 GB** |
+| Resident memory | 4.1 GB, and 6.5 in the load | 9.1 GB, and about 11 in the load |
+| Cores for rank | 0.2 | 0.8 |
+| Sent | 12 MB/s | 46 MB/s: 2.5 bytes per message in lists of 145, and 60 per event of reports |
+| Retained batches of the load | 8 GB | **21 GB** |
 
-The last cell exceeds a disk of 24 GB, and the planner's budget. With over 2^29 handles, a load sorts its messages a million at a time, at about 19 bytes per edge.
+A grid with a second hop between machines adds about half to the last two rows, so the last cell exceeds a disk of 24 GB, and the planner's budget. With over 2^29 handles, a load sorts its messages a million at a time, at about 19 bytes per edge.
 Summing them by ranges of handles, in several passes over the lists, would take about 7.
 Freshness would be no better than that of one group on 7 machines, whose p99 was 1.47 s, because all 30 iterations cross the network.

@@ -44,13 +44,14 @@ const BUSY_GROUP_BUDGET: Budget = Budget {
 
 /// The only rank group, and one of a ring, which has only some of the iterations.
 const RANK_BUDGET: Budget = Budget {
-    memory_bytes_per_edge: 12,
+    memory_bytes_per_edge: 14,
     disk_bytes_per_edge: 16,
     log_bytes_per_edge: 0,
     network_bytes_per_event: 160,
     events_per_second: 100_000,
 };
 const RING_BUDGET: Budget = Budget {
+    memory_bytes_per_edge: 12,
     network_bytes_per_event: 80,
     events_per_second: 200_000,
     ..RANK_BUDGET
@@ -62,7 +63,7 @@ const MAX_NETWORK_PERCENT: u64 = 60;
 /// A rank group of one machine in a pipeline, and the base group beside it. The rate of the former
 /// is for the workers of all groups.
 const MACHINE_RANK_BUDGET: Budget = Budget {
-    memory_bytes_per_edge: 8,
+    memory_bytes_per_edge: 11,
     disk_bytes_per_edge: 8,
     log_bytes_per_edge: 0,
     network_bytes_per_event: 60,
@@ -276,10 +277,10 @@ mod tests {
                     .map(|group| group.grid.worker_count() / 4),
             )
         };
-        assert_eq!(count_group_nodes(2_000_000_000, 1_500_000), [4, 1, 1, 1]);
-        assert_eq!(count_group_nodes(2_500_000_000, 1_500_000), [7]);
+        assert_eq!(count_group_nodes(1_000_000_000, 750_000), [2, 1, 1]);
+        assert_eq!(count_group_nodes(2_000_000_000, 1_500_000), [7]);
         assert_eq!(count_group_nodes(200_000_000, 150_000), [1]);
-        assert_eq!(count_group_nodes(20_000_000_000, 5_000_000), [42, 14]);
+        assert_eq!(count_group_nodes(20_000_000_000, 5_000_000), [54, 18]);
     }
 
     #[test]

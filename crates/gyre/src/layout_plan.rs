@@ -309,10 +309,11 @@ mod tests {
     fn layout_follows_the_machines_and_the_expected_graph() {
         let full_size = Some(2_000_000_000);
         for (node_count, workers_per_node, edge_count, expected) in [
-            (15, 4, full_size, [16, 3, 4, 2]),
-            (15, 4, None, [16, 3, 4, 2]),
-            (60, 4, full_size, [16, 3, 4, 2]),
-            (9, 4, full_size, [16, 3, 4, 1]),
+            (15, 4, full_size, [28, 0, 0, 2]),
+            (15, 4, None, [28, 0, 0, 2]),
+            (60, 4, full_size, [28, 0, 0, 2]),
+            (9, 4, full_size, [28, 0, 0, 1]),
+            (15, 4, Some(1_000_000_000), [8, 2, 4, 2]),
             (200, 1, full_size, [32, 6, 8, 2]),
             (100, 1, full_size, [30, 0, 0, 2]),
             (70, 1, full_size, [30, 0, 0, 1]),
@@ -339,19 +340,19 @@ mod tests {
             ..create_options(4, Some(edge_count))
         };
         let full_load = create_load(2_000_000_000, 1_500_000);
-        assert_eq!(plan_shape(15, 4, full_load), [16, 3, 4, 2]);
+        assert_eq!(plan_shape(15, 4, full_load), [28, 0, 0, 2]);
         assert_eq!(
             plan_shape(39, 4, create_load(5_000_000_000, 1_250_000)),
-            [48, 1, 16, 2]
+            [40, 1, 20, 2]
         );
         assert_eq!(
             plan_shape(150, 4, create_load(20_000_000_000, 5_000_000)),
-            [168, 1, 56, 2]
+            [216, 1, 72, 2]
         );
         let [mut small_disks, mut slow_network] = [full_load; 2];
-        (small_disks.host_disk, slow_network.host_network) = (NonZero::new(12), NonZero::new(50));
+        (small_disks.host_disk, slow_network.host_network) = (NonZero::new(12), NonZero::new(40));
         assert_eq!(plan_shape(30, 4, small_disks), [40, 0, 0, 2]);
-        assert_eq!(plan_shape(30, 4, slow_network), [28, 3, 4, 2]);
+        assert_eq!(plan_shape(30, 4, slow_network), [36, 0, 0, 2]);
         assert_eq!(
             plan_shape(30, 4, create_load(1_000, 1_000_000)),
             [12, 2, 4, 2]
