@@ -86,7 +86,9 @@ class Cluster:
         for node in status["nodes"]:
             with contextlib.suppress(OSError, KeyError):
                 page_count = int(Path(f"/proc/{node['pid']}/statm").read_text().split()[1])
-                resident_bytes[node["pid"]] = page_count * os.sysconf("SC_PAGESIZE")
+                # A killed process has no pages until its parent waits for it.
+                if page_count > 0:
+                    resident_bytes[node["pid"]] = page_count * os.sysconf("SC_PAGESIZE")
         data_directory = self.directory / "data"
         return Sample(
             time.time(),
