@@ -91,6 +91,12 @@ hour, besides reading the expired input. Hashing the parts would take about 20 n
 In the first run with faults, a node that had just returned had the most free memory and got the whole merge. At the full load that would be 20 GB of files on one disk, so hosts now count equally.
 Their number is a power of two, because an attempt on another number writes other parts and leaves the earlier ones in the log.
 
+## The hour under faults
+
+`benchmarks/long_operation.py` ran on four nodes with limits of 640 MB, on a shared machine whose load average was 60 to 280, so its latencies say little. Its last epoch equals the reference,
+14 snapshots were committed, and the log stayed between 55 and 144 bytes per edge from minute 3 on. **It missed its target:** a quarter of the events were refused, the graph grew from 16 to only 28 million edges,
+and p99 was 25 s. After a failure, the lost copy started on a node that already had a worker and then refused input for the whole cluster. Such a copy now waits.
+
 ## What remains
 
 - **A snapshot starts over if a host fails,** or freezes for longer than the failure timeout. By my count, one fault a minute makes a write at the standard load take about 14 minutes instead of 4.

@@ -117,8 +117,14 @@ pub(super) fn estimate_memory_fit(draft: &Draft, worker: usize) -> impl Fn(NodeI
 /// fit on a node that has its share of workers and would then refuse input, as the whole cluster would.
 pub(super) fn estimate_copy_fit(draft: &Draft, worker: usize) -> impl Fn(NodeId) -> MemoryFit {
     let placement = &draft.view.workers[worker];
+    // A new metadata leader has no reports yet.
+    let is_unreported = draft.view.is_live(placement.primary)
+        && draft
+            .observations
+            .get_last_report(placement.primary)
+            .is_none();
     let can_wait = draft.view.get_role() == DeploymentRole::Active
-        && draft.is_healthy(placement.primary, worker)
+        && (is_unreported || draft.is_healthy(placement.primary, worker))
         && (placement.copy).is_none_or(|copy| {
             !draft.view.is_live(copy) || draft.view.nodes[&copy].state == NodeState::Slow
         });
@@ -138,14 +144,18 @@ fn estimate_fit(draft: &Draft, worker: usize, can_wait: bool) -> impl Fn(NodeId)
     };
     move |node| {
         let report = draft.observations.get_last_report(node);
+        let instance_count = draft.get_load(node).instance_count();
+        let has_its_share = instance_count >= draft.layout.nominal_worker_count;
         let Some(usage) = report.and_then(|report| report.memory) else {
-            return MemoryFit::Likely;
+            return match can_wait && has_its_share && report.is_none() {
+                true => MemoryFit::Impossible,
+                false => MemoryFit::Likely,
+            };
         };
         // Its usage already includes the worker.
         if draft.state.view.workers[worker].successor == Some(node) && usage.awaited_bytes == 0 {
             return MemoryFit::Likely;
         }
-        let instance_count = draft.get_load(node).instance_count();
         let placed_bytes =
             (typical_bytes as f64 * node_sizes[&node] / sizes.get_size(worker)) as u64;
         // The first worker reuses the memory that a former one has left.
@@ -155,8 +165,7 @@ fn estimate_fit(draft: &Draft, worker: usize, can_wait: bool) -> impl Fn(NodeId)
             usage.resident_bytes
         };
         let expected_bytes = used_bytes.max(placed_bytes) + typical_bytes;
-        let stops_input = instance_count >= draft.layout.nominal_worker_count
-            && expected_bytes >= usage.get_max_threshold_bytes();
+        let stops_input = has_its_share && expected_bytes >= usage.get_max_threshold_bytes();
         if can_wait && stops_input
             || usage.awaited_bytes > 0
             || !usage.can_grow_to(used_bytes + min_bytes)

@@ -341,6 +341,11 @@ fn missing_copy_waits_for_its_node_rather_than_stop_the_input() {
         let node = model.view.workers[1].copy.unwrap();
         model.stopped_nodes.insert(node);
         model.run_for_seconds(60);
+        // A new leader lacks the reports of memory at first.
+        let leader = model.view.workers[0].primary;
+        assert!(model.view.metadata_replicas.contains(&leader));
+        model.elect_leader(leader, true);
+        model.run_for_seconds(10);
         let copy = model.view.workers[1].copy;
         assert_eq!(
             copy.is_some_and(|host| host != node),
