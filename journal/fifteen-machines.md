@@ -62,3 +62,19 @@ It took as long for half the edges, with 16 producers instead of 28. Each had on
 ## The second cluster
 
 Questions: does `base=28` keep up with a partition per worker, a distributed contraction and polling cores? And do rank groups of one machine, each with consecutive iterations, beat it?
+
+| Layout, 2 billion edges | Upload; epoch 0 | Peak memory; disk, GB | p50 / p99 at 1.5 million events/s |
+|---|---|---|---|
+| `base=28`, 28 partitions, `fdc39c02` | 55 s; 170 s | 6.8; 13.9 | 0.93 / 1.46 s over 36 s |
+| `base=16 rank=3x4` in a pipeline, 16 partitions, `1462df34` | 105 s; stopped after 440 s | 15.1; 17.1 | |
+
+**The single group now keeps up.** The partitions, the contraction, the polling cores and the deeper backlog changed together, so their shares are unknown.
+Workers were still busy for only 28% of the time, and epochs grew to 240 ms. Point queries took 212 ms at the median: they went to the primary while the other copy was ahead, and waited for the hedge.
+
+**The pipeline does not fit this graph.** A rank machine held 10.1 GB before any mass, and the last one paused at 15.1 GB in the load. Three groups also load one after the other.
+
+### A machine's loss
+
+One machine of `base=28` lost power and stayed down. The longest gap in the next 35 s was 1.4 s, nothing was refused, and no query failed. But p99 was 5.0 s during the repair, and `redundancy`
+was not `full` after 165 s. The twin's machine led four of the five partitions to copy, so it sent logs and checkpoints while every epoch waited for it. The only spare was in the twin's zone,
+so the new copies went to machines that already had four workers.
