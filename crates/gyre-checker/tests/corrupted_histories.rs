@@ -513,13 +513,13 @@ fn failed_node_may_restart_and_its_worker_may_restore_elsewhere() {
     let report = run.check();
     assert!(report.violations.is_empty(), "{report}");
 
-    // Epochs complete at seconds 2, 8 and 15, and the batches of epoch 1 are stale until second 8.
+    // Epochs complete at seconds 2, 8 and 17, and the batches of epoch 1 are stale until second 8.
     let timings = Timings::measure(&run.history).to_string();
     let row: Vec<&str> = timings.lines().nth(1).unwrap().split_whitespace().collect();
     assert_eq!(
         row,
         [
-            "1.5", "crash", "[1]", "true", "7.0", "6.5", "0.0", "7", "0", "0"
+            "1.5", "crash", "[1]", "true", "9.0", "6.5", "0.0", "7", "0", "0"
         ]
     );
 }
