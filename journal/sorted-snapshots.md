@@ -97,6 +97,13 @@ Their number is a power of two, because an attempt on another number writes othe
 14 snapshots were committed, and the log stayed between 55 and 144 bytes per edge from minute 3 on. **It missed its target:** a quarter of the events were refused, the graph grew from 16 to only 28 million edges,
 and p99 was 25 s. After a failure, the lost copy started on a node that already had a worker and then refused input for the whole cluster. Such a copy now waits.
 
+A second run had that fix, and `--edges 10000000 --rate 48000 --minutes 35 --memory-limit-mb 490`. The graph doubled under 34 faults, the fullest node ended at 71%, and the last epoch equals the reference.
+Memory fell from 105 to 63 bytes per edge, and disk use stayed between 156 and 226. Five snapshots without a fault took 1.2% to 4.3% more memory, and up to 11.6% on one node. **It missed too:** 1.1% of the events
+were refused, and seven minutes had a p99 above 1 s, at most 7.6 s. p99 was 1.6 s during snapshots and 0.59 s without; in a run without faults it was 223 and 216 ms.
+
+One cause of the refusals was a new metadata leader, which had no reports of memory and started the waiting copy. That is fixed, and so is the move of a slow copy, but no run has either fix.
+Nodes with one worker also passed the threshold briefly, around restores; I did not find out why.
+
 ## What remains
 
 - **A snapshot starts over if a host fails,** or freezes for longer than the failure timeout. By my count, one fault a minute makes a write at the standard load take about 14 minutes instead of 4.
