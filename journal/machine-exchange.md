@@ -41,7 +41,18 @@ One source, one wakeup per hop and shared writes were built together, and not ti
 | Freshness p99, ms | 139; 136 | 140; 136 |
 
 An earlier pair at 150,000 events/s ran two minutes apart, and had a p99 of 142 ms before and 578 ms after. The machine's load had risen, which
-may or may not explain it. Later runs of one build had a p99 from 0.2 to 13 s depending on that load, so the pair shows nothing. No run has slowed one copy on purpose.
+may or may not explain it. Later runs of one build had a p99 from 0.4 to 13 s as that load changed, so the pair shows nothing.
+
+To test a slow copy directly, one of six nodes was stopped for 30 of every 50 ms, at 5 million edges and 30,000 events/s. Each case ran twice, beside the others, and equals the reference.
+If the other copy had waited for that node, each of the 34 rounds would have been exposed to its pauses.
+
+| Slow node | Freshness p50, ms | p99, ms |
+|---|---|---|
+| None | 81; 79 | 135; 135 |
+| One with second copies | 79; 93 | 134; 156 |
+| One with primaries | 98; 104 | 172; 182 |
+
+The rise is about one pause, and the node also holds log replicas.
 
 One node of 8 workers, 5 million edges and 375-event epochs in a closed loop, one pair each:
 
