@@ -167,8 +167,11 @@ fn find_rebuild_thread(node: &Process) -> Option<PathBuf> {
 
 #[test]
 fn graph_that_fits_no_single_node_is_rebuilt_pruned_and_survives_a_failure() {
-    let edges: String = (0..1_600_000)
-        .map(|index| format!("{} {}\n", mix(index / 16), mix(mix(index) % 100_000)))
+    // A rebuild takes about 420 MB on one host, and 140 MB on each of four. With a smaller or denser
+    // graph, the buffers of each host would outweigh its share of the state.
+    const MAX_REBUILD_BYTES: u64 = 260_000_000;
+    let edges: String = (0..4_000_000)
+        .map(|index| format!("{} {}\n", mix(index / 2), mix(mix(index) % 2_000_000)))
         .collect();
     let seeds = mix(0).to_string();
     let files = [("job.toml", JOB), ("edges", &edges), ("seeds", &seeds)];
@@ -177,7 +180,8 @@ fn graph_that_fits_no_single_node_is_rebuilt_pruned_and_survives_a_failure() {
     let cluster = Cluster::start_with_files(3, &files, options);
     let spawn_spare = |index| {
         let address = cluster.ports.get_address(0);
-        let options = format!("--join {address} --spare --set max_rebuild_bytes=70000000");
+        let options =
+            format!("--join {address} --spare --set max_rebuild_bytes={MAX_REBUILD_BYTES}");
         let spare = cluster.spawn_node(index, &options);
         cluster.get_api(index).wait_until_ready();
         spare
@@ -194,7 +198,7 @@ fn graph_that_fits_no_single_node_is_rebuilt_pruned_and_survives_a_failure() {
         .get_after_rebuild("/v1/epochs/0/seeds")
         .expect_error(507, "insufficient_memory");
     assert!(
-        message.contains("max_rebuild_bytes is 70000000"),
+        message.contains(&format!("max_rebuild_bytes is {MAX_REBUILD_BYTES}")),
         "{message}"
     );
     api.get_with_retries("/v1/epochs/0").expect_json();
