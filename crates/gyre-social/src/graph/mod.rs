@@ -4,7 +4,7 @@
 //! An edge event takes two rounds. In the first, each account's worker receives the event and
 //! assigns the account a handle. In the second, each receives the other's handle and edits its own
 //! neighbor list. Both see the same events in the same order, so they agree without a reply.
-//! An epoch with a [deletion] of an account takes more rounds.
+//! An epoch with a deletion of an account takes more rounds.
 
 mod account_order;
 mod accounts;
