@@ -8,7 +8,6 @@ Bugs have [their own index](bugs/README.md).
 - [What the redesign for cost still lacks](redesign-state.md)
 - [The full load on 15 machines](fifteen-machines.md)
 - [Runs at the full load](full-load-runs.md)
-- [The full load on 15 machines](fifteen-machines.md)
 - [The baseline](baseline.md)
 - [The comparison with differential dataflow](peer-comparison.md)
 - [The cost of the correctness fixes](cost-of-correctness-fixes.md)

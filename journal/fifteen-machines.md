@@ -78,3 +78,18 @@ Workers were still busy for only 28% of the time, and epochs grew to 240 ms. Poi
 One machine of `base=28` lost power and stayed down. The longest gap in the next 35 s was 1.4 s, nothing was refused, and no query failed. But p99 was 5.0 s during the repair, and `redundancy`
 was not `full` after 165 s. The twin's machine led four of the five partitions to copy, so it sent logs and checkpoints while every epoch waited for it. The only spare was in the twin's zone,
 so the new copies went to machines that already had four workers.
+
+### Ten minutes
+
+[The manual](../docs/performance.md#on-15-machines) has the run of `c33a8111`, whose layout I passed explicitly; the planner now chooses the same. Its load took 85 s and 188 s. Sending queries to the copy
+that is ahead cut their median from 212 to 28 ms. The reference took 76 core-minutes.
+
+After a kill of all nodes, the cluster restored and replayed about 580 epochs in under two minutes. With one machine's copies still missing, I then varied the epochs in flight, for 23 s each:
+
+| The backlog counts as full above | p50 / p99 at one client |
+|---|---|
+| 7 epochs | 2.4 / 4.0 s |
+| 1, the default | 1.4 / 2.0 s |
+| 4 | 1.3 / 1.9 s |
+
+I had expected shorter epochs to lower the latency, since workers are mostly idle. They did not, although the repair may have hurt the first run most.
