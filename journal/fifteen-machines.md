@@ -93,3 +93,22 @@ After a kill of all nodes, the cluster restored and replayed about 580 epochs in
 | 4 | 1.3 / 1.9 s |
 
 I had expected shorter epochs to lower the latency, since workers are mostly idle. They did not, although the repair may have hurt the first run most.
+
+### The pipeline at half the size
+
+`base=16 rank=3x4` loaded 1 billion edges in 69 s and 195 s. The last rank machine peaked at 9.2 GB.
+
+| Events per second | Seconds | p50 / p99 | Refused events |
+|---|---|---|---|
+| 750,000 | 24 | 0.36 / 0.72 s | 0 |
+| 1.5 million | 36 | 9.4 / 14.5 s | 8.2 million |
+
+At the lower rate it is faster than the single group was at 300,000, on an earlier build. At the higher one the first group used 1.8 of its cores and the last about one, yet the backlog grew: in a trace, two
+groups were idle for over a second while the third worked. Epochs seem to move from group to group together. The planner had chosen this layout for that rate, so I halved its rate budgets.
+
+## What limits the target
+
+| Layout | Limit | Next step |
+|---|---|---|
+| A single group | 34 rounds among seven machines, at about 25 ms each | None that reaches 0.5 s |
+| The pipeline | 9.2 bytes per edge on one machine, and the convoy | Finish the oldest epoch first in each group. Halve the replica, or split each group over two machines. |

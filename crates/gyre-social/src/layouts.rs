@@ -60,18 +60,14 @@ const RING_BUDGET: Budget = Budget {
 /// The rest of a machine's network is for bursts and repairs.
 const MAX_NETWORK_PERCENT: u64 = 60;
 
-/// A rank group of one machine in a pipeline, and the base group beside it. The rate of the former
-/// is for the workers of all groups.
+/// A rank group of one machine in a pipeline. The rate is for the workers of all groups, which did
+/// not keep up with twice as much. See `journal/fifteen-machines.md`.
 const MACHINE_RANK_BUDGET: Budget = Budget {
-    memory_bytes_per_edge: 11,
+    memory_bytes_per_edge: 12,
     disk_bytes_per_edge: 8,
     log_bytes_per_edge: 0,
     network_bytes_per_event: 60,
-    events_per_second: 125_000,
-};
-const PIPELINE_BASE_BUDGET: Budget = Budget {
-    events_per_second: 100_000,
-    ..BASE_BUDGET
+    events_per_second: 62_500,
 };
 
 /// More stages add replicas of the edges, and leave each too few iterations to balance the work.
@@ -165,7 +161,7 @@ fn create_machine_pipeline(request: &LayoutRequest) -> Option<WorkerLayout> {
         && group_count <= MAX_RANK_GROUP_COUNT
         && count_workers(&state_request, MACHINE_RANK_BUDGET) == width;
     fits.then(|| {
-        let base = WorkerLayout::from(select_base_grid(request, PIPELINE_BASE_BUDGET, width));
+        let base = WorkerLayout::from(select_base_grid(request, BASE_BUDGET, width));
         base.with_region_grid(rank::REGION_NAME, group_count, Grid::for_nodes(1, width))
     })
 }

@@ -313,7 +313,7 @@ mod tests {
             (15, 4, None, [28, 0, 0, 2]),
             (60, 4, full_size, [28, 0, 0, 2]),
             (9, 4, full_size, [28, 0, 0, 1]),
-            (15, 4, Some(1_000_000_000), [8, 2, 4, 2]),
+            (15, 4, Some(1_000_000_000), [16, 3, 4, 2]),
             (200, 1, full_size, [32, 6, 8, 2]),
             (100, 1, full_size, [30, 0, 0, 2]),
             (70, 1, full_size, [30, 0, 0, 1]),
@@ -355,7 +355,12 @@ mod tests {
         assert_eq!(plan_shape(30, 4, slow_network), [36, 0, 0, 2]);
         assert_eq!(
             plan_shape(30, 4, create_load(1_000, 1_000_000)),
-            [12, 2, 4, 2]
+            [20, 4, 4, 2]
+        );
+        // A pipeline of three rank machines cannot keep up with this rate.
+        assert_eq!(
+            plan_shape(15, 4, create_load(1_000_000_000, 1_500_000)),
+            [28, 0, 0, 2]
         );
         assert_eq!(
             plan_shape(7, 4, create_load(1_000, 1_000_000)),
