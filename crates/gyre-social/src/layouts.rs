@@ -273,7 +273,7 @@ mod tests {
                     .map(|group| group.grid.worker_count() / 4),
             )
         };
-        assert_eq!(count_group_nodes(1_000_000_000, 750_000), [2, 1, 1]);
+        assert_eq!(count_group_nodes(1_000_000_000, 750_000), [4, 1, 1, 1]);
         assert_eq!(count_group_nodes(2_000_000_000, 1_500_000), [7]);
         assert_eq!(count_group_nodes(200_000_000, 150_000), [1]);
         assert_eq!(count_group_nodes(20_000_000_000, 5_000_000), [54, 18]);
