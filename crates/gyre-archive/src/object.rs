@@ -6,9 +6,9 @@
 
 use std::ops::Range;
 
+use gyre_fs::FileFormat;
+use gyre_fs::frame::{append_frame_with, split_frame};
 use gyre_log::partition::{ArchivePage, LogPosition, ObjectId};
-use gyre_storage::FileFormat;
-use gyre_storage::frame::{append_frame_with, split_frame};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 

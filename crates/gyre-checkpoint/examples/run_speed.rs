@@ -4,7 +4,7 @@
 
 use gyre_checkpoint::SLICE_LENGTH;
 use gyre_checkpoint::testing::*;
-use gyre_storage::OsFileSystem;
+use gyre_fs::OsFileSystem;
 
 fn main() {
     const LIVE_COUNT: u64 = 12_000_000;

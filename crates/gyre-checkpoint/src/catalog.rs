@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gyre_dataflow::Epoch;
-use gyre_service::checkpoint::{CheckpointId, RunId, RunInfo, RunKind};
-use gyre_service::control::StoredCheckpoints;
+use gyre_protocol::checkpoint::{CheckpointId, RunId, RunInfo, RunKind};
+use gyre_protocol::control::StoredCheckpoints;
 
 use super::merge_policy::get_run_limit;
 

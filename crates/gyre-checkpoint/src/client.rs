@@ -7,9 +7,9 @@ use gyre_dataflow::{
     CheckpointReader, Iteration, RecordVisitor, StateDelta, TableDelta, TableId, Worker,
     WorkerError,
 };
-use gyre_service::checkpoint::{LocalRequest, RunInfo, StoreBody, StoreMessage};
-use gyre_service::{Address, Fatal, NodeId, Outbox, ServiceContext};
-use gyre_storage::File;
+use gyre_fs::File;
+use gyre_protocol::checkpoint::{LocalRequest, RunInfo, StoreBody, StoreMessage};
+use gyre_protocol::{Address, Fatal, NodeId, Outbox, ServiceContext};
 
 use super::directory::RunDirectory;
 use super::run::{Expiry, RunError, RunReader, TableMerger, list_tables};

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use gyre_dataflow::TableId;
-use gyre_service::checkpoint::{CheckpointId, RunId, RunInfo, RunKind};
+use gyre_protocol::checkpoint::{CheckpointId, RunId, RunInfo, RunKind};
 
 use super::directory::RunDirectory;
 use super::run::{Expiry, RunError, RunReader, RunWriter, TableMerger, list_tables};

@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use gyre_dataflow::Epoch;
-use gyre_service::checkpoint::{CheckpointId, RunId, RunInfo};
+use gyre_protocol::checkpoint::{CheckpointId, RunId, RunInfo};
 
 use super::SLICE_LENGTH;
 use super::catalog::Catalog;

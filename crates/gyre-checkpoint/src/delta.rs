@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::io;
 
 use gyre_dataflow::{Epoch, StateDelta, TableDelta};
-use gyre_service::checkpoint::{CheckpointId, RunId, RunKind};
+use gyre_protocol::checkpoint::{CheckpointId, RunId, RunKind};
 
 use super::run::{Key, PendingFile, RunRecord, RunWriter, SealedRun};
 

@@ -4,9 +4,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use gyre_service::checkpoint::{RunId, RunInfo};
-use gyre_service::{ServiceContext, Settings};
-use gyre_storage::{File, FileSystem};
+use gyre_fs::{File, FileSystem};
+use gyre_protocol::checkpoint::{RunId, RunInfo};
+use gyre_protocol::{ServiceContext, Settings};
 
 use super::generations::build_generation_path;
 use super::run::{PendingFile, RunError, RunOwner, RunReader};

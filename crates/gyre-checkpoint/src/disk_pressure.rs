@@ -4,7 +4,7 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use gyre_service::{Instant, ServiceContext};
+use gyre_protocol::{Instant, ServiceContext};
 
 /// How long writes must keep failing. The first failure makes the workers free space.
 const MIN_FAILURE_TIME: Duration = Duration::from_secs(2);
@@ -104,9 +104,9 @@ fn is_quota_exceeded(context: &ServiceContext) -> bool {
 mod tests {
     use std::sync::Arc;
 
-    use gyre_service::NodeId;
-    use gyre_service::testing::{build_cluster, create_context};
-    use gyre_storage::SimulatedFileSystem;
+    use gyre_fs::SimulatedFileSystem;
+    use gyre_protocol::NodeId;
+    use gyre_protocol::testing::{build_cluster, create_context};
 
     use super::*;
 

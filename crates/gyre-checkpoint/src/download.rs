@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
-use gyre_service::checkpoint::{CheckpointId, RunId, RunInfo, StorePeerMessage};
-use gyre_service::{Instant, NodeId};
+use gyre_protocol::checkpoint::{CheckpointId, RunId, RunInfo, StorePeerMessage};
+use gyre_protocol::{Instant, NodeId};
 
 use super::SLICE_LENGTH;
 use super::directory::RunDirectory;

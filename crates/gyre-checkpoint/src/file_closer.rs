@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use gyre_service::Instant;
-use gyre_storage::File;
+use gyre_fs::File;
+use gyre_protocol::Instant;
 
 const CLOSE_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -40,7 +40,7 @@ impl FileCloser {
 
 #[cfg(test)]
 mod tests {
-    use gyre_storage::{FileSystem, SimulatedFileSystem};
+    use gyre_fs::{FileSystem, SimulatedFileSystem};
 
     use super::*;
 

@@ -7,10 +7,10 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use gyre_dataflow::Epoch;
-use gyre_service::control::StoredCheckpoints;
-use gyre_service::{ClusterId, ServiceContext, is_format_key};
-use gyre_storage::FileSystem;
-use gyre_storage::owner_label::FileLabeler;
+use gyre_fs::FileSystem;
+use gyre_fs::owner_label::FileLabeler;
+use gyre_protocol::control::StoredCheckpoints;
+use gyre_protocol::{ClusterId, ServiceContext, is_format_key};
 
 use super::catalog::Catalog;
 use super::directory::{RunDirectory, list_names};
@@ -165,9 +165,9 @@ impl FormerGenerations {
 mod tests {
     use std::sync::Arc;
 
-    use gyre_service::NodeId;
-    use gyre_service::testing::{build_cluster, create_context};
-    use gyre_storage::SimulatedFileSystem;
+    use gyre_fs::SimulatedFileSystem;
+    use gyre_protocol::NodeId;
+    use gyre_protocol::testing::{build_cluster, create_context};
 
     use super::*;
     use crate::testing::{build_delta, save_delta};

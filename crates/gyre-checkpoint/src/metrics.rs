@@ -1,6 +1,6 @@
 //! The metrics of a node's checkpoint store.
 
-use gyre_service::metrics::{Metric, Registry};
+use gyre_protocol::metrics::{Metric, Registry};
 
 /// Handles to the store's time series.
 #[derive(Clone)]

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use gyre_service::{Instant, NodeId};
+use gyre_protocol::{Instant, NodeId};
 
 /// The length of a background read. It fits in one large packet, and occupies a link of 87 MB/s
 /// for 0.6 ms.

@@ -12,9 +12,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_dataflow::Epoch;
-use gyre_service::checkpoint::{CheckpointId, RunInfo, StoreBody, StoreMessage, StorePeerMessage};
-use gyre_service::control::ClusterView;
-use gyre_service::{
+use gyre_protocol::checkpoint::{CheckpointId, RunInfo, StoreBody, StoreMessage, StorePeerMessage};
+use gyre_protocol::control::ClusterView;
+use gyre_protocol::{
     Address, CopyBudget, CopyDirection, CopyStream, Instant, NodeId, Outbox, ServiceContext,
 };
 
@@ -378,10 +378,10 @@ impl Replicator {
 
 #[cfg(test)]
 mod tests {
-    use gyre_service::control::build_initial_view;
-    use gyre_service::testing::{build_cluster, create_context};
-    use gyre_service::{ClusterConfig, Message, Output};
-    use gyre_storage::SimulatedFileSystem;
+    use gyre_fs::SimulatedFileSystem;
+    use gyre_protocol::control::build_initial_view;
+    use gyre_protocol::testing::{build_cluster, create_context};
+    use gyre_protocol::{ClusterConfig, Message, Output};
 
     use super::*;
     use crate::SLICE_LENGTH;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use gyre_service::Instant;
-use gyre_service::checkpoint::RunId;
+use gyre_protocol::Instant;
+use gyre_protocol::checkpoint::RunId;
 
 use super::SLICE_LENGTH;
 use super::catalog::Catalog;

@@ -5,10 +5,10 @@ use std::collections::btree_map::Entry;
 use std::io;
 use std::sync::Arc;
 
-use gyre_service::checkpoint::StoreEvent;
-use gyre_service::control::{ClusterView, ControlMessage, StoreReport};
-use gyre_service::execution::WorkerMessage;
-use gyre_service::{
+use gyre_protocol::checkpoint::StoreEvent;
+use gyre_protocol::control::{ClusterView, ControlMessage, StoreReport};
+use gyre_protocol::execution::WorkerMessage;
+use gyre_protocol::{
     Address, Epoch, Fatal, Instant, Message, Notice, Outbox, Service, ServiceContext, ServiceId,
     WorkerId,
 };

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 
 use gyre_dataflow::{JobPhase, StateDelta, TableDelta};
-use gyre_service::checkpoint::{CheckpointId, RunId, RunInfo, StoreEvent};
+use gyre_protocol::checkpoint::{CheckpointId, RunId, RunInfo, StoreEvent};
 
 use super::SLICE_LENGTH;
 use super::delta::DeltaWriter;

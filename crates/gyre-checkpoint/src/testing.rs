@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gyre_dataflow::{CheckpointReader, Epoch, Iteration, StateDelta, TableDelta, TableId};
-use gyre_service::checkpoint::RunInfo;
-use gyre_storage::FileSystem;
+use gyre_fs::FileSystem;
+use gyre_protocol::checkpoint::RunInfo;
 
 use super::client::MergedRuns;
 use super::compaction::Compaction;
@@ -19,7 +19,7 @@ pub type Change = (u8, Vec<u8>, Option<Vec<u8>>);
 pub fn create_directory(file_system: impl FileSystem + 'static) -> RunDirectory {
     let directory = RunDirectory::new(
         Arc::new(file_system),
-        &gyre_service::Settings::default(),
+        &gyre_protocol::Settings::default(),
         "runs".into(),
     );
     directory.recover_runs().unwrap();

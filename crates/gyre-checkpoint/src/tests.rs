@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use gyre_dataflow::{CheckpointMode, CheckpointReader, TableDelta};
-use gyre_service::checkpoint::RunInfo;
-use gyre_storage::{FileSystem, SimulatedFileSystem};
+use gyre_fs::{FileSystem, SimulatedFileSystem};
+use gyre_protocol::checkpoint::RunInfo;
 use proptest::collection::vec;
 use proptest::option;
 use proptest::prelude::*;

@@ -4,13 +4,13 @@ use std::io;
 use std::time::Duration;
 
 use gyre_dataflow::Epoch;
-use gyre_service::checkpoint::{
+use gyre_protocol::checkpoint::{
     CheckpointId, LocalRequest, RunId, StoreBody, StoreEvent, StorePeerMessage,
 };
-use gyre_service::control::{ClusterView, StoredCheckpoints, count_epochs};
-use gyre_service::execution::WorkerMessage;
-use gyre_service::job_crash::WorkerScope;
-use gyre_service::{Address, Instant, NodeId, Outbox, ServiceContext, WorkerId};
+use gyre_protocol::control::{ClusterView, StoredCheckpoints, count_epochs};
+use gyre_protocol::execution::WorkerMessage;
+use gyre_protocol::job_crash::WorkerScope;
+use gyre_protocol::{Address, Instant, NodeId, Outbox, ServiceContext, WorkerId};
 
 use super::catalog::Catalog;
 use super::compactor::{Compactor, MergeProgress};
@@ -526,9 +526,9 @@ impl WorkerStore {
 mod tests {
     use std::sync::Arc;
 
-    use gyre_service::control::{CommittedCheckpoint, build_initial_view};
-    use gyre_service::testing::{build_cluster, create_context};
-    use gyre_storage::SimulatedFileSystem;
+    use gyre_fs::SimulatedFileSystem;
+    use gyre_protocol::control::{CommittedCheckpoint, build_initial_view};
+    use gyre_protocol::testing::{build_cluster, create_context};
 
     use super::*;
     use crate::SLICE_LENGTH;
@@ -552,7 +552,7 @@ mod tests {
 
     #[test]
     fn new_generation_does_not_stop_a_node_without_space_for_a_directory() {
-        use gyre_service::{Notice, Service};
+        use gyre_protocol::{Notice, Service};
 
         let disk = SimulatedFileSystem::new(0);
         let (context, view) = create_node(&disk, 0);

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::control::{ClockRequest, ClusterView, ControlPeerMessage, send_to_peer};
-use gyre_service::{Instant, NodeId, Outbox, ServiceContext};
+use gyre_protocol::control::{ClockRequest, ClusterView, ControlPeerMessage, send_to_peer};
+use gyre_protocol::{Instant, NodeId, Outbox, ServiceContext};
 
 /// The time between two readings of a peer's clock.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);

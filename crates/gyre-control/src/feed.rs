@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use gyre_service::Epoch;
-use gyre_service::control::{
+use gyre_protocol::Epoch;
+use gyre_protocol::control::{
     ClusterView, EncodedSummary, FeedPosition, Update, ViewDelta, count_epochs, limit_summaries,
 };
 

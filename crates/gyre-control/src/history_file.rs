@@ -3,9 +3,9 @@
 use std::io;
 use std::path::Path;
 
-use gyre_service::control::build_initial_view;
-use gyre_service::{ClusterConfig, NodeHistory, NodeId};
-use gyre_storage::{FileFormat, FileSystem, is_corruption, read_atomic_file, write_atomic_file};
+use gyre_fs::{FileFormat, FileSystem, is_corruption, read_atomic_file, write_atomic_file};
+use gyre_protocol::control::build_initial_view;
+use gyre_protocol::{ClusterConfig, NodeHistory, NodeId};
 
 use crate::view_file::load_view_file;
 

@@ -4,7 +4,7 @@
 //! Its leader runs the controller, which turns the nodes' reports into the next view. A fan-out
 //! tree carries reports and requests up and committed results down, so that the leader's packet
 //! rate does not depend on the size of the cluster. The view and the messages are in
-//! [`gyre_service::control`].
+//! [`gyre_protocol::control`].
 //!
 //! | Module | Holds |
 //! |---|---|

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::control::{
+use gyre_protocol::control::{
     ClusterView, DiskFault, DiskSpeed, InstanceReport, KeySketch, LogReport, MemoryUsage,
     NodeReport, RebuildReport, StoreReport, StoredCheckpoints, WaitCause, WatchdogReport,
     WorkerLoad, WorkerReport, WorkerWait, count_epochs,
 };
-use gyre_service::{Epoch, Instant, NodeId, ServiceContext, WorkerId};
+use gyre_protocol::{Epoch, Instant, NodeId, ServiceContext, WorkerId};
 
 /// An instance within this many epochs of the last complete one counts as caught up.
 const MAX_CAUGHT_UP_LAG: u64 = 2;
@@ -80,7 +80,7 @@ pub(super) struct Reporter {
     node: NodeId,
     incarnation: u64,
     process_id: u32,
-    descriptor: Option<gyre_service::NodeDescriptor>,
+    descriptor: Option<gyre_protocol::NodeDescriptor>,
     job_build: Option<String>,
     next_sequence: u64,
     instances: BTreeMap<WorkerId, TrackedInstance>,
@@ -346,9 +346,9 @@ impl Reporter {
 mod tests {
     use std::sync::Arc;
 
-    use gyre_service::control::{PartitionReport, build_initial_view};
-    use gyre_service::testing::{build_cluster, create_context};
-    use gyre_storage::SimulatedFileSystem;
+    use gyre_fs::SimulatedFileSystem;
+    use gyre_protocol::control::{PartitionReport, build_initial_view};
+    use gyre_protocol::testing::{build_cluster, create_context};
 
     use super::*;
 

@@ -4,9 +4,9 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::control::{ClusterView, MAX_SUMMARIES_PER_REPLY, SummaryOffer, limit_summaries};
-use gyre_service::execution::WorkerMessage;
-use gyre_service::{Address, Epoch, Instant, NodeId, Outbox};
+use gyre_protocol::control::{ClusterView, MAX_SUMMARIES_PER_REPLY, SummaryOffer, limit_summaries};
+use gyre_protocol::execution::WorkerMessage;
+use gyre_protocol::{Address, Epoch, Instant, NodeId, Outbox};
 
 use super::feed::MetadataFeed;
 

@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use gyre_service::control::{ClusterView, ControlPeerMessage, NodeState, send_to_peer};
-use gyre_service::{Instant, NodeId, Outbox, Settings};
+use gyre_protocol::control::{ClusterView, ControlPeerMessage, NodeState, send_to_peer};
+use gyre_protocol::{Instant, NodeId, Outbox, Settings};
 
 /// A node to which there is no connection yet gets this many failure timeouts to accept one. On
 /// some networks the first packet between two machines takes seconds.

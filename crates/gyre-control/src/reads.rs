@@ -7,8 +7,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use gyre_service::Instant;
-use gyre_service::control::FeedPosition;
+use gyre_protocol::Instant;
+use gyre_protocol::control::FeedPosition;
 
 /// With only one, a reader would wait for up to one more round trip at each level of the tree.
 const MAX_READS_IN_FLIGHT: u64 = 4;

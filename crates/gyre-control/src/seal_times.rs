@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use gyre_service::{Epoch, Instant};
+use gyre_protocol::{Epoch, Instant};
 
 /// Every metadata replica keeps these, so that a new leader has them too.
 #[derive(Default)]

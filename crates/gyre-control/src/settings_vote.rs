@@ -12,8 +12,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_service::control::{ClusterSettings, ClusterView, NodeState, SettingsProposal};
-use gyre_service::{Instant, NodeId};
+use gyre_protocol::control::{ClusterSettings, ClusterView, NodeState, SettingsProposal};
+use gyre_protocol::{Instant, NodeId};
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 

@@ -3,9 +3,9 @@
 use std::io;
 use std::path::Path;
 
-use gyre_service::control::ClusterView;
-use gyre_service::{ClusterId, tagged};
-use gyre_storage::{FileFormat, FileSystem, is_corruption, read_atomic_file, write_atomic_file};
+use gyre_fs::{FileFormat, FileSystem, is_corruption, read_atomic_file, write_atomic_file};
+use gyre_protocol::control::ClusterView;
+use gyre_protocol::{ClusterId, tagged};
 use serde::{Deserialize, Serialize};
 
 use super::history_file::load_history_id;
@@ -138,14 +138,14 @@ pub(super) fn has_same_membership(left: &ClusterView, right: &ClusterView) -> bo
 
 #[cfg(test)]
 mod tests {
-    use gyre_storage::SimulatedFileSystem;
+    use gyre_fs::SimulatedFileSystem;
 
     use super::*;
 
     #[test]
     fn change_of_an_address_is_a_change_of_membership() {
-        let cluster = gyre_service::testing::build_cluster(3, 0, 3);
-        let view = gyre_service::control::build_initial_view(&cluster);
+        let cluster = gyre_protocol::testing::build_cluster(3, 0, 3);
+        let view = gyre_protocol::control::build_initial_view(&cluster);
         let mut changed_view = view.clone();
         assert!(has_same_membership(&view, &changed_view));
         changed_view.nodes.values_mut().last().unwrap().peer_address = "other:8400".to_owned();

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::Instant;
-use gyre_service::control::NeighborWait;
+use gyre_protocol::Instant;
+use gyre_protocol::control::NeighborWait;
 
 use super::publisher::InstanceId;
 

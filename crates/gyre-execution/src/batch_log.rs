@@ -5,8 +5,8 @@ use std::io;
 
 use bytes::Bytes;
 use gyre_dataflow::{Epoch, SortedMap};
-use gyre_service::execution::RoundPosition;
-use gyre_storage::File;
+use gyre_fs::File;
+use gyre_protocol::execution::RoundPosition;
 
 use super::spill::{SpillFiles, SpillLocation};
 
@@ -244,7 +244,7 @@ impl BatchLog {
 mod tests {
     use std::sync::Arc;
 
-    use gyre_storage::SimulatedFileSystem;
+    use gyre_fs::SimulatedFileSystem;
 
     use super::*;
 

@@ -5,7 +5,7 @@
 //! community. See `journal/catching-up-in-passes.md`.
 
 use gyre_dataflow::{Epoch, EpochInput, EventFilters, InputBatch, SnapshotRule, Worker};
-use gyre_service::control::get_window_start;
+use gyre_protocol::control::get_window_start;
 
 use super::segments::{MAX_SEGMENT_EPOCHS, SegmentPart, Segmenter};
 

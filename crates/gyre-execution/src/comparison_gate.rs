@@ -5,9 +5,9 @@
 //! until the answer is that no stored summary remains.
 
 use gyre_dataflow::Epoch;
-use gyre_service::control::{ClusterView, DeploymentRole};
-use gyre_service::execution::WorkerMessage;
-use gyre_service::{Address, Outbox};
+use gyre_protocol::control::{ClusterView, DeploymentRole};
+use gyre_protocol::execution::WorkerMessage;
+use gyre_protocol::{Address, Outbox};
 
 /// What one instance knows about the comparisons of worker 0.
 #[derive(Default)]

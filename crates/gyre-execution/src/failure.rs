@@ -4,10 +4,10 @@
 //! status names the operator, and input is still saved until the backlog limit refuses it.
 
 use gyre_dataflow::{Epoch, EpochProgress, JobPhase, WorkerError};
-use gyre_service::control::{
+use gyre_protocol::control::{
     BlockReason, ClusterView, MAX_SUMMARY_BYTES, WaitCause, WorkerWait, count_epochs,
 };
-use gyre_service::{Instant, ServiceContext};
+use gyre_protocol::{Instant, ServiceContext};
 
 /// The longest summary on a node with enough memory. It holds the 1,000 lists of 1,000 topics that a
 /// cluster of release 0.1.0 may be configured for, and fits in a record of the transport.
@@ -298,11 +298,11 @@ impl FailureState {
 mod tests {
     use std::sync::Arc;
 
-    use gyre_service::control::build_initial_view;
-    use gyre_service::job_crash::JobCrash;
-    use gyre_service::testing::{build_cluster, create_context};
-    use gyre_service::{NodeId, Settings, WorkerId};
-    use gyre_storage::SimulatedFileSystem;
+    use gyre_fs::SimulatedFileSystem;
+    use gyre_protocol::control::build_initial_view;
+    use gyre_protocol::job_crash::JobCrash;
+    use gyre_protocol::testing::{build_cluster, create_context};
+    use gyre_protocol::{NodeId, Settings, WorkerId};
 
     use super::*;
 

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Range, RangeInclusive};
 
 use gyre_dataflow::{Epoch, EpochInput, InputBatch};
-use gyre_service::control::InputSnapshot;
-use gyre_service::input::{BatchKind, InputDelivery, LogError, LogMessage};
-use gyre_service::{Address, Outbox, ServiceContext};
+use gyre_protocol::control::InputSnapshot;
+use gyre_protocol::input::{BatchKind, InputDelivery, LogError, LogMessage};
+use gyre_protocol::{Address, Outbox, ServiceContext};
 
 /// Takes sealed epochs from the local Log service, as many as can be in flight.
 pub struct InputFeed {

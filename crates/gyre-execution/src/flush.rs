@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use gyre_dataflow::{Epoch, SortedMap};
-use gyre_service::execution::SentHop;
-use gyre_service::{Instant, ServiceContext};
+use gyre_protocol::execution::SentHop;
+use gyre_protocol::{Instant, ServiceContext};
 
 /// The time after which a poll stops running operators, so that its replies leave.
 const MAX_RUN_TIME: Duration = Duration::from_millis(3);

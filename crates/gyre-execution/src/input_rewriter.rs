@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use gyre_dataflow::{Epoch, EpochInput, EventFilters, InputBatch, Job, Worker};
-use gyre_service::control::ReplayPlan;
+use gyre_protocol::control::ReplayPlan;
 
 use super::coalescer::Coalescer;
 use super::resume_point::ResumePoint;

@@ -9,13 +9,13 @@ use gyre_dataflow::prefetch::prefetch;
 use gyre_dataflow::{
     Batch, Epoch, QueryClass, Waiting, Worker, WorkerError, WorkerEvent, WorkerStatistics,
 };
-use gyre_service::control::{ClusterView, InputSnapshot, WorkerReport};
-use gyre_service::execution::{
+use gyre_protocol::control::{ClusterView, InputSnapshot, WorkerReport};
+use gyre_protocol::execution::{
     ExchangeMessage, RoundPosition, SentHop, WorkerMessage, WorkerReply,
 };
-use gyre_service::input::{InputDelivery, LogError};
-use gyre_service::memory::MemoryLimit;
-use gyre_service::{Address, Fatal, Instant, Notice, Outbox, ServiceContext, WorkerId};
+use gyre_protocol::input::{InputDelivery, LogError};
+use gyre_protocol::memory::MemoryLimit;
+use gyre_protocol::{Address, Fatal, Instant, Notice, Outbox, ServiceContext, WorkerId};
 
 use super::activity::Activity;
 use super::batch_log::BatchLog;
@@ -612,12 +612,12 @@ impl Instance {
         self.substitution_time
     }
 
-    /// See [`Service::count_awaited_messages`](gyre_service::Service::count_awaited_messages).
+    /// See [`Service::count_awaited_messages`](gyre_protocol::Service::count_awaited_messages).
     pub fn count_awaited_messages(&self) -> usize {
         self.worker.count_awaited_senders()
     }
 
-    /// See [`Service::take_sent_hops`](gyre_service::Service::take_sent_hops).
+    /// See [`Service::take_sent_hops`](gyre_protocol::Service::take_sent_hops).
     pub fn take_sent_hops(&mut self, hops: &mut Vec<SentHop>) {
         self.flush_scheduler.take_sent_hops(hops);
     }

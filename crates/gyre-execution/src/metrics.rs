@@ -1,9 +1,9 @@
 //! The metrics of a Worker service, labeled with the worker's index and group.
 
 use gyre_dataflow::WorkerStatistics;
-use gyre_service::ServiceContext;
-use gyre_service::control::{ClusterView, DeploymentRole};
-use gyre_service::metrics::Metric;
+use gyre_protocol::ServiceContext;
+use gyre_protocol::control::{ClusterView, DeploymentRole};
+use gyre_protocol::metrics::Metric;
 
 /// Handles to one worker's time series on this node.
 #[derive(Clone)]
@@ -106,10 +106,10 @@ impl WorkerMetrics {
 mod tests {
     use std::sync::Arc;
 
-    use gyre_service::control::build_initial_view;
-    use gyre_service::testing::{build_cluster, create_context};
-    use gyre_service::{NodeId, Settings};
-    use gyre_storage::SimulatedFileSystem;
+    use gyre_fs::SimulatedFileSystem;
+    use gyre_protocol::control::build_initial_view;
+    use gyre_protocol::testing::{build_cluster, create_context};
+    use gyre_protocol::{NodeId, Settings};
 
     use super::WorkerMetrics;
 

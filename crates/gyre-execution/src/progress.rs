@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use gyre_dataflow::{Batch, Epoch, EpochProgress, SortedMap, Waiting, Worker};
-use gyre_service::Instant;
-use gyre_service::control::{WaitCause, WorkerWait};
-use gyre_service::execution::RoundPosition;
+use gyre_protocol::Instant;
+use gyre_protocol::control::{WaitCause, WorkerWait};
+use gyre_protocol::execution::RoundPosition;
 
 /// The time in one round after which the oldest epoch counts as stalled.
 const STALL_TIME: Duration = Duration::from_millis(200);

@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use gyre_dataflow::{Epoch, QueryClass, QueryError};
-use gyre_service::execution::WorkerReply;
-use gyre_service::{Address, Instant, Outbox, RequestId};
+use gyre_protocol::execution::WorkerReply;
+use gyre_protocol::{Address, Instant, Outbox, RequestId};
 
 /// How long a query waits for its epoch, and again for its turn. It covers a typical restore.
 pub const QUERY_TIMEOUT: Duration = Duration::from_secs(4);

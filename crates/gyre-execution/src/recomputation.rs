@@ -10,11 +10,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use gyre_dataflow::{Epoch, Job};
-use gyre_service::control::{
+use gyre_protocol::control::{
     ClusterView, ControlMessage, ControlResult, DeploymentRole, ReplayPlan, SummaryOffer,
 };
-use gyre_service::input::InputDelivery;
-use gyre_service::{Address, NodeId, Outbox, RequestId, WorkerId};
+use gyre_protocol::input::InputDelivery;
+use gyre_protocol::{Address, NodeId, Outbox, RequestId, WorkerId};
 
 use super::failure::JobFailure;
 use super::replay::{Comparison, Replay, SUMMARIES_PER_REQUEST};

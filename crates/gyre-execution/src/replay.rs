@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use gyre_dataflow::{DecodeError, Epoch, Job, StoredOutputs, Worker, WorkerConfig};
-use gyre_service::control::{
+use gyre_protocol::control::{
     ClusterView, ControlError, ControlMessage, ControlReply, ControlRequest, ControlResult,
     ReplayPlan, SummaryCheck,
 };
-use gyre_service::{Address, ClusterConfig, NodeId, Outbox, RequestId, ServiceContext};
+use gyre_protocol::{Address, ClusterConfig, NodeId, Outbox, RequestId, ServiceContext};
 
 use super::resume_point::ResumePoint;
 

@@ -11,9 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use gyre_dataflow::{BatchDigest, DecodeError, Epoch, SortedMap, Worker, WorkerError};
-use gyre_service::control::ClusterView;
-use gyre_service::execution::{DigestPage, ExchangeMessage, RoundPosition, WorkerMessage};
-use gyre_service::{Address, Fatal, Outbox};
+use gyre_protocol::control::ClusterView;
+use gyre_protocol::execution::{DigestPage, ExchangeMessage, RoundPosition, WorkerMessage};
+use gyre_protocol::{Address, Fatal, Outbox};
 
 use super::batch_log::BatchLog;
 use super::publisher::InstanceId;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use gyre_dataflow::Epoch;
-use gyre_service::execution::RoundPosition;
+use gyre_protocol::execution::RoundPosition;
 
 use super::batch_log::BatchLog;
 

@@ -8,16 +8,16 @@ use gyre_dataflow::{
     Epoch, Job, MAX_EPOCHS_IN_FLIGHT, QueryError, SnapshotCheckedJob, Worker, WorkerError,
     catch_panic,
 };
-use gyre_service::checkpoint::{RunInfo, StoreEvent};
-use gyre_service::control::{
+use gyre_protocol::checkpoint::{RunInfo, StoreEvent};
+use gyre_protocol::control::{
     ClusterView, ControlMessage, DeploymentRole, JobWindow, MemoryUsage, ReplayPlan, WorkerReport,
     count_epochs,
 };
-use gyre_service::execution::{SentHop, WorkerMessage, WorkerReply};
-use gyre_service::input::LogMessage;
-use gyre_service::job_crash::WorkerScope;
-use gyre_service::memory::{MemoryGuard, MemoryLimit};
-use gyre_service::{
+use gyre_protocol::execution::{SentHop, WorkerMessage, WorkerReply};
+use gyre_protocol::input::LogMessage;
+use gyre_protocol::job_crash::WorkerScope;
+use gyre_protocol::memory::{MemoryGuard, MemoryLimit};
+use gyre_protocol::{
     Address, Fatal, Instant, Message, Notice, Outbox, Reply, Service, ServiceContext, ServiceId,
     WorkerId, memory,
 };

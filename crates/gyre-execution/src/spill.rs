@@ -9,10 +9,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use gyre_service::WorkerId;
+use gyre_protocol::WorkerId;
 
-use gyre_storage::frame::{append_frame, split_frame};
-use gyre_storage::{File, FileSystem, corruption_error};
+use gyre_fs::frame::{append_frame, split_frame};
+use gyre_fs::{File, FileSystem, corruption_error};
 
 const ROOT_DIRECTORY: &str = "batches";
 

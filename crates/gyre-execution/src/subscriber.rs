@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use bytes::{Bytes, BytesMut};
 use gyre_dataflow::{BatchDigest, Epoch};
-use gyre_service::execution::{
+use gyre_protocol::execution::{
     DigestPage, ExchangeMessage, Fragment, RoundPosition, WorkerMessage,
 };
-use gyre_service::{Address, Outbox};
+use gyre_protocol::{Address, Outbox};
 
 use super::publisher::InstanceId;
 use super::replay_check::ReceivedDigests;
@@ -185,7 +185,7 @@ fn split_into_pages(digests: Vec<(Epoch, BatchDigest)>) -> Vec<DigestPage> {
 
 #[cfg(test)]
 mod tests {
-    use gyre_service::{Message, NodeId, Output};
+    use gyre_protocol::{Message, NodeId, Output};
 
     use super::*;
     use crate::replay_check::ExpectedDigests;

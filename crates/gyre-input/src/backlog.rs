@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use gyre_log::partition::PartitionState;
-use gyre_service::control::ClusterView;
-use gyre_service::{ClusterConfig, Epoch, Instant};
+use gyre_protocol::control::ClusterView;
+use gyre_protocol::{ClusterConfig, Epoch, Instant};
 
 /// While the workers are behind, no seal follows one that is this much later than the seal of the oldest
 /// incomplete epoch, and at least [`MIN_SPAN_INTERVALS`] intervals later.

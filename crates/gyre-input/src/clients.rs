@@ -8,12 +8,12 @@ use gyre_log::partition::{
     PRODUCER_PAGE_LENGTH, PartitionRequest, PartitionResponse, ProducerSelection, RecordRange,
     SavedRecord, validate_producer_name,
 };
-use gyre_service::control::ClusterView;
-use gyre_service::input::{
+use gyre_protocol::control::ClusterView;
+use gyre_protocol::input::{
     ClientKey, LogError, LogReply, LogRequest, LogResponse, REQUEST_TIMEOUT, ReadPage, ReadRequest,
     Receipt,
 };
-use gyre_service::{ClusterConfig, Epoch, Instant, NodeId};
+use gyre_protocol::{ClusterConfig, Epoch, Instant, NodeId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::router::PartitionResult;

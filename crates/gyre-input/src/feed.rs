@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 
 use gyre_log::Groups;
 use gyre_log::partition::{PartitionState, RecordPage, RecordRange, SavedRecord};
-use gyre_service::control::InputSnapshot;
-use gyre_service::input::{
+use gyre_protocol::control::InputSnapshot;
+use gyre_protocol::input::{
     BatchKind, InputDelivery, LogError, LogMessage, SavedBatch, SnapshotPartDecoder,
 };
-use gyre_service::{Epoch, Instant};
+use gyre_protocol::{Epoch, Instant};
 
 pub(super) fn count_payload_bytes(page: &RecordPage) -> usize {
     let get_length = |record: &SavedRecord| match record {

@@ -2,10 +2,10 @@
 
 use gyre_log::DiskActivity;
 use gyre_log::partition::Partitions;
-use gyre_service::control::{LogReport, PartitionReport, ReplicaReport};
-use gyre_service::input::{LogError, LogReply, LogResponse};
-use gyre_service::metrics::{Metric, Registry};
-use gyre_service::{DiskForecaster, Instant};
+use gyre_protocol::control::{LogReport, PartitionReport, ReplicaReport};
+use gyre_protocol::input::{LogError, LogReply, LogResponse};
+use gyre_protocol::metrics::{Metric, Registry};
+use gyre_protocol::{DiskForecaster, Instant};
 
 use crate::sync_monitor::SyncMonitor;
 

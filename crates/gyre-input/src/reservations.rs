@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gyre_log::partition::PartitionEnvironment;
-use gyre_service::control::ClusterView;
-use gyre_service::input::{
+use gyre_protocol::control::ClusterView;
+use gyre_protocol::input::{
     ClientKey, LogError, LogReply, LogRequest, LogResponse, PeerBody, PeerQueue, REQUEST_TIMEOUT,
     ReservationMessage, ReservationStep,
 };
-use gyre_service::{Epoch, Instant, NodeId};
+use gyre_protocol::{Epoch, Instant, NodeId};
 
 /// The time after which a batch is rejected if the arbiter has not answered.
 const DECISION_TIMEOUT: Duration = Duration::from_secs(1);

@@ -10,9 +10,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gyre_log::partition::{Outcome, PartitionRequest, PartitionResponse, RequestOrigin};
-use gyre_service::control::ClusterView;
-use gyre_service::input::{Attempt, LogError, PeerBody, PeerQueue};
-use gyre_service::{Instant, NodeId};
+use gyre_protocol::control::ClusterView;
+use gyre_protocol::input::{Attempt, LogError, PeerBody, PeerQueue};
+use gyre_protocol::{Instant, NodeId};
 
 /// The first delay between two searches for a leader. It doubles up to the maximum.
 const MIN_LOCATE_INTERVAL: Duration = Duration::from_millis(10);
@@ -298,9 +298,9 @@ impl<Owner> PartitionRouter<Owner> {
 
 #[cfg(test)]
 mod tests {
-    use gyre_service::control::build_initial_view;
-    use gyre_service::input::REQUEST_TIMEOUT;
-    use gyre_service::testing::build_cluster;
+    use gyre_protocol::control::build_initial_view;
+    use gyre_protocol::input::REQUEST_TIMEOUT;
+    use gyre_protocol::testing::build_cluster;
 
     use super::*;
 

@@ -16,9 +16,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_log::partition::Partitions;
-use gyre_service::control::{ClusterView, ControlMessage};
-use gyre_service::input::{PeerBody, PeerQueue, list_seal_branches};
-use gyre_service::{Address, ClusterConfig, Epoch, Instant, NodeId, Outbox, Settings};
+use gyre_protocol::control::{ClusterView, ControlMessage};
+use gyre_protocol::input::{PeerBody, PeerQueue, list_seal_branches};
+use gyre_protocol::{Address, ClusterConfig, Epoch, Instant, NodeId, Outbox, Settings};
 
 use crate::backlog::{SealBacklog, count_pipeline_stages, has_input_spike};
 

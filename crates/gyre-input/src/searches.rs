@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gyre_log::partition::Partitions;
-use gyre_service::input::{PeerBody, PeerQueue};
-use gyre_service::{Instant, NodeId};
+use gyre_protocol::input::{PeerBody, PeerQueue};
+use gyre_protocol::{Instant, NodeId};
 
 /// A router that still needs the leader asks again well within this time.
 const SEARCH_LIFETIME: Duration = Duration::from_secs(1);

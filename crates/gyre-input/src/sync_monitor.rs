@@ -5,8 +5,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use gyre_service::Instant;
-use gyre_service::control::{ClusterView, DiskSpeed};
+use gyre_protocol::Instant;
+use gyre_protocol::control::{ClusterView, DiskSpeed};
 
 /// A disk is fast once no sync has exceeded this duration for [`RECOVERY_TIME`].
 const MAX_FAST_SYNC_TIME: Duration = Duration::from_millis(40);
@@ -131,8 +131,8 @@ impl SyncMonitor {
 
 #[cfg(test)]
 mod tests {
-    use gyre_service::control::build_initial_view;
-    use gyre_service::testing::build_cluster;
+    use gyre_protocol::control::build_initial_view;
+    use gyre_protocol::testing::build_cluster;
 
     use super::*;
 

@@ -6,7 +6,7 @@
 //! - [`partition`] defines the input log on top: batches, seals and producer deduplication.
 //!
 //! The crate has no sockets, threads or clocks. Callers deliver messages and pass the time, and
-//! all file I/O goes through [`gyre_storage::FileSystem`].
+//! all file I/O goes through [`gyre_fs::FileSystem`].
 //!
 //! # Example
 //!
@@ -31,7 +31,7 @@
 //! let config = GroupsConfig {
 //!     node: 0,
 //!     incarnation: 1,
-//!     file_system: Arc::new(gyre_storage::SimulatedFileSystem::new(0)),
+//!     file_system: Arc::new(gyre_fs::SimulatedFileSystem::new(0)),
 //!     directory: "log".into(),
 //!     owner: Default::default(),
 //!     initial_placements: vec![placement.clone()],

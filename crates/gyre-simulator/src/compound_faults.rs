@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use gyre_service::NodeId;
-use gyre_service::control::ClusterView;
+use gyre_protocol::NodeId;
+use gyre_protocol::control::ClusterView;
 use rand::seq::SliceRandom;
 
 use crate::Violation;

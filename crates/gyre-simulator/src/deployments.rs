@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use gyre_dataflow::Job;
 use gyre_dataflow::testing::draw_layout;
 use gyre_model::JobSettings;
-use gyre_service::control::{
+use gyre_protocol::control::{
     AbortCause, AdminCommand, ClusterView, DeploymentRequest, NewJob, RequiredHistory, RolloutPhase,
 };
 use gyre_social::SocialJob;
@@ -158,8 +158,8 @@ pub(crate) mod tests {
     use std::time::Duration;
 
     use gyre_dataflow::{Grid, HISTORY_EPOCHS};
-    use gyre_service::input::{LogRequest, LogResponse};
-    use gyre_service::{Address, NodeId};
+    use gyre_protocol::input::{LogRequest, LogResponse};
+    use gyre_protocol::{Address, NodeId};
 
     use super::*;
     use crate::faults::record_fault;

@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use gyre_service::NodeId;
-use gyre_service::input::list_seal_relays;
+use gyre_protocol::NodeId;
+use gyre_protocol::input::list_seal_relays;
 
 use crate::faults::{list_pairs, mark_faulty, record_fault, set_blocked};
 use crate::handle::WorldHandle;

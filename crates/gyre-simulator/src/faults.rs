@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use gyre_service::NodeId;
+use gyre_protocol::NodeId;
 use rand::seq::SliceRandom;
 
 use crate::handle::WorldHandle;

@@ -12,12 +12,12 @@ use futures::channel::{mpsc, oneshot};
 use futures::future::{Either, select};
 use futures::{FutureExt, StreamExt};
 use gyre_dataflow::{Epoch, Partitioner, QueryError, QueryTransport};
-use gyre_service::control::{
+use gyre_protocol::control::{
     ClusterView, ControlError, ControlMessage, ControlRequest, ControlResult,
 };
-use gyre_service::execution::WorkerMessage;
-use gyre_service::input::{LogError, LogMessage, LogReply, LogRequest};
-use gyre_service::{Address, Message, Reply, RequestId};
+use gyre_protocol::execution::WorkerMessage;
+use gyre_protocol::input::{LogError, LogMessage, LogReply, LogRequest};
+use gyre_protocol::{Address, Message, Reply, RequestId};
 use gyre_social::Reader;
 use rand::Rng;
 use rand::rngs::SmallRng;

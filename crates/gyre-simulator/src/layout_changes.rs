@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use gyre_dataflow::{Grid, WorkerLayout};
 use gyre_model::JobSettings;
-use gyre_service::control::{AdminCommand, DeploymentRequest, RequiredHistory, RolloutPhase};
+use gyre_protocol::control::{AdminCommand, DeploymentRequest, RequiredHistory, RolloutPhase};
 
 use crate::handle::WorldHandle;
 use crate::operator::{

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use gyre_control::save_view;
-use gyre_service::control::{
+use gyre_fs::SimulatedFileSystem;
+use gyre_protocol::control::{
     AdminCommand, ClusterStatus, ControlError, ControlReply, ControlRequest, ControlResult,
     Redundancy,
 };
-use gyre_storage::SimulatedFileSystem;
 
 use crate::checker::{check_zone_spread, describe_view};
 use crate::handle::WorldHandle;

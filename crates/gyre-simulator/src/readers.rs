@@ -5,8 +5,8 @@ use std::convert::Infallible;
 use gyre_dataflow::{Epoch, HISTORY_EPOCHS, QueryError};
 use gyre_model::AccountId;
 use gyre_model::api::{PathRequest, RankRequest, ResultStatus, TraversalDirection};
-use gyre_service::control::{ControlReply, ControlRequest};
-use gyre_service::input::{BatchKind, LogRequest, LogResponse, ReadRequest};
+use gyre_protocol::control::{ControlReply, ControlRequest};
+use gyre_protocol::input::{BatchKind, LogRequest, LogResponse, ReadRequest};
 
 use gyre_social::{TraversalError, TraversalLimits};
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use gyre_dataflow::Epoch;
 use gyre_dataflow::codec::{decode, encode};
-use gyre_service::control::{AdminCommand, ClusterView, Rebuild, RebuildGoal, RebuildStage};
+use gyre_protocol::control::{AdminCommand, ClusterView, Rebuild, RebuildGoal, RebuildStage};
 
 use crate::Violation;
 use crate::handle::WorldHandle;

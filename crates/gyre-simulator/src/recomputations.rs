@@ -5,9 +5,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use gyre_dataflow::Epoch;
+use gyre_fs::FileSystem;
 use gyre_model::RankScale;
-use gyre_service::control::{AdminCommand, DeploymentRequest, NewJob, StateReset};
-use gyre_storage::FileSystem;
+use gyre_protocol::control::{AdminCommand, DeploymentRequest, NewJob, StateReset};
 
 use crate::deployments::{describe_job, expect_takeover, send_request};
 use crate::handle::WorldHandle;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gyre_service::control::{AdminCommand, ControlError};
+use gyre_protocol::control::{AdminCommand, ControlError};
 
 use crate::handle::WorldHandle;
 use crate::operator::{administer, remove_node, replace_node, wait_for_health};

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join_all, select_all};
-use gyre_service::NodeId;
+use gyre_protocol::NodeId;
 
 use crate::faults::record_fault;
 use crate::handle::WorldHandle;

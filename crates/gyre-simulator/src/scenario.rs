@@ -6,7 +6,7 @@ use std::time::Duration;
 use gyre_dataflow::testing::draw_layout;
 use gyre_dataflow::{Grid, WorkerLayout};
 use gyre_model::JobSettings;
-use gyre_service::{Settings, Zone};
+use gyre_protocol::{Settings, Zone};
 use gyre_social::SocialJob;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_service::control::{
+use gyre_protocol::control::{
     AdminCommand, ClusterSettings, ControlReply, SettingValues, SettingsProposal,
 };
 

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use gyre_dataflow::QueryError;
 use gyre_model::api::GroupRow;
 use gyre_model::{AccountId, ViewCatalog, ViewRule};
-use gyre_service::input::{AppendRequest, BatchKind, ProducerSequence};
+use gyre_protocol::input::{AppendRequest, BatchKind, ProducerSequence};
 
 use crate::Violation;
 use crate::checker::compare_values;

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 
-use gyre_service::input::{
+use gyre_protocol::input::{
     AppendRequest, BatchKind, LogError, LogRequest, LogResponse, ProducerSequence,
 };
 use rand::Rng;

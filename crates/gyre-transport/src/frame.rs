@@ -282,7 +282,7 @@ mod tests {
 
     #[test]
     fn record_holds_a_partition_state_with_a_full_producer_table() {
-        let length = gyre_service::input::MAX_PRODUCER_TABLE_BYTES + (32 << 20);
+        let length = gyre_protocol::input::MAX_PRODUCER_TABLE_BYTES + (32 << 20);
         let write_body = |buffer: &mut BytesMut| buffer.put_bytes(0, length);
         let result = RecordBuffer::default().push_record(Priority::Normal, write_body);
         assert_eq!(result, Ok(LENGTH_BYTES + length));

@@ -33,8 +33,8 @@ use self::frame::RecordBuffer;
 use self::link::PeerLink;
 pub use self::packet::Packet;
 pub use self::reactor::resolve_address;
-use gyre_service::metrics::{Metric, Registry};
-use gyre_service::{ClusterConfig, Fatal, Lane, NodeId, ServiceId};
+use gyre_protocol::metrics::{Metric, Registry};
+use gyre_protocol::{ClusterConfig, Fatal, Lane, NodeId, ServiceId};
 
 use self::reactor::{CommandSender, Reactor, ReactorCommand};
 

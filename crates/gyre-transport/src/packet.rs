@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::io;
 
 use bytes::BytesMut;
-use gyre_service::{ClusterConfig, ClusterId, Lane, Message, NodeHistory, NodeId, ServiceId};
+use gyre_protocol::{ClusterConfig, ClusterId, Lane, Message, NodeHistory, NodeId, ServiceId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind, Read, Write};
 use std::time::Duration;
 
-use gyre_service::metrics::{Metric, Registry};
+use gyre_protocol::metrics::{Metric, Registry};
 use mio::net::TcpStream;
 use socket2::{SockRef, TcpKeepalive};
 

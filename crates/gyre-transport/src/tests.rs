@@ -5,8 +5,8 @@ use std::net::TcpStream;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
-use gyre_service::control::{ControlReply, EncodedSummary};
-use gyre_service::{ClusterId, Message, NodeDescriptor, Reply, RequestId};
+use gyre_protocol::control::{ControlReply, EncodedSummary};
+use gyre_protocol::{ClusterId, Message, NodeDescriptor, Reply, RequestId};
 
 use super::*;
 use crate::CertificateAuthority;

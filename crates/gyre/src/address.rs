@@ -7,7 +7,7 @@ use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use gyre_service::{NodeDescriptor, NodeId};
+use gyre_protocol::{NodeDescriptor, NodeId};
 use gyre_transport::resolve_address;
 use tokio::net::{TcpListener, TcpSocket};
 

@@ -9,9 +9,9 @@ mod sparse_arena;
 
 use std::time::{Duration, Instant};
 
-use gyre_cluster::NodeHandle;
-use gyre_service::WorkerId;
-use gyre_service::control::{MemoryUsage, RefusalReason};
+use gyre_node::NodeHandle;
+use gyre_protocol::WorkerId;
+use gyre_protocol::control::{MemoryUsage, RefusalReason};
 use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
 use rlimit::Resource;
 
@@ -173,9 +173,9 @@ pub async fn manage_pages(node: NodeHandle) {
         mi_option_purge_delay,
         ALLOCATOR_PURGE_DELAY.as_millis() as _,
     );
-    gyre_dataflow::set_mapping_hook(gyre_service::guard_mapping);
+    gyre_dataflow::set_mapping_hook(gyre_protocol::guard_mapping);
     if get_mapping_limit().is_none() {
-        gyre_service::set_release_hook(|| mimalloc::collect(true));
+        gyre_protocol::set_release_hook(|| mimalloc::collect(true));
     }
     let mut policy = PurgePolicy::new(Instant::now());
     let mut complete_epoch = node.watch_complete();
@@ -317,7 +317,7 @@ mod tests {
         let mut policy = PurgePolicy::new(now);
         policy.record_refusal(
             now,
-            &RefusalReason::FailoverReserve(gyre_service::NodeId(1)),
+            &RefusalReason::FailoverReserve(gyre_protocol::NodeId(1)),
         );
         assert!(policy.observe(now, usage, true).must_purge);
         assert!(!policy.observe(now, usage, true).must_purge);

@@ -10,9 +10,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use gyre_cluster::NodeConfig;
-use gyre_server::TokenScope;
-use gyre_service::{ClusterConfig, NodeDescriptor, NodeId};
+use gyre_http::TokenScope;
+use gyre_node::NodeConfig;
+use gyre_protocol::{ClusterConfig, NodeDescriptor, NodeId};
 use gyre_transport::Credentials;
 use serde::{Deserialize, Serialize};
 

@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use gyre_client::{Client, Method};
 use gyre_dataflow::WorkerLayout;
+use gyre_http::{convert_regions, describe_regions, list_job_values};
 use gyre_job::Application;
 use gyre_model::JobSettings;
 use gyre_model::api::{
     DeploymentLayout, DeploymentPhase, Deployments, ErrorCode, NewDeployment, Status,
 };
-use gyre_server::{convert_regions, describe_regions, list_job_values};
 use gyre_tools::{ConnectionArgs, print_diagnostic, print_outcome, read_job_settings};
 
 use crate::group_options::GroupOptions;

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use gyre_cluster::config_file::{decode_json, encode_json, write_private_file};
+use gyre_node::config_file::{decode_json, encode_json, write_private_file};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

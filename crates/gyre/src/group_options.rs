@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use gyre_dataflow::{Grid, Job, WorkerLayout};
-use gyre_service::ClusterConfig;
+use gyre_protocol::ClusterConfig;
 
 /// One `--group NAME=SHAPE`.
 #[derive(Clone, Debug)]

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use anyhow::{Context, Result, ensure};
-use gyre_service::Zone;
+use gyre_protocol::Zone;
 
 use crate::address::NodeAddress;
 

@@ -8,8 +8,8 @@ use anyhow::{Context, Result, ensure};
 use gyre_job::{Application, ConfiguredJob, list_result_names};
 use gyre_model::api::BUILT_IN_BUILD;
 use gyre_model::{EventFormat, JobSettings};
-use gyre_service::ClusterConfig;
-use gyre_service::control::FirstJob;
+use gyre_protocol::ClusterConfig;
+use gyre_protocol::control::FirstJob;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::job_file::configure_stored_job;

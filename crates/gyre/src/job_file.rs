@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use gyre_dataflow::Job;
 use gyre_job::{Application, ConfiguredJob, list_result_names};
 use gyre_model::JobSettings;
-use gyre_service::ClusterConfig;
+use gyre_protocol::ClusterConfig;
 use gyre_tools::read_job_settings;
 
 /// Configures `application` with the job file at `path`, or with the default settings.

@@ -4,8 +4,8 @@ use std::num::NonZero;
 
 use anyhow::{Result, bail};
 use gyre_dataflow::{Job, LayoutRequest, WorkerLayout};
-use gyre_service::control::REPLICA_COUNT;
-use gyre_service::{ClusterConfig, interleave_zones};
+use gyre_protocol::control::REPLICA_COUNT;
+use gyre_protocol::{ClusterConfig, interleave_zones};
 use gyre_tools::parse_count;
 use indicatif::{HumanBytes, HumanCount};
 
@@ -63,7 +63,7 @@ impl SizingOptions {
         let workers_per_node = cluster.worker_count() / (node_count - cluster.count_spares());
         let worker_memory_bytes = match self.host_memory {
             Some(gibibytes) => (u64::from(gibibytes.get()) << 30) / workers_per_node as u64,
-            None => gyre_service::memory::measure_total_bytes()
+            None => gyre_protocol::memory::measure_total_bytes()
                 .map_or(ASSUMED_WORKER_MEMORY_BYTES, |bytes| {
                     bytes / count_cores() as u64
                 }),
@@ -257,8 +257,8 @@ impl LayoutPlanner<'_> {
 
 #[cfg(test)]
 mod tests {
-    use gyre_service::control::MemoryUsage;
-    use gyre_service::testing::build_cluster;
+    use gyre_protocol::control::MemoryUsage;
+    use gyre_protocol::testing::build_cluster;
 
     use crate::Application;
 

@@ -77,10 +77,7 @@ pub fn start_logging(format: LogFormat, default_level: Level) -> io::Result<()> 
 fn translate_module_paths(directives: String) -> String {
     let modules = ["checkpoint", "control", "execution", "input", "transport"];
     modules.iter().fold(directives, |directives, module| {
-        directives.replace(
-            &format!("gyre_cluster::{module}"),
-            &format!("gyre_{module}"),
-        )
+        directives.replace(&format!("gyre_node::{module}"), &format!("gyre_{module}"))
     })
 }
 
@@ -143,10 +140,10 @@ impl Write for RecordWriter {
 mod tests {
     #[test]
     fn filter_accepts_the_module_paths_of_release_0_1() {
-        let directives = "info,gyre_cluster::control::tree=debug,gyre_cluster::runtime=warn";
+        let directives = "info,gyre_node::control::tree=debug,gyre_node::runtime=warn";
         assert_eq!(
             super::translate_module_paths(directives.to_owned()),
-            "info,gyre_control::tree=debug,gyre_cluster::runtime=warn"
+            "info,gyre_control::tree=debug,gyre_node::runtime=warn"
         );
     }
 }

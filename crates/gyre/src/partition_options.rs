@@ -1,7 +1,7 @@
 //! The option of `up` and `init` that sets the number of log partitions.
 
 use anyhow::{Result, bail, ensure};
-use gyre_service::ClusterConfig;
+use gyre_protocol::ClusterConfig;
 
 /// The most base workers for which one of them decodes the input.
 const MAX_WORKERS_PER_PARTITION: usize = 4;
@@ -69,7 +69,7 @@ fn choose_default_count(cluster: &ClusterConfig, event_rate: u64) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use gyre_service::testing::build_cluster;
+    use gyre_protocol::testing::build_cluster;
 
     use super::*;
 

@@ -5,8 +5,8 @@ use std::io::{Write, stdout};
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use gyre_client::{Method, encode_path};
+use gyre_http::{TOKEN_ID_LENGTH, TokenScope, generate_token, hash_token};
 use gyre_model::api::{SettingList, TokenList};
-use gyre_server::{TOKEN_ID_LENGTH, TokenScope, generate_token, hash_token};
 use gyre_tools::ConnectionArgs;
 
 /// Show or change the settings of all nodes

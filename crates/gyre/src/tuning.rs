@@ -4,7 +4,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
 use gyre_dataflow::MAX_EPOCHS_IN_FLIGHT;
-use gyre_service::Settings;
+use gyre_protocol::Settings;
 use serde_json::{Map, Value};
 
 /// The fields of [`Settings`] that come from the job file and from `gyre init`.

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use gyre_dataflow::{Iteration, TableId};
-use gyre_storage::frame::{append_frame, append_frame_with};
-use gyre_storage::{FileSystem, SimulatedFileSystem};
+use gyre_fs::frame::{append_frame, append_frame_with};
+use gyre_fs::{FileSystem, SimulatedFileSystem};
 
 use super::{
     Directory, Expiry, Extent, FORMAT, RunError, RunId, RunReader, RunVerifier, TableMerger,

@@ -1,9 +1,9 @@
 //! The file format of a run: key-value records, sorted within each table.
 //!
-//! A file is a sequence of [checksummed frames](gyre_storage::frame), then 8 bytes:
+//! A file is a sequence of [checksummed frames](gyre_fs::frame), then 8 bytes:
 //!
 //! 1. a header with the magic, the format version and the [`RunOwner`], or before version 3
-//!    [a label](gyre_storage::owner_label) in its place;
+//!    [a label](gyre_fs::owner_label) in its place;
 //! 2. for each table in order of id, blocks of [records](record) in order of key;
 //! 3. the [`Directory`], encoded with `postcard`;
 //! 4. the offset of the directory's frame, little-endian.
@@ -23,9 +23,9 @@ use std::path::Path;
 
 use gyre_dataflow::TableId;
 use gyre_dataflow::codec::{DecodeError, decode, encode};
-use gyre_service::checkpoint::RunId;
-use gyre_storage::FileFormat;
-use gyre_storage::owner_label::{FileLabeler, OwnerLabel, parse_label};
+use gyre_fs::FileFormat;
+use gyre_fs::owner_label::{FileLabeler, OwnerLabel, parse_label};
+use gyre_protocol::checkpoint::RunId;
 use serde::{Deserialize, Serialize};
 
 pub(super) use expiry::Expiry;
@@ -135,8 +135,8 @@ struct Extent {
 
 #[cfg(test)]
 mod tests {
-    use gyre_storage::frame::{append_frame, split_frame};
-    use gyre_storage::{FileSystem, SimulatedFileSystem};
+    use gyre_fs::frame::{append_frame, split_frame};
+    use gyre_fs::{FileSystem, SimulatedFileSystem};
 
     use super::*;
 

@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use gyre_dataflow::TableId;
-use gyre_service::checkpoint::RunId;
-use gyre_storage::frame::{HEADER_LENGTH, read_frame};
-use gyre_storage::{File, FileSystem, corruption_error, is_corruption};
+use gyre_fs::frame::{HEADER_LENGTH, read_frame};
+use gyre_fs::{File, FileSystem, corruption_error, is_corruption};
+use gyre_protocol::checkpoint::RunId;
 
 use super::record::{BLOCK_PADDING, RecordLocation};
 use super::{Directory, Expiry, Extent, RunOwner, RunRecord, TRAILER_LENGTH};

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use gyre_dataflow::TableId;
 use gyre_dataflow::codec::encode;
-use gyre_service::checkpoint::{RunId, RunInfo};
-use gyre_storage::frame::{append_frame, append_frame_with};
-use gyre_storage::{File, FileSystem};
+use gyre_fs::frame::{append_frame, append_frame_with};
+use gyre_fs::{File, FileSystem};
+use gyre_protocol::checkpoint::{RunId, RunInfo};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::{Directory, Expiry, Extent, FORMAT, RunOwner, RunRecord};

@@ -1,7 +1,7 @@
 //! Turns an operator's command into the next view.
 
-use gyre_service::NodeId;
-use gyre_service::control::{AdminCommand, ClusterView, ControlError, NodeInfo, NodeState};
+use gyre_protocol::NodeId;
+use gyre_protocol::control::{AdminCommand, ClusterView, ControlError, NodeInfo, NodeState};
 
 use super::{Controller, LeaderState};
 

@@ -3,11 +3,11 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use gyre_service::control::{
+use gyre_protocol::control::{
     BlockReason, BlockedOn, ClusterView, MemoryUsage, WaitCause, WorkerPlacement, WorkerWait,
     count_epochs,
 };
-use gyre_service::{Epoch, Instant, NodeId};
+use gyre_protocol::{Epoch, Instant, NodeId};
 
 use super::crash_loops::find_crashed_hosts;
 use super::observations::Observations;

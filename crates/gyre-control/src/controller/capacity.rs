@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use gyre_dataflow::{WorkerGroup, WorkerLayout};
-use gyre_service::NodeId;
-use gyre_service::control::{DeploymentRole, NodeState};
+use gyre_protocol::NodeId;
+use gyre_protocol::control::{DeploymentRole, NodeState};
 
 use super::draft::Draft;
 use super::health::scores::compute_median;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use gyre_service::control::{AbortCause, AbortReason};
-use gyre_service::{Epoch, Instant};
+use gyre_protocol::control::{AbortCause, AbortReason};
+use gyre_protocol::{Epoch, Instant};
 
 /// The longest epoch during a deployment, in epoch intervals.
 const MAX_INTERVAL_FACTOR: u32 = 16;

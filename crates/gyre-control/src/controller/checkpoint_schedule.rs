@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use gyre_service::control::{CheckpointSchedule, InstanceReport, StoredCheckpoints, count_epochs};
-use gyre_service::{Epoch, Instant, NodeId};
+use gyre_protocol::control::{CheckpointSchedule, InstanceReport, StoredCheckpoints, count_epochs};
+use gyre_protocol::{Epoch, Instant, NodeId};
 
 use super::draft::Draft;
 use super::twin_delays::TwinDelays;

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_service::control::{
+use gyre_protocol::control::{
     CHECKPOINT_COPY_COUNT, CommittedCheckpoint, DeploymentRole, count_epochs,
 };
-use gyre_service::{Epoch, Instant, NodeId};
+use gyre_protocol::{Epoch, Instant, NodeId};
 
 use super::checkpoint_schedule::{CheckpointScheduler, roll_back_workers};
 use super::copies::choose_successor;

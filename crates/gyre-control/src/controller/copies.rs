@@ -9,8 +9,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::control::DeploymentRole;
-use gyre_service::{Instant, NodeId};
+use gyre_protocol::control::DeploymentRole;
+use gyre_protocol::{Instant, NodeId};
 
 use super::capacity::{MemoryFit, can_fit_workers_of, estimate_copy_fit};
 use super::draft::Draft;

@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gyre_service::control::{ClusterView, HostFailures, count_epochs};
-use gyre_service::{Instant, NodeId};
+use gyre_protocol::control::{ClusterView, HostFailures, count_epochs};
+use gyre_protocol::{Instant, NodeId};
 
 use super::draft::Draft;
 

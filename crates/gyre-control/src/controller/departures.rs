@@ -2,8 +2,8 @@
 //!
 //! Both need reports that the other nodes hold the node's logs. A missing report proves nothing.
 
-use gyre_service::NodeId;
-use gyre_service::control::{ControlError, NodeState};
+use gyre_protocol::NodeId;
+use gyre_protocol::control::{ControlError, NodeState};
 
 use super::group_health::GroupHealth;
 use super::{Controller, LeaderState};

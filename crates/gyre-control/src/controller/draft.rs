@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use gyre_service::control::{
+use gyre_protocol::control::{
     ClusterView, DiskFault, InitialPlacement, InstanceReport, NodeReport, NodeState, REPLICA_COUNT,
 };
-use gyre_service::{Epoch, NodeId, Settings};
+use gyre_protocol::{Epoch, NodeId, Settings};
 
 use super::LeaderState;
 use super::health::scores::compute_median;

@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, BinaryHeap};
 
-use gyre_service::NodeId;
-use gyre_service::control::{MemoryUsage, NodeState, REPLICA_COUNT, RefusalReason, WaitCause};
+use gyre_protocol::NodeId;
+use gyre_protocol::control::{MemoryUsage, NodeState, REPLICA_COUNT, RefusalReason, WaitCause};
 
 use super::LeaderState;
 use super::capacity::{WARNING_PERCENT, WorkerSizes};

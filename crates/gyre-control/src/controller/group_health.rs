@@ -5,8 +5,8 @@
 
 use std::fmt;
 
-use gyre_service::NodeId;
-use gyre_service::control::{PartitionReport, ReplicaReport};
+use gyre_protocol::NodeId;
+use gyre_protocol::control::{PartitionReport, ReplicaReport};
 
 use super::{Controller, LeaderState};
 

@@ -1,7 +1,7 @@
 //! The size of an initial load, which the workers see only after all of it is saved.
 
 use gyre_dataflow::LoadLimits;
-use gyre_service::control::KeySketch;
+use gyre_protocol::control::KeySketch;
 
 use super::draft::Draft;
 use super::memory::list_instance_reports;

@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::control::{InstanceReport, MemoryShortage, RefusalReason};
-use gyre_service::{Instant, NodeId};
+use gyre_protocol::control::{InstanceReport, MemoryShortage, RefusalReason};
+use gyre_protocol::{Instant, NodeId};
 
 use super::draft::Draft;
 use super::failover_reserve::FailoverReserve;

@@ -10,8 +10,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::control::MemoryUsage;
-use gyre_service::{Instant, NodeId};
+use gyre_protocol::control::MemoryUsage;
+use gyre_protocol::{Instant, NodeId};
 
 use super::capacity::WorkerSizes;
 use super::draft::Draft;

@@ -1,7 +1,7 @@
 //! Keeps summaries from filling the disks of the metadata group, which could then commit no prune.
 
-use gyre_service::control::{BlockReason, BlockedOn, ClusterView};
-use gyre_service::{Instant, NodeId};
+use gyre_protocol::control::{BlockReason, BlockedOn, ClusterView};
+use gyre_protocol::{Instant, NodeId};
 
 use super::blocked_on::describe_block;
 use super::{Controller, LeaderState};

@@ -78,8 +78,8 @@ use self::replicas::ReplicaPlanner;
 use self::rollouts::RolloutPlanner;
 use self::settling::SettlingTracker;
 pub(super) use self::status::build_local_status;
-use gyre_service::control::{ClusterView, InitialPlacement, NodeReport, PartitionReport};
-use gyre_service::{Epoch, Instant, NodeId, Settings};
+use gyre_protocol::control::{ClusterView, InitialPlacement, NodeReport, PartitionReport};
+use gyre_protocol::{Epoch, Instant, NodeId, Settings};
 
 use self::workers::WorkerPlanner;
 use super::peer_monitor::PeerMonitor;

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use gyre_service::control::{
+use gyre_protocol::control::{
     ClusterView, InstanceReport, NodeReport, PartitionReport, StoredCheckpoints,
 };
-use gyre_service::{Instant, NodeId, Settings};
+use gyre_protocol::{Instant, NodeId, Settings};
 
 /// Nodes report once per `failure_timeout`. A report is stale after this many of them.
 const REPORT_LIFETIME_IN_TIMEOUTS: u32 = 3;

@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::control::{ClusterView, MemoryUsage, Rebuild, RebuildGoal};
-use gyre_service::{Instant, NodeId};
+use gyre_protocol::control::{ClusterView, MemoryUsage, Rebuild, RebuildGoal};
+use gyre_protocol::{Instant, NodeId};
 
 use super::draft::Draft;
 use super::health::HealthTracker;

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_service::control::{
+use gyre_protocol::control::{
     AbortCause, ClusterView, MemoryRemedy, REBUILD_GENERATION_FLAG, Rebuild, RebuildAttempt,
     RebuildError, RebuildGoal, RebuildReport, RebuildStage,
 };
-use gyre_service::{Epoch, Instant};
+use gyre_protocol::{Epoch, Instant};
 
 use super::Controller;
 use super::draft::Draft;

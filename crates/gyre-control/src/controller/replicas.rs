@@ -9,8 +9,8 @@
 
 use std::cell::LazyCell;
 
-use gyre_service::NodeId;
-use gyre_service::control::{NodeState, PartitionReport, REPLICA_COUNT};
+use gyre_protocol::NodeId;
+use gyre_protocol::control::{NodeState, PartitionReport, REPLICA_COUNT};
 
 use super::draft::Draft;
 use super::health::slow_disks::{has_fast_disk, has_outlier_disk};

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::{Instant, NodeId};
+use gyre_protocol::{Instant, NodeId};
 
 use super::capacity::{MemoryFit, estimate_memory_fit};
 use super::crash_loops::find_crashed_hosts;

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use gyre_service::NodeId;
+use gyre_protocol::NodeId;
 
 use super::draft::Draft;
 use super::workers::WorkerMove;

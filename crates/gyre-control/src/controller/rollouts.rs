@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_service::control::{
+use gyre_protocol::control::{
     AbortCause, AbortReason, CHECKPOINT_COPY_COUNT, ClusterView, Computation, Deployment,
     DeploymentRole, InstanceReport, MemoryUsage, NodeState, RebuildReport, RebuildStage,
     RolloutPhase, SnapshotStart, WaitCause, WorkerPlacement, count_epochs,
 };
-use gyre_service::{Epoch, Instant, NodeId};
+use gyre_protocol::{Epoch, Instant, NodeId};
 
 use super::catch_up::{AwaitedStep, EpochThrottle, Progress, ProgressMonitor, StallMonitor};
 use super::checkpoints::CheckpointPlanner;
@@ -495,12 +495,12 @@ fn place_candidate(draft: &mut Draft, start: Option<SnapshotStart>) -> Option<Aw
             (draft.get_slowdown(node) * 100.0) as u32,
         )
     });
-    let mut nodes = gyre_service::interleave_zones(nodes, |&node| draft.zones.get_zone(node));
+    let mut nodes = gyre_protocol::interleave_zones(nodes, |&node| draft.zones.get_zone(node));
     nodes.sort_by_key(|&node| draft.get_load(node).instance_count());
     nodes.truncate(request.node_count.clamp(request.copy_count, instance_count));
     // The copies of a worker are half of this list apart.
     nodes.sort_by_key(|&node| (&view.nodes[&node].zone, node));
-    let home_nodes = gyre_service::control::spread_instances(&nodes, instance_count);
+    let home_nodes = gyre_protocol::control::spread_instances(&nodes, instance_count);
     let place_worker = |worker: usize| {
         let (primary, copy) = (
             home_nodes[worker],

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gyre_service::Instant;
+use gyre_protocol::Instant;
 
 use super::draft::Draft;
 

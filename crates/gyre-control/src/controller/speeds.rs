@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use gyre_service::NodeId;
+use gyre_protocol::NodeId;
 
 use super::draft::Draft;
 

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use gyre_service::control::{BlockReason, BlockedOn, DiskFault};
+use gyre_protocol::control::{BlockReason, BlockedOn, DiskFault};
 
 use super::blocked_on::describe_block;
 use super::group_health::GroupHealth;

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use gyre_service::control::{
+use gyre_protocol::control::{
     BlockReason, BlockedOn, CHECKPOINT_COPY_COUNT, ClusterStatus, ClusterView, InitialPlacement,
     NodeReport, NodeRole, NodeState, NodeStatus, PartitionReport, REPLICA_COUNT, Redundancy,
     WorkerStatus, count_epochs,
 };
-use gyre_service::{Epoch, Instant, NodeId, Settings};
+use gyre_protocol::{Epoch, Instant, NodeId, Settings};
 
 use super::blocked_on::{
     describe_block, explain_disk_fault, list_blocking_workers, list_failed_instances,

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use gyre_service::Instant;
+use gyre_protocol::Instant;
 
 /// The timeout of the first pause. It doubles after each pause that ends without a takeover.
 const MIN_TIMEOUT: Duration = Duration::from_secs(1);

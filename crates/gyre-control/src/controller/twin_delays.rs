@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::control::{CHECKPOINT_COPY_COUNT, DeploymentRole, StoredCheckpoints};
-use gyre_service::{Instant, NodeId};
+use gyre_protocol::control::{CHECKPOINT_COPY_COUNT, DeploymentRole, StoredCheckpoints};
+use gyre_protocol::{Instant, NodeId};
 
 use super::draft::Draft;
 

@@ -7,8 +7,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use gyre_service::control::NodeState;
-use gyre_service::{Instant, NodeId};
+use gyre_protocol::control::NodeState;
+use gyre_protocol::{Instant, NodeId};
 
 use super::capacity::{MemoryFit, can_fit_workers_of, estimate_memory_fit};
 use super::copies::CopyPlanner;

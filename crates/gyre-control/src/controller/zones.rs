@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
-use gyre_service::control::{ClusterView, NodeInfo, NodeState, REPLICA_COUNT};
-use gyre_service::{NodeId, Zone};
+use gyre_protocol::control::{ClusterView, NodeInfo, NodeState, REPLICA_COUNT};
+use gyre_protocol::{NodeId, Zone};
 
 /// The zones of a view's members. The nodes without a zone count as one zone.
 #[derive(Clone, Copy)]

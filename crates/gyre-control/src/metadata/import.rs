@@ -9,13 +9,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use gyre_fs::{FileSystem, OsFileSystem};
 use gyre_log::{GroupImporter, ImportedLog, StateMachine};
-use gyre_service::control::{
+use gyre_protocol::control::{
     ClusterView, Deployment, EncodedSummary, InitialPlacement, InputSnapshot, JobVersion,
     build_initial_view, find_binary,
 };
-use gyre_service::{ClusterConfig, Epoch, NodeHistory, NodeId, input};
-use gyre_storage::{FileSystem, OsFileSystem};
+use gyre_protocol::{ClusterConfig, Epoch, NodeHistory, NodeId, input};
 use serde::{Deserialize, Serialize};
 
 use super::{DIRECTORY, GROUP, MetadataCommand, MetadataState};

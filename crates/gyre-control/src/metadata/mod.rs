@@ -17,11 +17,11 @@ use gyre_log::{
 
 use self::state::MetadataChange;
 pub(super) use self::state::{MetadataCommand, MetadataState, SummaryTail};
-use gyre_service::control::{
+use gyre_protocol::control::{
     ClusterView, ControlMessage, ControlPeerMessage, EncodedSummary, PartitionReport,
     limit_summaries,
 };
-use gyre_service::{Address, Epoch, Fatal, Instant, NodeId, Outbox, ServiceContext};
+use gyre_protocol::{Address, Epoch, Fatal, Instant, NodeId, Outbox, ServiceContext};
 
 use self::summary_reader::SummaryReader;
 use super::feed::MetadataFeed;

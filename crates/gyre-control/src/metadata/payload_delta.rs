@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use fast_rsync::{Signature, SignatureOptions};
-use gyre_service::Epoch;
+use gyre_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
 /// The payload lengths for which a delta is computed. A longer payload would delay heartbeats.

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use gyre_log::StateMachine;
-use gyre_service::control::{
+use gyre_protocol::control::{
     ClusterView, EncodedSummary, MAX_DELTA_BASE_AGE, SummaryOffer, ViewDelta, count_epochs,
 };
-use gyre_service::{Epoch, tagged};
+use gyre_protocol::{Epoch, tagged};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use gyre_log::Groups;
-use gyre_service::Epoch;
-use gyre_service::control::EncodedSummary;
+use gyre_protocol::Epoch;
+use gyre_protocol::control::EncodedSummary;
 
 use super::GROUP;
 use super::payload_delta::apply_delta;

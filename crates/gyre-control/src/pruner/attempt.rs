@@ -4,11 +4,11 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_service::control::{
+use gyre_protocol::control::{
     AdminCommand, ClusterView, InputSnapshot, MAX_PENDING_REBUILDS, RebuildError, RebuildGoal,
     RebuildReport, RebuildStage,
 };
-use gyre_service::{Epoch, Instant};
+use gyre_protocol::{Epoch, Instant};
 
 use super::decision::{Decision, SnapshotChoice};
 use super::{PruneAction, PruneError, PruneOutcome, PruneReply};

@@ -5,9 +5,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use gyre_service::control::{ClusterView, InputSnapshot, NodeStatus, get_window_start};
-use gyre_service::input::ReadRequest;
-use gyre_service::{Epoch, NodeId};
+use gyre_protocol::control::{ClusterView, InputSnapshot, NodeStatus, get_window_start};
+use gyre_protocol::input::ReadRequest;
+use gyre_protocol::{Epoch, NodeId};
 
 use super::attempt::{SnapshotProgress, Stop};
 use super::{PruneAction, PruneOutcome, PruneReply};

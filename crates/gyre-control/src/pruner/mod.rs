@@ -13,11 +13,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_service::control::{
+use gyre_protocol::control::{
     AdminCommand, ClusterView, ControlError, InputSnapshot, NodeStatus, RebuildReport,
 };
-use gyre_service::input::{BatchKind, ReadRequest, SavedBatch};
-use gyre_service::{Epoch, Instant, NodeId};
+use gyre_protocol::input::{BatchKind, ReadRequest, SavedBatch};
+use gyre_protocol::{Epoch, Instant, NodeId};
 
 use self::attempt::{Attempt, SnapshotProgress, Stop};
 

@@ -1,7 +1,7 @@
-use gyre_service::control::{
+use gyre_protocol::control::{
     ClusterSettings, RebuildError, RebuildGoal, RebuildStage, build_initial_view,
 };
-use gyre_service::testing::build_cluster;
+use gyre_protocol::testing::build_cluster;
 
 use super::attempt::find_last_obsolete_rebuild;
 use super::decision::compute_required_bytes;

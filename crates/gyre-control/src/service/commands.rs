@@ -15,8 +15,8 @@ mod history;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use gyre_service::control::{AdminCommand, CommandFence, CommandTicket, ControlError};
-use gyre_service::{Instant, NodeId};
+use gyre_protocol::control::{AdminCommand, CommandFence, CommandTicket, ControlError};
+use gyre_protocol::{Instant, NodeId};
 
 use self::history::CommandHistory;
 

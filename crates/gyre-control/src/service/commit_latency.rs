@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gyre_service::{Epoch, Instant};
+use gyre_protocol::{Epoch, Instant};
 
 /// A commit that takes longer is slow. A healthy one takes a few milliseconds.
 const MAX_LATENCY: Duration = Duration::from_millis(100);

@@ -3,13 +3,13 @@
 //! With empty disks they cannot tell a restart from the first start, and a sole replica cannot tell
 //! that its disk is from before other nodes joined. Nor do they know those nodes' addresses. So the
 //! members keep contacting them, and they start alone only after an operator's
-//! [activation](gyre_service::Activation). The log partitions form only after a view is confirmed.
+//! [activation](gyre_protocol::Activation). The log partitions form only after a view is confirmed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::control::{ControlPeerMessage, NodeState, send_to_peer};
-use gyre_service::{FormationPhase, Instant, NodeId, Outbox};
+use gyre_protocol::control::{ControlPeerMessage, NodeState, send_to_peer};
+use gyre_protocol::{FormationPhase, Instant, NodeId, Outbox};
 
 use super::ControlService;
 

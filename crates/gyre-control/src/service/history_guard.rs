@@ -1,14 +1,14 @@
 //! Decides which node stops when two histories, or a history and its fork, meet.
 //!
-//! [`NodeHistory`](gyre_service::NodeHistory) keeps every other message of another history from the
+//! [`NodeHistory`](gyre_protocol::NodeHistory) keeps every other message of another history from the
 //! services, so only its pings and pongs arrive here.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 
-use gyre_service::control::ControlPeerMessage;
-use gyre_service::{Fatal, Instant, NodeId, ServiceContext};
+use gyre_protocol::control::ControlPeerMessage;
+use gyre_protocol::{Fatal, Instant, NodeId, ServiceContext};
 
 use super::ControlService;
 use crate::history_file::{
@@ -212,8 +212,8 @@ impl ControlService {
 mod tests {
     use std::sync::Arc;
 
-    use gyre_service::testing::{build_cluster, create_context};
-    use gyre_storage::SimulatedFileSystem;
+    use gyre_fs::SimulatedFileSystem;
+    use gyre_protocol::testing::{build_cluster, create_context};
 
     use super::*;
 

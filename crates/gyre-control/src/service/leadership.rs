@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_log::NotLeader;
-use gyre_service::control::{
+use gyre_protocol::control::{
     AdminCommand, ClusterStatus, ClusterView, ControlPeerMessage, ControlReply, NodeReport,
     SettingsProposal, ViewDelta, send_to_peer,
 };
-use gyre_service::input::LogMessage;
-use gyre_service::{Address, Fatal, Instant, NodeId, Outbox};
+use gyre_protocol::input::LogMessage;
+use gyre_protocol::{Address, Fatal, Instant, NodeId, Outbox};
 
 use super::ControlService;
 use super::commands::CommandTable;
@@ -305,7 +305,7 @@ impl ControlService {
                 gyre_log::injected_bugs::InjectedBug::CompleteEarly,
             ) {
                 self.feed
-                    .record_summary(gyre_service::control::EncodedSummary {
+                    .record_summary(gyre_protocol::control::EncodedSummary {
                         epoch: record.epoch,
                         sealed_at: record.sealed_at,
                         payload: summary.payload.clone(),

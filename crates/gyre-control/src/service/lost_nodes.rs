@@ -3,8 +3,8 @@
 //! The node that has the request declares the member lost to the replicas. Only the leader decides
 //! whether the removal is valid, so the declaration expires with the request.
 
-use gyre_service::control::{AdminCommand, ControlError, ControlPeerMessage, send_to_peer};
-use gyre_service::{Instant, NodeId, Outbox};
+use gyre_protocol::control::{AdminCommand, ControlError, ControlPeerMessage, send_to_peer};
+use gyre_protocol::{Instant, NodeId, Outbox};
 
 use super::ControlService;
 use crate::controller::create_data_loss_error;

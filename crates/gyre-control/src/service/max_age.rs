@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gyre_service::{Epoch, Instant};
+use gyre_protocol::{Epoch, Instant};
 
 use super::ControlService;
 use crate::cluster_clock::ClusterTime;
@@ -38,7 +38,7 @@ impl ControlService {
             gyre_log::injected_bugs::InjectedBug::TrustLocalSettings,
         ) {
             let values = &self.context.settings.proposal.as_ref()?.stored_values;
-            let value = values.get(gyre_service::control::ClusterSettings::MAX_AGE)?;
+            let value = values.get(gyre_protocol::control::ClusterSettings::MAX_AGE)?;
             return humantime::parse_duration(value).ok();
         }
         self.feed.view().settings.as_ref()?.get_max_age()

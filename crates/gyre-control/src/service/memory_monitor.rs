@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use gyre_service::control::{ClusterView, MemoryUsage};
-use gyre_service::memory::MemoryLimit;
-use gyre_service::metrics::Metric;
-use gyre_service::{Instant, ServiceContext};
+use gyre_protocol::control::{ClusterView, MemoryUsage};
+use gyre_protocol::memory::MemoryLimit;
+use gyre_protocol::metrics::Metric;
+use gyre_protocol::{Instant, ServiceContext};
 
 /// A sample reads several files, so a node that is far from its limit takes few.
 const RELAXED_INTERVAL: Duration = Duration::from_secs(2);

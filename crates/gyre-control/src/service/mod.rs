@@ -23,12 +23,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_service::control::{
+use gyre_protocol::control::{
     ClusterView, ControlMessage, ControlPeerMessage, InitialPlacement, LeaderPath, NodeReport,
     WaitCause, WorkerReport, build_initial_view, send_to_peer,
 };
-use gyre_service::metrics::Metric;
-use gyre_service::{
+use gyre_protocol::metrics::Metric;
+use gyre_protocol::{
     Address, Fatal, Instant, Message, NodeId, Notice, Outbox, Service, ServiceContext,
 };
 

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use gyre_service::control::{ControlPeerMessage, ControlRequest, send_to_peer};
-use gyre_service::{Fatal, Instant, NodeId, Outbox};
+use gyre_protocol::control::{ControlPeerMessage, ControlRequest, send_to_peer};
+use gyre_protocol::{Fatal, Instant, NodeId, Outbox};
 
 use super::ControlService;
 use super::requests::{Origin, ReadRequester};

@@ -6,9 +6,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use gyre_service::control::{QueryRoutes, send_to_peer};
-use gyre_service::input::list_seal_relays;
-use gyre_service::{Instant, NodeId, Notice, Outbox};
+use gyre_protocol::control::{QueryRoutes, send_to_peer};
+use gyre_protocol::input::list_seal_relays;
+use gyre_protocol::{Instant, NodeId, Notice, Outbox};
 
 use super::ControlService;
 use crate::tree::Tree;

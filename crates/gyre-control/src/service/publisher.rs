@@ -3,9 +3,9 @@
 use std::io;
 use std::sync::Arc;
 
-use gyre_service::control::{ClusterView, NodeState};
-use gyre_service::metrics::Metric;
-use gyre_service::{Epoch, Fatal, Notice, Outbox, ServiceContext};
+use gyre_protocol::control::{ClusterView, NodeState};
+use gyre_protocol::metrics::Metric;
+use gyre_protocol::{Epoch, Fatal, Notice, Outbox, ServiceContext};
 
 use crate::feed::MetadataFeed;
 use crate::view_file::{has_same_membership, write_view_file};

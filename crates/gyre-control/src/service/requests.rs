@@ -10,11 +10,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_service::control::{
+use gyre_protocol::control::{
     CommandFence, ControlError, ControlPeerMessage, ControlReply, ControlRequest, ControlResult,
     EncodedSummary, MAX_SUMMARIES_PER_REPLY, send_to_peer,
 };
-use gyre_service::{Address, Epoch, Instant, NodeId, Outbox, RateLimiter, RequestId};
+use gyre_protocol::{Address, Epoch, Instant, NodeId, Outbox, RateLimiter, RequestId};
 
 use super::{ControlService, REQUEST_TIMEOUT_IN_TIMEOUTS};
 use crate::controller::build_local_status;

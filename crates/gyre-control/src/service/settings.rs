@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_service::control::{
+use gyre_protocol::control::{
     ClusterSettings, ControlPeerMessage, ControlReply, SettingsProposal, SettingsSource,
     send_to_peer,
 };
-use gyre_service::{Fatal, Instant, NodeId, Outbox};
+use gyre_protocol::{Fatal, Instant, NodeId, Outbox};
 
 use super::ControlService;
 

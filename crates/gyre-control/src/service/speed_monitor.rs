@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use gyre_service::{Clock, Instant};
+use gyre_protocol::{Clock, Instant};
 
 use super::ControlService;
 

@@ -7,10 +7,10 @@ use std::io;
 use std::sync::Arc;
 
 use gyre_log::{GroupMessage, WitnessAnswer, Witnesses};
-use gyre_service::control::{
+use gyre_protocol::control::{
     ClusterView, ControlPeerMessage, NodeState, WitnessReply, send_to_peer,
 };
-use gyre_service::{Instant, NodeId, Notice, Outbox};
+use gyre_protocol::{Instant, NodeId, Notice, Outbox};
 
 use super::ControlService;
 

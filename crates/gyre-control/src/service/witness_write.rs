@@ -5,10 +5,10 @@
 use std::collections::BTreeSet;
 
 use gyre_log::Witnesses;
-use gyre_service::control::{
+use gyre_protocol::control::{
     ClusterView, ControlPeerMessage, WitnessRecord, WitnessReply, send_to_peer,
 };
-use gyre_service::{Instant, NodeId, Outbox, Settings};
+use gyre_protocol::{Instant, NodeId, Outbox, Settings};
 
 /// What a leader needs write quorums to confirm.
 #[derive(PartialEq)]

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::control::{ControlPeerMessage, FeedPosition, LeaderPath, Update, send_to_peer};
-use gyre_service::{Instant, NodeId, Outbox, Settings};
+use gyre_protocol::control::{ControlPeerMessage, FeedPosition, LeaderPath, Update, send_to_peer};
+use gyre_protocol::{Instant, NodeId, Outbox, Settings};
 
 use super::{Tree, get_max_silence};
 use crate::feed::MetadataFeed;

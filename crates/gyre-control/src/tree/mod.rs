@@ -16,8 +16,8 @@ use std::time::Duration;
 pub(super) use self::children::Children;
 pub(super) use self::read_relay::{ReadRelay, get_min_read_interval};
 pub(super) use self::uplink::Uplink;
-use gyre_service::control::{ClusterView, REPLICA_COUNT};
-use gyre_service::{NodeId, Settings};
+use gyre_protocol::control::{ClusterView, REPLICA_COUNT};
+use gyre_protocol::{NodeId, Settings};
 
 /// Three levels reach 1,884 nodes, and a level adds at most twelve socket writes of latency.
 const FAN_OUT: usize = 12;
@@ -91,8 +91,8 @@ impl<'a> Tree<'a> {
 
 #[cfg(test)]
 mod tests {
-    use gyre_service::control::build_initial_view;
-    use gyre_service::testing::build_cluster;
+    use gyre_protocol::control::build_initial_view;
+    use gyre_protocol::testing::build_cluster;
 
     use super::*;
 

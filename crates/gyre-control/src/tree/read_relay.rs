@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::control::ClusterView;
-use gyre_service::{Instant, NodeId};
+use gyre_protocol::control::ClusterView;
+use gyre_protocol::{Instant, NodeId};
 
 use super::FAN_OUT;
 

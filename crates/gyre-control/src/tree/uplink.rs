@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::control::{ClusterView, LeaderPath};
-use gyre_service::{Instant, NodeId, Settings};
+use gyre_protocol::control::{ClusterView, LeaderPath};
+use gyre_protocol::{Instant, NodeId, Settings};
 
 use super::{Tree, get_max_silence};
 use crate::peer_monitor::PeerMonitor;
@@ -296,8 +296,8 @@ impl Uplink {
 
 #[cfg(test)]
 mod tests {
-    use gyre_service::control::{NodeState, build_initial_view};
-    use gyre_service::testing::build_cluster;
+    use gyre_protocol::control::{NodeState, build_initial_view};
+    use gyre_protocol::testing::build_cluster;
 
     use super::*;
 

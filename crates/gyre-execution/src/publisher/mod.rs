@@ -7,8 +7,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use gyre_dataflow::Epoch;
-use gyre_service::execution::{ExchangeMessage, Fragment, Fragments, RoundPosition, WorkerMessage};
-use gyre_service::{Address, NodeId, Outbox, Settings};
+use gyre_protocol::execution::{
+    ExchangeMessage, Fragment, Fragments, RoundPosition, WorkerMessage,
+};
+use gyre_protocol::{Address, NodeId, Outbox, Settings};
 
 use self::subscription::Subscription;
 use super::flush::FlushPolicy;

@@ -1,8 +1,8 @@
 //! What one subscriber needs, and its credit.
 
 use gyre_dataflow::{Epoch, SortedMap};
-use gyre_service::NodeId;
-use gyre_service::execution::RoundPosition;
+use gyre_protocol::NodeId;
+use gyre_protocol::execution::RoundPosition;
 
 /// The bytes that a batch counts as in addition to its payload.
 const BATCH_OVERHEAD: usize = 64;

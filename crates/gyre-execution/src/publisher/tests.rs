@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
-use gyre_service::{Message, Output};
-use gyre_storage::SimulatedFileSystem;
+use gyre_fs::SimulatedFileSystem;
+use gyre_protocol::{Message, Output};
 
 use super::*;
 use crate::batch_log::BatchLog;

@@ -1,4 +1,4 @@
-use gyre_service::{Message, NodeId, Output, Reply};
+use gyre_protocol::{Message, NodeId, Output, Reply};
 
 use super::*;
 

@@ -6,9 +6,9 @@
 use std::ops::Range;
 
 use gyre_dataflow::{Epoch, EpochInput, Worker};
-use gyre_service::control::ReplayPlan;
-use gyre_service::input::InputDelivery;
-use gyre_service::{Outbox, ServiceContext};
+use gyre_protocol::control::ReplayPlan;
+use gyre_protocol::input::InputDelivery;
+use gyre_protocol::{Outbox, ServiceContext};
 
 use crate::feed::InputFeed;
 use crate::segments::{MAX_SEGMENT_EPOCHS, SegmentPart, Segmenter};
@@ -131,10 +131,10 @@ mod tests {
     use std::sync::{Arc, Mutex};
 
     use gyre_dataflow::{Context, Dataflow, Grid, Job, QueryError, QueryHandler, WorkerConfig};
-    use gyre_service::input::{LogMessage, SavedBatch};
-    use gyre_service::testing::{build_cluster, create_context};
-    use gyre_service::{Message, NodeId, Output};
-    use gyre_storage::SimulatedFileSystem;
+    use gyre_fs::SimulatedFileSystem;
+    use gyre_protocol::input::{LogMessage, SavedBatch};
+    use gyre_protocol::testing::{build_cluster, create_context};
+    use gyre_protocol::{Message, NodeId, Output};
 
     use super::*;
 

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use gyre_service::control::{ClusterView, MemoryUsage, RebuildError};
-use gyre_service::memory::MemoryLimit;
-use gyre_service::{Instant, ServiceContext};
+use gyre_protocol::control::{ClusterView, MemoryUsage, RebuildError};
+use gyre_protocol::memory::MemoryLimit;
+use gyre_protocol::{Instant, ServiceContext};
 
 use super::Failure;
 

@@ -1,4 +1,4 @@
-//! The service that hosts one worker of a [rebuild](gyre_service::control::Rebuild).
+//! The service that hosts one worker of a [rebuild](gyre_protocol::control::Rebuild).
 //!
 //! It runs the same instance as the live job's Worker service, but offers no summary and saves no
 //! checkpoint. No failure stops the node: the service reports it, and drops the worker.
@@ -14,12 +14,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_dataflow::{Job, QueryError};
-use gyre_service::control::{ControlMessage, RebuildError, RebuildReport};
-use gyre_service::execution::{WorkerMessage, WorkerReply};
-use gyre_service::input::LogMessage;
-use gyre_service::job_crash::WorkerScope;
-use gyre_service::memory::release_free_pages;
-use gyre_service::{
+use gyre_protocol::control::{ControlMessage, RebuildError, RebuildReport};
+use gyre_protocol::execution::{WorkerMessage, WorkerReply};
+use gyre_protocol::input::LogMessage;
+use gyre_protocol::job_crash::WorkerScope;
+use gyre_protocol::memory::release_free_pages;
+use gyre_protocol::{
     Address, Fatal, Instant, Message, Notice, Outbox, Output, SNAPSHOT_RESERVE_GAUGE, Service,
     ServiceContext, WorkerId,
 };

@@ -5,8 +5,8 @@
 
 use std::collections::VecDeque;
 
-use gyre_service::execution::{ExchangeMessage, WorkerMessage};
-use gyre_service::{Address, Instant, NodeId, Outbox, RateLimiter};
+use gyre_protocol::execution::{ExchangeMessage, WorkerMessage};
+use gyre_protocol::{Address, Instant, NodeId, Outbox, RateLimiter};
 
 /// The messages that wait for the rate limit. The subscribers' credit bounds them.
 pub(super) struct BatchPacer {
@@ -51,7 +51,7 @@ impl BatchPacer {
 
 #[cfg(test)]
 mod tests {
-    use gyre_service::execution::{Fragment, RoundPosition};
+    use gyre_protocol::execution::{Fragment, RoundPosition};
 
     use super::*;
 

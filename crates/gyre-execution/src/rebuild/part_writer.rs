@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use gyre_service::control::{InputSnapshot, RebuildReport};
-use gyre_service::input::{
+use gyre_protocol::control::{InputSnapshot, RebuildReport};
+use gyre_protocol::input::{
     AppendRequest, BatchKind, LogError, LogMessage, LogReply, LogRequest, LogResponse,
     encode_snapshot_part,
 };
-use gyre_service::{Address, Epoch, Instant, NodeId, Outbox, RequestId, ServiceContext, WorkerId};
+use gyre_protocol::{Address, Epoch, Instant, NodeId, Outbox, RequestId, ServiceContext, WorkerId};
 
 use super::Failure;
 

@@ -7,14 +7,14 @@ use bytes::Bytes;
 use gyre_checkpoint::StoreClient;
 use gyre_dataflow::codec::{decode, encode};
 use gyre_dataflow::{CompactedJob, Epoch, Job, QueryError, SnapshotCheckedJob};
-use gyre_service::control::{
+use gyre_protocol::control::{
     AdvanceRequest, ClusterView, ControlError, JobWindow, RECENT_EPOCH_COUNT, RebuildError,
     RebuildGoal, RebuildReport, RebuildStage, ReplayPlan, WaitCause, count_epochs,
 };
-use gyre_service::execution::{WorkerMessage, WorkerReply};
-use gyre_service::input::LogError;
-use gyre_service::memory::release_free_pages;
-use gyre_service::{
+use gyre_protocol::execution::{WorkerMessage, WorkerReply};
+use gyre_protocol::input::LogError;
+use gyre_protocol::memory::release_free_pages;
+use gyre_protocol::{
     Address, Instant, Message, NodeId, Notice, Outbox, Reply, ServiceContext, ServiceId, WorkerId,
 };
 

@@ -8,20 +8,20 @@ use std::time::Duration;
 use gyre_checkpoint::StoreService;
 use gyre_dataflow::{Epoch, codec};
 use gyre_execution::WorkerService;
-use gyre_service::control::{
+use gyre_fs::SimulatedFileSystem;
+use gyre_protocol::control::{
     ClusterView, CommittedCheckpoint, ControlMessage, ControlReply, ControlRequest, EncodedSummary,
     NodeState, StoreReport, WorkerPlacement, build_initial_view,
 };
-use gyre_service::execution::{ExchangeMessage, WorkerMessage, WorkerReply};
-use gyre_service::input::{InputDelivery, LogMessage, SavedBatch};
-use gyre_service::memory::MemoryReading;
-use gyre_service::metrics::Registry;
-use gyre_service::testing::{ManualClock, Network, ServiceHost, build_cluster, create_context};
-use gyre_service::{
+use gyre_protocol::execution::{ExchangeMessage, WorkerMessage, WorkerReply};
+use gyre_protocol::input::{InputDelivery, LogMessage, SavedBatch};
+use gyre_protocol::memory::MemoryReading;
+use gyre_protocol::metrics::Registry;
+use gyre_protocol::testing::{ManualClock, Network, ServiceHost, build_cluster, create_context};
+use gyre_protocol::{
     Address, Clock, ClusterConfig, ClusterId, Delivery, Envelope, Instant, Lane, Message, NodeId,
     Notice, Outbox, Output, Reply, RequestId, Service, ServiceContext, ServiceId, Settings,
 };
-use gyre_storage::SimulatedFileSystem;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_dataflow::{Epoch, Grid, QueryError};
-use gyre_service::control::Deployment;
-use gyre_service::execution::WorkerReply;
-use gyre_service::{Address, NodeId, Settings};
+use gyre_protocol::control::Deployment;
+use gyre_protocol::execution::WorkerReply;
+use gyre_protocol::{Address, NodeId, Settings};
 
 use crate::cluster::Cluster;
 use crate::{SMALL, restart_node};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gyre_service::{NodeId, Settings};
+use gyre_protocol::{NodeId, Settings};
 
 use crate::SMALL;
 use crate::cluster::Cluster;

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_dataflow::{Epoch, QueryError};
-use gyre_service::control::JobVersion;
-use gyre_service::execution::{WorkerMessage, WorkerReply};
-use gyre_service::{Address, NodeId, Settings};
+use gyre_protocol::control::JobVersion;
+use gyre_protocol::execution::{WorkerMessage, WorkerReply};
+use gyre_protocol::{Address, NodeId, Settings};
 
 use crate::cluster::Cluster;
 use crate::job::{FAULT_EPOCH, Fault};
@@ -125,7 +125,7 @@ fn job_version_that_cannot_be_configured_stops_the_worker() {
         binary_index: 0,
         window_epochs: Epoch::MAX,
     });
-    deployments.current = Some(gyre_service::control::Deployment {
+    deployments.current = Some(gyre_protocol::control::Deployment {
         layout: gyre_dataflow::Grid::for_worker_count(2).into(),
         copy_count: 1,
         job_version: 1,

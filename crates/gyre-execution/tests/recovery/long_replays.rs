@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use gyre_service::{NodeId, Settings};
-use gyre_storage::FileSystem;
+use gyre_fs::FileSystem;
+use gyre_protocol::{NodeId, Settings};
 
 use crate::cluster::{CHECKPOINT_INTERVAL, Cluster};
 use crate::job::Workload;
@@ -72,7 +72,7 @@ fn generation_resumes_from_a_checkpoint_before_the_released_batches() {
     for (node, image) in images {
         cluster.crash_node(NodeId(node as u32));
         cluster.disks[node].restore_image(&image);
-        cluster.set_node_state(NodeId(node as u32), gyre_service::control::NodeState::Up);
+        cluster.set_node_state(NodeId(node as u32), gyre_protocol::control::NodeState::Up);
     }
     cluster.view.committed_checkpoint = older_checkpoint;
     cluster.publish_view();

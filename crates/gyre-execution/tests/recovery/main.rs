@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use cluster::Cluster;
 use gyre_dataflow::QueryError;
-use gyre_service::control::NodeState;
-use gyre_service::{Address, NodeId, RequestId, Settings};
-use gyre_storage::FileSystem;
+use gyre_fs::FileSystem;
+use gyre_protocol::control::NodeState;
+use gyre_protocol::{Address, NodeId, RequestId, Settings};
 use job::Workload;
 use rand::Rng;
 

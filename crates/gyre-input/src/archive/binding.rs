@@ -6,10 +6,10 @@
 
 use gyre_archive::{Archive, ArchiveId, Task};
 use gyre_log::partition::ObjectId;
-use gyre_service::control::{
+use gyre_protocol::control::{
     AdminCommand, ClusterSettings, ClusterView, CommandTicket, ControlMessage, ControlRequest,
 };
-use gyre_service::{Address, Instant, NodeId, Outbox, RequestId, ServiceContext};
+use gyre_protocol::{Address, Instant, NodeId, Outbox, RequestId, ServiceContext};
 
 use super::RETRY_DELAY;
 

@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use gyre_archive::{Archive, ArchiveError, Task};
 use gyre_log::partition::ObjectId;
-use gyre_service::control::{ClusterView, ControlMessage, ControlRequest};
-use gyre_service::input::{PeerBody, PeerQueue};
-use gyre_service::{Address, Instant, NodeId, Outbox, RequestId};
+use gyre_protocol::control::{ClusterView, ControlMessage, ControlRequest};
+use gyre_protocol::input::{PeerBody, PeerQueue};
+use gyre_protocol::{Address, Instant, NodeId, Outbox, RequestId};
 
 use super::binding::count_members;
 

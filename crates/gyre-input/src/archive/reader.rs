@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use gyre_archive::{Archive, ArchiveError, Task};
 use gyre_log::partition::{ArchivedRange, PartitionResponse, RecordPage};
-use gyre_service::input::LogError;
-use gyre_service::metrics::Metric;
-use gyre_service::{Epoch, Instant, ServiceContext};
+use gyre_protocol::input::LogError;
+use gyre_protocol::metrics::Metric;
+use gyre_protocol::{Epoch, Instant, ServiceContext};
 
 use super::POLL_INTERVAL;
 use crate::router::PartitionResult;

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use gyre_archive::{Archive, ArchiveError, ArchiveId, MAX_OBJECT_BYTES, Task};
 use gyre_log::partition::{ObjectBuilder, ObjectId, Partitions};
-use gyre_service::control::{ClusterSettings, ClusterView, ControlReply, ControlResult};
-use gyre_service::input::PeerQueue;
-use gyre_service::metrics::Metric;
-use gyre_service::{Epoch, Instant, NodeId, Outbox, RequestId, ServiceContext};
+use gyre_protocol::control::{ClusterSettings, ClusterView, ControlReply, ControlResult};
+use gyre_protocol::input::PeerQueue;
+use gyre_protocol::metrics::Metric;
+use gyre_protocol::{Epoch, Instant, NodeId, Outbox, RequestId, ServiceContext};
 
 use super::binding::{ArchiveBinder, get_archive_id};
 use super::confirmation::{Confirmation, ObjectLookups};

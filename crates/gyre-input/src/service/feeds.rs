@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use gyre_log::partition::{PartitionRequest, PartitionResponse};
-use gyre_service::control::ClusterView;
-use gyre_service::execution::WorkerMessage;
-use gyre_service::input::{LogError, LogMessage, REQUEST_TIMEOUT};
-use gyre_service::{Address, Instant, Outbox, ServiceId};
+use gyre_protocol::control::ClusterView;
+use gyre_protocol::execution::WorkerMessage;
+use gyre_protocol::input::{LogError, LogMessage, REQUEST_TIMEOUT};
+use gyre_protocol::{Address, Instant, Outbox, ServiceId};
 
 use super::{LogService, Owner};
 use crate::feed::{PartitionFeed, count_payload_bytes};

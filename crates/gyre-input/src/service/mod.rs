@@ -13,14 +13,14 @@ use gyre_log::partition::{
     DiskShortage, MemoryBudget, PartitionResponse, Partitions, PartitionsConfig, SealClaim,
 };
 use gyre_log::{CopyStream, Groups, GroupsConfig, Placement};
-use gyre_service::control::{
+use gyre_protocol::control::{
     ClusterSettings, ClusterView, ControlMessage, PartitionPlacement, RebuildGoal, RebuildStage,
     build_initial_view,
 };
-use gyre_service::input::{
+use gyre_protocol::input::{
     Attempt, ClientKey, LogErasure, LogError, LogMessage, LogRequest, LogResponse, PeerQueue,
 };
-use gyre_service::{
+use gyre_protocol::{
     Address, Fatal, Instant, Message, NodeId, Notice, Outbox, RateLimiter, Reply, Service,
     ServiceContext, ServiceId,
 };
@@ -82,7 +82,7 @@ impl LogService {
             node: node.0,
             incarnation: context.incarnation,
             file_system: Arc::clone(&context.file_system),
-            directory: gyre_service::input::DIRECTORY.into(),
+            directory: gyre_protocol::input::DIRECTORY.into(),
             owner: context.build_log_owner(),
             initial_placements: view.partitions.iter().map(convert_placement).collect(),
             heartbeat_interval: settings.heartbeat_interval,

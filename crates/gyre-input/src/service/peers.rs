@@ -1,8 +1,8 @@
 //! The messages between the Log services of different nodes.
 
 use gyre_log::partition::PartitionRequest;
-use gyre_service::input::{LogMessage, LogPeerMessage, PeerBody};
-use gyre_service::{Address, Instant, NodeId, Outbox};
+use gyre_protocol::input::{LogMessage, LogPeerMessage, PeerBody};
+use gyre_protocol::{Address, Instant, NodeId, Outbox};
 
 use super::LogService;
 use crate::clients::Action;

@@ -1,8 +1,8 @@
 //! Asks the other partitions to grant the claims of the local leaders.
 
 use gyre_log::partition::{PartitionRequest, PartitionResponse, SealClaim};
-use gyre_service::Instant;
-use gyre_service::input::REQUEST_TIMEOUT;
+use gyre_protocol::Instant;
+use gyre_protocol::input::REQUEST_TIMEOUT;
 
 use super::{LogService, Owner};
 use crate::router::PartitionResult;

@@ -1,8 +1,8 @@
 //! Moving old records to the archive, and reading them back.
 
-use gyre_service::Settings;
-use gyre_service::control::{ClusterSettings, CommittedCheckpoint, InputSnapshot};
-use gyre_service::input::LogError;
+use gyre_protocol::Settings;
+use gyre_protocol::control::{ClusterSettings, CommittedCheckpoint, InputSnapshot};
+use gyre_protocol::input::LogError;
 
 use crate::cluster::Cluster;
 use crate::contract::{create_manual_settings, create_read, fill_epochs, read_batches};

@@ -7,16 +7,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_archive::Archive;
+use gyre_fs::SimulatedFileSystem;
 use gyre_input::LogService;
-use gyre_service::control::{
+use gyre_protocol::control::{
     ClusterView, CommittedCheckpoint, ControlMessage, ControlReply, ControlRequest,
     PartitionReport, build_initial_view,
 };
-use gyre_service::execution::WorkerMessage;
-use gyre_service::input::{LogMessage, LogReply, LogRequest};
-use gyre_service::testing::{ManualClock, Network, ServiceHost, build_cluster, create_context};
-use gyre_service::*;
-use gyre_storage::SimulatedFileSystem;
+use gyre_protocol::execution::WorkerMessage;
+use gyre_protocol::input::{LogMessage, LogReply, LogRequest};
+use gyre_protocol::testing::{ManualClock, Network, ServiceHost, build_cluster, create_context};
+use gyre_protocol::*;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 

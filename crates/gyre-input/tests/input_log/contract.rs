@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_service::Settings;
-use gyre_service::control::{InputSnapshot, RebuildGoal, RebuildStage};
-use gyre_service::input::BatchKind;
-use gyre_service::input::*;
+use gyre_protocol::Settings;
+use gyre_protocol::control::{InputSnapshot, RebuildGoal, RebuildStage};
+use gyre_protocol::input::BatchKind;
+use gyre_protocol::input::*;
 
 use crate::cluster::Cluster;
 use crate::workload::create_batch;
@@ -346,7 +346,7 @@ fn snapshot_may_use_half_of_the_space_that_events_must_leave() {
     let mut cluster = Cluster::start(1, 3, 1, Settings::default());
     let part = AppendRequest {
         kind: BatchKind::SnapshotPart,
-        payload: gyre_service::input::encode_snapshot_part(1, 0, 0, b"edges"),
+        payload: gyre_protocol::input::encode_snapshot_part(1, 0, 0, b"edges"),
         ..AppendRequest::default()
     };
     for (capacity, is_part_saved) in [(100 << 20, false), (200 << 20, true)] {
@@ -432,7 +432,7 @@ fn snapshot_part_is_saved_once_across_attempts_nodes_and_restarts() {
     let mut cluster = Cluster::start(1, 3, 3, Settings::default());
     let create_part = |index, payload: &[u8]| AppendRequest {
         kind: BatchKind::SnapshotPart,
-        payload: gyre_service::input::encode_snapshot_part(1, 0, index, payload),
+        payload: gyre_protocol::input::encode_snapshot_part(1, 0, index, payload),
         ..AppendRequest::default()
     };
     let receipts = [0, 1, 2].map(|index| cluster.append(0, create_part(index, b"a")).unwrap());

@@ -1,6 +1,6 @@
 //! Requests that are delayed or repeated across the deletion of a producer.
 
-use gyre_service::input::{AppendRequest, LogError, LogRequest, LogResponse, ProducerSelection};
+use gyre_protocol::input::{AppendRequest, LogError, LogRequest, LogResponse, ProducerSelection};
 
 use crate::cluster::Cluster;
 use crate::contract::create_manual_settings;

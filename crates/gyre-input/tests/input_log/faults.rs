@@ -3,11 +3,11 @@
 use std::path::Path;
 use std::time::Duration;
 
+use gyre_fs::{DiskImage, FileSystem};
 use gyre_log::injected_bugs::{InjectedBug, inject_bug};
-use gyre_service::control::NodeState;
-use gyre_service::input::{AppendRequest, LogError, LogRequest, LogResponse};
-use gyre_service::{NodeId, Settings};
-use gyre_storage::{DiskImage, FileSystem};
+use gyre_protocol::control::NodeState;
+use gyre_protocol::input::{AppendRequest, LogError, LogRequest, LogResponse};
+use gyre_protocol::{NodeId, Settings};
 use rand::Rng;
 
 use crate::cluster::Cluster;
@@ -455,7 +455,7 @@ fn failed_sync_stops_the_node() {
 #[should_panic(expected = "a new node does not start on a full disk")]
 fn new_node_starts_on_a_full_disk() {
     let mut cluster = Cluster::new(1, 3, 1, Settings::default());
-    cluster.nodes[0].disk = gyre_storage::SimulatedFileSystem::new(0);
+    cluster.nodes[0].disk = gyre_fs::SimulatedFileSystem::new(0);
     cluster.nodes[0].disk.set_capacity(0);
     cluster.start_node(0);
     assert!(

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use gyre_service::Epoch;
-use gyre_service::input::{InputDelivery, Receipt};
+use gyre_protocol::Epoch;
+use gyre_protocol::input::{InputDelivery, Receipt};
 
 /// Every batch in a test has a different payload, which identifies it.
 pub struct History {

@@ -1,7 +1,7 @@
 //! Admission while the workers have little free memory.
 
-use gyre_service::Settings;
-use gyre_service::input::{AppendRequest, BatchKind, LogError, LogRequest, encode_snapshot_part};
+use gyre_protocol::Settings;
+use gyre_protocol::input::{AppendRequest, BatchKind, LogError, LogRequest, encode_snapshot_part};
 
 use crate::cluster::Cluster;
 use crate::workload::create_batch;

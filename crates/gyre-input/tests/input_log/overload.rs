@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use gyre_service::Settings;
-use gyre_service::input::{LogError, LogRequest};
+use gyre_protocol::Settings;
+use gyre_protocol::input::{LogError, LogRequest};
 
 use crate::cluster::Cluster;
 use crate::workload::create_batch;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use gyre_service::input::{
+use gyre_protocol::input::{
     LogError, LogRequest, LogResponse, ProducerRange, ProducerSelection, Receipt,
     TEMPORARY_PRODUCER_PREFIX,
 };

@@ -3,9 +3,9 @@
 use std::path::Path;
 use std::time::Duration;
 
-use gyre_service::control::NodeState;
-use gyre_service::{NodeId, Settings};
-use gyre_storage::DiskImage;
+use gyre_fs::DiskImage;
+use gyre_protocol::control::NodeState;
+use gyre_protocol::{NodeId, Settings};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 

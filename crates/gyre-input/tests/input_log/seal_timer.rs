@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_service::Epoch;
-use gyre_service::Settings;
-use gyre_service::control::{ClusterSettings, InputSnapshot, Rebuild, RebuildGoal, RebuildStage};
+use gyre_protocol::Epoch;
+use gyre_protocol::Settings;
+use gyre_protocol::control::{ClusterSettings, InputSnapshot, Rebuild, RebuildGoal, RebuildStage};
 
 use crate::cluster::Cluster;
 use crate::workload::create_batch;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use gyre_service::input::{AppendRequest, LogError, LogRequest, LogResponse};
-use gyre_service::{Epoch, Settings};
+use gyre_protocol::input::{AppendRequest, LogError, LogRequest, LogResponse};
+use gyre_protocol::{Epoch, Settings};
 use rand::Rng;
 use rand::seq::SliceRandom;
 

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use gyre_service::input::BatchKind;
-use gyre_service::input::*;
-use gyre_service::{Epoch, Instant, RequestId, Settings};
+use gyre_protocol::input::BatchKind;
+use gyre_protocol::input::*;
+use gyre_protocol::{Epoch, Instant, RequestId, Settings};
 use rand::Rng;
 
 use crate::cluster::Cluster;

@@ -4,7 +4,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use gyre_storage::FileSystem;
+use gyre_fs::FileSystem;
 
 use crate::GroupId;
 use crate::storage::{

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_storage::corruption_error;
+use gyre_fs::corruption_error;
 use raft::eraftpb::MessageType;
 
 use super::directories::Directories;

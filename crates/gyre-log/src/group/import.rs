@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use gyre_storage::FileSystem;
+use gyre_fs::FileSystem;
 
 use super::directories::Directories;
 use crate::storage::{

@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use gyre_storage::FileSystem;
+use gyre_fs::FileSystem;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

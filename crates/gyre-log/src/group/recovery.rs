@@ -2,7 +2,7 @@
 
 use std::io;
 
-use gyre_storage::{corruption_error, is_corruption};
+use gyre_fs::{corruption_error, is_corruption};
 
 use super::replica::Replica;
 use super::{Groups, GroupsConfig, StateMachine};

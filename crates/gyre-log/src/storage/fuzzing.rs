@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use gyre_storage::frame::append_frame;
-use gyre_storage::{FileSystem, SimulatedFileSystem};
+use gyre_fs::frame::append_frame;
+use gyre_fs::{FileSystem, SimulatedFileSystem};
 
 use super::segment::{SegmentReader, encode_segment_header};
 use super::wal::format::encode_first_frame;

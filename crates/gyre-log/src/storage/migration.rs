@@ -5,8 +5,8 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use gyre_storage::owner_label::{FileLabeler, insert_label};
-use gyre_storage::{FileSystem, corruption_error};
+use gyre_fs::owner_label::{FileLabeler, insert_label};
+use gyre_fs::{FileSystem, corruption_error};
 
 use super::segment::{is_ownerless_header, parse_segment_name};
 use super::{LogOwner, SegmentOwner, Wal, WalRecord, parse_directory_name};
@@ -83,8 +83,8 @@ mod tests {
     use std::sync::Arc;
 
     use bytes::Bytes;
-    use gyre_storage::SimulatedFileSystem;
-    use gyre_storage::frame::append_frame;
+    use gyre_fs::SimulatedFileSystem;
+    use gyre_fs::frame::append_frame;
 
     use super::*;
     use crate::storage::segment::{BLOCK_ENTRIES, Block, build_segment_path};

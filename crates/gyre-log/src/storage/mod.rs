@@ -20,7 +20,7 @@ use std::io;
 use std::path::Path;
 
 use bytes::Bytes;
-use gyre_storage::{File, FileSystem, SECTOR_BYTES};
+use gyre_fs::{File, FileSystem, SECTOR_BYTES};
 use serde::{Deserialize, Serialize};
 
 pub use membership::Membership;

@@ -5,7 +5,7 @@
 
 use std::io;
 
-use gyre_storage::File;
+use gyre_fs::File;
 
 use super::segment::{Block, find_block_length, get_block_bytes, prepare_rewrite};
 use super::{Entry, SegmentOwner};

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use gyre_storage::FileSystem;
+use gyre_fs::FileSystem;
 use serde::{Deserialize, Serialize};
 
 use super::recovery::LogUpdate;

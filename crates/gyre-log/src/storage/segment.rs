@@ -1,7 +1,7 @@
 //! The format of segment files.
 //!
 //! A segment is a header frame, which names its owner, and then blocks. The headers of versions 1 and 2
-//! are [replaced by a label](gyre_storage::owner_label).
+//! are [replaced by a label](gyre_fs::owner_label).
 //! A block is a fixed-size descriptor frame and a
 //! body frame with consecutive entries. A reader finds a block by following the descriptors, so a
 //! segment needs no index and is self-contained.
@@ -9,9 +9,9 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use gyre_storage::frame::{HEADER_LENGTH, append_frame, append_frame_with, read_frame};
-use gyre_storage::owner_label::parse_label;
-use gyre_storage::{File, FileFormat, FileSystem, corruption_error};
+use gyre_fs::frame::{HEADER_LENGTH, append_frame, append_frame_with, read_frame};
+use gyre_fs::owner_label::parse_label;
+use gyre_fs::{File, FileFormat, FileSystem, corruption_error};
 use serde::{Deserialize, Serialize};
 
 use super::{Entry, SegmentOwner};

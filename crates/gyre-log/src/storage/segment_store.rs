@@ -12,7 +12,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use gyre_storage::{File, FileSystem, corruption_error};
+use gyre_fs::{File, FileSystem, corruption_error};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::trimming::TrimProgress;

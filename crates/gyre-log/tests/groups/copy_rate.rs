@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use gyre_fs::SimulatedFileSystem;
 use gyre_log::{GroupMessage, Groups, GroupsConfig, NodeId, Placement};
-use gyre_storage::SimulatedFileSystem;
 
 use crate::network::{BLOCK_BYTES, HistoryHash, TICK};
 

@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
+use gyre_fs::{FileSystem, is_corruption};
 use gyre_log::LogOwner;
-use gyre_storage::{FileSystem, is_corruption};
 
 use crate::network::{BLOCK_BYTES, GROUP, Network};
 

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use gyre_fs::SimulatedFileSystem;
 use gyre_log::{
     GroupEvent, GroupId, GroupMessage, GroupStatus, Groups, GroupsConfig, NodeId, Placement,
     StateMachine,
 };
-use gyre_storage::SimulatedFileSystem;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const GROUP: GroupId = 0;

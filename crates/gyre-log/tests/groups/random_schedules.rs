@@ -1,7 +1,7 @@
 //! Random interleavings in which any message can be lost, duplicated or delayed across restarts.
 
+use gyre_fs::DiskImage;
 use gyre_log::NodeId;
-use gyre_storage::DiskImage;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};

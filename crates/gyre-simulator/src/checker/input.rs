@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
 use gyre_dataflow::Epoch;
-use gyre_service::input::{Receipt, SavedBatch};
+use gyre_protocol::input::{Receipt, SavedBatch};
 
 use crate::Violation;
 

@@ -10,13 +10,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_dataflow::Epoch;
-use gyre_service::control::{
+use gyre_protocol::control::{
     ClusterView, ControlMessage, EncodedSummary, RebuildError, RebuildStage, StoreReport,
     WorkerReport,
 };
-use gyre_service::execution::{ExchangeMessage, Fragment, WorkerMessage};
-use gyre_service::input::LogMessage;
-use gyre_service::{Address, Message, NodeId, ServiceId};
+use gyre_protocol::execution::{ExchangeMessage, Fragment, WorkerMessage};
+use gyre_protocol::input::LogMessage;
+use gyre_protocol::{Address, Message, NodeId, ServiceId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::input::{BatchId, InputHistory};

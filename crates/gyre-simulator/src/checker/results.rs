@@ -3,8 +3,8 @@
 use gyre_dataflow::Epoch;
 use gyre_model::api::AccountRow;
 use gyre_model::{CommunityRow, EventBatch, JobSettings, SummaryPayload, ViewCatalog};
+use gyre_protocol::control::JobVersion;
 use gyre_reference::{Reference, Results, ViewResult};
-use gyre_service::control::JobVersion;
 
 use super::InputHistory;
 use gyre_model::api::{PathReply, PathRequest, RankReply, RankRequest};

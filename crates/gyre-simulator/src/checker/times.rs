@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gyre_dataflow::Epoch;
-use gyre_service::control::EncodedSummary;
+use gyre_protocol::control::EncodedSummary;
 
 use crate::world::{MAX_CLOCK_SKEW, START_TIME};
 use crate::{Profile, Scenario, Violation};

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use gyre_service::control::{ClusterStatus, NodeState, NodeStatus, Redundancy};
+use gyre_protocol::control::{ClusterStatus, NodeState, NodeStatus, Redundancy};
 
 use crate::Violation;
 use crate::world::World;

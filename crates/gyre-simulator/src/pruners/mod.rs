@@ -10,9 +10,9 @@ use gyre_control::pruner::{
     PruneAction, PruneError, PruneOutcome, PruneReply, Pruner, count_event_bytes, find_pruner,
 };
 use gyre_dataflow::Epoch;
-use gyre_service::Instant;
-use gyre_service::control::{AdminCommand, ControlReply, ControlRequest, get_window_start};
-use gyre_service::input::{LogRequest, LogResponse};
+use gyre_protocol::Instant;
+use gyre_protocol::control::{AdminCommand, ControlReply, ControlRequest, get_window_start};
+use gyre_protocol::input::{LogRequest, LogResponse};
 
 use crate::Violation;
 use crate::handle::WorldHandle;

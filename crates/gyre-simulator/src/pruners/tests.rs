@@ -1,4 +1,4 @@
-use gyre_service::control::{InputSnapshot, Rebuild, RebuildError, RebuildGoal, RebuildStage};
+use gyre_protocol::control::{InputSnapshot, Rebuild, RebuildError, RebuildGoal, RebuildStage};
 
 use super::*;
 use crate::faults::{Fault, run_fault};

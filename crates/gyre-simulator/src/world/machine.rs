@@ -6,15 +6,15 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use gyre_cluster::create_service;
 use gyre_control::pruner::Pruner;
 use gyre_dataflow::{Epoch, Job};
-use gyre_service::control::ClusterView;
-use gyre_service::{
+use gyre_fs::{DiskImage, FileSystem, SimulatedFileSystem};
+use gyre_node::create_service;
+use gyre_protocol::control::ClusterView;
+use gyre_protocol::{
     Address, Clock, DeliveryQueue, Fatal, Instant, NodeId, Outbox, Reply, RequestId, Service,
     ServiceContext, ServiceId,
 };
-use gyre_storage::{DiskImage, FileSystem, SimulatedFileSystem};
 
 /// A machine, which outlives its processes and even its node id.
 pub struct Machine {

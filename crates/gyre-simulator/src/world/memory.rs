@@ -5,7 +5,7 @@
 
 use std::cell::Cell;
 
-use gyre_service::{MemoryReading, ServiceId};
+use gyre_protocol::{MemoryReading, ServiceId};
 
 use super::machine::Process;
 
@@ -26,7 +26,7 @@ thread_local! {
     static READING: Cell<Option<MemoryReading>> = const { Cell::new(None) };
 }
 
-/// Implements [`ServiceContext::measure_memory`](gyre_service::ServiceContext::measure_memory).
+/// Implements [`ServiceContext::measure_memory`](gyre_protocol::ServiceContext::measure_memory).
 pub fn measure_memory() -> Option<MemoryReading> {
     READING.get()
 }

@@ -12,16 +12,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_archive::Archive;
-use gyre_cluster::PERMANENT_SERVICES;
 use gyre_control::pruner::Pruner;
 use gyre_dataflow::Job;
-use gyre_service::control::EncodedSummary;
-use gyre_service::{
+use gyre_fs::{DiskImage, SimulatedFileSystem};
+use gyre_node::PERMANENT_SERVICES;
+use gyre_protocol::control::EncodedSummary;
+use gyre_protocol::{
     Clock, ClusterConfig, ClusterId, Fatal, Instant, NodeDescriptor, NodeId, ServiceContext,
     ServiceId, Settings,
 };
 use gyre_social::SocialJob;
-use gyre_storage::{DiskImage, SimulatedFileSystem};
 use rand::Rng;
 
 use self::machine::{Machine, Process, ServiceThread, VirtualClock};
@@ -398,7 +398,7 @@ impl World {
         let process = machine.process.as_mut().expect("the process is running");
         memory::select_process(self.scenario.has_resource_limits.then_some(process));
         let thread = process.threads.get_mut(&id).expect("the thread exists");
-        let address = gyre_service::Address::new(machine.node_id, id);
+        let address = gyre_protocol::Address::new(machine.node_id, id);
         let _span = tracing::error_span!("service", time = ?now, %address).entered();
 
         let start = Instant::from_origin(now - process.start_time);

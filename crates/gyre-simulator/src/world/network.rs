@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use gyre_service::NodeId;
+use gyre_protocol::NodeId;
 use gyre_transport::Priority;
 use rand::Rng;
 

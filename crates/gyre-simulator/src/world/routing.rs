@@ -5,8 +5,8 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use futures::channel::oneshot;
-use gyre_service::control::ClusterView;
-use gyre_service::{
+use gyre_protocol::control::ClusterView;
+use gyre_protocol::{
     Address, Delivery, Envelope, Instant, Lane, Message, NodeId, Notice, Outbox, Output, Reply,
     RequestId, ServiceId,
 };
@@ -185,7 +185,7 @@ impl World {
     /// Passes on a sample of the watchdog, by which node `index` notices that a worker is silent.
     #[cfg(test)]
     pub fn send_watchdog_report(&mut self, index: MachineIndex) {
-        let message = gyre_service::control::ControlMessage::WatchdogReport(Default::default());
+        let message = gyre_protocol::control::ControlMessage::WatchdogReport(Default::default());
         let sender = Address::control(self.machines[index].node_id);
         self.enqueue(
             index,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use gyre_service::ServiceId;
+use gyre_protocol::ServiceId;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gyre_service::{NodeId, ServiceId};
+use gyre_protocol::{NodeId, ServiceId};
 
 /// What one node has sent and received for one service.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

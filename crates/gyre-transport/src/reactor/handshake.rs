@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
-use gyre_service::NodeId;
+use gyre_protocol::NodeId;
 use mio::net::TcpStream;
 use mio::{Interest, Token};
 

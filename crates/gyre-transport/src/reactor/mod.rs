@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use self::handshake::PendingConnection;
 pub use self::handshake::resolve_address;
-use gyre_service::{Fatal, NodeId};
+use gyre_protocol::{Fatal, NodeId};
 
 use super::frame::FrameDecoder;
 use super::link::{LinkRequest, PeerLink};

@@ -5,7 +5,7 @@
 use std::io;
 use std::time::{Duration, Instant};
 
-use gyre_service::NodeId;
+use gyre_protocol::NodeId;
 
 use super::{Reactor, Timer};
 use crate::PacketHandler;

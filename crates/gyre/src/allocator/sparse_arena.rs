@@ -128,7 +128,7 @@ mod tests {
     const LIMIT_BYTES: u64 = 1 << 30;
 
     fn measure_mappable_bytes() -> u64 {
-        gyre_service::memory::measure_memory()
+        gyre_protocol::memory::measure_memory()
             .unwrap()
             .mappable_bytes
     }

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use gyre_cluster::DataDirectory;
 use gyre_control::{NodeImporter, RetainedHistory};
 use gyre_dataflow::{Job, catch_panic};
 use gyre_job::{Application, ConfiguredJob};
 use gyre_model::JobSettings;
-use gyre_service::control::{ClusterSettings, EncodedSummary};
+use gyre_node::DataDirectory;
+use gyre_protocol::control::{ClusterSettings, EncodedSummary};
 use serde::{Deserialize, Serialize};
 
 use super::files::{Backup, BackupStream};

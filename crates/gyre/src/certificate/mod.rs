@@ -10,10 +10,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use gyre_client::Method;
-use gyre_cluster::DataDirectory;
+use gyre_http::{ClusterDescription, NodeCertificates};
 use gyre_model::api::NodeStatus;
-use gyre_server::{ClusterDescription, NodeCertificates};
-use gyre_service::NodeId;
+use gyre_node::DataDirectory;
+use gyre_protocol::NodeId;
 use gyre_tools::{ConnectionArgs, print_outcome};
 use gyre_transport::{Credentials, is_certificate_trusted};
 

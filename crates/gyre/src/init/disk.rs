@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use gyre_model::EventFormat;
-use gyre_service::ClusterConfig;
-use gyre_service::control::build_initial_view;
+use gyre_protocol::ClusterConfig;
+use gyre_protocol::control::build_initial_view;
 use indicatif::{HumanCount, HumanDuration};
 
 const DISK_GIGABYTES: u64 = 100;

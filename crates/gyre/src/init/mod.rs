@@ -8,10 +8,10 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use gyre_dataflow::{Grid, Job};
+use gyre_http::{AccessConfig, TokenScope, Tokens};
 use gyre_job::Application;
-use gyre_server::{AccessConfig, TokenScope, Tokens};
-use gyre_service::control::build_initial_view;
-use gyre_service::{ClusterConfig, NodeDescriptor, NodeId, interleave_zones};
+use gyre_protocol::control::build_initial_view;
+use gyre_protocol::{ClusterConfig, NodeDescriptor, NodeId, interleave_zones};
 use gyre_tools::{print_diagnostic, print_outcome, read_text};
 
 use self::sizing::{choose_compute_node_count, find_cheaper_node_count};
@@ -93,7 +93,7 @@ impl InitCommand {
         check_load_options(application, self.await_load)?;
         let job = configure_job(application, self.job.as_deref())?;
         if backup.is_none() {
-            gyre_server::check_new_job(&job).map_err(anyhow::Error::msg)?;
+            gyre_http::check_new_job(&job).map_err(anyhow::Error::msg)?;
         }
         let job = backup.map_or(Ok(job), |backup| backup.configure_job(application))?;
 

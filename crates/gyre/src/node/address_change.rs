@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use gyre_cluster::DataDirectory;
+use gyre_node::DataDirectory;
 use gyre_transport::is_certificate_trusted;
 
 use crate::address::NodeAddress;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use gyre_dataflow::JobPhase;
-use gyre_service::job_crash::JobCrash;
+use gyre_protocol::job_crash::JobCrash;
 
 use crate::process::restart_process;
 

@@ -6,9 +6,9 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use gyre_cluster::{DataDirectory, DirectoryError, NodeConfig};
-use gyre_server::AccessConfig;
-use gyre_service::{ClusterId, NodeId};
+use gyre_http::AccessConfig;
+use gyre_node::{DataDirectory, DirectoryError, NodeConfig};
+use gyre_protocol::{ClusterId, NodeId};
 use gyre_transport::{Credentials, resolve_address};
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +29,7 @@ const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(2);
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
 
-/// The part of a node's configuration that `gyre-cluster` does not know.
+/// The part of a node's configuration that `gyre-node` does not know.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ServerFile {
     /// The cluster and the node that the file belongs to. A bundle has none.

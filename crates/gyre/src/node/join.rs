@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use gyre_client::{Client, ClientConfig, Method};
-use gyre_cluster::NodeConfig;
+use gyre_http::{ClusterDescription, TokenScope};
 use gyre_job::Application;
-use gyre_server::{ClusterDescription, TokenScope};
-use gyre_service::ClusterConfig;
-use gyre_service::control::find_binary;
+use gyre_node::NodeConfig;
+use gyre_protocol::ClusterConfig;
+use gyre_protocol::control::find_binary;
 use gyre_tools::read_text;
 
 use super::directory::{
@@ -44,7 +44,7 @@ pub struct JoinOptions {
     spare: bool,
     /// The failure domain of the joining node, as in the hosts file
     #[arg(long, value_name = "NAME", requires = "join")]
-    zone: Option<gyre_service::Zone>,
+    zone: Option<gyre_protocol::Zone>,
 }
 
 impl JoinOptions {

@@ -15,11 +15,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use gyre_cluster::{DataDirectory, Node, NodeHandle};
+use gyre_http::{NodeCertificates, ServerConfig, create_router, create_tls_acceptor, serve};
 use gyre_job::Application;
-use gyre_server::{NodeCertificates, ServerConfig, create_router, create_tls_acceptor, serve};
-use gyre_service::Settings;
-use gyre_service::control::{FirstJob, find_binary};
+use gyre_node::{DataDirectory, Node, NodeHandle};
+use gyre_protocol::Settings;
+use gyre_protocol::control::{FirstJob, find_binary};
 
 pub use self::directory::{
     ServerFile, complete_import, create_data_directory, format_directory_name, is_in_use,

@@ -4,15 +4,15 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
-use gyre_cluster::DataDirectory;
 use gyre_dataflow::Job;
-use gyre_job::ConfiguredJob;
-use gyre_model::RankScale;
-use gyre_server::{
+use gyre_http::{
     AccessConfig, TokenScope, format_token_key, hash_token, list_job_values, parse_setting,
 };
-use gyre_service::check_same_job;
-use gyre_service::control::{
+use gyre_job::ConfiguredJob;
+use gyre_model::RankScale;
+use gyre_node::DataDirectory;
+use gyre_protocol::check_same_job;
+use gyre_protocol::control::{
     BuildDeclaration, ClusterSettings, ClusterView, FirstJob, SettingValues, SettingsProposal,
 };
 use gyre_tools::read_text;
@@ -203,7 +203,7 @@ mod tests {
     use gyre_dataflow::{Grid, Stream};
     use gyre_job::Application;
     use gyre_model::JobSettings;
-    use gyre_service::control::{Deployment, JobVersion};
+    use gyre_protocol::control::{Deployment, JobVersion};
 
     use super::*;
 

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use crate::Application;
 use clap::Parser;
-use gyre_service::NodeId;
+use gyre_protocol::NodeId;
 use gyre_testing::list_files;
 use tokio::runtime::Runtime;
 

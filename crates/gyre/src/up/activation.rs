@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use gyre_client::Client;
-use gyre_cluster::DataDirectory;
+use gyre_node::DataDirectory;
 use gyre_tools::Activator;
 
 use super::directory::STATE_FILE;

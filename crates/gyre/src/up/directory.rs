@@ -4,10 +4,10 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use gyre_cluster::DataDirectory;
 use gyre_dataflow::Job;
 use gyre_job::{Application, ConfiguredJob};
-use gyre_service::ClusterConfig;
+use gyre_node::DataDirectory;
+use gyre_protocol::ClusterConfig;
 use gyre_tools::{print_diagnostic, print_outcome};
 use serde::{Deserialize, Serialize};
 

@@ -15,10 +15,10 @@ use anyhow::{Result, bail, ensure};
 use futures::FutureExt;
 use futures::future::join_all;
 use gyre_client::{Client, ClientConfig, EpochSelector};
-use gyre_cluster::DataDirectory;
 use gyre_job::Application;
 use gyre_model::EventFormat;
 use gyre_model::api::Redundancy;
+use gyre_node::DataDirectory;
 
 pub use self::activation::{find_cluster_directory, has_outdated_node};
 use self::directory::{ClusterDirectory, Layout};
@@ -111,7 +111,7 @@ impl UpCommand {
         let layout = self.choose_layout(stored_layout)?;
         let is_new = stored_layout.is_none() && self.restore.is_none();
         if is_new {
-            gyre_server::check_new_job(&job).map_err(anyhow::Error::msg)?;
+            gyre_http::check_new_job(&job).map_err(anyhow::Error::msg)?;
             directory.create_cluster(
                 layout,
                 &self.groups,

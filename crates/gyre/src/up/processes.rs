@@ -52,7 +52,7 @@ impl NodeProcesses {
             .arg(directory)
             .arg("--stop-with-stdin")
             .args(options.upgrade.then_some("--upgrade"));
-        if !gyre_cluster::DataDirectory::is_initialized(directory) {
+        if !gyre_node::DataDirectory::is_initialized(directory) {
             command.args(["--join", &urls.join(",")]);
         }
         if let Some(build) = &options.accept_build {

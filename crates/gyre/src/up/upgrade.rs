@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use gyre_client::{Client, Method};
+use gyre_http::ClusterDescription;
 use gyre_model::api::{Deployments, NewDeployment, NodeStatus, Redundancy, Status};
-use gyre_server::ClusterDescription;
 use gyre_tools::{print_diagnostic, read_job_settings};
 use tokio::time::sleep;
 

@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use gyre_dataflow::codec::encode;
+use gyre_fs::frame::split_frame;
 use gyre_model::{AccountId, EventBatch};
-use gyre_storage::frame::split_frame;
 use reqwest::Method;
 use serde_json::json;
 

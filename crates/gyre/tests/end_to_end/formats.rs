@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use gyre_storage::frame::{append_frame, split_frame};
+use gyre_fs::frame::{append_frame, split_frame};
 
 use crate::support::{Bucket, Cluster, StoredCluster, list_files, wait_until};
 

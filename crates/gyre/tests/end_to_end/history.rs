@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 
+use gyre_fs::{FileSystem, OsFileSystem};
 use gyre_model::mix;
-use gyre_storage::{FileSystem, OsFileSystem};
 use reqwest::Method;
 use serde_json::{Value, json};
 

@@ -1,6 +1,6 @@
 //! Expected failures. Each test asserts the promised behavior for a known issue of the README.
 
-use gyre_storage::{FileSystem, OsFileSystem};
+use gyre_fs::{FileSystem, OsFileSystem};
 use reqwest::Method;
 use serde_json::json;
 

@@ -40,7 +40,7 @@ fn join_at_an_awaited_address_names_the_removal_that_restores_the_quorum() {
     apis[1].wait_until_healthy(4);
     // A draining node does not become a witness, and the replicas then have no reason to await it.
     wait_until("a fourth witness", || {
-        let view = gyre_cluster::DataDirectory::read_view(&deployment.get_path("node-1")).unwrap();
+        let view = gyre_node::DataDirectory::read_view(&deployment.get_path("node-1")).unwrap();
         (view.witness_record).is_some_and(|record| record.witnesses.nodes.len() == 4)
     });
     deployment.run_client("drain 3").unwrap();

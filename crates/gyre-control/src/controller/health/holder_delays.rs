@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use gyre_service::control::NodeState;
-use gyre_service::{Epoch, Instant, NodeId};
+use gyre_protocol::control::NodeState;
+use gyre_protocol::{Epoch, Instant, NodeId};
 
 use super::slow_disks::shares_slow_disks;
 use crate::controller::draft::Draft;

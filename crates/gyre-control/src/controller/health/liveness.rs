@@ -6,8 +6,8 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use gyre_service::control::NodeState;
-use gyre_service::{Instant, NodeId, Zone};
+use gyre_protocol::control::NodeState;
+use gyre_protocol::{Instant, NodeId, Zone};
 
 use super::partial_partitions::BrokenLinks;
 use super::{HealthSignal, HealthTracker};

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use gyre_service::{Instant, NodeId, Zone};
+use gyre_protocol::{Instant, NodeId, Zone};
 
 use super::liveness::EXTENDED_TIMEOUT_FACTOR;
 use crate::controller::draft::Draft;

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use gyre_service::NodeId;
-use gyre_service::control::CHECKPOINT_COPY_COUNT;
+use gyre_protocol::NodeId;
+use gyre_protocol::control::CHECKPOINT_COPY_COUNT;
 
 use super::{HealthSignal, HealthTracker};
 use crate::controller::draft::Draft;

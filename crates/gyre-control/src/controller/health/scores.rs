@@ -10,8 +10,8 @@
 
 use std::collections::BTreeMap;
 
-use gyre_service::NodeId;
-use gyre_service::control::{BlockReason, WorkerLoad};
+use gyre_protocol::NodeId;
+use gyre_protocol::control::{BlockReason, WorkerLoad};
 
 use super::slow_disks::{has_outlier_disk, shares_slow_disks};
 use crate::controller::blocked_on::list_failed_instances;

@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use gyre_service::NodeId;
-use gyre_service::control::DiskSpeed;
+use gyre_protocol::NodeId;
+use gyre_protocol::control::DiskSpeed;
 
 use super::{HealthSignal, HealthTracker};
 use crate::controller::draft::Draft;

@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use gyre_service::control::{BlockReason, CHECKPOINT_COPY_COUNT, NodeState};
-use gyre_service::{Epoch, Instant, NodeId};
+use gyre_protocol::control::{BlockReason, CHECKPOINT_COPY_COUNT, NodeState};
+use gyre_protocol::{Epoch, Instant, NodeId};
 
 use super::holder_delays::HolderDelayTracker;
 use super::repair_delay::get_move_delay;

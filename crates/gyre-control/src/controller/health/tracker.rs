@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::control::ClusterView;
-use gyre_service::{Instant, NodeId};
+use gyre_protocol::control::ClusterView;
+use gyre_protocol::{Instant, NodeId};
 
 /// Rebalancing gives work only to a node that has been live for this many failure timeouts.
 const MIN_UPTIME_IN_TIMEOUTS: u32 = 5;

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use gyre_service::control::{
+use gyre_protocol::control::{
     AdminCommand, BlockReason, DiskFault, DiskSpeed, NodeState, RebuildGoal, Redundancy,
 };
-use gyre_service::{NodeId, Settings};
+use gyre_protocol::{NodeId, Settings};
 
 use super::model::Model;
 use super::slow_disks::SLOW_SPEED;

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use gyre_service::control::{NodeRole, NodeState, Redundancy, WorkerPlacement};
-use gyre_service::testing::build_cluster;
-use gyre_service::{ClusterConfig, NodeId, Settings};
+use gyre_protocol::control::{NodeRole, NodeState, Redundancy, WorkerPlacement};
+use gyre_protocol::testing::build_cluster;
+use gyre_protocol::{ClusterConfig, NodeId, Settings};
 
 use super::model::Model;
 

@@ -1,7 +1,7 @@
 //! Drains and removals depend on what the replicas hold, not on the view.
 
-use gyre_service::NodeId;
-use gyre_service::control::{
+use gyre_protocol::NodeId;
+use gyre_protocol::control::{
     AdminCommand, ControlError, NodeReport, NodeState, PartitionReport, ReplicaReport,
 };
 

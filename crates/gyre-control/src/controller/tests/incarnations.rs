@@ -1,7 +1,7 @@
 //! The status counts only what the running process of each node holds.
 
-use gyre_service::NodeId;
-use gyre_service::control::{NodeReport, Redundancy};
+use gyre_protocol::NodeId;
+use gyre_protocol::control::{NodeReport, Redundancy};
 
 use super::model::Model;
 

@@ -1,8 +1,8 @@
-use gyre_service::NodeId;
-use gyre_service::control::{
+use gyre_protocol::NodeId;
+use gyre_protocol::control::{
     AdminCommand, ControlError, NodeState, Redundancy, build_initial_view,
 };
-use gyre_service::testing::build_cluster;
+use gyre_protocol::testing::build_cluster;
 
 use super::model::Model;
 

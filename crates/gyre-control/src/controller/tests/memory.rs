@@ -1,9 +1,9 @@
 use std::sync::Arc;
 
-use gyre_service::control::RefusalReason;
-use gyre_service::control::{AdminCommand, Deployment, Redundancy};
-use gyre_service::testing::build_cluster;
-use gyre_service::{NodeId, Settings};
+use gyre_protocol::control::RefusalReason;
+use gyre_protocol::control::{AdminCommand, Deployment, Redundancy};
+use gyre_protocol::testing::build_cluster;
+use gyre_protocol::{NodeId, Settings};
 
 use super::model::Model;
 

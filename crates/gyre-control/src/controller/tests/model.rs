@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_service::control::{
+use gyre_protocol::control::{
     AdminCommand, ClusterStatus, ClusterView, ControlError, DiskFault, DiskSpeed, InitialPlacement,
     InstanceReport, MemoryUsage, NodeReport, PartitionReport, RebuildReport, Redundancy,
     StoredCheckpoints, ViewDelta, WaitCause, WorkerLoad, WorkerWait, build_initial_view,
 };
-use gyre_service::testing::build_cluster;
-use gyre_service::{ClusterConfig, DiskForecast, Epoch, Instant, NodeId, Settings};
+use gyre_protocol::testing::build_cluster;
+use gyre_protocol::{ClusterConfig, DiskForecast, Epoch, Instant, NodeId, Settings};
 
 use crate::controller::{Controller, LeaderState};
 use crate::peer_monitor::PeerMonitor;
@@ -83,7 +83,7 @@ pub struct Model {
     pub base_bytes_per_event: u64,
     pub disk_bytes_per_event: u64,
     pub load_limits: Option<gyre_dataflow::LoadLimits>,
-    pub load_keys: gyre_service::control::KeySketch,
+    pub load_keys: gyre_protocol::control::KeySketch,
     pub unspilled_batch_bytes: u64,
     /// What all workers of a rebuild report, by its generation.
     pub rebuild_reports: BTreeMap<u64, RebuildReport>,

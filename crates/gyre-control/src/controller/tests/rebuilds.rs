@@ -2,11 +2,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_dataflow::Grid;
-use gyre_service::control::{
+use gyre_protocol::control::{
     AdminCommand, ClusterSettings, DeploymentRequest, InputSnapshot, RebuildAttempt, RebuildError,
     RebuildGoal, RebuildReport, RebuildStage, Rollout, RolloutPhase,
 };
-use gyre_service::{Epoch, NodeId};
+use gyre_protocol::{Epoch, NodeId};
 
 use super::model::Model;
 

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_service::NodeId;
-use gyre_service::control::{AdminCommand, ClusterSettings, NodeState, Redundancy};
+use gyre_protocol::NodeId;
+use gyre_protocol::control::{AdminCommand, ClusterSettings, NodeState, Redundancy};
 
 use super::model::Model;
 use super::zones::{list_zone_nodes, start_model};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use gyre_dataflow::Grid;
-use gyre_service::control::{
+use gyre_protocol::control::{
     AdminCommand, DeploymentRequest, InputSnapshot, Rebuild, RebuildGoal, RebuildStage,
     RequiredHistory,
 };

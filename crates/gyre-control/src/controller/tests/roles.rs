@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::control::{ClusterView, build_initial_view};
-use gyre_service::testing::build_cluster;
-use gyre_service::{NodeId, Settings};
+use gyre_protocol::control::{ClusterView, build_initial_view};
+use gyre_protocol::testing::build_cluster;
+use gyre_protocol::{NodeId, Settings};
 
 use super::model::Model;
 

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
-use gyre_service::NodeId;
-use gyre_service::control::{AdminCommand, DiskSpeed};
+use gyre_protocol::NodeId;
+use gyre_protocol::control::{AdminCommand, DiskSpeed};
 
 use super::model::Model;
 

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
-use gyre_service::control::{BlockReason, NodeState, Redundancy};
-use gyre_service::{NodeId, Settings};
+use gyre_protocol::control::{BlockReason, NodeState, Redundancy};
+use gyre_protocol::{NodeId, Settings};
 
 use super::model::Model;
 

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use gyre_dataflow::Grid;
-use gyre_service::control::{
+use gyre_protocol::control::{
     AdminCommand, DeploymentRequest, NodeState, RequiredHistory, RolloutPhase, WaitCause,
     WorkerWait,
 };
-use gyre_service::{Epoch, NodeId, Settings};
+use gyre_protocol::{Epoch, NodeId, Settings};
 
 use super::model::Model;
 

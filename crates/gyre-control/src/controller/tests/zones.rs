@@ -4,9 +4,9 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use gyre_service::control::{AdminCommand, ClusterView, NodeRole, Redundancy};
-use gyre_service::testing::build_cluster;
-use gyre_service::{NodeId, Settings, Zone, interleave_zones};
+use gyre_protocol::control::{AdminCommand, ClusterView, NodeRole, Redundancy};
+use gyre_protocol::testing::build_cluster;
+use gyre_protocol::{NodeId, Settings, Zone, interleave_zones};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 

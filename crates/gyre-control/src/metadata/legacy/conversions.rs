@@ -161,7 +161,7 @@ impl From<String> for AbortReason {
 
 #[cfg(test)]
 mod tests {
-    use gyre_service::{control, tagged};
+    use gyre_protocol::{control, tagged};
     use serde::de::DeserializeOwned;
 
     use super::super::transcode;
@@ -176,7 +176,7 @@ mod tests {
 
     #[test]
     fn refusal_messages_become_typed_reasons() {
-        let node = gyre_service::NodeId(17);
+        let node = gyre_protocol::NodeId(17);
         for (message, expected_reason) in [
             (
                 "the batches that a recovery needs would not fit on the disk of node 17 or in its memory limit",
@@ -231,7 +231,7 @@ mod tests {
         assert_eq!(deployments.first_summary_epoch, Some(40));
         assert_eq!(
             deployments.memory_baseline,
-            Some([(gyre_service::NodeId(2), 900)].into())
+            Some([(gyre_protocol::NodeId(2), 900)].into())
         );
     }
 }

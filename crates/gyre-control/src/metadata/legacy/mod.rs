@@ -10,7 +10,7 @@ mod release_0_3;
 
 use std::io;
 
-use gyre_service::tagged;
+use gyre_protocol::tagged;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

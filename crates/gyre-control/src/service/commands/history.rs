@@ -5,8 +5,8 @@
 
 use std::collections::VecDeque;
 
-use gyre_service::control::{AdminCommand, CommandFence};
-use gyre_service::{Epoch, NodeId};
+use gyre_protocol::control::{AdminCommand, CommandFence};
+use gyre_protocol::{Epoch, NodeId};
 
 /// The latest commands that a leader remembers. An older fence is stale for every subject.
 const RETAINED_COMMAND_COUNT: usize = 4096;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use gyre_service::control::{ControlReply, EncodedSummary, NodeState};
-use gyre_service::{Epoch, NodeId};
+use gyre_protocol::control::{ControlReply, EncodedSummary, NodeState};
+use gyre_protocol::{Epoch, NodeId};
 
 use super::cluster::{Cluster, build_summary};
 use super::settings::start_network;

@@ -6,19 +6,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use gyre_service::control::{
+use gyre_fs::{FileSystem, SimulatedFileSystem};
+use gyre_protocol::control::{
     AdminCommand, ClusterView, ControlMessage, ControlReply, ControlRequest, ControlResult,
     EncodedSummary, LogReport, PartitionReport, SettingsProposal, SummaryOffer,
 };
-use gyre_service::execution::WorkerMessage;
-use gyre_service::testing::{
+use gyre_protocol::execution::WorkerMessage;
+use gyre_protocol::testing::{
     BlockingMode, ManualClock, Network, ServiceHost, build_cluster, create_context,
 };
-use gyre_service::{
+use gyre_protocol::{
     Address, ClusterConfig, Delivery, Envelope, Epoch, Fatal, Instant, Message, NodeId, Notice,
     Outbox, Output, Reply, RequestId, ServiceContext, ServiceId, Settings,
 };
-use gyre_storage::{FileSystem, SimulatedFileSystem};
 
 use crate::{ControlService, OUTDATED_MARKER, load_history, save_view};
 

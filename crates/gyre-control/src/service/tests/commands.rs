@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use gyre_service::control::{
+use gyre_protocol::control::{
     AdminCommand, ControlError, ControlReply, ControlRequest, ControlResult,
 };
-use gyre_service::{Epoch, NodeId};
+use gyre_protocol::{Epoch, NodeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use gyre_service::NodeId;
-use gyre_service::control::{AdminCommand, ControlError, ControlReply, ControlRequest};
-use gyre_storage::SimulatedFileSystem;
+use gyre_fs::SimulatedFileSystem;
+use gyre_protocol::NodeId;
+use gyre_protocol::control::{AdminCommand, ControlError, ControlReply, ControlRequest};
 
 use super::cluster::{Cluster, build_summary};
 use super::{LATEST, complete_epochs, restart_cluster};

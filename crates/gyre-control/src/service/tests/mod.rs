@@ -15,11 +15,11 @@ mod witnesses;
 
 use std::time::Duration;
 
-use gyre_service::control::{
+use gyre_protocol::control::{
     AdminCommand, BlockReason, ControlError, ControlReply, ControlRequest, EncodedSummary,
     Redundancy,
 };
-use gyre_service::{Epoch, NodeId};
+use gyre_protocol::{Epoch, NodeId};
 
 use self::cluster::{Cluster, START_TIME, build_summary};
 

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use gyre_service::NodeId;
-use gyre_service::control::ControlReply;
+use gyre_protocol::NodeId;
+use gyre_protocol::control::ControlReply;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 

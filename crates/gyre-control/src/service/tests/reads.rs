@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_service::NodeId;
-use gyre_service::control::{ControlError, ControlReply, ControlRequest};
+use gyre_protocol::NodeId;
+use gyre_protocol::control::{ControlError, ControlReply, ControlRequest};
 
 use super::cluster::{Cluster, build_summary};
 use super::{LATEST, complete_epochs};

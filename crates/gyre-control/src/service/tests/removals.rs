@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use gyre_service::NodeId;
-use gyre_service::control::{
+use gyre_fs::SimulatedFileSystem;
+use gyre_protocol::NodeId;
+use gyre_protocol::control::{
     AdminCommand, ControlError, ControlReply, ControlRequest, ControlResult, SettingsSource,
 };
-use gyre_storage::SimulatedFileSystem;
 
 use super::cluster::Cluster;
 

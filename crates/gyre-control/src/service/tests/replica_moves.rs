@@ -3,11 +3,11 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use gyre_service::NodeId;
-use gyre_service::control::{
+use gyre_fs::DiskImage;
+use gyre_protocol::NodeId;
+use gyre_protocol::control::{
     AdminCommand, BlockedOn, ControlReply, ControlRequest, LogReport, ReplicaReport,
 };
-use gyre_storage::DiskImage;
 
 use super::cluster::{Cluster, build_summary};
 use super::{LATEST, restart_cluster};

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_service::NodeId;
-use gyre_service::control::{
+use gyre_protocol::NodeId;
+use gyre_protocol::control::{
     AdminCommand, ClusterSettings, ControlReply, ControlRequest, SettingValues, SettingsProposal,
     SettingsSource,
 };

@@ -4,8 +4,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_service::NodeId;
-use gyre_storage::{FileSystem, SimulatedFileSystem};
+use gyre_fs::{FileSystem, SimulatedFileSystem};
+use gyre_protocol::NodeId;
 
 use super::cluster::{Cluster, build_summary};
 use super::complete_epochs;

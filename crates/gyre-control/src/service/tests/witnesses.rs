@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use gyre_service::NodeId;
-use gyre_service::control::{AdminCommand, ControlError, ControlReply, ControlRequest};
+use gyre_protocol::NodeId;
+use gyre_protocol::control::{AdminCommand, ControlError, ControlReply, ControlRequest};
 
 use super::cluster::{Cluster, build_summary};
 use super::restart_cluster;

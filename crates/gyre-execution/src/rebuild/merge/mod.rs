@@ -15,11 +15,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_dataflow::{InputMerger, InputMerging, MergeStep};
-use gyre_service::control::{ClusterView, InputSnapshot, RebuildError, RebuildReport};
-use gyre_service::execution::MergeMessage;
-use gyre_service::input::LogReply;
-use gyre_service::memory::MemoryLimit;
-use gyre_service::{Address, Epoch, Instant, NodeId, Outbox, RequestId, ServiceContext, WorkerId};
+use gyre_protocol::control::{ClusterView, InputSnapshot, RebuildError, RebuildReport};
+use gyre_protocol::execution::MergeMessage;
+use gyre_protocol::input::LogReply;
+use gyre_protocol::memory::MemoryLimit;
+use gyre_protocol::{Address, Epoch, Instant, NodeId, Outbox, RequestId, ServiceContext, WorkerId};
 
 use self::reader::LogReader;
 use self::shuffle::Shuffle;

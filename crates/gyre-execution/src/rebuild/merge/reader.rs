@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use gyre_service::control::InputSnapshot;
-use gyre_service::input::{
+use gyre_protocol::control::InputSnapshot;
+use gyre_protocol::input::{
     BatchKind, LogError, LogMessage, LogReply, LogRequest, LogResponse, ReadRequest,
     SnapshotPartDecoder,
 };
-use gyre_service::{Address, Epoch, Instant, Outbox, RateLimiter, RequestId, ServiceContext};
+use gyre_protocol::{Address, Epoch, Instant, Outbox, RateLimiter, RequestId, ServiceContext};
 
 use crate::rebuild::Failure;
 

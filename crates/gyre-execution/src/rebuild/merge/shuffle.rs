@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use gyre_service::execution::{MergeMessage, MergeSection, WorkerMessage};
-use gyre_service::{Address, Instant, NodeId, Outbox};
+use gyre_protocol::execution::{MergeMessage, MergeSection, WorkerMessage};
+use gyre_protocol::{Address, Instant, NodeId, Outbox};
 
 use crate::rebuild::Failure;
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use gyre_dataflow::BlockStore;
-use gyre_service::{ServiceContext, WorkerId};
-use gyre_storage::FileSystem;
+use gyre_fs::FileSystem;
+use gyre_protocol::{ServiceContext, WorkerId};
 
 use crate::spill::{SpillFiles, SpillLocation};
 

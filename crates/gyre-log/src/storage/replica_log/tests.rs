@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use gyre_storage::SimulatedFileSystem;
+use gyre_fs::SimulatedFileSystem;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};

@@ -11,8 +11,8 @@
 use std::io;
 use std::path::Path;
 
-use gyre_storage::FileFormat;
-use gyre_storage::frame::{self, HEADER_LENGTH};
+use gyre_fs::FileFormat;
+use gyre_fs::frame::{self, HEADER_LENGTH};
 
 use crate::codec::{decode_prefix, encode_into};
 use crate::storage::SECTOR_BYTES;

@@ -12,7 +12,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use gyre_storage::{File, FileSystem};
+use gyre_fs::{File, FileSystem};
 
 use self::format::{
     append_generation_frame, compute_next_generation, encode_first_frame, scan_file, split_header,

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use gyre_storage::owner_label::FileLabeler;
-use gyre_storage::{FileFormat, SimulatedFileSystem};
+use gyre_fs::owner_label::FileLabeler;
+use gyre_fs::{FileFormat, SimulatedFileSystem};
 
 use super::*;
 
@@ -92,7 +92,7 @@ fn migration_does_not_hide_a_corrupt_frame() {
     append_generation_frame(&mut bytes, 1, |_| {});
     (disk.open_file(path).unwrap().write_all_at(&bytes, 0)).unwrap();
     let error = migrate_wal(&disk, &create_owner(1, 1, 1)).unwrap_err();
-    assert!(gyre_storage::is_corruption(&error), "{error}");
+    assert!(gyre_fs::is_corruption(&error), "{error}");
 }
 
 #[test]

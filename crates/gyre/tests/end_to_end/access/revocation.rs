@@ -18,7 +18,7 @@ const ADMISSION_DELAY: Duration = Duration::from_millis(500);
 const REVOKED_TOKEN: &str = "0123456789abcdef0123456789abcdef";
 
 fn format_creation_path(token: &str) -> String {
-    let hash = gyre_server::hash_token(token);
+    let hash = gyre_http::hash_token(token);
     format!("/v1/tokens?scope=admin&sha256={hash}")
 }
 
@@ -37,7 +37,7 @@ fn start_nodes() -> (Deployment, [Api; 3]) {
 }
 
 fn format_revocation_path() -> String {
-    let id = &gyre_server::hash_token(REVOKED_TOKEN)[..gyre_server::TOKEN_ID_LENGTH];
+    let id = &gyre_http::hash_token(REVOKED_TOKEN)[..gyre_http::TOKEN_ID_LENGTH];
     format!("/v1/tokens/{id}")
 }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use gyre_server::create_tls_acceptor;
+use gyre_http::create_tls_acceptor;
 use gyre_transport::{CertificateAuthority, Credentials};
 use rdkafka::ClientConfig;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use gyre_cluster::{DataDirectory, add_file_owners};
-use gyre_service::NodeId;
-use gyre_storage::frame::split_frame;
-use gyre_storage::owner_label::parse_label;
-use gyre_storage::{FileSystem, SimulatedFileSystem};
+use gyre_fs::frame::split_frame;
+use gyre_fs::owner_label::parse_label;
+use gyre_fs::{FileSystem, SimulatedFileSystem};
+use gyre_node::{DataDirectory, add_file_owners};
+use gyre_protocol::NodeId;
 
 use crate::support::*;
 

@@ -1,6 +1,6 @@
 //! Clusters with a configuration that `gyre init` does not produce.
 
-use gyre_cluster::config_file::encode_json;
+use gyre_node::config_file::encode_json;
 use serde_json::Value;
 
 use super::*;

@@ -1,0 +1,132 @@
+//! Has every live member remove the pruned input and summaries from its files.
+
+use futures::future::try_join_all;
+use gyre_dataflow::codec::encode;
+use gyre_model::Epoch;
+use gyre_model::api::{ErasureProgress, ErrorCode};
+use gyre_node::NodeHandle;
+use gyre_protocol::control::MAX_DELTA_BASE_AGE;
+use gyre_protocol::input::LogErasure;
+use serde::{Deserialize, Serialize};
+
+use super::HistoryAccess;
+use crate::ApiError;
+use crate::calls::{Call, CallRouter, Endpoint, call_node};
+
+/// Starts or continues the erasure on one node, and returns its [`NodeErasure`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Request {
+    first_log_epoch: Epoch,
+    first_summary_epoch: Epoch,
+    generation: u64,
+}
+
+impl Call for Request {
+    const ENDPOINT: Endpoint = Endpoint::Erasure;
+}
+
+#[derive(Serialize, Deserialize)]
+struct NodeErasure {
+    log: LogErasure,
+    are_summaries_erased: bool,
+    has_former_checkpoints: bool,
+}
+
+impl NodeErasure {
+    /// Returns the first kind of data that the node still has.
+    fn describe_remainder(&self) -> Option<&'static str> {
+        let remainders = [
+            (
+                !self.log.is_finished,
+                "its pruned input, which may need another epoch",
+            ),
+            (!self.are_summaries_erased, "its pruned summaries"),
+            (self.has_former_checkpoints, "its former checkpoints"),
+        ];
+        (remainders.into_iter()).find_map(|(is_left, description)| is_left.then_some(description))
+    }
+}
+
+async fn erase_local_files(node: NodeHandle, request: Request) -> Result<NodeErasure, ApiError> {
+    let log = (node.erase_input(request.first_log_epoch).await).map_err(ApiError::from_log_read)?;
+    let are_summaries_erased = node.erase_summaries(request.first_summary_epoch).await?;
+    let listing =
+        tokio::task::spawn_blocking(move || node.has_checkpoints_before(request.generation));
+    let has_former_checkpoints = (listing.await.map_err(std::io::Error::from).flatten())
+        .map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
+    Ok(NodeErasure {
+        log,
+        are_summaries_erased,
+        has_former_checkpoints,
+    })
+}
+
+impl HistoryAccess {
+    pub(super) fn serve_erasure_requests(&self, calls: &CallRouter) {
+        let node = self.node.clone();
+        calls.add_handler(move |request| {
+            let erasure = erase_local_files(node.clone(), request);
+            async move { encode(&erasure.await) }
+        });
+    }
+
+    /// Starts or continues the erasure of what only the pruned epochs before `before_epoch` need.
+    pub async fn erase_files(&self, before_epoch: Epoch) -> Result<ErasureProgress, ApiError> {
+        // After this linearizable read, the view has every committed snapshot and takeover.
+        self.node.get_latest(false).await?;
+        let view = self.node.get_view().unwrap_or_default();
+        let request = Request {
+            first_log_epoch: view.get_first_log_epoch().min(before_epoch),
+            first_summary_epoch: view.get_first_summary_epoch().min(before_epoch),
+            generation: view.generation,
+        };
+        let (live_nodes, other_nodes): (Vec<_>, Vec<_>) = view
+            .nodes
+            .keys()
+            .copied()
+            .partition(|&node| view.is_live(node));
+        let calls = (live_nodes.iter()).map(|&node| call_node(&self.node, node, &request));
+        let replies: Vec<NodeErasure> = try_join_all(calls).await?;
+
+        let mut exceptions = Vec::from_iter(
+            (other_nodes.iter())
+                .map(|node| format!("node {node} is down; repeat this once it is back")),
+        );
+        if view.iterate_stored_user_jobs().next().is_some() {
+            exceptions
+                .push("it is not guaranteed for a job other than the built-in one".to_owned());
+        }
+        let part_epochs = replies
+            .iter()
+            .filter_map(|reply| reply.log.superseded_part_epoch);
+        if let Some(epoch) = part_epochs
+            .max()
+            .filter(|&epoch| epoch >= request.first_log_epoch)
+        {
+            exceptions.push(format!(
+                "the log holds an earlier snapshot in epoch {epoch}; repeat this once the window has left that epoch"
+            ));
+        }
+        if replies.iter().any(|reply| reply.log.has_archive) {
+            exceptions.push(format!(
+                "an archived object that holds epoch {} stays until all of its epochs are pruned",
+                request.first_log_epoch
+            ));
+        }
+        let waiting_for = live_nodes.iter().zip(&replies).find_map(|(node, reply)| {
+            Some(format!(
+                "node {node} to remove {}",
+                reply.describe_remainder()?
+            ))
+        });
+        // The checkpoints may keep any account that the workers have seen since they started.
+        let start = (view.deployments.current.as_ref()).and_then(|deployment| deployment.start);
+        let first_seen_epoch = start.map_or(0, |start| start.snapshot.next_epoch);
+        Ok(ErasureProgress {
+            waiting_for,
+            before_epoch: (request.first_log_epoch.saturating_sub(MAX_DELTA_BASE_AGE))
+                .min(first_seen_epoch),
+            exceptions,
+        })
+    }
+}

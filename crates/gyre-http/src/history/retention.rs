@@ -1,0 +1,256 @@
+//! Drives this node's [`Pruner`], and reports the progress of the one that acts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gyre_control::pruner::{
+    PruneAction, PruneError, PruneOutcome, PruneReply, Pruner, count_event_bytes, find_pruner,
+};
+use gyre_dataflow::codec::encode;
+use gyre_model::api::{ErrorCode, PruneProgress, SnapshotState};
+use gyre_model::{Epoch, EventFormat};
+use gyre_node::NodeHandle;
+use gyre_protocol::Instant;
+use gyre_protocol::control::ClusterView;
+use gyre_protocol::input::ReadRequest;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::HistoryAccess;
+use crate::ApiError;
+use crate::calls::{Call, CallRouter, Endpoint, call_node};
+use crate::log_scan::find_reader;
+use crate::settings::wait_for_view;
+
+/// How long the reply to a prune waits for a pruner that does not answer.
+const RETRY_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How often each node asks the pruner whether the snapshot has failed.
+const FAILURE_POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    /// Returns the payload bytes of one page of the log, and the cursor of the next page.
+    CountInput(ReadRequest),
+    /// Returns the progress in freeing the input before this epoch. It goes to the pruner.
+    GetPruneProgress(Epoch),
+    /// Makes the pruner discard a failed attempt, so that the next one starts at once.
+    RetrySnapshot,
+    /// Like `GetPruneProgress`, after [`Pruner::force_snapshot`].
+    ForceSnapshot(Epoch),
+}
+
+impl Call for Request {
+    const ENDPOINT: Endpoint = Endpoint::History;
+}
+
+impl From<ApiError> for PruneError {
+    fn from(error: ApiError) -> Self {
+        match error.is_transient() || error.code() == ErrorCode::EpochPruned {
+            true => Self::Transient(error.to_string()),
+            false => Self::Persistent(error.to_string()),
+        }
+    }
+}
+
+/// What a node knows about the pruner's attempts.
+#[derive(Default)]
+pub(super) struct PruneState {
+    pruner: Mutex<Pruner>,
+    /// Why the snapshot has failed, as the pruner has last reported it to this node.
+    reported_failure: Mutex<Option<String>>,
+}
+
+impl HistoryAccess {
+    /// Spawns the task that commits a new snapshot whenever enough input has been pruned, which lets
+    /// the log delete it.
+    pub(super) fn start_pruner(self: &Arc<Self>, calls: &CallRouter) {
+        tokio::spawn(Arc::clone(self).run_pruner());
+        tokio::spawn(Arc::clone(self).prune_unused_summaries());
+        tokio::spawn(Arc::clone(self).poll_snapshot_failure());
+        let history = Arc::clone(self);
+        calls.add_handler(move |request| {
+            let history = Arc::clone(&history);
+            async move {
+                match request {
+                    Request::CountInput(read) => encode(&count_page(&history.node, read).await),
+                    Request::GetPruneProgress(epoch) => encode(&history.describe_attempts(epoch)),
+                    Request::ForceSnapshot(epoch) => {
+                        history.prune_state.pruner.lock().force_snapshot(epoch);
+                        encode(&history.describe_attempts(epoch))
+                    }
+                    Request::RetrySnapshot => {
+                        history.prune_state.pruner.lock().discard_failed_attempt();
+                        encode(&Ok::<_, ApiError>(()))
+                    }
+                }
+            }
+        });
+    }
+
+    /// Returns why the log cannot delete the pruned input, if the last snapshot has failed.
+    pub fn get_snapshot_failure(&self) -> Option<String> {
+        self.prune_state.reported_failure.lock().clone()
+    }
+
+    /// Copies the pruner's failure to this node, so that no status request waits for the pruner.
+    async fn poll_snapshot_failure(self: Arc<Self>) {
+        loop {
+            sleep(FAILURE_POLL_INTERVAL).await;
+            let view = (self.node.get_view()).filter(|view| view.oldest_epoch > 0);
+            let Some(pruner) = view.and_then(|view| find_pruner(&view)) else {
+                continue;
+            };
+            let call = call_node(&self.node, pruner, &Request::GetPruneProgress(0));
+            if let Ok(Ok(PruneProgress {
+                snapshot, reason, ..
+            })) = timeout(FAILURE_POLL_INTERVAL, call).await
+            {
+                *self.prune_state.reported_failure.lock() =
+                    reason.filter(|_| snapshot == SnapshotState::Failed);
+            }
+        }
+    }
+
+    /// Makes the pruner of `view` repeat a failed attempt at once. If it is unreachable, it does so
+    /// after its own delay.
+    pub async fn retry_snapshot(&self, view: &ClusterView) {
+        if let Some(pruner) = find_pruner(view) {
+            let call = call_node::<_, ()>(&self.node, pruner, &Request::RetrySnapshot);
+            _ = timeout(RETRY_REQUEST_TIMEOUT, call).await;
+        }
+    }
+
+    /// Returns how far the cluster has got in freeing the input of the epochs that were pruned
+    /// before the call, and that precede `before_epoch`. If `is_forced`, any amount is worth a snapshot.
+    pub async fn get_prune_progress(
+        &self,
+        before_epoch: Epoch,
+        is_forced: bool,
+    ) -> Result<PruneProgress, ApiError> {
+        // After this linearizable read, the view has every committed prune.
+        self.node.get_latest(false).await?;
+        let view = self.node.get_view().unwrap_or_default();
+        let pruner = find_pruner(&view).ok_or_else(|| {
+            ApiError::new(ErrorCode::Unavailable, "no metadata replica is reachable")
+        })?;
+        let epoch = view.get_first_stored_epoch().min(before_epoch);
+        let request = match is_forced {
+            true => Request::ForceSnapshot(epoch),
+            false => Request::GetPruneProgress(epoch),
+        };
+        call_node(&self.node, pruner, &request).await
+    }
+
+    /// Returns the current view, or a 503 error if another node prunes according to it.
+    pub(super) fn get_pruner_view(&self) -> Result<Arc<ClusterView>, ApiError> {
+        let node_id = self.node.node_id();
+        (self
+            .node
+            .get_view()
+            .filter(|view| find_pruner(view) == Some(node_id)))
+        .ok_or_else(|| {
+            let message = format!("node {node_id} does not commit snapshots");
+            ApiError::new(ErrorCode::Unavailable, message)
+        })
+    }
+
+    /// Returns the progress in freeing the input that only epochs before `first_stored_epoch` need.
+    fn describe_attempts(&self, first_stored_epoch: Epoch) -> Result<PruneProgress, ApiError> {
+        let outcome = self
+            .prune_state
+            .pruner
+            .lock()
+            .get_outcome(first_stored_epoch);
+        let (snapshot, reason) = match outcome {
+            PruneOutcome::Idle(reason) => (SnapshotState::Idle, reason),
+            PruneOutcome::Running(reason) => (SnapshotState::Running, reason),
+            PruneOutcome::Waiting(reason) => (SnapshotState::Waiting, Some(reason)),
+            PruneOutcome::Failed(reason) => (SnapshotState::Failed, Some(reason)),
+        };
+        Ok(PruneProgress {
+            snapshot,
+            first_log_epoch: self.get_pruner_view()?.get_first_log_epoch(),
+            reason,
+        })
+    }
+
+    /// Returns the `window_epochs` of job `version`, unless it is the first and no member has its binary.
+    pub(super) async fn find_version_window(
+        &self,
+        view: &ClusterView,
+        version: usize,
+    ) -> Result<Option<Epoch>, ApiError> {
+        let job = view.deployments.job_versions[..version].last();
+        let window_epochs = job.map(|it| it.window_epochs);
+        if job.is_some() && !view.may_have_other_build(version) {
+            return Ok(window_epochs);
+        }
+        Ok((self.jobs.find_window(view, version).await?).or(window_epochs))
+    }
+
+    async fn run_pruner(self: Arc<Self>) {
+        let (pruner, node, start_time) = (
+            &self.prune_state.pruner,
+            &self.node,
+            tokio::time::Instant::now(),
+        );
+        let get_time = || Instant::from_origin(start_time.elapsed());
+        loop {
+            let view = node.get_view().unwrap_or_default();
+            let complete_epoch = *node.watch_complete().borrow();
+            let action =
+                pruner
+                    .lock()
+                    .poll_action(get_time(), node.node_id(), &view, complete_epoch);
+            let reply = self.execute_action(action).await;
+            pruner.lock().handle_reply(get_time(), reply);
+        }
+    }
+
+    async fn execute_action(&self, action: PruneAction) -> Result<PruneReply, PruneError> {
+        let node = &self.node;
+        Ok(match action {
+            PruneAction::Sleep(duration) => {
+                sleep(duration).await;
+                PruneReply::Done
+            }
+            PruneAction::FindWindow(view, version) => {
+                PruneReply::Window(version, self.find_version_window(&view, version).await?)
+            }
+            PruneAction::CheckCompatibility(view, version) => {
+                // All extensions of the social job keep the same events.
+                let is_compatible = matches!(self.jobs.get_event_format(), EventFormat::Social)
+                    || self.jobs.has_active_classifier(&view, version)?;
+                PruneReply::Compatibility(version, is_compatible)
+            }
+            PruneAction::EstimateSnapshot => {
+                PruneReply::SnapshotBytes(self.estimate_snapshot_bytes().await.unwrap_or(0))
+            }
+            PruneAction::GetStatus => PruneReply::Nodes(node.get_status().await?.nodes),
+            PruneAction::CountInput(request) => {
+                let target = find_reader(node, request.partition);
+                let (byte_count, cursor) =
+                    call_node(node, target, &Request::CountInput(request)).await?;
+                PruneReply::InputBytes(byte_count, cursor)
+            }
+            PruneAction::GetRebuildReport(generation) => {
+                PruneReply::Rebuild(node.get_rebuild_report(generation).await?)
+            }
+            PruneAction::Administer(command) => {
+                wait_for_view(node, node.administer(command).await?.version).await?;
+                PruneReply::Done
+            }
+        })
+    }
+}
+
+/// Returns the bytes of events in one page of the log, and the cursor of the next page.
+async fn count_page(
+    node: &NodeHandle,
+    request: ReadRequest,
+) -> Result<(u64, Option<u64>), ApiError> {
+    let page = (node.read_epochs(request).await).map_err(ApiError::from_log_read)?;
+    Ok((count_event_bytes(&page.batches), page.next_cursor))
+}

@@ -1,0 +1,161 @@
+//! Listing, replacing and deleting the definitions of views.
+//!
+//! One producer appends all catalogs, and keeps the latest in its cursor. Its sequence makes each change
+//! a compare-and-swap. Its name is empty, so no client can write, list or delete it.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::{Extension, Json};
+use gyre_job::list_result_names;
+use gyre_model::api::{ErrorCode, ErrorReply, NamedView, ViewList, ViewReceipt};
+use gyre_model::{MAX_VIEW_COUNT, ViewCatalog, ViewDefinition, ViewRule};
+use gyre_protocol::input::{AppendRequest, BatchKind, LogError, ProducerSequence, ProducerStatus};
+use gyre_social::views::get_view_id;
+
+use super::SocialApi;
+use super::view_memory::check_view_memory;
+use super::views::ViewPath;
+use crate::ApiError;
+use crate::access::AccessGrant;
+use crate::extract::Path;
+
+/// The concurrent changes that a request yields to before it is refused.
+const MAX_ATTEMPT_COUNT: usize = 64;
+
+impl SocialApi {
+    /// Returns the catalog after every acknowledged change, and the status of its producer.
+    async fn read_catalog(&self) -> Result<(ViewCatalog, ProducerStatus), ApiError> {
+        let status = self.context.node.get_producer(String::new()).await;
+        let status = status.map_err(ApiError::from_log_read)?;
+        let catalog = (status.cursor.as_deref())
+            .map(serde_json::from_str)
+            .transpose();
+        let catalog = catalog.map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
+        Ok((catalog.unwrap_or_default(), status))
+    }
+
+    /// Sets the rule of the view `name`, or deletes the view.
+    async fn replace_rule(
+        &self,
+        grant: &AccessGrant,
+        name: &str,
+        rule: Option<ViewRule>,
+    ) -> Result<Json<ViewReceipt>, ApiError> {
+        (grant.confirm_validity().await).map_err(ApiError::into_refusal)?;
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let (mut catalog, status) =
+                self.read_catalog().await.map_err(ApiError::into_refusal)?;
+            if catalog.replace_rule(name, rule.clone()).is_none() && rule.is_none() {
+                let message = format!("view {name:?} is not defined");
+                return Err(ApiError::new(ErrorCode::NotFound, message));
+            }
+            check_catalog(&catalog, name)?;
+            if rule.is_some() {
+                (check_view_memory(&self.context, &catalog, name).await)
+                    .map_err(ApiError::into_refusal)?;
+            }
+            let producer = ProducerSequence {
+                name: String::new(),
+                sequence: status.next_sequence,
+                cursor: Some(serde_json::to_string(&catalog).expect("a catalog is serializable")),
+            };
+            let request = AppendRequest {
+                kind: BatchKind::Definitions,
+                producer: Some(producer),
+                generation: Some(status.generation),
+                is_removal: rule.is_none(),
+                payload: catalog.encode_payload().into(),
+                ..AppendRequest::default()
+            };
+            match self.context.node.append(request).await {
+                Err(LogError::SequenceReused { .. }) => {}
+                result => {
+                    return Ok(Json(ViewReceipt {
+                        epoch: result?.epoch,
+                    }));
+                }
+            }
+        }
+        let message = "other requests keep changing the views; nothing was changed";
+        Err(ApiError::new(ErrorCode::Refused, message))
+    }
+}
+
+/// Checks `catalog` after a change of the view `name`.
+fn check_catalog(catalog: &ViewCatalog, name: &str) -> Result<(), ApiError> {
+    let has_same_id =
+        |view: &&ViewDefinition| view.name != name && get_view_id(&view.name) == get_view_id(name);
+    let message = match catalog.views.iter().find(has_same_id) {
+        Some(other) => format!(
+            "name {name:?} has the hash of view {:?}; choose another",
+            other.name
+        ),
+        None if catalog.views.len() > MAX_VIEW_COUNT => {
+            format!("the cluster has the maximum of {MAX_VIEW_COUNT} views; delete one first")
+        }
+        None => return Ok(()),
+    };
+    Err(ApiError::invalid_request(message))
+}
+
+/// List the definitions of the views.
+#[utoipa::path(
+    get, path = "/v1/views", tag = "views",
+    responses((status = 200, description = "The definitions after every acknowledged change.", body = ViewList<NamedView>)),
+)]
+pub(super) async fn list_definitions(
+    State(social): State<Arc<SocialApi>>,
+) -> Result<Json<ViewList>, ApiError> {
+    let (catalog, _) = social.read_catalog().await?;
+    let views = catalog.views.into_iter().map(NamedView::from).collect();
+    Ok(Json(ViewList { views }))
+}
+
+/// Define or replace a view.
+///
+/// It needs the admin token. A cluster has up to 16 views.
+#[utoipa::path(
+    put, path = "/v1/views/{name}", tag = "views", params(ViewPath), request_body = ViewRule,
+    responses(
+        (status = 200, description = "The definition is saved.", body = ViewReceipt),
+        (status = 400, description = "The name, a limit or the condition is invalid; the message names its position.", body = ErrorReply),
+        (status = 507, description = "The accounts that could match do not fit in memory.", body = ErrorReply),
+    ),
+)]
+pub(super) async fn apply_view(
+    State(social): State<Arc<SocialApi>>,
+    Extension(grant): Extension<AccessGrant>,
+    Path(ViewPath { name }): Path<ViewPath>,
+    body: Body,
+) -> Result<Json<ViewReceipt>, ApiError> {
+    let rule = social.context.body_budget.read_json(body).await?;
+    let definition = ViewDefinition { name, rule };
+    definition.validate().map_err(ApiError::invalid_request)?;
+    let (jobs, view) = (&social.context.jobs, social.context.jobs.get_view());
+    let identity = jobs.get_identity(&view, view.get_current_job_version());
+    if (list_result_names(identity).into_iter().flatten()).any(|name| name == definition.name) {
+        let message = format!("name {:?} is that of a result of the job", definition.name);
+        return Err(ApiError::invalid_request(message));
+    }
+    (social.replace_rule(&grant, &definition.name, Some(definition.rule))).await
+}
+
+/// Delete a view.
+///
+/// It needs the admin token. Earlier epochs keep the view's results.
+#[utoipa::path(
+    delete, path = "/v1/views/{name}", tag = "views", params(ViewPath),
+    responses(
+        (status = 200, description = "The deletion is saved.", body = ViewReceipt),
+        (status = 404, description = "The view is not defined.", body = ErrorReply),
+    ),
+)]
+pub(super) async fn delete_view(
+    State(social): State<Arc<SocialApi>>,
+    Extension(grant): Extension<AccessGrant>,
+    Path(ViewPath { name }): Path<ViewPath>,
+) -> Result<Json<ViewReceipt>, ApiError> {
+    social.replace_rule(&grant, &name, None).await
+}

@@ -1,0 +1,218 @@
+//! Queries about the views of a complete epoch.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use futures::future::try_join_all;
+use gyre_model::api::{
+    Complete, ErrorCode, GroupDetails, GroupMemberPage, GroupPage, MembershipPage, TopicAuthors,
+    ViewList, ViewState,
+};
+use gyre_model::{AccountId, Epoch, SummaryPayload, ViewSummary};
+use gyre_node::Workers;
+use gyre_protocol::control::EncodedSummary;
+use gyre_social::trending::TopicTally;
+use gyre_social::views::ViewReader;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::queries::{AccountPath, CompleteReply, PageParameters, label_complete};
+use super::{SocialApi, decode_batch};
+use crate::epoch_request::{EpochPath, WaitParameters};
+use crate::extract::{Path, Query};
+use crate::log_scan::LogScan;
+use crate::page_limit::resolve_limit;
+use crate::{ApiError, CompleteEpoch, ReplyBudget};
+
+/// Bounds the memory of the topics that are being counted.
+pub(super) const MAX_CONCURRENT_TALLIES: usize = 4;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub(super) struct ViewPath {
+    /// The view's name.
+    pub name: String,
+}
+
+/// Returns the views that are defined at the epoch of `summary`.
+pub(crate) fn decode_views(summary: &EncodedSummary) -> Result<Vec<ViewSummary>, ApiError> {
+    let payload = SummaryPayload::decode(&summary.payload);
+    Ok(payload
+        .map_err(|error| ApiError::new(ErrorCode::Internal, error))?
+        .views)
+}
+
+fn create_missing_group_error(name: &str, member: AccountId, epoch: Epoch) -> ApiError {
+    let message = format!("account {member} is in no group of view {name:?} at epoch {epoch}");
+    ApiError::new(ErrorCode::NotFound, message)
+}
+
+impl SocialApi {
+    /// Returns the workers that have the view `name` at the epoch of `summary`, or `None` if it overflows.
+    async fn find_view_source(
+        &self,
+        summary: &EncodedSummary,
+        name: &str,
+    ) -> Result<Option<Workers>, ApiError> {
+        match decode_views(summary)?.iter().find(|view| view.name == name) {
+            Some(view) if view.overflow => Ok(None),
+            Some(_) => Ok(Some(self.context.history.select_source(summary).await?)),
+            None => {
+                let message = format!("view {name:?} is not defined at epoch {}", summary.epoch);
+                Err(ApiError::new(ErrorCode::NotFound, message))
+            }
+        }
+    }
+
+    /// Returns the top topics of the ascending `members` in the window of `epoch`.
+    async fn count_topics(
+        &self,
+        source: &Workers,
+        epoch: Epoch,
+        members: Vec<AccountId>,
+        budget: ReplyBudget,
+    ) -> Result<Vec<TopicAuthors>, ApiError> {
+        let mut tally = TopicTally::read_window(source, epoch, members).await?;
+        let (node, epochs) = (&self.context.node, tally.get_expired_epochs());
+        if !epochs.is_empty() {
+            let (partition_count, epochs) = (
+                node.cluster().partition_count(),
+                epochs.start..=epochs.end - 1,
+            );
+            let mut scan = LogScan::open(node.clone(), partition_count, epochs, budget).await?;
+            while let Some((_, batch)) = scan.read_batch().await? {
+                tally.add_batch(&decode_batch(&batch.payload)?)?;
+                tokio::task::coop::consume_budget().await;
+            }
+        }
+        let (jobs, view) = (&self.context.jobs, self.context.jobs.get_view());
+        let settings = jobs.get_settings(&view, view.find_job_version(epoch))?;
+        Ok(tally.list_top_topics(settings.trending.top_k))
+    }
+}
+
+/// List the views of an epoch, with their definitions and counts.
+#[utoipa::path(
+    get, path = "/v1/epochs/{epoch}/views", tag = "views", params(EpochPath, WaitParameters),
+    responses((status = 200, description = "All views that are defined at the epoch.", body = Complete<ViewList<ViewState>>)),
+)]
+pub(super) async fn list_views(
+    State(social): State<Arc<SocialApi>>,
+    CompleteEpoch(summary): CompleteEpoch,
+) -> CompleteReply<ViewList<ViewState>> {
+    let (social, summary) = (&social, &summary);
+    let describe_view = |view: ViewSummary| async move {
+        let source = social.context.history.select_source(summary).await?;
+        let reader = ViewReader::new(&source, &view.name, summary.epoch);
+        Ok::<_, ApiError>(ViewState {
+            definition: reader.get_definition().await?.into(),
+            overflow: view.overflow,
+            group_count: view.totals.group_count,
+            account_count: view.totals.account_count,
+        })
+    };
+    let views = try_join_all(decode_views(summary)?.into_iter().map(describe_view)).await?;
+    label_complete(summary, ViewList { views })
+}
+
+/// List the groups of a view, largest first.
+#[utoipa::path(
+    get, path = "/v1/epochs/{epoch}/views/{name}", tag = "views",
+    params(EpochPath, ViewPath, PageParameters, WaitParameters),
+    responses((status = 200, description = "One page.", body = Complete<GroupPage>)),
+)]
+pub(super) async fn list_groups(
+    State(social): State<Arc<SocialApi>>,
+    Path(ViewPath { name }): Path<ViewPath>,
+    Query(page): Query<PageParameters>,
+    CompleteEpoch(summary): CompleteEpoch,
+    budget: ReplyBudget,
+) -> CompleteReply<GroupPage> {
+    let limit = resolve_limit(page.limit)?;
+    let _permit = budget.reserve_rows(limit).await?;
+    let page = match social.find_view_source(&summary, &name).await? {
+        Some(source) => {
+            (ViewReader::new(&source, &name, summary.epoch).list_groups(page.after, limit)).await?
+        }
+        None => GroupPage {
+            overflow: true,
+            ..GroupPage::default()
+        },
+    };
+    label_complete(&summary, page)
+}
+
+/// List the accounts in all groups of a view.
+#[utoipa::path(
+    get, path = "/v1/epochs/{epoch}/views/{name}/accounts", tag = "views",
+    params(EpochPath, ViewPath, PageParameters, WaitParameters),
+    responses((status = 200, description = "One page.", body = Complete<MembershipPage>)),
+)]
+pub(super) async fn list_accounts(
+    State(social): State<Arc<SocialApi>>,
+    Path(ViewPath { name }): Path<ViewPath>,
+    Query(page): Query<PageParameters>,
+    CompleteEpoch(summary): CompleteEpoch,
+    budget: ReplyBudget,
+) -> CompleteReply<MembershipPage> {
+    let limit = resolve_limit(page.limit)?;
+    let _permit = budget.reserve_rows(limit).await?;
+    let page = match social.find_view_source(&summary, &name).await? {
+        Some(source) => {
+            (ViewReader::new(&source, &name, summary.epoch).list_accounts(page.after, limit))
+                .await?
+        }
+        None => MembershipPage {
+            overflow: true,
+            ..MembershipPage::default()
+        },
+    };
+    label_complete(&summary, page)
+}
+
+/// Get the size, the edges and the topics of the group of any member.
+#[utoipa::path(
+    get, path = "/v1/epochs/{epoch}/views/{name}/groups/{id}", tag = "views",
+    params(EpochPath, ViewPath, AccountPath, WaitParameters),
+    responses((status = 200, description = "The group.", body = Complete<GroupDetails>)),
+)]
+pub(super) async fn get_group(
+    State(social): State<Arc<SocialApi>>,
+    Path(ViewPath { name }): Path<ViewPath>,
+    Path(AccountPath { id }): Path<AccountPath>,
+    CompleteEpoch(summary): CompleteEpoch,
+    budget: ReplyBudget,
+) -> CompleteReply<GroupDetails> {
+    let create_error = || create_missing_group_error(&name, id, summary.epoch);
+    let source = (social.find_view_source(&summary, &name).await?).ok_or_else(create_error)?;
+    let reader = ViewReader::new(&source, &name, summary.epoch);
+    let row = reader.find_group(id).await?.ok_or_else(create_error)?;
+    let _tally_permit = social.tally_limit.acquire().await;
+    let _permit = budget.reserve_rows(social.get_top_k()).await?;
+    let page = (reader.list_members(id, None, usize::MAX).await?).ok_or_else(create_error)?;
+    let trending =
+        (social.count_topics(&source, summary.epoch, page.members, budget.clone())).await?;
+    label_complete(&summary, GroupDetails { row, trending })
+}
+
+/// List the members of the group of any member.
+#[utoipa::path(
+    get, path = "/v1/epochs/{epoch}/views/{name}/groups/{id}/members", tag = "views",
+    params(EpochPath, ViewPath, AccountPath, PageParameters, WaitParameters),
+    responses((status = 200, description = "One page.", body = Complete<GroupMemberPage>)),
+)]
+pub(super) async fn list_group_members(
+    State(social): State<Arc<SocialApi>>,
+    Path(ViewPath { name }): Path<ViewPath>,
+    Path(AccountPath { id }): Path<AccountPath>,
+    Query(page): Query<PageParameters>,
+    CompleteEpoch(summary): CompleteEpoch,
+    budget: ReplyBudget,
+) -> CompleteReply<GroupMemberPage> {
+    let limit = resolve_limit(page.limit)?;
+    let _permit = budget.reserve_rows(limit).await?;
+    let create_error = || create_missing_group_error(&name, id, summary.epoch);
+    let source = (social.find_view_source(&summary, &name).await?).ok_or_else(create_error)?;
+    let page = ViewReader::new(&source, &name, summary.epoch).list_members(id, page.after, limit);
+    label_complete(&summary, page.await?.ok_or_else(create_error)?)
+}
