@@ -9,7 +9,7 @@ use gyre_protocol::control::{
 };
 use gyre_protocol::{Epoch, Instant, NodeId};
 
-use super::crash_loops::find_crashed_hosts;
+use super::health::crash_loops::find_crashed_hosts;
 use super::observations::Observations;
 
 const STUCK_EXPLANATION: &str =

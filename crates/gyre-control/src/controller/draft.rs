@@ -11,7 +11,7 @@ use gyre_protocol::{Epoch, NodeId, Settings};
 use super::LeaderState;
 use super::health::scores::compute_median;
 use super::observations::Observations;
-use super::zones::ZoneMap;
+use super::placement::zones::ZoneMap;
 
 /// A node that writes or copies a checkpoint at a lower rate is considered defective.
 const MIN_TRANSFER_BYTES_PER_SECOND: u64 = 5 << 20;

@@ -7,81 +7,58 @@
 //! | Module | Decides |
 //! |---|---|
 //! | [`health`] | which nodes are down or slow, and when they return |
-//! | [`crash_loops`] | which workers seem to crash their nodes, and get no further ones |
-//! | [`workers`] | failover, moves and rebalancing |
-//! | [`copies`] | which of a worker's two copies is evicted, and where it is replaced |
-//! | [`returns`] | which copies go back to a node after a short outage |
-//! | [`roles`] | which workers move, so that each zone has its storage nodes again |
-//! | [`speeds`] | which machines compute, before epoch 0 |
-//! | [`checkpoints`] | checkpoint holders, the committed checkpoint, restart from the log |
-//! | [`checkpoint_schedule`] | which checkpoints may be skipped, and whether all workers roll back |
-//! | [`replicas`] | the members and leaders of the Raft groups |
-//! | [`memory`] | whether input must stop for lack of memory |
-//! | [`failover_reserve`] | whether a failover fits in memory, and input must stop so that it does |
-//! | [`memory_rebalancer`] | which workers leave a node that is short of memory |
-//! | [`rebuilds`] | which old epoch is rebuilt next, on which [`rebuild_hosts`], and which replicas stay |
-//! | [`rollouts`] | where a new deployment runs, and whether it takes over |
+//! | [`health::crash_loops`] | which workers seem to crash their nodes, and get no further ones |
+//! | [`placement::workers`] | failover, moves and rebalancing |
+//! | [`placement::copies`] | which of a worker's two copies is evicted, and where it is replaced |
+//! | [`placement::returns`] | which copies go back to a node after a short outage |
+//! | [`placement::roles`] | which workers move, so that each zone has its storage nodes again |
+//! | [`placement::speeds`] | which machines compute, before epoch 0 |
+//! | [`deployment::checkpoints`] | checkpoint holders, the committed checkpoint, restart from the log |
+//! | [`deployment::checkpoint_schedule`] | which checkpoints may be skipped, and whether all workers roll back |
+//! | [`placement::replicas`] | the members and leaders of the Raft groups |
+//! | [`admission::memory`] | whether input must stop for lack of memory |
+//! | [`admission::failover_reserve`] | whether a failover fits in memory, and input must stop so that it does |
+//! | [`placement::memory_rebalancer`] | which workers leave a node that is short of memory |
+//! | [`deployment::rebuilds`] | which old epoch is rebuilt next, on which [`placement::rebuild_hosts`], and which replicas stay |
+//! | [`deployment::rollouts`] | where a new deployment runs, and whether it takes over |
 //!
-//! All of them keep the rule of [`zones`].
+//! All of them keep the rule of [`placement::zones`].
 
 mod admin;
+mod admission;
 mod blocked_on;
-mod capacity;
-mod catch_up;
-mod checkpoint_schedule;
-mod checkpoints;
-mod copies;
-mod crash_loops;
-mod departures;
+mod deployment;
 mod draft;
-mod failover_reserve;
-mod group_health;
 mod health;
-mod load_size;
-mod memory;
-mod memory_rebalancer;
-mod metadata_space;
 mod observations;
-mod rebuild_hosts;
-mod rebuilds;
-mod replicas;
-mod returns;
-mod roles;
-mod rollouts;
-mod settling;
-mod speeds;
-mod stalled_partitions;
+mod placement;
 mod status;
-mod summary_pause;
 #[cfg(test)]
 mod tests;
-mod twin_delays;
-mod workers;
-mod zones;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use self::checkpoints::CheckpointPlanner;
-pub(super) use self::departures::create_data_loss_error;
+use self::admission::failover_reserve::FailoverReserve;
+use self::deployment::checkpoints::CheckpointPlanner;
+use self::deployment::rebuilds::RebuildPlanner;
+use self::deployment::rollouts::RolloutPlanner;
 use self::draft::Draft;
-use self::failover_reserve::FailoverReserve;
 use self::health::HealthTracker;
 use self::health::liveness::LivenessPlanner;
 use self::health::repair_delay::update_repair_delays;
 use self::health::slow_disks::detect_slow_disks;
 use self::health::stragglers::StragglerPlanner;
-use self::memory_rebalancer::MemoryRebalancer;
 use self::observations::Observations;
-use self::rebuilds::RebuildPlanner;
-use self::replicas::ReplicaPlanner;
-use self::rollouts::RolloutPlanner;
-use self::settling::SettlingTracker;
+pub(super) use self::placement::departures::create_data_loss_error;
+use self::placement::memory_rebalancer::MemoryRebalancer;
+use self::placement::replicas::ReplicaPlanner;
+use self::placement::settling::SettlingTracker;
 pub(super) use self::status::build_local_status;
 use gyre_protocol::control::{ClusterView, InitialPlacement, NodeReport, PartitionReport};
 use gyre_protocol::{Epoch, Instant, NodeId, Settings};
 
-use self::workers::WorkerPlanner;
+use self::placement::workers::WorkerPlanner;
 use super::peer_monitor::PeerMonitor;
 
 /// What the metadata leader knows first-hand.
@@ -128,7 +105,7 @@ pub(super) struct Controller {
     checkpoints: CheckpointPlanner,
     rebuilds: RebuildPlanner,
     rollouts: RolloutPlanner,
-    /// See [`memory::plan_input_limits`].
+    /// See [`admission::memory::plan_input_limits`].
     shared_at: BTreeMap<NodeId, Instant>,
     is_handover_requested: bool,
     /// The replica whose disk has no space for the next summary, and the start of that wait.
@@ -221,10 +198,10 @@ impl Controller {
         if self.liveness.has_started() {
             self.stragglers
                 .plan_quarantines(&mut draft, &mut self.health);
-            crash_loops::record_host_failures(&mut draft, &self.workers.unconfirmed_hosts);
+            health::crash_loops::record_host_failures(&mut draft, &self.workers.unconfirmed_hosts);
             self.workers.plan_placements(&mut draft, &self.health);
             self.memory_rebalancer.plan_moves(&mut draft);
-            speeds::choose_compute_nodes(&mut draft);
+            placement::speeds::choose_compute_nodes(&mut draft);
         }
         self.checkpoints.plan_checkpoints(&mut draft);
         detect_slow_disks(&draft, &mut self.health);
@@ -236,7 +213,11 @@ impl Controller {
                 .get_or_insert_with(count_replicas),
         };
         replicas.place_groups(&mut draft);
-        memory::plan_input_limits(&mut draft, &mut self.shared_at, &mut self.failover_reserve);
+        admission::memory::plan_input_limits(
+            &mut draft,
+            &mut self.shared_at,
+            &mut self.failover_reserve,
+        );
         if self.liveness.has_started() {
             self.rebuilds.plan_rebuilds(&mut draft, &self.health);
             self.rollouts.plan_rollout(&mut draft, &self.health);
@@ -252,7 +233,7 @@ impl Controller {
             || liveness_plan.is_leader_isolated
             || !draft.view.is_up(state.leader);
         let next_leader = must_resign
-            .then(|| replicas::choose_metadata_leader(&draft))
+            .then(|| placement::replicas::choose_metadata_leader(&draft))
             .flatten();
         let mut probe_targets = liveness_plan.probe_targets;
         for planner in [&self.workers, &self.rollouts.workers] {

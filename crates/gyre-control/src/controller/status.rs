@@ -14,10 +14,10 @@ use super::blocked_on::{
     describe_block, explain_disk_fault, list_blocking_workers, list_failed_instances,
 };
 use super::health::liveness::EXTENDED_TIMEOUT_FACTOR;
+use super::health::stalled_partitions::PLACEMENT_WAIT_EXPLANATION;
 use super::observations::Observations;
-use super::replicas::is_settled;
-use super::stalled_partitions::PLACEMENT_WAIT_EXPLANATION;
-use super::zones::ZoneMap;
+use super::placement::replicas::is_settled;
+use super::placement::zones::ZoneMap;
 use super::{Controller, LeaderState};
 use crate::peer_monitor::PeerMonitor;
 

@@ -15,7 +15,7 @@ use super::scores::{NodeScore, score_nodes};
 use super::{HealthSignal, HealthTracker};
 use crate::controller::blocked_on::list_failed_instances;
 use crate::controller::draft::Draft;
-use crate::controller::memory_rebalancer::list_exhausted_nodes;
+use crate::controller::placement::memory_rebalancer::list_exhausted_nodes;
 
 /// The least evidence with which a straggler is marked slow.
 const MIN_EVIDENCE: Duration = Duration::from_secs(3);

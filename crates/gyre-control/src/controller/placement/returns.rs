@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use gyre_protocol::{Instant, NodeId};
 
-use super::capacity::{MemoryFit, estimate_memory_fit};
-use super::crash_loops::find_crashed_hosts;
-use super::draft::Draft;
-use super::health::HealthTracker;
+use crate::controller::admission::capacity::{MemoryFit, estimate_memory_fit};
+use crate::controller::draft::Draft;
+use crate::controller::health::HealthTracker;
+use crate::controller::health::crash_loops::find_crashed_hosts;
 
 /// A node takes workers for this long after its return. It is shorter than the timeout after which
 /// a copy that does not catch up is evicted.
@@ -22,7 +22,7 @@ const RETURN_WINDOW: Duration = Duration::from_secs(20);
 const RETURN_COOLDOWN: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
-pub(super) struct ReturnPlanner {
+pub(crate) struct ReturnPlanner {
     /// When each node took each worker, within [`RETURN_COOLDOWN`].
     assigned_at: BTreeMap<(NodeId, usize), Instant>,
 }

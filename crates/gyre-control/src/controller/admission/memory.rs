@@ -8,15 +8,15 @@ use std::time::Duration;
 use gyre_protocol::control::{InstanceReport, MemoryShortage, RefusalReason};
 use gyre_protocol::{Instant, NodeId};
 
-use super::draft::Draft;
 use super::failover_reserve::FailoverReserve;
 use super::load_size::LoadSize;
+use crate::controller::draft::Draft;
 
 /// How long the reports of a node may still include the memory of a deployment that has left it.
 const RELEASE_DELAY: Duration = Duration::from_secs(3);
 
 /// Input resumes only below this fraction of the threshold, so that it does not flap.
-pub(super) const RESUME_PERCENT: u64 = 95;
+pub(crate) const RESUME_PERCENT: u64 = 95;
 
 /// The peak memory per byte of input in the worst known case: edges between new accounts, which form
 /// pairs or one long chain, take up to 900 bytes each.
@@ -33,7 +33,7 @@ const GATHERED_DIVISOR: u64 = 5;
 
 /// `shared_at` holds when each node last ran two deployments. The inactive one leaves before the
 /// node's memory is short, so its usage must not stop the input.
-pub(super) fn plan_input_limits(
+pub(crate) fn plan_input_limits(
     draft: &mut Draft,
     shared_at: &mut BTreeMap<NodeId, Instant>,
     reserve: &mut FailoverReserve,
@@ -98,7 +98,7 @@ fn keep_stricter_limits(draft: &mut Draft) {
 }
 
 /// Iterates over the recent reports of the instances of the deployment that `draft` describes.
-pub(super) fn list_instance_reports<'a>(
+pub(crate) fn list_instance_reports<'a>(
     draft: &'a Draft,
 ) -> impl Iterator<Item = &'a InstanceReport> {
     (draft.observations.list_reports(draft.state.now))

@@ -8,17 +8,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use gyre_protocol::control::{ClusterView, HostFailures, count_epochs};
 use gyre_protocol::{Instant, NodeId};
 
-use super::draft::Draft;
+use crate::controller::draft::Draft;
 
 /// After this many nodes, a worker is started only on them. Two may fail by coincidence.
-pub(super) const MAX_FAILED_HOST_COUNT: usize = 3;
+pub(crate) const MAX_FAILED_HOST_COUNT: usize = 3;
 
 /// The targets of failovers that have neither reported nor answered a probe since.
 ///
 /// An idle node's failure is noticed late, so after the loss of a zone or a rack a worker may be
 /// placed on several nodes that had already failed. It has not crashed those.
 #[derive(Default)]
-pub(super) struct UnconfirmedHosts {
+pub(crate) struct UnconfirmedHosts {
     /// The target and the time of the failover, by worker.
     failovers: BTreeMap<usize, (NodeId, Instant)>,
 }
@@ -57,7 +57,7 @@ impl UnconfirmedHosts {
 }
 
 /// Records the failed primaries, and forgets all of them once an epoch completes.
-pub(super) fn record_host_failures(draft: &mut Draft, unconfirmed_hosts: &UnconfirmedHosts) {
+pub(crate) fn record_host_failures(draft: &mut Draft, unconfirmed_hosts: &UnconfirmedHosts) {
     let epoch = count_epochs(draft.state.complete_epoch);
     let record = draft
         .view
@@ -90,7 +90,7 @@ pub(super) fn record_host_failures(draft: &mut Draft, unconfirmed_hosts: &Unconf
 }
 
 /// Returns the nodes to which `worker` is confined, if it seems to have crashed them.
-pub(super) fn find_crashed_hosts(view: &ClusterView, worker: usize) -> Option<&BTreeSet<NodeId>> {
+pub(crate) fn find_crashed_hosts(view: &ClusterView, worker: usize) -> Option<&BTreeSet<NodeId>> {
     let hosts = view.host_failures.as_ref()?.nodes.get(&worker)?;
     (hosts.len() >= MAX_FAILED_HOST_COUNT).then_some(hosts)
 }

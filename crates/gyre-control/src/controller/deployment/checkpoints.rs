@@ -10,16 +10,16 @@ use gyre_protocol::control::{
 use gyre_protocol::{Epoch, Instant, NodeId};
 
 use super::checkpoint_schedule::{CheckpointScheduler, roll_back_workers};
-use super::copies::choose_successor;
-use super::draft::Draft;
-use super::twin_delays::TwinDelays;
+use crate::controller::draft::Draft;
+use crate::controller::health::twin_delays::TwinDelays;
+use crate::controller::placement::copies::choose_successor;
 
 /// How long to wait for a down node that holds the only copy of a checkpoint. Recomputing the
 /// state usually takes longer than a reboot.
 const HOLDER_RETURN_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
-pub(super) struct CheckpointPlanner {
+pub(crate) struct CheckpointPlanner {
     /// Since when some worker's committed checkpoint has had no live holder with a working disk.
     unavailable_since: Option<Instant>,
     delays: TwinDelays,

@@ -3,8 +3,8 @@
 use gyre_protocol::control::{BlockReason, BlockedOn, ClusterView};
 use gyre_protocol::{Instant, NodeId};
 
-use super::blocked_on::describe_block;
-use super::{Controller, LeaderState};
+use crate::controller::blocked_on::describe_block;
+use crate::controller::{Controller, LeaderState};
 
 /// The space that summaries leave for views.
 const VIEW_RESERVE_BYTES: u64 = 1 << 20;
@@ -45,7 +45,7 @@ impl Controller {
     }
 
     /// Returns the entry of `blocked_on` for a summary that [`Self::admit_summary`] keeps refusing.
-    pub(super) fn describe_metadata_space_wait(
+    pub(crate) fn describe_metadata_space_wait(
         &self,
         state: &LeaderState<'_>,
     ) -> Option<BlockedOn> {

@@ -6,8 +6,8 @@ use std::time::Duration;
 use gyre_protocol::control::{CheckpointSchedule, InstanceReport, StoredCheckpoints, count_epochs};
 use gyre_protocol::{Epoch, Instant, NodeId};
 
-use super::draft::Draft;
-use super::twin_delays::TwinDelays;
+use crate::controller::draft::Draft;
+use crate::controller::health::twin_delays::TwinDelays;
 
 /// Deltas below the state's size divided by this cost less than rewriting the skipped state.
 const MAX_STATE_BYTES_PER_DELTA_BYTE: u64 = 1024;
@@ -20,7 +20,7 @@ const NOTICE_EPOCHS: Epoch = 8;
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
-pub(super) struct CheckpointScheduler {
+pub(crate) struct CheckpointScheduler {
     /// The complete epoch, and since when an instance has been waiting for a checkpoint at it.
     stalled_since: Option<(Option<Epoch>, Instant)>,
     /// The committed epoch, and since when this leader has known it.
@@ -108,7 +108,7 @@ impl CheckpointScheduler {
 }
 
 /// Makes every instance restore the committed checkpoint, and so regenerate the batches after it.
-pub(super) fn roll_back_workers(draft: &mut Draft) {
+pub(crate) fn roll_back_workers(draft: &mut Draft) {
     let schedule = draft.view.get_checkpoint_schedule();
     let end_epoch = (schedule.skippable_epochs.end).min(count_epochs(schedule.released_epoch));
     draft.view.checkpoint_schedule = CheckpointSchedule {

@@ -9,16 +9,16 @@ use std::collections::{BTreeMap, BinaryHeap};
 use gyre_protocol::NodeId;
 use gyre_protocol::control::{MemoryUsage, NodeState, REPLICA_COUNT, RefusalReason, WaitCause};
 
-use super::LeaderState;
 use super::capacity::{WARNING_PERCENT, WorkerSizes};
-use super::draft::Draft;
 use super::memory::RESUME_PERCENT;
+use crate::controller::LeaderState;
+use crate::controller::draft::Draft;
 
 /// The memory of a node without workers. It does not move in a failover.
 const FIXED_NODE_BYTES: u64 = 50_000_000;
 
 #[derive(Default)]
-pub(super) struct FailoverReserve {
+pub(crate) struct FailoverReserve {
     /// A node whose workers would not fit on the others.
     unprotected_node: Option<NodeId>,
     /// A node for whose failover input is refused, or will be soon.
@@ -110,7 +110,7 @@ impl FailoverReserve {
 ///
 /// Returns `None` unless the `active` deployment runs and has the reserve. A candidate is
 /// otherwise no worse without it.
-pub(super) fn measure_memory_baseline(active: &Draft) -> Option<BTreeMap<NodeId, u64>> {
+pub(crate) fn measure_memory_baseline(active: &Draft) -> Option<BTreeMap<NodeId, u64>> {
     let usages = list_usages(active)?;
     let has_failed = (0..active.view.workers.len())
         .flat_map(|worker| active.iterate_instances(worker))
@@ -128,7 +128,7 @@ pub(super) fn measure_memory_baseline(active: &Draft) -> Option<BTreeMap<NodeId,
 ///
 /// Only a node's total can be measured, so the growth of a shared node stands for the candidate's
 /// memory there.
-pub(super) fn predict_refusal(candidate: &Draft) -> Option<NodeId> {
+pub(crate) fn predict_refusal(candidate: &Draft) -> Option<NodeId> {
     let baseline = candidate.view.deployments.memory_baseline.as_ref()?;
     let mut usages = list_usages(candidate)?;
     // A member that is down, or still has the former binary, will add its memory later.

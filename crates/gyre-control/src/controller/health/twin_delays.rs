@@ -10,14 +10,14 @@ use std::time::Duration;
 use gyre_protocol::control::{CHECKPOINT_COPY_COUNT, DeploymentRole, StoredCheckpoints};
 use gyre_protocol::{Instant, NodeId};
 
-use super::draft::Draft;
+use crate::controller::draft::Draft;
 
 /// The longest delay of a candidate, whose takeover should not wait for a slow copy. It covers the
 /// time between two twins' saves.
 const MAX_CANDIDATE_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub(super) struct TwinDelays {
+pub(crate) struct TwinDelays {
     /// Since when only one live node has had the newest run of each worker, or the last commit if
     /// that is later.
     unreplicated_since: BTreeMap<usize, Instant>,

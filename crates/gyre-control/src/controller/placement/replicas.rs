@@ -12,9 +12,9 @@ use std::cell::LazyCell;
 use gyre_protocol::NodeId;
 use gyre_protocol::control::{NodeState, PartitionReport, REPLICA_COUNT};
 
-use super::draft::Draft;
-use super::health::slow_disks::{has_fast_disk, has_outlier_disk};
-use super::health::{HealthSignal, HealthTracker};
+use crate::controller::draft::Draft;
+use crate::controller::health::slow_disks::{has_fast_disk, has_outlier_disk};
+use crate::controller::health::{HealthSignal, HealthTracker};
 
 /// A replica is replaced after its node has been down for at least this many failure timeouts. A
 /// restart then copies no log, and the copy does not compete with the recovery of the workers.
@@ -44,7 +44,7 @@ struct Group<'a, GetCost> {
     get_cost: GetCost,
 }
 
-pub(super) struct ReplicaPlanner<'a> {
+pub(crate) struct ReplicaPlanner<'a> {
     pub health: &'a HealthTracker,
     /// A node with more log replicas passes them to nodes that have at least two fewer.
     pub nominal_replica_count: usize,
@@ -327,7 +327,7 @@ fn cancel_replacement(
 }
 
 /// Returns a replica other than the leader that is fit to lead the metadata group.
-pub(super) fn choose_metadata_leader(draft: &Draft) -> Option<NodeId> {
+pub(crate) fn choose_metadata_leader(draft: &Draft) -> Option<NodeId> {
     draft
         .state
         .metadata_health
@@ -343,7 +343,7 @@ pub(super) fn choose_metadata_leader(draft: &Draft) -> Option<NodeId> {
 }
 
 /// Returns whether the group consists of exactly `replicas`, and all of them are healthy.
-pub(super) fn is_settled(replicas: &[NodeId], report: &PartitionReport) -> bool {
+pub(crate) fn is_settled(replicas: &[NodeId], report: &PartitionReport) -> bool {
     report.members.len() == replicas.len()
         && replicas
             .iter()

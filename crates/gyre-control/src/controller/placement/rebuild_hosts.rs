@@ -7,8 +7,8 @@ use std::time::Duration;
 use gyre_protocol::control::{ClusterView, MemoryUsage, Rebuild, RebuildGoal};
 use gyre_protocol::{Instant, NodeId};
 
-use super::draft::Draft;
-use super::health::HealthTracker;
+use crate::controller::draft::Draft;
+use crate::controller::health::HealthTracker;
 
 /// A node that has returned from a failure within this time may fail again. A rebuild starts over
 /// if it loses any host, so one node that keeps failing would let none finish.
@@ -21,20 +21,20 @@ const MERGE_BUDGET_BYTES: u64 = 32 << 20;
 ///
 /// A reader is refused rather than allowed to delay epochs. A snapshot may use any node, because the
 /// log cannot be pruned without one.
-pub(super) fn is_confined(draft: &Draft, goal: RebuildGoal, job_version: usize) -> bool {
+pub(crate) fn is_confined(draft: &Draft, goal: RebuildGoal, job_version: usize) -> bool {
     matches!(goal, RebuildGoal::Replica { .. } | RebuildGoal::Replay(_))
         && draft.enforces_roles
         && (draft.view.iterate_rebuild_hosts(job_version)).any(|node| !draft.is_compute_only(node))
 }
 
 /// Returns whether `goal` concerns a snapshot of the built-in job, which its workers merge on disk.
-pub(super) fn is_merge(view: &ClusterView, goal: RebuildGoal) -> bool {
+pub(crate) fn is_merge(view: &ClusterView, goal: RebuildGoal) -> bool {
     goal.get_first_epoch().is_none() && view.iterate_stored_user_jobs().next().is_none()
 }
 
 /// Returns the hosts of `rebuild` with `job_version`, or `None` until every possible one has
 /// reported its memory.
-pub(super) fn place_workers(
+pub(crate) fn place_workers(
     draft: &Draft,
     health: &HealthTracker,
     rebuild: &Rebuild,

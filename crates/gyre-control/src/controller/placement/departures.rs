@@ -5,13 +5,13 @@
 use gyre_protocol::NodeId;
 use gyre_protocol::control::{ControlError, NodeState};
 
-use super::group_health::GroupHealth;
-use super::{Controller, LeaderState};
+use crate::controller::health::group_health::GroupHealth;
+use crate::controller::{Controller, LeaderState};
 
 impl Controller {
     /// Returns whether `node` is draining, has given up all that other nodes can take, and leaves
     /// each of `groups` a healthy quorum.
-    pub(super) fn is_drained(
+    pub(crate) fn is_drained(
         &self,
         state: &LeaderState<'_>,
         groups: &[GroupHealth<'_>],
@@ -49,7 +49,7 @@ impl Controller {
     }
 
     /// Fails if `node` is running, in use and not drained.
-    pub(super) fn check_node_is_idle(
+    pub(crate) fn check_node_is_idle(
         &self,
         state: &LeaderState<'_>,
         node: NodeId,
@@ -69,7 +69,7 @@ impl Controller {
     }
 
     /// Fails unless the other nodes are known to hold every entry that was committed with `node`.
-    pub(super) fn check_logs_are_replicated(
+    pub(crate) fn check_logs_are_replicated(
         &self,
         state: &LeaderState<'_>,
         node: NodeId,

@@ -14,7 +14,7 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(16);
 const RETRY_DELAY_FACTOR: u32 = 4;
 
 /// The pauses of one rollout under one leader.
-pub(super) struct SummaryPause {
+pub(crate) struct SummaryPause {
     end_time: Instant,
     next_start_time: Instant,
     timeout: Duration,

@@ -12,7 +12,7 @@ use gyre_protocol::{NodeId, Zone};
 
 /// The zones of a view's members. The nodes without a zone count as one zone.
 #[derive(Clone, Copy)]
-pub(super) struct ZoneMap<'a> {
+pub(crate) struct ZoneMap<'a> {
     nodes: &'a BTreeMap<NodeId, NodeInfo>,
     /// The number of zones with a live node that is not draining.
     available_zone_count: usize,

@@ -13,8 +13,8 @@ use std::time::Duration;
 use gyre_protocol::control::MemoryUsage;
 use gyre_protocol::{Instant, NodeId};
 
-use super::capacity::WorkerSizes;
-use super::draft::Draft;
+use crate::controller::admission::capacity::WorkerSizes;
+use crate::controller::draft::Draft;
 
 /// A shorter wait can end by itself, when a checkpoint is saved or free pages are returned.
 const MIN_EXHAUSTED_TIME: Duration = Duration::from_secs(5);
@@ -23,13 +23,13 @@ const MIN_EXHAUSTED_TIME: Duration = Duration::from_secs(5);
 const MIN_SHARE_GAIN: f64 = 1.1;
 
 #[derive(Default)]
-pub(super) struct MemoryRebalancer {
+pub(crate) struct MemoryRebalancer {
     /// When each source became one, or last lost a worker.
     exhausted_since: BTreeMap<NodeId, Instant>,
 }
 
 /// Returns the nodes whose workers wait for memory.
-pub(super) fn list_exhausted_nodes(draft: &Draft) -> Vec<(NodeId, MemoryUsage)> {
+pub(crate) fn list_exhausted_nodes(draft: &Draft) -> Vec<(NodeId, MemoryUsage)> {
     let mut nodes = list_paused_nodes(draft);
     nodes.retain(|(_, usage)| usage.is_exhausted());
     nodes

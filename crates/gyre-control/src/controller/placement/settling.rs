@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use gyre_protocol::Instant;
 
-use super::draft::Draft;
+use crate::controller::draft::Draft;
 
 /// A backlog that outlasts a recovery by this time is the job's normal state, as it is in a cluster
 /// whose rounds are long.
 const MAX_CATCH_UP_TIME: Duration = Duration::from_secs(15);
 
-pub(super) struct SettlingTracker {
+pub(crate) struct SettlingTracker {
     unsteady_at: Instant,
     /// Whether the job has been far behind ever since `unsteady_at`.
     has_backlog: bool,

@@ -10,11 +10,11 @@ use gyre_protocol::control::{
 };
 use gyre_protocol::{Epoch, Instant};
 
-use super::Controller;
-use super::draft::Draft;
-use super::health::HealthTracker;
-use super::observations::Observations;
-use super::rebuild_hosts::{is_confined, is_merge, place_workers};
+use crate::controller::Controller;
+use crate::controller::draft::Draft;
+use crate::controller::health::HealthTracker;
+use crate::controller::observations::Observations;
+use crate::controller::placement::rebuild_hosts::{is_confined, is_merge, place_workers};
 
 const MAX_UNPINNED_REPLICAS: usize = 16;
 
@@ -48,7 +48,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// The timers of the rebuilds.
 #[derive(Default)]
-pub(super) struct RebuildPlanner {
+pub(crate) struct RebuildPlanner {
     /// When this leader first saw each rebuild in its current stage.
     stages: BTreeMap<u64, (RebuildStage, Instant)>,
     next_start_time: Option<Instant>,

@@ -12,19 +12,19 @@ use std::time::Duration;
 use gyre_protocol::control::DeploymentRole;
 use gyre_protocol::{Instant, NodeId};
 
-use super::capacity::{MemoryFit, can_fit_workers_of, estimate_copy_fit};
-use super::draft::Draft;
-use super::health::HealthTracker;
+use crate::controller::admission::capacity::{MemoryFit, can_fit_workers_of, estimate_copy_fit};
+use crate::controller::draft::Draft;
+use crate::controller::health::HealthTracker;
 
 /// A copy that has not caught up for this time, plus its longest restore time, is evicted even if
 /// its node cannot be marked slow. That bounds the batches that its senders retain.
-pub(super) const COPY_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const COPY_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A node that restores a checkpoint at a lower rate is considered defective.
 const MIN_RESTORE_BYTES_PER_SECOND: u64 = 20 << 20;
 
 #[derive(Default)]
-pub(super) struct CopyPlanner {
+pub(crate) struct CopyPlanner {
     /// The copy or successor that is behind a twin that has caught up, and since when, by worker.
     lagging_since: BTreeMap<usize, (NodeId, Instant)>,
 }
@@ -134,7 +134,7 @@ fn start_successor(draft: &mut Draft, worker: usize) {
 
 /// Returns the node that should fetch the checkpoints of `worker` in order to run its next copy, if
 /// the current copy is missing or has to leave its node or zone, and no successor runs yet.
-pub(super) fn choose_successor(draft: &Draft, worker: usize) -> Option<NodeId> {
+pub(crate) fn choose_successor(draft: &Draft, worker: usize) -> Option<NodeId> {
     let placement = &draft.view.workers[worker];
     let is_separate = |node| {
         draft.view.is_up(node)

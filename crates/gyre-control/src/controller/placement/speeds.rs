@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use gyre_protocol::NodeId;
 
-use super::draft::Draft;
+use crate::controller::draft::Draft;
 
 /// How many times as long as a candidate a node must take to be replaced.
 const MIN_TIME_RATIO: f32 = 1.1;
 
 /// Gives the workers to the fastest nodes, and the most critical workers to the fastest of those.
-pub(super) fn choose_compute_nodes(draft: &mut Draft) {
+pub(crate) fn choose_compute_nodes(draft: &mut Draft) {
     if !draft.may_choose_compute_nodes() || !is_awaiting_first_seal(draft) {
         return;
     }

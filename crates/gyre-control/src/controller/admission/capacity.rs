@@ -9,16 +9,16 @@ use gyre_dataflow::{WorkerGroup, WorkerLayout};
 use gyre_protocol::NodeId;
 use gyre_protocol::control::{DeploymentRole, NodeState};
 
-use super::draft::Draft;
-use super::health::scores::compute_median;
-use super::{Controller, LeaderState};
+use crate::controller::draft::Draft;
+use crate::controller::health::scores::compute_median;
+use crate::controller::{Controller, LeaderState};
 
 /// The percentage of the threshold for refusing input at which the status names a group.
-pub(super) const WARNING_PERCENT: u64 = 85;
+pub(crate) const WARNING_PERCENT: u64 = 85;
 
 /// Whether a worker fits in the memory of a node, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum MemoryFit {
+pub(crate) enum MemoryFit {
     Likely,
     /// Less is free than a typical worker of its region takes, with its share of its node's fixed memory.
     Unlikely,
@@ -28,7 +28,7 @@ pub(super) enum MemoryFit {
 
 /// The sizes of the workers, in base workers. Only a node's memory can be measured, so the mean
 /// checkpoint of each region stands for the size of its workers.
-pub(super) struct WorkerSizes {
+pub(crate) struct WorkerSizes {
     /// The index of each worker's region.
     regions: Vec<usize>,
     region_sizes: Vec<f64>,
@@ -109,13 +109,13 @@ impl WorkerSizes {
 }
 
 /// Returns a function that tells whether `worker` fits on a node.
-pub(super) fn estimate_memory_fit(draft: &Draft, worker: usize) -> impl Fn(NodeId) -> MemoryFit {
+pub(crate) fn estimate_memory_fit(draft: &Draft, worker: usize) -> impl Fn(NodeId) -> MemoryFit {
     estimate_fit(draft, worker, false)
 }
 
 /// Like [`estimate_memory_fit`], for a second copy. While its twin is healthy, a missing or slow copy does not
 /// fit on a node that has its share of workers and would then refuse input, as the whole cluster would.
-pub(super) fn estimate_copy_fit(draft: &Draft, worker: usize) -> impl Fn(NodeId) -> MemoryFit {
+pub(crate) fn estimate_copy_fit(draft: &Draft, worker: usize) -> impl Fn(NodeId) -> MemoryFit {
     let placement = &draft.view.workers[worker];
     // A new metadata leader has no reports yet.
     let is_unreported = draft.view.is_live(placement.primary)
@@ -181,8 +181,8 @@ fn estimate_fit(draft: &Draft, worker: usize, can_wait: bool) -> impl Fn(NodeId)
 
 /// Returns whether `target` could run `worker_count` workers of the size of those on `source`
 /// without pausing them. A smaller `target` must also stay well below the threshold for refusing
-/// input, or the [memory rebalancer](super::memory_rebalancer) would undo the move.
-pub(super) fn can_fit_workers_of(
+/// input, or the [memory rebalancer](crate::controller::placement::memory_rebalancer) would undo the move.
+pub(crate) fn can_fit_workers_of(
     draft: &Draft,
     source: NodeId,
     target: NodeId,
@@ -201,7 +201,7 @@ pub(super) fn can_fit_workers_of(
 
 impl Controller {
     /// Describes each group of `layout` that has a node near the memory at which input is refused.
-    pub(super) fn list_capacity_issues(
+    pub(crate) fn list_capacity_issues(
         &self,
         state: &LeaderState<'_>,
         layout: &WorkerLayout,

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use gyre_protocol::NodeId;
 
-use super::draft::Draft;
 use super::workers::WorkerMove;
+use crate::controller::draft::Draft;
 
 /// The nodes of one zone that can change their role, best compute node first.
 #[derive(Default)]
@@ -28,7 +28,7 @@ impl ZoneRoles {
 }
 
 /// Returns at most one move to each of `targets`, from a node that has more workers than its role allows.
-pub(super) fn plan_role_moves(draft: &Draft, targets: &BTreeSet<NodeId>) -> Vec<WorkerMove> {
+pub(crate) fn plan_role_moves(draft: &Draft, targets: &BTreeSet<NodeId>) -> Vec<WorkerMove> {
     if !draft.layout.has_dedicated_roles {
         return Vec::new();
     }

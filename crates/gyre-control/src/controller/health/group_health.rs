@@ -8,10 +8,10 @@ use std::fmt;
 use gyre_protocol::NodeId;
 use gyre_protocol::control::{PartitionReport, ReplicaReport};
 
-use super::{Controller, LeaderState};
+use crate::controller::{Controller, LeaderState};
 
 /// The desired and the reported state of one Raft group.
-pub(super) struct GroupHealth<'a> {
+pub(crate) struct GroupHealth<'a> {
     /// `None` for the metadata group.
     pub partition: Option<usize>,
     /// The nodes on which the view places the group.
@@ -56,7 +56,7 @@ impl GroupHealth<'_> {
 
 impl Controller {
     /// Returns the partitions by index, and then the metadata group.
-    pub(super) fn list_groups<'a>(&'a self, state: &'a LeaderState<'_>) -> Vec<GroupHealth<'a>> {
+    pub(crate) fn list_groups<'a>(&'a self, state: &'a LeaderState<'_>) -> Vec<GroupHealth<'a>> {
         let leader_reports = self.observations.list_partitions(state.now, state.view);
         let mut groups: Vec<_> = (leader_reports.into_iter().enumerate())
             .map(|(partition, leader_report)| GroupHealth {
@@ -85,7 +85,7 @@ impl Controller {
     }
 
     /// Returns the incarnation of `node` if it is live and its report is current.
-    pub(super) fn get_live_incarnation(
+    pub(crate) fn get_live_incarnation(
         &self,
         state: &LeaderState<'_>,
         node: NodeId,
@@ -95,7 +95,7 @@ impl Controller {
     }
 
     /// Iterates over the voters in `report` whose running process holds the committed log.
-    pub(super) fn iterate_log_holders(
+    pub(crate) fn iterate_log_holders(
         &self,
         state: &LeaderState<'_>,
         report: &PartitionReport,

@@ -32,7 +32,7 @@ const MAX_COMPLETIONS_PER_GAINED_EPOCH: u64 = 10;
 
 /// How far the slowest worker of a candidate had got at `time`.
 #[derive(Clone, Copy)]
-pub(super) struct Progress {
+pub(crate) struct Progress {
     pub time: Instant,
     pub retired_epoch: Epoch,
     pub complete_epoch: Epoch,
@@ -47,7 +47,7 @@ impl Progress {
 /// Divides a candidate's time into periods, in each of which it should reduce its lag.
 ///
 /// A period ends only when an epoch is retired, so a load or an outage of any length is within one.
-pub(super) struct ProgressMonitor {
+pub(crate) struct ProgressMonitor {
     period_start: Progress,
     /// Whether the previous period did not reduce the lag enough.
     has_previous_period_failed: bool,
@@ -115,7 +115,7 @@ impl ProgressMonitor {
 
 /// The next step of a candidate, if no outage delays it.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum AwaitedStep {
+pub(crate) enum AwaitedStep {
     /// Any work of the rebuild that writes or delays its snapshot, after this `step_count`.
     RebuildWorkAfter(u64),
     /// The placement of its workers.
@@ -132,7 +132,7 @@ pub(super) enum AwaitedStep {
 
 /// Detects a candidate that has stopped, and so ends no period of a [`ProgressMonitor`].
 #[derive(Default)]
-pub(super) struct StallMonitor {
+pub(crate) struct StallMonitor {
     awaited_since: Option<(AwaitedStep, Instant)>,
     last_check_time: Option<Instant>,
 }
@@ -190,7 +190,7 @@ impl StallMonitor {
 ///
 /// An epoch has a fixed cost in rounds, so the same events cost less in fewer epochs. The seal timer
 /// does the same for an active deployment, by holding an epoch open at `max_epochs_in_flight`.
-pub(super) struct EpochThrottle {
+pub(crate) struct EpochThrottle {
     period_start: Option<Progress>,
     interval_factor: u32,
 }

@@ -6,16 +6,16 @@ use std::time::Duration;
 
 use gyre_protocol::control::{BlockReason, BlockedOn, DiskFault};
 
-use super::blocked_on::describe_block;
 use super::group_health::GroupHealth;
-use super::{Controller, LeaderState};
+use crate::controller::blocked_on::describe_block;
+use crate::controller::{Controller, LeaderState};
 
-pub(super) const PLACEMENT_WAIT_EXPLANATION: &str =
+pub(crate) const PLACEMENT_WAIT_EXPLANATION: &str =
     "waits for its placement, which that node has yet to receive from a metadata quorum";
 
 impl Controller {
     /// Returns an entry for each missing voter of those `groups` that cannot elect a leader.
-    pub(super) fn list_missing_replicas(
+    pub(crate) fn list_missing_replicas(
         &self,
         state: &LeaderState<'_>,
         groups: &[GroupHealth<'_>],

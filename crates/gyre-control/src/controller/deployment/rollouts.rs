@@ -13,14 +13,14 @@ use gyre_protocol::{Epoch, Instant, NodeId};
 
 use super::catch_up::{AwaitedStep, EpochThrottle, Progress, ProgressMonitor, StallMonitor};
 use super::checkpoints::CheckpointPlanner;
-use super::copies::COPY_CATCH_UP_TIMEOUT;
-use super::crash_loops::{MAX_FAILED_HOST_COUNT, UnconfirmedHosts};
-use super::draft::Draft;
-use super::failover_reserve::{measure_memory_baseline, predict_refusal};
-use super::health::HealthTracker;
 use super::summary_pause::SummaryPause;
-use super::workers::WorkerPlanner;
-use super::{Controller, LeaderState};
+use crate::controller::admission::failover_reserve::{measure_memory_baseline, predict_refusal};
+use crate::controller::draft::Draft;
+use crate::controller::health::HealthTracker;
+use crate::controller::health::crash_loops::{MAX_FAILED_HOST_COUNT, UnconfirmedHosts};
+use crate::controller::placement::copies::COPY_CATCH_UP_TIMEOUT;
+use crate::controller::placement::workers::WorkerPlanner;
+use crate::controller::{Controller, LeaderState};
 
 /// How far a candidate may trail at its takeover, in time or else in epochs. That bounds the gap in
 /// completions.
@@ -41,7 +41,7 @@ const RETIREMENT_DELAY: Duration = Duration::from_secs(5);
 const JOB_RETIREMENT_DELAY: Duration = Duration::from_secs(30);
 
 /// The timers of one rollout.
-pub(super) struct RolloutPlanner {
+pub(crate) struct RolloutPlanner {
     number: u64,
     pub workers: WorkerPlanner,
     checkpoints: CheckpointPlanner,
@@ -353,7 +353,7 @@ impl RolloutPlanner {
 
 impl Controller {
     /// Returns the last epoch that all of the candidate's workers have finished.
-    pub(super) fn find_candidate_epoch(&self, state: &LeaderState<'_>) -> Option<Epoch> {
+    pub(crate) fn find_candidate_epoch(&self, state: &LeaderState<'_>) -> Option<Epoch> {
         let view =
             (state.view.project_other()).filter(|it| it.get_role() == DeploymentRole::Candidate)?;
         let epochs = view.workers.iter().enumerate().map(|(worker, placement)| {

@@ -10,14 +10,14 @@ use std::time::Duration;
 use gyre_protocol::control::NodeState;
 use gyre_protocol::{Instant, NodeId};
 
-use super::capacity::{MemoryFit, can_fit_workers_of, estimate_memory_fit};
 use super::copies::CopyPlanner;
-use super::crash_loops::{UnconfirmedHosts, find_crashed_hosts};
-use super::draft::Draft;
-use super::health::HealthTracker;
-use super::health::slow_disks::{has_emptied_slow_disk, has_outlier_disk};
 use super::returns::ReturnPlanner;
 use super::roles::plan_role_moves;
+use crate::controller::admission::capacity::{MemoryFit, can_fit_workers_of, estimate_memory_fit};
+use crate::controller::draft::Draft;
+use crate::controller::health::HealthTracker;
+use crate::controller::health::crash_loops::{UnconfirmedHosts, find_crashed_hosts};
+use crate::controller::health::slow_disks::{has_emptied_slow_disk, has_outlier_disk};
 
 /// A smaller checkpoint is fetched by the least loaded node. A larger one is restored where it
 /// already is, while a copy starts on a node with free capacity.
@@ -32,7 +32,7 @@ const MAX_MOVE_TIMEOUT_DOUBLINGS: u32 = 4;
 
 /// The move of the instance of `worker` on `source` to `target`, both of which are healthy.
 #[derive(Clone, Copy)]
-pub(super) struct WorkerMove {
+pub(crate) struct WorkerMove {
     pub worker: usize,
     pub source: NodeId,
     pub target: NodeId,
@@ -48,7 +48,7 @@ impl WorkerMove {
     }
 }
 
-pub(super) struct WorkerPlanner {
+pub(crate) struct WorkerPlanner {
     /// When each copy that has not caught up was first seen.
     lagging_since: BTreeMap<usize, Instant>,
     /// No copy starts before this time, so that senders can release batches after an abandoned move.

@@ -3,11 +3,11 @@
 use gyre_dataflow::LoadLimits;
 use gyre_protocol::control::KeySketch;
 
-use super::draft::Draft;
 use super::memory::list_instance_reports;
+use crate::controller::draft::Draft;
 
 /// The saved part of the initial load. It is empty once epoch 0 is complete.
-pub(super) struct LoadSize {
+pub(crate) struct LoadSize {
     /// Omits the keys that only a node which has since failed or restarted has received.
     key_count: u64,
     event_count: u64,

@@ -1,0 +1,7 @@
+//! Decides whether input, a worker or a failover fits the memory and the disks.
+
+pub(super) mod capacity;
+pub(super) mod failover_reserve;
+pub(super) mod load_size;
+pub(super) mod memory;
+pub(super) mod metadata_space;

@@ -1,0 +1,8 @@
+//! Plans the lifecycle of running job versions: checkpoints, rollouts and rebuilds.
+
+pub(super) mod catch_up;
+pub(super) mod checkpoint_schedule;
+pub(super) mod checkpoints;
+pub(super) mod rebuilds;
+pub(super) mod rollouts;
+pub(super) mod summary_pause;
