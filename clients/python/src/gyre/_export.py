@@ -47,7 +47,7 @@ def read_accounts(response: httpx.Response, total_rank_units: int, degrees: bool
             values.extend((row.account, row.community, row.rank_units))
             if degrees:
                 if row.in_degree is None or row.out_degree is None:
-                    raise ValueError("degrees=True needs a cluster of a release after 0.3.0")
+                    raise ValueError("degrees=True needs a cluster of release 0.4.0 or later")
                 values.extend((row.in_degree, row.out_degree))
     degree_columns = ["in_degree", "out_degree"] if degrees else []
     frame = _create_frame(values, ["account", "community", "rank_units", *degree_columns])
