@@ -115,6 +115,7 @@ pub(crate) struct Graph {
     checked_types: Vec<&'static str>,
     pub(crate) input: Option<(Location, Output<InputBatch>)>,
     pub(crate) stored_outputs: crate::StoredOutputs,
+    pub(crate) memory_reserve: Rc<Cell<crate::MemoryReserve>>,
     pub(crate) output: Rc<RefCell<std::collections::BTreeMap<crate::Epoch, Vec<u8>>>>,
 }
 
@@ -169,6 +170,11 @@ impl Dataflow {
         let vertices = Vec::from_iter(vertices.map(|vertex| (&vertex.name, vertex.scope.depth)));
         let edges = Vec::from_iter(graph.edges.iter().map(|edge| (edge.source, edge.target)));
         xxhash_rust::xxh3::xxh3_64(&crate::codec::encode(&(vertices, edges)))
+    }
+
+    /// Returns the cell in which an operator keeps this worker's reserve current, also after a restore.
+    pub fn get_memory_reserve(&self) -> Rc<Cell<crate::MemoryReserve>> {
+        self.root.graph().memory_reserve.clone()
     }
 
     /// Returns the stored outputs of the epochs that this worker computes again.

@@ -86,6 +86,7 @@ pub struct Worker {
     input: (Location, Output<InputBatch>),
     outputs: Rc<std::cell::RefCell<BTreeMap<Epoch, Vec<u8>>>>,
     stored_outputs: crate::StoredOutputs,
+    memory_reserve: Rc<std::cell::Cell<crate::MemoryReserve>>,
     query_handler: Box<dyn QueryHandler>,
     /// The oldest epoch that is not retired.
     oldest_epoch: Epoch,
@@ -216,6 +217,7 @@ impl Worker {
             input: graph.input.expect("Dataflow::new adds the input"),
             outputs: graph.output,
             stored_outputs: graph.stored_outputs,
+            memory_reserve: graph.memory_reserve,
             query_handler,
             oldest_epoch: 0,
             epochs: VecDeque::new(),

@@ -9,7 +9,7 @@ use gyre_dataflow::codec::encode;
 use gyre_model::api::ErrorCode;
 use gyre_model::{SummaryPayload, ViewCatalog, ViewDefinition};
 use gyre_protocol::NodeId;
-use gyre_social::views::{estimate_peak_bytes, get_view_id};
+use gyre_social::views::{GraphSize, compute_reserve, get_view_id};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -30,14 +30,13 @@ pub(super) fn serve_memory_requests(context: &JobContext) {
     let node = context.node.clone();
     context.calls.add_handler(move |SpareMemoryRequest| {
         let spare_bytes = node.measure_memory().map_or(u64::MAX, |usage| {
-            (usage.get_max_threshold_bytes()).saturating_sub(usage.projected_bytes())
+            (usage.threshold_bytes()).saturating_sub(usage.projected_bytes())
         });
         std::future::ready(encode(&Ok::<_, ApiError>(spare_bytes)))
     });
 }
 
-/// Checks that each node with the owner of the view `name` has memory for its new views in `catalog`. The
-/// views of the last complete epoch are part of its resident memory.
+/// Checks that each node with the owner of the view `name` has the reserve for its views in `catalog`.
 pub(super) async fn check_view_memory(
     context: &JobContext,
     catalog: &ViewCatalog,
@@ -51,8 +50,14 @@ pub(super) async fn check_view_memory(
         views: resident_views,
         ..
     } = payload.unwrap_or_default();
-    let is_new = |view: &&ViewDefinition| {
-        (resident_views.iter()).all(|other| other.definition_hash != view.compute_hash())
+    let graph = GraphSize {
+        account_count: graph.account_count,
+        degree_sum: 2 * graph.edge_count,
+    };
+    let count_reserve_bytes = |view: &ViewDefinition| {
+        let resident_view = resident_views.iter().find(|other| other.name == view.name);
+        let member_count = resident_view.map_or(0, |other| other.totals.account_count);
+        compute_reserve(&view.rule, graph, member_count).byte_count
     };
     let partitioner = node.get_workers().await?.partitioner();
     let is_owned_on = |host: NodeId, name: &str| {
@@ -73,14 +78,11 @@ pub(super) async fn check_view_memory(
         return Err(ApiError::new(ErrorCode::Refused, message));
     }
     for (host, spare_bytes) in replies {
-        let views =
-            (catalog.views.iter().filter(is_new)).filter(|view| is_owned_on(host, &view.name));
-        let peak_bytes: u64 = views
-            .map(|view| estimate_peak_bytes(&view.rule, &graph))
-            .sum();
+        let views = (catalog.views.iter()).filter(|view| is_owned_on(host, &view.name));
+        let peak_bytes: u64 = views.map(count_reserve_bytes).sum();
         if peak_bytes > spare_bytes {
             let message = format!(
-                "the new views of node {host} could need {} MiB, but it has {} MiB to spare; lower max_degree_sum, \
+                "the views of node {host} could need {} MiB, but it has {} MiB to spare; lower max_degree_sum, \
                  or add memory",
                 peak_bytes >> 20,
                 spare_bytes >> 20,

@@ -17,7 +17,7 @@ const MANUAL_EPOCH_FACTOR: u64 = 16;
 
 /// An event counts as at least this many payload bytes, because the memory that it needs does not
 /// shrink with its encoding.
-const MIN_EVENT_BYTES: u64 = 15;
+pub const MIN_EVENT_BYTES: u64 = 15;
 
 /// Returns the bytes that a batch counts as in all limits on pending input.
 pub(super) fn count_charged_bytes(payload_length: usize, event_count: u32) -> u64 {
@@ -176,7 +176,9 @@ pub(super) fn admit_batch(
         )));
     }
 
-    let memory_budget = load.memory_budget.filter(|_| !request.is_initial);
+    // The deletion of a definition releases its reserve, so an exhausted budget must not block it.
+    let frees_memory = request.is_removal && request.kind == BatchKind::Definitions;
+    let memory_budget = (load.memory_budget).filter(|_| !request.is_initial && !frees_memory);
     if let Some(MemoryBudget { total_bytes, .. }) = memory_budget
         && request.count_charged_bytes() > total_bytes
     {

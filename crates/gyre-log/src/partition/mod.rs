@@ -22,7 +22,7 @@ mod saved_parts;
 mod state;
 mod types;
 
-pub use admission::{
+pub use admission::{MIN_EVENT_BYTES, 
     DiskShortage, MemoryBudget, PartitionEnvironment, PartitionsConfig, validate_producer_name,
 };
 pub use copy::{CapturedState, PartitionCopy};

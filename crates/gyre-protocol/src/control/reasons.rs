@@ -25,6 +25,12 @@ pub enum RefusalReason {
          reserve_failover_memory=false"
     )]
     FailoverReserve(NodeId),
+    /// This node would lack the [reserve](gyre_dataflow::MemoryReserve) of its workers.
+    #[error(
+        "node {0} is near its memory limit, counting what its views need if very many accounts \
+         match; delete a view and define it with a lower max_degree_sum, or add memory"
+    )]
+    JobReserve(NodeId),
 }
 
 /// Why a [`Rollout`](super::Rollout) was aborted.

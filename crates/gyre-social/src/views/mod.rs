@@ -17,22 +17,19 @@ mod groups;
 mod matches;
 mod members;
 mod query;
+mod reserve;
 mod store;
 mod summary;
 mod versioned_map;
 
 use gyre_dataflow::{Dataflow, Stream};
-use gyre_model::{SummaryContent, ViewCatalog, ViewRule, ViewSummary, fnv1a_64};
+use gyre_model::{ViewCatalog, ViewSummary, fnv1a_64};
 
 pub(crate) use self::query::ViewHandler;
 pub use self::query::ViewReader;
+pub use self::reserve::{GraphSize, compute_reserve};
 use crate::graph::GraphOutput;
 use crate::rank::RankOutput;
-
-/// The peak memory of an epoch in which all members arrive, with its checkpoint.
-const BYTES_PER_MEMBER: u64 = 1000;
-const BYTES_PER_GROUP: u64 = 1400;
-const BYTES_PER_EDGE_END: u64 = 40;
 
 /// Identifies a view, and selects its owner.
 type ViewId = u64;
@@ -40,15 +37,6 @@ type ViewId = u64;
 /// Returns the id of the view `name`. The views of a catalog must have distinct ids.
 pub fn get_view_id(name: &str) -> u64 {
     fnv1a_64(name.as_bytes())
-}
-
-/// Returns the most memory that the owner of a view with `rule` needs for one epoch of `graph`.
-pub fn estimate_peak_bytes(rule: &ViewRule, graph: &SummaryContent) -> u64 {
-    let member_count = rule.max_degree_sum.min(graph.account_count);
-    let degree_sum = rule.max_degree_sum.min(2 * graph.edge_count);
-    member_count * BYTES_PER_MEMBER
-        + member_count / rule.min_size * BYTES_PER_GROUP
-        + degree_sum * BYTES_PER_EDGE_END
 }
 
 /// The outputs of the views on one worker.
@@ -64,7 +52,7 @@ pub(crate) fn build(dataflow: &Dataflow, graph: &GraphOutput, rank: &RankOutput)
         .flat_map(|batch| ViewCatalog::from_payload(&batch.payload))
         .broadcast();
     let matches = matches::build(&catalogs, graph, rank);
-    let members = members::build(&matches, &graph.graph);
+    let members = members::build(&matches, &graph.graph, dataflow.get_memory_reserve());
     let (assignments, totals) = groups::build(&members.updates, &matches.redefinitions);
     Views {
         summary: summary::build(&matches.redefinitions, &members.overflows, &totals),

@@ -71,30 +71,3 @@ fn prune_frees_a_disk_that_other_files_have_filled() {
     });
     cluster.run_client(0, &format!("prune --before-epoch {epoch}"));
 }
-
-/// A view's worst case is checked only when it is defined.
-#[test]
-#[should_panic(expected = "the view waits for memory")]
-fn view_that_was_defined_on_an_empty_graph_does_not_stop_the_job() {
-    let options = format!("--set memory_limit_bytes={}", crate::memory::LIMIT_BYTES);
-    let cluster = Cluster::start_with_files(1, &[], &options);
-    let api = cluster.get_api(0);
-    let request = api.create_request(Method::PUT, "/v1/views/ranked");
-    Reply::receive(request.body(r#"{"where":"rank_units > 0"}"#)).expect_json();
-    for batch_index in 0..80 {
-        let targets = (1..=5_000).map(|index| 5_000 * batch_index + index);
-        let follows =
-            targets.map(|target| json!({"type": "follow", "source": 0, "target": target}));
-        api.send_events("/v1/events", follows);
-    }
-    let receipt = api.send_events("/v1/events", [json!({"type": "add_seed", "source": 0})]);
-    wait_until("the seed's epoch", || {
-        let status = api.get_with_retries("/v1/status").expect_json();
-        let causes = status["blocked_on"].to_string();
-        assert!(
-            !causes.contains("memory limit"),
-            "the view waits for memory: {causes}"
-        );
-        status["complete_epoch"].as_u64() >= receipt["epoch"].as_u64()
-    });
-}

@@ -9,6 +9,7 @@ use gyre_reference::{Reference, ViewResult, list_view_changes};
 use reqwest::Method;
 use serde_json::{Value, json};
 
+use crate::memory;
 use crate::support::*;
 
 const JOB: &str = "epochs.interval_ms = 0\nrank.iterations = 4\ntrending.window_epochs = 3";
@@ -333,4 +334,45 @@ fn view_whose_accounts_might_not_fit_in_memory_is_refused() {
     let epoch = send_rule(&api, "a", Some(&rule)).expect_json()["epoch"].clone();
     let page = api.get_with_retries(&format!("/v1/epochs/{epoch}/views/a?wait_ms=100000"));
     assert_eq!(page.expect_json()["overflow"], true);
+}
+
+/// The graph grows until input is refused. An unfollow, which is still accepted, then makes all of it match.
+#[test]
+fn view_that_was_defined_on_an_empty_graph_does_not_stop_the_job() {
+    let options = format!("--set memory_limit_bytes={}", memory::LIMIT_BYTES);
+    let cluster = Cluster::start_with_files(1, &[], &options);
+    let api = cluster.get_api(0);
+    api.complete_epoch();
+    send_rule(&api, "a", Some(&json!({"where": "rank_units = 0"}))).expect_json();
+    let create_edge = |kind, source, target| json!({"type": kind, "source": source, "target": target});
+    let seed = json!({"type": "add_seed", "source": 0});
+    api.send_events("/v1/events", [seed, create_edge("follow", 0, 1)]);
+    let (mut account_count, mut batch_length) = (2, 8_000);
+    let refusal = wait_for("a refusal of the smallest batch", || {
+        let targets = account_count..account_count + batch_length;
+        let lines = targets.map(|target| format!("{}\n", create_edge("follow", 1, target)));
+        match memory::send_batch(&api, &String::from_iter(lines)) {
+            Ok(_) => account_count += batch_length,
+            Err(message) if batch_length == 125 => return Some(message),
+            Err(_) => batch_length /= 2,
+        }
+        None
+    });
+    assert!(account_count > 40_000, "{account_count}: {refusal}");
+
+    let receipt = api.send_events("/v1/events", [create_edge("unfollow", 0, 1)]);
+    wait_until("the epoch of the unfollow", || {
+        let status = api.get_with_retries("/v1/status").expect_json();
+        let causes = status["blocked_on"].to_string();
+        assert!(!causes.contains("memory limit"), "the view waits for memory: {causes}");
+        status["complete_epoch"].as_u64() >= receipt["epoch"].as_u64()
+    });
+    let views = api.get_with_retries("/v1/epochs/latest/views").expect_json();
+    assert_eq!(views["views"][0]["account_count"], account_count - 1);
+    assert!(refusal.contains("its views need"), "{refusal}");
+    memory::assert_within_limit(&[cluster.get_pid(0)]);
+    eprintln!("COUNT {account_count} {}", memory::read_process_bytes(cluster.get_pid(0), "VmHWM") >> 20);
+
+    send_rule(&api, "a", None).expect_json();
+    api.send_events("/v1/events", [create_edge("follow", 2, 3)]);
 }
