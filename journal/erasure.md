@@ -22,13 +22,16 @@ After a deletion and a prune, the account's id was still in `log/`, `metadata/` 
   write-ahead log, so it is closed first.
 - **Write-ahead logs: two rotations that are padded with zeros.** Truncating would give up the space that lets a full disk keep voting.
 - **Summaries** refer to different content at most 128 epochs back. The bound of an erasure is that much earlier than the window alone would give.
+- **Archived objects: overwrite under the same name.** The name has the directory's hash, and successors name it, so a new object would need a second chain. The pruned pages become zeros, and the retained
+  commands of the last one follow the object as a frame. Storing them in that page's own range was rejected, because a suffix can compress worse than the whole. Cached directories stay valid.
+  The leader also discards the records that it has collected for the next object. This overwrites the only copy, so plain pruning does not do it.
 - **Only on request.** An automatic erasure would start a deployment that nobody has asked for. Nodes keep no state about it, so the command polls, and a restart repeats a node's part.
 
 With 20 million edges on three nodes, a window of 100 epochs and 15,000 events/s, the command took 44 s on an overloaded machine, about half of it for the snapshot. No event was refused.
 
 ## Not solved
 
-Earlier snapshots in retained epochs and the first archived object stay until they are pruned. The command detects both and fails. With `max_age`, the retained epochs nearly always hold
+Earlier snapshots in retained epochs stay until they are pruned. The command detects that and fails. With `max_age`, the retained epochs nearly always hold
 an earlier snapshot. Storing snapshots outside the log would remove that case.
 
 ## Tests

@@ -73,8 +73,16 @@ The first version accepted any view. A chain of 500,000 accounts stopped nodes o
 
 Those epochs took 3.7, 3.6 and 7.4 s of wall time on the busy machine. That is far from the 12 bytes per member that the result needs: each is two entries of a B-tree, of its undo log and of a checkpoint. Sorted runs would fix it.
 
-`PUT` now compares that worst case, for the present graph, with the spare memory of the owner's nodes. Reserving it for all views would refuse eight default views on 16 GiB machines, so only new ones are charged.
-A view that was defined on a smaller graph can therefore still exhaust a small node.
+The first remedy compared that worst case, for the present graph, with the spare memory at `PUT`. A view that was defined on a smaller graph could still exhaust a node.
+
+| Option | Verdict |
+|---|---|
+| The cluster lowers `max_degree_sum` through the log | Rejected: readers would get an overflow that their definition does not allow |
+| Reserve the worst case of `max_degree_sum` at `PUT` | Rejected: 16 default views would need 28 GB beside a graph of ten edges |
+| **The owner reports the worst case for the present graph, and input stops before that no longer fits** | No result changes. The reserve follows the worker through failovers and restores. |
+
+The controller also limits the pending events to a quarter of what the remaining memory allows at two new accounts each, because one epoch can both add accounts and make them match.
+A deletion of a view is exempt from that limit, which can be 0.
 
 ## Parser
 

@@ -33,6 +33,11 @@ pub enum ArchiveError {
         "objects are not deleted, because a copy of a data directory has used this archive, or may have under release 0.1.0; give a copied cluster its own archive_url, and once only one cluster uses this one, delete the objects under {0}/"
     )]
     Shared(String),
+    /// An object with pruned records is not in this cluster's chain, so the cluster does not change it.
+    #[error(
+        "object {0} holds pruned epochs, but is an abandoned upload or belongs to a copy of the cluster; delete it unless a copy needs it"
+    )]
+    Unowned(String),
     /// A task timed out or could not run, or an object has an unknown format version.
     #[error(transparent)]
     Io(#[from] std::io::Error),

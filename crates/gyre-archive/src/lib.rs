@@ -17,7 +17,7 @@ mod object;
 mod partition;
 mod s3;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,7 +38,7 @@ pub use self::location::Location;
 pub use self::markers::DirectoryMarker;
 use self::markers::Markers;
 pub use self::object::MAX_OBJECT_BYTES;
-use self::partition::PartitionArchive;
+use self::partition::{PartitionArchive, is_pruned};
 
 /// The time after which a task fails, so that tasks cannot pile up during an outage.
 const TASK_TIMEOUT: Duration = Duration::from_secs(120);
@@ -225,12 +225,55 @@ impl Archive {
     ) -> Task<u64> {
         let (archive, markers) = (self.get_partition(partition), self.markers.clone());
         self.start_update(archive_id, async move {
-            let ids = archive.list_pruned_objects(head, first_epoch).await?;
+            let (mut ids, _) = archive.classify_objects(head).await?;
+            ids.retain(|&id| is_pruned(id, first_epoch));
             if let Some(markers) = markers.filter(|_| !ids.is_empty()) {
                 markers.check_exclusive_use().await?;
             }
             archive.delete_objects(&ids).await?;
             Ok(ids.len() as u64)
+        })
+    }
+
+    /// Like [`Self::prune_objects`], but also rewrites the objects that mix pruned and retained records.
+    ///
+    /// The task also fails if an object outside the chain of `head` has pruned records.
+    pub fn erase_records(
+        &self,
+        archive_id: ArchiveId,
+        partition: usize,
+        head: ObjectId,
+        first_epoch: Epoch,
+    ) -> Task<u64> {
+        let (archive, markers) = (self.get_partition(partition), self.markers.clone());
+        self.start_update(archive_id, async move {
+            if let Some(markers) = markers {
+                markers.check_exclusive_use().await?;
+            }
+            let (own_ids, other_ids) = archive.classify_objects(head).await?;
+            let list_first_objects = |ids: &[ObjectId]| {
+                let retained_ids = ids.iter().filter(|&&id| !is_pruned(id, first_epoch));
+                let hashes: HashSet<_> = retained_ids.map(|id| id.hash).collect();
+                Vec::from_iter(
+                    (ids.iter().copied()).filter(|id| !hashes.contains(&id.previous_hash)),
+                )
+            };
+            let (pruned_ids, mixed_ids): (Vec<_>, _) = (list_first_objects(&own_ids).into_iter())
+                .partition(|&id| is_pruned(id, first_epoch));
+            archive.delete_objects(&pruned_ids).await?;
+            for id in mixed_ids {
+                if let Some(object) = archive.read_erased_object(id, first_epoch).await? {
+                    archive.put_object(id, object).await?;
+                }
+            }
+            for id in list_first_objects(&other_ids) {
+                if is_pruned(id, first_epoch)
+                    || archive.read_erased_object(id, first_epoch).await?.is_some()
+                {
+                    return Err(ArchiveError::Unowned(archive.build_path(id).into()));
+                }
+            }
+            Ok(pruned_ids.len() as u64)
         })
     }
 

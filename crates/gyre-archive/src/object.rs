@@ -3,11 +3,15 @@
 //! An object is a directory and then its pages, each compressed with LZ4. The directory has the
 //! hash of each page, and the object's name has the hash of the directory, so one page can be read
 //! and verified alone.
+//!
+//! An erasure overwrites the first pages with zeros, and appends what it retains of the last of them as
+//! a [`Remainder`]. The name, the directory and the other pages stay valid.
 
 use std::ops::Range;
 
 use gyre_fs::FileFormat;
 use gyre_fs::frame::{append_frame_with, split_frame};
+use gyre_log::Epoch;
 use gyre_log::partition::{ArchivePage, LogPosition, ObjectId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -40,6 +44,70 @@ pub(crate) struct PageEntry {
     /// Counted from the end of the directory in the object, and from its start after decoding.
     pub byte_range: Range<u64>,
     hash: u64,
+}
+
+/// The retained commands of the last page that an erasure has overwritten.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Remainder {
+    /// The `hash` of that page's entry.
+    page_hash: u64,
+    first_index: u64,
+    compressed_bytes: Vec<u8>,
+}
+
+impl Directory {
+    /// Returns the offset after the pages, at which an object has its [`Remainder`].
+    pub fn get_end_offset(&self) -> u64 {
+        self.entries.last().map_or(0, |entry| entry.byte_range.end)
+    }
+
+    /// Returns the page in `bytes`, which start at [`Self::get_end_offset`].
+    pub fn decode_remainder(&self, bytes: &[u8]) -> Option<ArchivePage> {
+        let remainder: Remainder = postcard::from_bytes(split_frame(bytes).ok()?.0).ok()?;
+        let entry = (self.entries.iter()).find(|entry| entry.hash == remainder.page_hash)?;
+        Some(ArchivePage {
+            first_index: remainder.first_index,
+            end: entry.end,
+            bytes: lz4_flex::block::decompress_size_prepended(&remainder.compressed_bytes).ok()?,
+        })
+    }
+}
+
+/// Erases the commands that no read from `first_epoch` on needs from `object`, which is the whole object `id`
+/// and ends after them. Returns whether it had any.
+pub(crate) fn erase_pruned_commands(
+    id: ObjectId,
+    object: &mut Vec<u8>,
+    first_epoch: Epoch,
+) -> Result<bool, ArchiveError> {
+    let create_error = || ArchiveError::Corrupt(format_name(id));
+    let directory = decode_directory(id, object)?;
+    let end_offset = directory.get_end_offset() as usize;
+    let remainder = directory.decode_remainder(object.get(end_offset..).ok_or_else(create_error)?);
+    let entry = (directory.entries.iter()).find(|entry| entry.end.epoch >= first_epoch);
+    let entry = entry.ok_or_else(create_error)?;
+    let byte_range = entry.byte_range.start as usize..entry.byte_range.end as usize;
+    let (mut page, has_earlier_pages) = match remainder {
+        Some(page) if page.end.index >= entry.end.index => (page, false),
+        _ => (
+            (entry.decode_page(&object[byte_range.clone()])).ok_or_else(create_error)?,
+            entry.first_index > directory.entries[0].first_index,
+        ),
+    };
+    if !page.remove_pruned_commands(first_epoch)? && !has_earlier_pages {
+        return Ok(false);
+    }
+    let remainder = Remainder {
+        page_hash: entry.hash,
+        first_index: page.first_index,
+        compressed_bytes: lz4_flex::block::compress_prepend_size(&page.bytes),
+    };
+    object.truncate(end_offset);
+    object[directory.entries[0].byte_range.start as usize..byte_range.end].fill(0);
+    append_frame_with(object, |buffer| {
+        postcard::to_extend(&remainder, buffer).expect("serializing to a Vec cannot fail");
+    });
+    Ok(true)
 }
 
 /// Names sort in log order.

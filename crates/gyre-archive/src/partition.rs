@@ -15,9 +15,9 @@ use parking_lot::Mutex;
 use crate::listing::{Listing, PageSource};
 use crate::object::{
     Directory, MAX_ANCESTOR_COUNT, MAX_DIRECTORY_BYTES, decode_directory, encode_object,
-    format_name, parse_name,
+    erase_pruned_commands, format_name, parse_name,
 };
-use crate::{ArchiveError, ArchiveId, detect_missing_object};
+use crate::{ArchiveError, ArchiveId, MAX_OBJECT_BYTES, detect_missing_object};
 
 pub(crate) struct PartitionArchive {
     store: Arc<dyn ObjectStore>,
@@ -78,13 +78,20 @@ impl PartitionArchive {
             None => vec![0, archive_id.0],
         };
         let (id, bytes) = encode_object(ancestor_hashes, pages);
+        let byte_count = bytes.len() as u64;
+        self.put_object(id, bytes).await?;
+        Ok((id, byte_count))
+    }
+
+    /// Stores `bytes` as the object `id`, and reads them back.
+    pub async fn put_object(&self, id: ObjectId, bytes: Vec<u8>) -> Result<(), ArchiveError> {
         let (path, payload) = (self.build_path(id), object_store::PutPayload::from(bytes));
         self.store.put(&path, payload.clone()).await?;
         let stored_bytes = self.store.get(&path).await?.bytes().await?;
         if payload.as_ref() != [stored_bytes] {
             return Err(ArchiveError::Corrupt(path.into()));
         }
-        Ok((id, payload.content_length() as u64))
+        Ok(())
     }
 
     pub async fn find_uploaded_object(&self, id: ObjectId) -> Result<(), ArchiveError> {
@@ -123,8 +130,19 @@ impl PartitionArchive {
         let entry = entry.ok_or_else(create_error)?;
         let path = self.build_path(id);
         let bytes = self.read_range(&path, entry.byte_range.clone()).await?;
-        let page = entry.decode_page(&bytes);
-        let page = page.ok_or_else(|| ArchiveError::Corrupt(path.into()))?;
+        let page = match entry.decode_page(&bytes) {
+            Some(page) => page,
+            None => {
+                let offset = directory.get_end_offset();
+                let bytes = self
+                    .read_range(&path, offset..2 * offset + MAX_OBJECT_BYTES)
+                    .await?;
+                let page = directory.decode_remainder(&bytes);
+                // A later page lacks the start of `range`.
+                (page.filter(|page| page.end.index >= entry.end.index))
+                    .ok_or_else(|| ArchiveError::Corrupt(path.into()))?
+            }
+        };
         page.read_records(range)?.ok_or_else(create_error)
     }
 
@@ -223,15 +241,14 @@ impl PartitionArchive {
         Ok(ids)
     }
 
-    /// Returns the objects before `first_epoch` that belong to the chain of `head`, oldest first.
+    /// Returns the objects that belong to the chain of `head`, and the others, both oldest first.
     ///
-    /// That includes the branches that deposed leaders have left. Any other object may be the only copy
+    /// The former include the branches that deposed leaders have left. Any other object may be the only copy
     /// of the input of another history with the same cluster id.
-    pub async fn list_pruned_objects(
+    pub async fn classify_objects(
         &self,
         head: ObjectId,
-        first_epoch: Epoch,
-    ) -> Result<Vec<ObjectId>, ArchiveError> {
+    ) -> Result<(Vec<ObjectId>, Vec<ObjectId>), ArchiveError> {
         let mut ids = self.list_all_objects(head).await?;
         let chain = self.follow_chain(head, ids.clone()).await?;
         let mut own_hashes: HashSet<_> = chain
@@ -241,13 +258,23 @@ impl PartitionArchive {
         // The first object of every history has this `previous_hash`.
         own_hashes.remove(&0);
         ids.sort_by_key(|id| id.end.index);
-        ids.retain(|id| {
+        Ok(ids.into_iter().partition(|id| {
             if own_hashes.contains(&id.previous_hash) {
                 own_hashes.insert(id.hash);
             }
-            own_hashes.contains(&id.hash) && is_pruned(*id, first_epoch)
-        });
-        Ok(ids)
+            own_hashes.contains(&id.hash)
+        }))
+    }
+
+    /// Returns the contents of the object `id` without the commands that only epochs before `first_epoch`
+    /// need, if it has any.
+    pub async fn read_erased_object(
+        &self,
+        id: ObjectId,
+        first_epoch: Epoch,
+    ) -> Result<Option<Vec<u8>>, ArchiveError> {
+        let mut object = Vec::from(self.store.get(&self.build_path(id)).await?.bytes().await?);
+        Ok(erase_pruned_commands(id, &mut object, first_epoch)?.then_some(object))
     }
 
     /// Deletes `ids` in order, so that a failure leaves no gap that the chain cannot lead past.
@@ -265,6 +292,6 @@ impl PartitionArchive {
 }
 
 /// The seal before `first_epoch` stays, as proof that `first_epoch` is retained in full.
-fn is_pruned(id: ObjectId, first_epoch: Epoch) -> bool {
+pub(crate) fn is_pruned(id: ObjectId, first_epoch: Epoch) -> bool {
     id.end.epoch < first_epoch
 }

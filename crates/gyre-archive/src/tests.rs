@@ -1,3 +1,4 @@
+use futures::TryStreamExt;
 use futures::executor::block_on;
 use gyre_log::partition::{LogPosition, SavedRecord};
 
@@ -157,6 +158,83 @@ fn pruning_keeps_exactly_the_objects_that_later_epochs_need() {
     }
 }
 
+/// Returns the epochs of the seals in all pages and remainders that the store holds.
+fn decode_stored_seals(archive: &Archive) -> Vec<Epoch> {
+    let objects = block_on(archive.store.list(None).try_collect::<Vec<_>>()).unwrap();
+    let decode_object = |object: object_store::ObjectMeta| {
+        let id = object::parse_name(object.location.filename().unwrap()).unwrap();
+        let bytes = block_on(read_object(&*archive.store, &object.location))
+            .unwrap()
+            .unwrap();
+        let directory = object::decode_directory(id, &bytes).unwrap();
+        let pages = directory.entries.iter().filter_map(|entry| {
+            let bytes = &bytes[entry.byte_range.start as usize..entry.byte_range.end as usize];
+            let is_erased = bytes.iter().all(|&byte| byte == 0);
+            (!is_erased).then(|| entry.decode_page(bytes).unwrap())
+        });
+        let remainder = directory.decode_remainder(&bytes[directory.get_end_offset() as usize..]);
+        // A command has its index, its length, its variant, its epoch and two more fields.
+        let pages = remainder.into_iter().chain(pages);
+        Vec::from_iter(pages.flat_map(|page| {
+            Vec::from_iter(page.bytes.chunks(6).map(|command| Epoch::from(command[3])))
+        }))
+    };
+    objects.into_iter().flat_map(decode_object).collect()
+}
+
+#[test]
+fn erasure_leaves_exactly_the_records_that_later_epochs_need() {
+    // Three objects of two pages of three epochs.
+    let create_long_page = |epoch| ArchivePage {
+        end: create_page(epoch + 2, 1).end,
+        bytes: [0, 1, 2]
+            .map(|index| create_page(epoch + index, 1).bytes)
+            .concat(),
+        ..create_page(epoch, 1)
+    };
+    for (first_request, second_request) in (0..19).flat_map(|it| (0..19).map(move |to| (it, to))) {
+        let (archive, mut head) = (Archive::create_in_memory(), None);
+        for epoch in [0, 6, 12] {
+            let pages = [epoch, epoch + 3].map(create_long_page).into();
+            head = Some(
+                finish_task(archive.upload_object(ARCHIVE_ID, 0, head, 0, pages))
+                    .unwrap()
+                    .0,
+            );
+        }
+        let (head, mut first_epoch) = (head.unwrap(), 0);
+        for epoch in [first_request, second_request] {
+            finish_task(archive.erase_records(ARCHIVE_ID, 0, head, epoch)).unwrap();
+            first_epoch = epoch.max(first_epoch);
+            let expected = Vec::from_iter(first_epoch.saturating_sub(1)..18);
+            assert_eq!(decode_stored_seals(&archive), expected);
+            for epoch in 0..18 {
+                // The read of epoch 0 needs no seal.
+                match (
+                    read_seal(&archive, head, epoch),
+                    epoch >= first_epoch || first_epoch == 1,
+                ) {
+                    (Ok(1), true) | (Err(ArchiveError::Missing(_)), false) => {}
+                    outcome => panic!("epoch {epoch} of those from {first_epoch} gave {outcome:?}"),
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn erasure_rewrites_own_branches_and_names_the_objects_of_other_histories() {
+    let archive = Archive::create_in_memory();
+    let other_id = upload_chain(&archive, 1, 1)[0];
+    let ids = upload_chain(&archive, 3, 2);
+    let pages = [2, 3, 4].map(|epoch| create_page(epoch, 2)).into();
+    finish_task(archive.upload_object(ARCHIVE_ID, 0, Some(ids[0]), 0, pages)).unwrap();
+    let result = finish_task(archive.erase_records(ARCHIVE_ID, 0, ids[2], 4));
+    let other_name = object::format_name(other_id);
+    assert!(matches!(result, Err(ArchiveError::Unowned(name)) if name.ends_with(&other_name)));
+    assert_eq!(decode_stored_seals(&archive), [0, 1, 3, 3, 4, 4, 5]);
+}
+
 #[test]
 fn pruning_deletes_own_branches_and_spares_other_histories() {
     let archive = Archive::create_in_memory();
@@ -261,18 +339,14 @@ async fn listing_that_outlasts_the_timeout_is_continued() {
     let archive = Archive::create_in_memory();
     let ids = upload_chain(&archive, 20, 1);
     let partition = open_unsorted_partition(&archive, |_, _| false);
-    let list_objects =
-        || tokio::time::timeout(TASK_TIMEOUT, partition.list_pruned_objects(ids[19], 100));
+    let list_objects = || tokio::time::timeout(TASK_TIMEOUT, partition.classify_objects(ids[19]));
     assert!(list_objects().await.is_err() && list_objects().await.is_err());
-    assert_eq!(list_objects().await.unwrap().unwrap(), ids);
+    assert_eq!(list_objects().await.unwrap().unwrap().0, ids);
 
     // The chain grows while a listing runs.
     assert!(list_objects().await.is_err());
     let ids = upload_chain(&archive, 50, 1);
-    assert_eq!(
-        partition.list_pruned_objects(ids[49], 200).await.unwrap(),
-        ids
-    );
+    assert_eq!(partition.classify_objects(ids[49]).await.unwrap().0, ids);
 }
 
 #[tokio::test(start_paused = true)]
@@ -280,11 +354,11 @@ async fn listing_is_continued_after_each_failed_request() {
     let archive = Archive::create_in_memory();
     let ids = upload_chain(&archive, 50, 1);
     let partition = open_unsorted_partition(&archive, |number, _| number % 5 == 0);
-    let list_objects = || partition.list_pruned_objects(ids[49], 200);
+    let list_objects = || partition.classify_objects(ids[49]);
     for _ in 0..50 / 4 {
         list_objects().await.unwrap_err();
     }
-    assert_eq!(list_objects().await.unwrap(), ids);
+    assert_eq!(list_objects().await.unwrap().0, ids);
 }
 
 #[tokio::test(start_paused = true)]
@@ -294,11 +368,11 @@ async fn listing_starts_over_if_its_page_token_stays_refused() {
     let partition = open_unsorted_partition(&archive, |number, token| {
         token.is_some() && number <= MAX_FAILURE_COUNT + 2
     });
-    let list_objects = || partition.list_pruned_objects(ids[2], 200);
+    let list_objects = || partition.classify_objects(ids[2]);
     for _ in 0..MAX_FAILURE_COUNT {
         list_objects().await.unwrap_err();
     }
-    assert_eq!(list_objects().await.unwrap(), ids);
+    assert_eq!(list_objects().await.unwrap().0, ids);
 }
 
 #[test]

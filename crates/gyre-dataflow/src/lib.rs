@@ -74,8 +74,8 @@ pub use graph::{
 };
 pub use grid::Grid;
 pub use job::{
-    DEFAULT_BYTES_PER_EVENT, EpochInput, InputBatch, InputKind, Job, LoadLimits, MemoryReserve, QueryClass,
-    QueryError, QueryHandler, QueryTransport,
+    DEFAULT_BYTES_PER_EVENT, EpochInput, InputBatch, InputKind, Job, LoadLimits, MemoryReserve,
+    QueryClass, QueryError, QueryHandler, QueryTransport,
 };
 pub use large_array::{LargeArray, MappingEvent, set_mapping_hook};
 pub use layout::{LayoutRequest, RegionLayout, WorkerGroup, WorkerLayout};

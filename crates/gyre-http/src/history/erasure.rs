@@ -1,4 +1,6 @@
-//! Has every live member remove the pruned input and summaries from its files.
+//! Has every live member remove the pruned input and summaries from its files and from the archive.
+
+use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
 use gyre_dataflow::codec::encode;
@@ -107,16 +109,28 @@ impl HistoryAccess {
                 "the log holds an earlier snapshot in epoch {epoch}; repeat this once the window has left that epoch"
             ));
         }
-        if replies.iter().any(|reply| reply.log.has_archive) {
+        let archive_results: BTreeMap<_, _> = (replies.iter())
+            .flat_map(|reply| reply.log.archive_results.clone())
+            .collect();
+        let archive_error = (archive_results.iter())
+            .find_map(|(partition, result)| Some((partition, result.as_ref().err()?)));
+        if let Some((partition, error)) = archive_error {
             exceptions.push(format!(
-                "an archived object that holds epoch {} stays until all of its epochs are pruned",
-                request.first_log_epoch
+                "the archive keeps pruned input of partition {partition}: {error}"
             ));
         }
         let waiting_for = live_nodes.iter().zip(&replies).find_map(|(node, reply)| {
             Some(format!(
                 "node {node} to remove {}",
                 reply.describe_remainder()?
+            ))
+        });
+        let waiting_for = waiting_for.or_else(|| {
+            let partition = (0..view.partitions.len())
+                .find(|partition| !archive_results.contains_key(partition))
+                .filter(|_| exceptions.is_empty())?;
+            Some(format!(
+                "the leader of partition {partition} to remove its pruned input from the archive"
             ))
         });
         // The checkpoints may keep any account that the workers have seen since they started.

@@ -23,6 +23,8 @@ enum Operation {
     Confirm(Confirmation, u64),
     /// Deletes the objects before the epoch.
     Prune(Task<u64>, Epoch),
+    /// Erases the records before the epoch.
+    Erase(Task<u64>, Epoch),
 }
 
 struct LedPartition {
@@ -36,6 +38,10 @@ struct LedPartition {
     /// Whether the last operation was a prune. The two kinds take turns, so that a store that
     /// refuses deletes still gets the uploads.
     has_tried_prune: bool,
+    /// The epoch before which the next operation erases the records.
+    requested_erasure: Option<Epoch>,
+    /// The epoch and the result of the last erasure. A failure is reported once.
+    finished_erasure: Option<(Epoch, Result<(), String>)>,
 }
 
 pub(crate) struct ArchiveWriter {
@@ -97,6 +103,34 @@ impl ArchiveWriter {
         }
     }
 
+    /// Returns the results of the led partitions that have finished erasing the archived records before
+    /// `epoch`, and starts that for the others. The local replicas must have none of those records.
+    pub fn erase_before<Ticket>(
+        &mut self,
+        epoch: Epoch,
+        partitions: &Partitions<Ticket>,
+    ) -> Vec<(usize, Result<(), String>)> {
+        let get_result = |(partition, head): (usize, Option<ObjectId>)| {
+            if self.archive.is_none() {
+                let message = "archive_url is unset, or its leader has no credentials for it";
+                return Some((partition, head.map_or(Ok(()), |_| Err(message.to_owned()))));
+            }
+            let state = self.led_partitions.get_mut(&partition)?;
+            match state.finished_erasure.take() {
+                Some((erased_epoch, result)) if erased_epoch == epoch => {
+                    state.finished_erasure = result.is_ok().then_some((epoch, Ok(())));
+                    return Some((partition, result));
+                }
+                _ if matches!(state.operation, Some(Operation::Erase(..))) => {}
+                _ => state.requested_erasure = Some(epoch),
+            }
+            None
+        };
+        (partitions.list_archive_heads().into_iter())
+            .filter_map(get_result)
+            .collect()
+    }
+
     /// Handles a reply of this node's Control service. A request that has failed is repeated later.
     pub fn handle_control_reply(
         &mut self,
@@ -143,6 +177,7 @@ impl ArchiveWriter {
         }
         self.lookups.report_results(peers);
         let archive_id = archive.get_fixed_id().or_else(|| get_archive_id(view));
+        let first_epoch = view.get_first_required_input_epoch();
         let mut previous_states = std::mem::take(&mut self.led_partitions);
         let (mut has_added_records, mut needs_id, mut failing_count) = (false, false, 0);
         for (partition, head) in partitions.list_archive_heads() {
@@ -155,6 +190,8 @@ impl ArchiveWriter {
                     pruned_epoch: 0,
                     retry_at: None,
                     has_tried_prune: false,
+                    requested_erasure: None,
+                    finished_erasure: None,
                 });
             if state.builder.previous() != head {
                 state.builder = ObjectBuilder::new(partition, head);
@@ -169,9 +206,22 @@ impl ArchiveWriter {
                         now + RETRY_DELAY
                     });
                 }
+            } else if let Some(epoch) = state.requested_erasure.take_if(|it| *it <= first_epoch) {
+                // The collected records may precede the pruning.
+                state.builder = ObjectBuilder::new(partition, head);
+                match (head, archive_id) {
+                    (Some(head), Some(id)) => {
+                        let task = archive.erase_records(id, partition, head, epoch);
+                        state.operation = Some(Operation::Erase(task, epoch));
+                    }
+                    (Some(_), None) => {
+                        let message = "the store at archive_url has no id of this cluster yet";
+                        state.finished_erasure = Some((epoch, Err(message.to_owned())));
+                    }
+                    (None, _) => state.finished_erasure = Some((epoch, Ok(()))),
+                }
             } else if state.retry_at.is_none_or(|time| now >= time) {
                 if let Some(id) = archive_id {
-                    let first_epoch = view.get_first_required_input_epoch();
                     self.start_operation(&archive, id, partition, &mut state, first_epoch);
                 }
                 // A worker that restores reads from the seal of the checkpoint's epoch on. One
@@ -266,6 +316,12 @@ impl ArchiveWriter {
                 self.deleted_objects.add(object_count);
                 state.pruned_epoch = *epoch;
             }),
+            Operation::Erase(task, epoch) => {
+                let result = (task.take_result()?).map(|count| self.deleted_objects.add(count));
+                let outcome = result.as_ref().copied().map_err(ToString::to_string);
+                state.finished_erasure = Some((*epoch, outcome));
+                result
+            }
         })
     }
 }

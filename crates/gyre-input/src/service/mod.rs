@@ -347,11 +347,15 @@ impl Service for LogService {
                 let is_append = matches!(request, LogRequest::Append(_));
                 let action = if let LogRequest::EraseBefore(epoch) = request {
                     let snapshot = self.view.input_snapshot.unwrap_or_default();
+                    let is_finished = self.partitions.erase_before(epoch);
                     Action::Reply(Ok(LogResponse::Erasure(LogErasure {
-                        is_finished: self.partitions.erase_before(epoch),
+                        is_finished,
                         superseded_part_epoch: (self.partitions)
                             .find_last_superseded_part(snapshot.id, snapshot.last_part_epoch),
-                        has_archive: self.partitions.has_archived_records(),
+                        archive_results: match is_finished {
+                            true => self.archive_writer.erase_before(epoch, &self.partitions),
+                            false => Vec::new(),
+                        },
                     })))
                 } else if is_append && self.partitions.groups().is_out_of_space() {
                     let node = self.context.node_id;

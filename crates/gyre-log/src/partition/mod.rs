@@ -22,8 +22,9 @@ mod saved_parts;
 mod state;
 mod types;
 
-pub use admission::{MIN_EVENT_BYTES, 
-    DiskShortage, MemoryBudget, PartitionEnvironment, PartitionsConfig, validate_producer_name,
+pub use admission::{
+    DiskShortage, MIN_EVENT_BYTES, MemoryBudget, PartitionEnvironment, PartitionsConfig,
+    validate_producer_name,
 };
 pub use copy::{CapturedState, PartitionCopy};
 pub use leader::SealClaim;

@@ -56,6 +56,28 @@ pub struct ArchivePage {
 }
 
 impl ArchivePage {
+    /// Removes the commands that no read from `first_epoch` on needs, and returns whether there were any.
+    ///
+    /// # Errors
+    ///
+    /// Fails if `bytes` is malformed.
+    pub fn remove_pruned_commands(&mut self, first_epoch: Epoch) -> std::io::Result<bool> {
+        let bytes = Bytes::copy_from_slice(&self.bytes);
+        let mut remaining = &bytes[..];
+        while !remaining.is_empty() {
+            let ((index, command), rest): ((u64, &[u8]), _) = decode_prefix(remaining)?;
+            let header = Header::decode(&bytes.slice_ref(command))?.0;
+            // The seal before `first_epoch` stays, as proof that `first_epoch` is retained in full.
+            if header.epoch() + u64::from(matches!(header, Header::Seal(_))) >= first_epoch {
+                break;
+            }
+            (self.first_index, remaining) = (index + 1, rest);
+        }
+        let removed_length = self.bytes.len() - remaining.len();
+        self.bytes.drain(..removed_length);
+        Ok(removed_length > 0)
+    }
+
     /// Returns the records at the start of `range`, or `None` if the page does not hold that start.
     ///
     /// # Errors

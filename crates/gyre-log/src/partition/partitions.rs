@@ -219,17 +219,6 @@ impl<Ticket> Partitions<Ticket> {
         .max()
     }
 
-    /// Returns whether a local partition has archived any records.
-    pub fn has_archived_records(&self) -> bool {
-        let groups = &self.context.groups;
-        (groups.iterate_groups()).any(|partition| {
-            groups
-                .get_state(partition)
-                .and_then(PartitionState::archive_head)
-                .is_some()
-        })
-    }
-
     /// Returns each partition that this node leads, with its last archived object.
     pub fn list_archive_heads(&self) -> Vec<(usize, Option<ObjectId>)> {
         let leaders = self.leaders.iter();

@@ -183,14 +183,14 @@ pub enum LogResponse {
 }
 
 /// What the local replicas of one node know about the records before an epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogErasure {
     /// Whether the node's files hold none.
     pub is_finished: bool,
     /// The last epoch with a part of a snapshot that the committed one has superseded.
     pub superseded_part_epoch: Option<Epoch>,
-    /// Whether the archive may hold some.
-    pub has_archive: bool,
+    /// Each partition that the node leads and whose archive holds none, or why they cannot be erased.
+    pub archive_results: Vec<(usize, Result<(), String>)>,
 }
 
 /// One committed, sealed epoch of a partition, for a worker that has subscribed to it.

@@ -7,7 +7,8 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use gyre_dataflow::{
-    Context, DecodeError, Epoch, Input, Iteration, MemoryReserve, Operator, Output, Partitioner, StateMap, StateWriter, Stream,
+    Context, DecodeError, Epoch, Input, Iteration, MemoryReserve, Operator, Output, Partitioner,
+    StateMap, StateWriter, Stream,
 };
 use gyre_model::{AccountId, MAX_VIEW_COUNT};
 use serde::{Deserialize, Serialize};
@@ -50,7 +51,11 @@ pub(super) struct MemberStreams {
     pub overflows: Stream<(ViewId, bool)>,
 }
 
-pub(super) fn build(streams: &MatchStreams, graph: &SharedGraph, reserve: Rc<Cell<MemoryReserve>>) -> MemberStreams {
+pub(super) fn build(
+    streams: &MatchStreams,
+    graph: &SharedGraph,
+    reserve: Rc<Cell<MemoryReserve>>,
+) -> MemberStreams {
     let scope = streams.changes.scope();
     let mut builder = scope.new_operator("views.members");
     builder.read_state(&streams.state);
@@ -95,7 +100,10 @@ struct Members {
 impl Members {
     /// Sets the reserve for the views that this worker owns. Its accounts are a random sample of all.
     fn update_reserve(&self) {
-        let (matches, worker_count) = (self.matches.borrow(), self.partitioner.worker_count() as u64);
+        let (matches, worker_count) = (
+            self.matches.borrow(),
+            self.partitioner.worker_count() as u64,
+        );
         let graph = GraphSize {
             account_count: matches.cells.len() as u64 * worker_count,
             degree_sum: matches.total_degree_sum * worker_count,

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use gyre_dataflow::codec::encode;
+use gyre_dataflow::codec::{decode, encode};
 use gyre_fs::frame::split_frame;
 use gyre_model::{AccountId, EventBatch};
 use reqwest::Method;
@@ -33,6 +33,24 @@ fn decompress_frames(bytes: &[u8]) -> Vec<Vec<u8>> {
         remainder = rest;
     }
     contents
+}
+
+/// Returns the decompressed pages of the archived `object`, and the remainder that an erasure has appended.
+fn decompress_object(object: &[u8]) -> Vec<Vec<u8>> {
+    type PageEntry = (u64, (u64, u64), std::ops::Range<usize>, u64);
+    let (directory, body) = split_frame(object).unwrap();
+    let (_, entries): (Vec<u64>, Vec<PageEntry>) = decode(&directory[12..]).unwrap();
+    let mut pages = Vec::from_iter(entries.iter().map(|entry| body[entry.2.clone()].to_vec()));
+    pages.retain(|page| page.iter().any(|&byte| byte != 0));
+    let tail = &body[entries.last().unwrap().2.end..];
+    if !tail.is_empty() {
+        let (payload, rest) = split_frame(tail).unwrap();
+        assert!(rest.is_empty());
+        pages.push(decode::<(u64, u64, Vec<u8>)>(payload).unwrap().2);
+    }
+    let decompress_page =
+        |page: &Vec<u8>| lz4_flex::block::decompress_size_prepended(page).unwrap();
+    pages.iter().map(decompress_page).collect()
 }
 
 /// Returns whether a short sorted batch that names `account` starts at the first of `bytes`.
@@ -102,7 +120,7 @@ fn run_prune(cluster: &Cluster, options: &str) -> Result<String, String> {
     })
 }
 
-fn start_cluster() -> Cluster {
+fn start_cluster(options: &str) -> Cluster {
     let edges = (1..=60).map(|id| format!("{id} {DELETED_ACCOUNT}\n{KEPT_ACCOUNT} {id}\n"));
     let files = [
         ("job.toml", JOB),
@@ -116,12 +134,13 @@ fn start_cluster() -> Cluster {
             ),
         ),
     ];
-    Cluster::start_with_files(3, &files, "--job job.toml --edges edges --seeds seeds")
+    let options = format!("--job job.toml --edges edges --seeds seeds {options}");
+    Cluster::start_with_files(3, &files, &options)
 }
 
 #[test]
 fn erased_account_is_in_no_stored_file() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_cluster("");
     let api = cluster.get_api(0);
     let request = api.create_request(Method::PUT, "/v1/views/all");
     Reply::receive(request.body(r#"{"where":"in_degree + out_degree > 0"}"#)).expect_json();
@@ -179,7 +198,7 @@ fn erased_account_is_in_no_stored_file() {
 
 #[test]
 fn erasure_fails_while_the_log_holds_an_earlier_snapshot() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_cluster("");
     let api = cluster.get_api(0);
     let early_epoch = api.complete_epochs(5);
     cluster.run_client(1, "send deletion.jsonl");
@@ -202,4 +221,77 @@ fn erasure_fails_while_the_log_holds_an_earlier_snapshot() {
         find_stored_account(cluster.path(), DELETED_ACCOUNT, DELETED_TOPIC),
         BTreeSet::new()
     );
+}
+
+#[test]
+fn erased_account_is_in_no_archived_object() {
+    let directory = tempfile::tempdir().unwrap();
+    let bucket = Bucket::serve(directory.path().to_owned());
+    let settings = "--set archive_object_bytes=200000 --set checkpoint_interval=1ms";
+    let mut cluster = start_cluster(&format!("{} {settings}", bucket.up_options));
+    let api = cluster.get_api(0);
+    let send_to_partition = |partition, sequence, events: Vec<_>| {
+        let path = format!("/v1/events?producer=p@{partition}&sequence={sequence}");
+        api.send_events(&path, events)["epoch"].as_u64().unwrap()
+    };
+    let post =
+        |source, topic: &str| json!({"type": "message", "source": source, "topics": [topic]});
+    api.complete_epoch();
+    for partition in 0..2 {
+        send_to_partition(partition, 0, vec![post(DELETED_ACCOUNT, DELETED_TOPIC)]);
+    }
+    api.complete_epoch();
+    cluster.run_client(1, "send deletion.jsonl");
+    api.complete_epochs(140);
+    // This fills the first object of a partition, which thus has pruned and retained epochs.
+    let fill_object = |partition| {
+        let topics = (0..20_000).map(|index| format!("{:016x}", gyre_model::mix(index)));
+        let events = topics
+            .map(|topic| post(5, &topic))
+            .chain([post(KEPT_ACCOUNT, KEPT_TOPIC)]);
+        send_to_partition(partition, 1, events.collect())
+    };
+    let wait_for_object = |partition| {
+        wait_until("an archived object", || {
+            api.complete_epoch();
+            let name = format!("partition-{partition}");
+            (list_files(directory.path()).iter())
+                .any(|path| path.parent().unwrap().ends_with(&name))
+        })
+    };
+    let is_archived = |account, topic| {
+        let mut paths = list_files(directory.path());
+        paths.retain(|path| path.to_string_lossy().contains("/partition-"));
+        let objects = paths.iter().map(|path| std::fs::read(path).unwrap());
+        (objects.flat_map(|object| [decompress_object(&object), vec![object]].concat()))
+            .any(|bytes| has_account(&bytes, account, topic))
+    };
+    let epoch = fill_object(0);
+    wait_for_object(0);
+    api.complete_epochs(5);
+    assert!(is_archived(DELETED_ACCOUNT, DELETED_TOPIC));
+
+    let output = run_prune(&cluster, &format!("--before-epoch {epoch} --erase")).unwrap();
+    assert!(output.contains("are erased"), "{output}");
+    assert!(!is_archived(DELETED_ACCOUNT, DELETED_TOPIC));
+    assert!(is_archived(KEPT_ACCOUNT, KEPT_TOPIC));
+    // The leader of partition 1 had collected the deleted account's message for its next object.
+    fill_object(1);
+    wait_for_object(1);
+    cluster.stop();
+    assert!(!is_archived(DELETED_ACCOUNT, DELETED_TOPIC));
+    assert_eq!(
+        find_stored_account(cluster.path(), DELETED_ACCOUNT, DELETED_TOPIC),
+        BTreeSet::new()
+    );
+
+    cluster.restart();
+    let path = format!("/v1/events?from_epoch={epoch}&to_epoch={epoch}");
+    let lines = cluster
+        .get_api(1)
+        .get_with_retries(&path)
+        .expect_json_lines();
+    let events = lines.iter().filter(|line| line.get("offset").is_some());
+    assert_eq!(events.count(), 20_001);
+    assert!(cluster.sum_metric(3, "gyre_archive_read_pages_total") > 0);
 }

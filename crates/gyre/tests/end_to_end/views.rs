@@ -344,7 +344,8 @@ fn view_that_was_defined_on_an_empty_graph_does_not_stop_the_job() {
     let api = cluster.get_api(0);
     api.complete_epoch();
     send_rule(&api, "a", Some(&json!({"where": "rank_units = 0"}))).expect_json();
-    let create_edge = |kind, source, target| json!({"type": kind, "source": source, "target": target});
+    let create_edge =
+        |kind, source, target| json!({"type": kind, "source": source, "target": target});
     let seed = json!({"type": "add_seed", "source": 0});
     api.send_events("/v1/events", [seed, create_edge("follow", 0, 1)]);
     let (mut account_count, mut batch_length) = (2, 8_000);
@@ -364,14 +365,18 @@ fn view_that_was_defined_on_an_empty_graph_does_not_stop_the_job() {
     wait_until("the epoch of the unfollow", || {
         let status = api.get_with_retries("/v1/status").expect_json();
         let causes = status["blocked_on"].to_string();
-        assert!(!causes.contains("memory limit"), "the view waits for memory: {causes}");
+        assert!(
+            !causes.contains("memory limit"),
+            "the view waits for memory: {causes}"
+        );
         status["complete_epoch"].as_u64() >= receipt["epoch"].as_u64()
     });
-    let views = api.get_with_retries("/v1/epochs/latest/views").expect_json();
+    let views = api
+        .get_with_retries("/v1/epochs/latest/views")
+        .expect_json();
     assert_eq!(views["views"][0]["account_count"], account_count - 1);
     assert!(refusal.contains("its views need"), "{refusal}");
     memory::assert_within_limit(&[cluster.get_pid(0)]);
-    eprintln!("COUNT {account_count} {}", memory::read_process_bytes(cluster.get_pid(0), "VmHWM") >> 20);
 
     send_rule(&api, "a", None).expect_json();
     api.send_events("/v1/events", [create_edge("follow", 2, 3)]);

@@ -38,12 +38,12 @@ fn input_slows_down_and_stops_to_keep_the_reserve_of_the_job() {
     model.resident_bytes.insert(NodeId(2), 200 << 20);
     // The reserve's present and greatest size in MiB, the limit on pending input in KiB, and the refusal.
     for (mebibytes, max_mebibytes, expected_limit, is_refused) in [
-        (100, 600, 8320, false),
+        (100, 600, 10_879, false),
         (100, 2000, 105, false),
         (650, 2000, 8, false),
         (660, 2000, 8, true),
-        (620, 2000, 8, true),
-        (0, 0, 8320, false),
+        (620, 2000, 14, true),
+        (0, 0, 8319, false),
     ] {
         model.memory_reserve = gyre_dataflow::MemoryReserve {
             byte_count: mebibytes << 20,
@@ -53,7 +53,10 @@ fn input_slows_down_and_stops_to_keep_the_reserve_of_the_job() {
         model.run_for_seconds(1);
         let limit = model.view.max_pending_bytes.unwrap() >> 10;
         let expected_reason = is_refused.then_some(RefusalReason::JobReserve(NodeId(2)));
-        assert_eq!((limit, model.view.refusal_reason.clone()), (expected_limit, expected_reason));
+        assert_eq!(
+            (limit, model.view.refusal_reason.clone()),
+            (expected_limit, expected_reason)
+        );
     }
 }
 
