@@ -17,5 +17,6 @@ The drain of that scenario, with one setting changed at a time:
 
 The second seed was not replayed at its commit; it has the same settings.
 
-**Change.** The scenario asked for more than the network could give, so scenarios with such epochs now have a window of at least 4 KiB. The default is 4 MiB. Longer epochs while a copy trails
+**Fix.** The subscriber's oldest epoch has 4 KiB of credit, however small or full the window is, so a small epoch needs one round trip. Later epochs still exhaust a window of 256 bytes, which
+the simulator draws again at 20 ms. The first seed stalls without the fix and is a test. At first only the scenarios had been changed. Longer epochs while a copy trails
 were rejected, because one slow machine would then cost every reader freshness.

@@ -7,6 +7,10 @@ use gyre_protocol::execution::RoundPosition;
 /// The bytes that a batch counts as in addition to its payload.
 const BATCH_OVERHEAD: usize = 64;
 
+/// The credit of the subscriber's oldest epoch, however small or full the window is. With two rounds per
+/// round trip, a subscriber that trails would compute small epochs no faster than they are sealed.
+const OLDEST_EPOCH_CREDIT_BYTES: u64 = 4 << 10;
+
 /// The least number of sent batches between two passes over the outstanding ones, while credit is ample.
 const MIN_RELEASE_INTERVAL: usize = 32;
 
@@ -106,8 +110,7 @@ impl Subscription {
         loop {
             let position = self.get_first_unsent()?;
             let is_needed = self.progress.is_needed(position);
-            if is_needed && position > reserved && self.outstanding_byte_count >= self.window_bytes
-            {
+            if is_needed && position > reserved && !self.has_credit(position.epoch) {
                 return None;
             }
             self.unsent.pop_first();
@@ -115,6 +118,19 @@ impl Subscription {
                 return Some(position);
             }
         }
+    }
+
+    fn has_credit(&self, epoch: Epoch) -> bool {
+        let count_epoch_bytes = || -> u64 {
+            let batches = self
+                .outstanding
+                .iter()
+                .filter(|batch| batch.0.epoch == epoch);
+            batches.map(|&(_, size)| size).sum()
+        };
+        self.outstanding_byte_count < self.window_bytes
+            || epoch == self.progress.position.epoch
+                && count_epoch_bytes() < OLDEST_EPOCH_CREDIT_BYTES
     }
 
     /// Records that the batch at `position`, with a payload of `length`, is sent.

@@ -99,7 +99,7 @@ fn oldest_epoch_has_credit_when_the_window_is_full() {
         (vec![(1, 0)], true)
     );
 
-    (0..4).for_each(|round| publish(&mut publisher, 0, round, 8));
+    (0..4).for_each(|round| publish(&mut publisher, 0, round, 2 << 10));
     assert_eq!(
         send_batches(&mut publisher, FlushPolicy::Always),
         (vec![(0, 0), (0, 1)], false)
@@ -115,6 +115,19 @@ fn oldest_epoch_has_credit_when_the_window_is_full() {
     assert_eq!(
         send_batches(&mut publisher, FlushPolicy::Always),
         (vec![(2, 0)], false)
+    );
+}
+
+#[test]
+fn small_rounds_of_the_oldest_epoch_need_no_round_trips_when_the_window_is_full() {
+    let mut publisher = create_publisher();
+    publish(&mut publisher, 1, 0, WINDOW_BYTES);
+    send_batches(&mut publisher, FlushPolicy::Always);
+    (0..40).for_each(|round| publish(&mut publisher, 0, round, 64));
+    let expected = Vec::from_iter((0..32).map(|round| (0, round)));
+    assert_eq!(
+        send_batches(&mut publisher, FlushPolicy::Always).0,
+        expected
     );
 }
 
