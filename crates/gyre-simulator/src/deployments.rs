@@ -411,16 +411,23 @@ pub(crate) mod tests {
 
     #[test]
     fn takeover_does_not_wait_for_a_slow_copy() {
-        for seed in 0..4 {
-            run_script(seed, None, async |handle| {
+        for (seed, can_coalesce) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
+            let mut scenario = create_scenario(seed);
+            if can_coalesce {
+                scenario.job.epochs.interval_ms = 20;
+            }
+            run_scenario_script(scenario, None, async move |handle| {
+                if can_coalesce {
+                    // The last `HISTORY_EPOCHS` are never coalesced.
+                    handle.sleep(Duration::from_secs(12)).await;
+                }
                 let request = DeploymentRequest {
                     layout: Grid::new(&[1]).into(),
                     copy_count: 2,
                     node_count: 2,
                     job: None,
                     window_epochs: 3000,
-                    // The checkpoint that ends a pass needs both copies.
-                    can_coalesce: false,
+                    can_coalesce,
                     ..draw_request(handle)
                 };
                 (administer(handle, AdminCommand::Deploy(request, RequiredHistory::None)).await)
@@ -428,6 +435,8 @@ pub(crate) mod tests {
                 while get_view(handle).project_other().is_none() {
                     handle.sleep_millis(0..1).await;
                 }
+                let rollout = get_view(handle).deployments.rollout.clone().unwrap();
+                assert_eq!(rollout.is_coalescing, can_coalesce);
                 let candidate = get_view(handle).project_other().unwrap();
                 let (primary, copy) = (candidate.workers[0].primary, candidate.workers[0].copy);
                 let set_paused = |node: NodeId, is_paused| {

@@ -20,11 +20,9 @@ const OUTAGE_DURATION: Duration = Duration::from_secs(9);
 /// The time for the nodes to open the connections that the next failover needs.
 const SETTLING_DURATION: Duration = Duration::from_secs(8);
 
-/// Gaps within this time after a disk has slowed down are not measured.
+/// Gaps within this time after a disk has slowed down are not measured. It excludes the time in a sync
+/// that takes many times as long as the others, during which only an election can replace the leader.
 const SLOW_DISK_HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// It is constant, because a single random sync can outlast [`SLOW_DISK_HANDOVER_TIMEOUT`].
-const SLOW_SYNC_TIME: Duration = Duration::from_millis(450);
 
 /// The role of the node that fails, in a cluster with dedicated roles.
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -54,7 +52,7 @@ pub enum Outage {
     InboundPartition,
     /// Nothing that it sends arrives.
     OutboundPartition,
-    /// Each of its syncs takes 450 ms.
+    /// Its syncs take 450 times as long.
     SlowDisk,
 }
 
@@ -108,9 +106,7 @@ async fn measure_failover(
         handle.world().stop_process(machine, Shutdown::Crash);
     }
     if outage == Outage::SlowDisk {
-        handle.world().machines[machine].fixed_sync_time = Some(SLOW_SYNC_TIME);
-        handle.sleep(SLOW_DISK_HANDOVER_TIMEOUT).await;
-        handle.world().checker.longest_node_gaps.clear();
+        wait_for_handover(handle, machine).await?;
     }
     handle.sleep(OUTAGE_DURATION).await;
 
@@ -123,6 +119,26 @@ async fn measure_failover(
     let mut gaps = std::mem::take(&mut handle.world().checker.longest_node_gaps);
     gaps.remove(&node);
     Ok(gaps.into_values().max().unwrap_or_default())
+}
+
+/// Slows the disk of `machine`, and waits until its gaps count. None may exceed `failure_timeout` until then.
+async fn wait_for_handover(handle: &WorldHandle, machine: usize) -> Result<(), Violation> {
+    handle.world().machines[machine].disk_slowdown = 450;
+    handle.world().machines[machine].outlier_sync_time = Duration::ZERO;
+    handle.sleep(SLOW_DISK_HANDOVER_TIMEOUT).await;
+    let outlier_sync_time = handle.world().machines[machine].outlier_sync_time;
+    if !outlier_sync_time.is_zero() {
+        handle.sleep(outlier_sync_time).await;
+    }
+    let mut world = handle.world();
+    let mut gaps = std::mem::take(&mut world.checker.longest_node_gaps);
+    gaps.remove(&world.machines[machine].node_id);
+    match gaps.into_values().max() {
+        Some(gap) if gap > world.scenario.settings.failure_timeout => Err(Violation::Stall(
+            format!("a gap of {gap:?} preceded the handover"),
+        )),
+        _ => Ok(()),
+    }
 }
 
 async fn find_node(handle: &WorldHandle, role: FailedRole) -> Result<NodeId, Violation> {

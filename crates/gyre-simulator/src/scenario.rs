@@ -211,11 +211,6 @@ impl Scenario {
         self.part_bytes = NonZero::new(choose(random, &[0, small_bytes]));
         let settings = &mut self.settings;
         settings.batch_window_bytes = choose(random, &[256, 4 << 10, settings.batch_window_bytes]);
-        // A copy that trails by more than its window needs a round trip per iteration, and could then
-        // not compute an epoch in 20 ms. See `journal/bugs/copy-never-catches-up.md`.
-        if self.job.epochs.interval_ms == 20 {
-            settings.batch_window_bytes = settings.batch_window_bytes.max(4 << 10);
-        }
         // The draw keeps the rest of each seed's scenario unchanged.
         choose(random, &[0, 1]);
         settings.min_skipped_delta_bytes = 1;

@@ -144,13 +144,26 @@ fn slow_disk_of_a_log_leader_delays_announcements_only_until_the_handover() {
         (FailedRole::LogLeader, Outage::SlowDisk),
         (FailedRole::SealTimer, Outage::SlowDisk),
     ];
-    let mut scenario = Scenario::for_scale_test(1, 32, 2);
-    // With the default timeout, the longest syncs cause an election, which also moves the leadership.
-    scenario.settings.failure_timeout *= 3;
-    let (report, gaps) = run_failovers(&scenario, failures.into());
+    let check_seed = |seed| {
+        let mut scenario = Scenario::for_scale_test(seed, 32, 2);
+        // With the default timeout, the longest syncs cause an election, which also moves the leadership.
+        scenario.settings.failure_timeout *= 3;
+        let (report, gaps) = run_failovers(&scenario, failures.into());
+        assert!(report.violation.is_none(), "seed {seed}: {report}");
+        assert!(
+            gaps.len() == 2 && gaps.iter().all(|gap| gap.as_millis() <= 300),
+            "seed {seed}: {gaps:?}"
+        );
+    };
+    std::thread::scope(|scope| _ = [1, 11].map(|seed| scope.spawn(move || check_seed(seed))));
+}
+
+/// Its epochs last 20 ms, and its `batch_window_bytes` is 256.
+#[test]
+fn new_copy_catches_up_through_a_tiny_window() {
+    let report = run_simulation(&Scenario {
+        has_resource_limits: true,
+        ..Scenario::generate(73400185, None)
+    });
     assert!(report.violation.is_none(), "{report}");
-    assert!(
-        gaps.len() == 2 && gaps.iter().all(|gap| gap.as_millis() <= 300),
-        "{gaps:?}"
-    );
 }

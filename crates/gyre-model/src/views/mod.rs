@@ -27,7 +27,7 @@ const RESERVED_NAMES: [&str; 6] = [
 ];
 
 /// Follows the empty batch at the start of a catalog's payload. A seed hint has 1 there.
-const CATALOG_TAG: u8 = 2;
+const CATALOG_FORMAT_TAG: u8 = 2;
 
 /// What a view selects.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -126,7 +126,7 @@ impl ViewCatalog {
     /// empty batch, and [`EventBatch::validate`](crate::EventBatch::validate) rejects it, so no client can send one.
     pub fn encode_payload(&self) -> Vec<u8> {
         let mut payload = BatchWriter::new().finish();
-        payload.push(CATALOG_TAG);
+        payload.push(CATALOG_FORMAT_TAG);
         payload.extend(postcard::to_vec(self).expect("a catalog is serializable"));
         payload
     }
@@ -134,7 +134,7 @@ impl ViewCatalog {
     /// Returns the catalog in the saved `payload`, unless that is another batch.
     pub fn from_payload(payload: &[u8]) -> Option<Self> {
         match crate::batch::find_trailer(payload)? {
-            [CATALOG_TAG, bytes @ ..] => postcard::from_bytes(bytes).ok(),
+            [CATALOG_FORMAT_TAG, bytes @ ..] => postcard::from_bytes(bytes).ok(),
             _ => None,
         }
     }

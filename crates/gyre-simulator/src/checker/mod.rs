@@ -291,18 +291,12 @@ impl Checker {
         Ok(())
     }
 
-    /// Returns whether faults of two nodes have left some worker without an instance that can continue
-    /// from the batches that `view` retains.
+    /// Returns whether some worker of `view` has two copies, and the node of each has a fault.
     fn has_lost_both_copies(&self, view: &ClusterView) -> bool {
-        let can_continue = |worker, node| {
-            let address = Address::worker(node, view.generation, worker);
-            !self.faulty_nodes.contains(&node)
-                && self.retired_epochs.get(&address).copied() >= view.get_released_batch_epoch()
-        };
-        self.faulty_nodes.len() > 1
-            && (view.workers.iter().enumerate()).any(|(worker, placement)| {
-                !placement.instances().any(|node| can_continue(worker, node))
-            })
+        view.workers.iter().any(|placement| {
+            placement.instances().count() > 1
+                && (placement.instances()).all(|node| self.faulty_nodes.contains(&node))
+        })
     }
 
     /// Checks that two nodes store a checkpoint of `worker`, as a status of `full` claims.

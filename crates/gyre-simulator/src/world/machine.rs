@@ -34,22 +34,37 @@ pub struct Machine {
     pub are_workers_paused: bool,
     /// The factor by which an fsync takes longer than normal.
     pub disk_slowdown: u32,
-    /// The duration of every fsync, in place of random ones.
-    pub fixed_sync_time: Option<Duration>,
+    /// The total time of the Log service's iterations whose fsyncs were outliers of the distribution.
+    pub outlier_sync_time: Duration,
     /// Whether an injected disk fault entitles the process to stop with an error.
     pub may_fail: bool,
 }
 
 impl Machine {
-    /// Returns whether some file would contain `bytes` after a power loss.
+    /// Returns whether some file would contain `bytes` after a power loss, as they are or in a compressed block.
     pub fn has_synced(&self, bytes: &[u8]) -> bool {
         let disk = SimulatedFileSystem::new(0);
         disk.restore_image(&self.disk.capture_image());
         disk.list_files().into_iter().any(|(path, _)| {
             let contents = disk.read_file(&path).expect("a listed file is readable");
-            memchr::memmem::find(&contents, bytes).is_some()
+            let has_bytes = |contents: &[u8]| memchr::memmem::find(contents, bytes).is_some();
+            has_bytes(&contents) || decompress_frames(&contents).any(|block| has_bytes(&block))
         })
     }
+}
+
+/// Iterates over the contents of the compressed frames at the start of `file`.
+fn decompress_frames(mut file: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    let frames = std::iter::from_fn(move || {
+        let frame;
+        (frame, file) = gyre_fs::frame::split_frame(file).ok()?;
+        Some(frame)
+    });
+    frames.filter_map(|frame| {
+        let (length, block) = lz4_flex::block::uncompressed_size(frame).ok()?;
+        // Any other frame starts with an arbitrary length. LZ4 expands by less than 256.
+        (length < 256 * block.len()).then(|| lz4_flex::block::decompress(block, length).ok())?
+    })
 }
 
 /// A running node.

@@ -172,7 +172,7 @@ impl World {
             slowdown: 1,
             are_workers_paused: false,
             disk_slowdown: 1,
-            fixed_sync_time: None,
+            outlier_sync_time: Duration::ZERO,
             may_fail: false,
         });
         let index = self.machines.len() - 1;
@@ -271,7 +271,7 @@ impl World {
     /// Ends the slowdown of the disk of machine `index`. Fsyncs in progress end within 30 s.
     pub fn restore_disk_speed(&mut self, index: MachineIndex) {
         let machine = &mut self.machines[index];
-        (machine.disk_slowdown, machine.fixed_sync_time) = (1, None);
+        machine.disk_slowdown = 1;
         let Some(process) = &mut machine.process else {
             return;
         };
@@ -321,8 +321,7 @@ impl World {
 
     /// Checks, for a sample of the calls, that two disks have synced `bytes`, or the only one has.
     ///
-    /// Returns the number of copies if there are too few. The bytes must have just been committed,
-    /// because the log later compresses them.
+    /// Returns the number of copies if there are too few.
     pub fn sample_missing_copies(&mut self, bytes: &[u8]) -> Option<usize> {
         if self.has_damaged_disk || !self.scheduler.random.random_bool(0.03) {
             return None;
@@ -409,7 +408,6 @@ impl World {
         process.clock.set_time(start, wall_micros, time_per_reading);
         let time_per_sync =
             self.scheduler.draw_delay(self.scenario.sync_delay) * machine.disk_slowdown;
-        let time_per_sync = machine.fixed_sync_time.unwrap_or(time_per_sync);
         process.clock.start_sync_timer(&machine.disk, time_per_sync);
         let random_seed = self.scheduler.random.random();
         let run = || Ok(thread.run_iteration(id, &process.context, &self.job, random_seed));
@@ -419,6 +417,10 @@ impl World {
             Ok(Ok(())) => {}
         }
         let duration = process.clock.now() - start;
+        let is_outlier = time_per_sync > 2 * self.scenario.sync_delay * machine.disk_slowdown;
+        if id == ServiceId::Log && is_outlier && duration >= time_per_sync {
+            machine.outlier_sync_time += duration;
+        }
         thread.is_busy = true;
         thread.due_time = Some(self.scheduler.schedule(duration, Event::Service(index, id)));
         Ok(())

@@ -18,9 +18,6 @@ use super::network::Arrival;
 use super::{Event, MachineIndex, WAKEUP_DELAY, World};
 use crate::Violation;
 
-/// A longer summary can go straight into a compressed block, where a search does not find its bytes.
-const MAX_UNCOMPRESSED_SUMMARY_BYTES: usize = 16 << 10;
-
 impl World {
     /// Sends a client's request from the gateway of machine `index`.
     ///
@@ -254,10 +251,7 @@ impl World {
                     epoch,
                 )?;
                 let payload = self.checker.results.encode_summary(epoch);
-                if is_first
-                    && let Some(copy_count) = self.sample_missing_copies(&payload)
-                    && payload.len() <= MAX_UNCOMPRESSED_SUMMARY_BYTES
-                {
+                if is_first && let Some(copy_count) = self.sample_missing_copies(&payload) {
                     return Err(Violation::WrongAnnouncement(format!(
                         "node {node_id} announced epoch {epoch} with {copy_count} synced copies of its summary"
                     )));

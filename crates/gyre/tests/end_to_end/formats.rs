@@ -14,7 +14,7 @@ fn parse_version(declaration: &str) -> Option<u32> {
     let (name, type_name) = signature.split_once(": ")?;
     let version = match type_name {
         "FileFormat" => value.split_once("version: ")?.1.split_once(',')?.0,
-        _ => name.ends_with("_VERSION").then_some(value)?,
+        _ => (name.ends_with("_VERSION") || name.ends_with("_FORMAT_TAG")).then_some(value)?,
     };
     version.parse().ok()
 }
@@ -36,8 +36,10 @@ fn manual_lists_the_version_of_every_format() {
     let mut listed = BTreeMap::<_, Vec<_>>::new();
     for line in fs::read_to_string("../../docs/formats.md").unwrap().lines() {
         if let [_, _, version, .., path, _] = Vec::from_iter(line.split('|'))[..]
-            && let Ok(version) = version.trim().parse::<u32>()
+            && path.ends_with(".rs` ")
         {
+            let version = version.trim().trim_start_matches("Tag ").parse::<u32>();
+            let version = version.unwrap_or_else(|_| panic!("the row has no version: {line}"));
             let path = Path::new(path.trim_matches([' ', '`'])).to_owned();
             listed.entry(path).or_default().push(version);
         }
