@@ -167,3 +167,15 @@ fn new_copy_catches_up_through_a_tiny_window() {
     });
     assert!(report.violation.is_none(), "{report}");
 }
+
+/// One node runs only workers with tiny checkpoints, which made every other node seem full.
+#[test]
+fn lost_copy_of_a_small_worker_is_replaced() {
+    let report = run_simulation(&Scenario {
+        has_views: true,
+        has_resource_limits: true,
+        has_investigations: true,
+        ..Scenario::generate(93150115, None)
+    });
+    assert!(report.violation.is_none(), "{report}");
+}

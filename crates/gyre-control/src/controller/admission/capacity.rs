@@ -165,7 +165,15 @@ fn estimate_fit(draft: &Draft, worker: usize, can_wait: bool) -> impl Fn(NodeId)
             usage.resident_bytes
         };
         let expected_bytes = used_bytes.max(placed_bytes) + typical_bytes;
-        let stops_input = has_its_share && expected_bytes >= usage.get_max_threshold_bytes();
+        // `placed_bytes` extrapolates from another region, so it may be many times what the node measures.
+        let has_final_size = || {
+            let mut workers = draft.view.hosted_workers(node);
+            workers.all(|worker| draft.is_caught_up(node, worker))
+        };
+        let max_bytes = usage.get_max_threshold_bytes();
+        let stops_input = has_its_share
+            && expected_bytes >= max_bytes
+            && (used_bytes + typical_bytes >= max_bytes || !has_final_size());
         if can_wait && stops_input
             || usage.awaited_bytes > 0
             || !usage.can_grow_to(used_bytes + min_bytes)
