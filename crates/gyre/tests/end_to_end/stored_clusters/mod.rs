@@ -2,12 +2,17 @@
 
 mod batches;
 mod file_owners;
+mod grown_cluster;
 mod tls_cluster;
 
 use std::path::Path;
 
+use gyre_model::{Event, JobSettings};
+use gyre_reference::Reference;
+
 pub use self::batches::BUCKET_DIRECTORY;
 use self::batches::{BACKUP_DIRECTORY, BATCHES_FILE, Batches, OLDEST_EPOCH};
+use self::grown_cluster::*;
 use self::tls_cluster::*;
 use crate::support::*;
 
@@ -92,4 +97,61 @@ fn tls_cluster_of_every_release_and_of_this_build_is_restored_and_continues() {
         apis[2].wait_until_ready();
         assert_cluster_continues(deployment.path(), &apis[1]);
     }
+}
+
+/// Asserts that the grown cluster keeps its `units_per_seed` in new epochs and in a new layout, and
+/// that it can then switch to the proportional scale.
+fn assert_grown_cluster_continues(cluster: &Cluster) {
+    let api = cluster.get_api(1);
+    let stored_job = format!("{GROWN_JOB}rank.scale = 'stepwise'");
+    let mut reference = Reference::new(&JobSettings::from_toml(&stored_job).unwrap());
+    let mut next_epoch = 0;
+    let mut add_edge_and_compare = |target| {
+        let event = Event::Follow { source: 1, target };
+        let last_epoch = api.send_epoch([event.clone()]);
+        for epoch in next_epoch..last_epoch {
+            reference.apply_epoch(&list_grown_events(epoch));
+        }
+        reference.apply_epoch(&[event]);
+        next_epoch = last_epoch + 1;
+        let summary = reference.compute_summary();
+        assert_eq!(summary.content.units_per_seed, GROWN_UNITS_PER_SEED);
+        assert_summary_equals(&api, &summary);
+    };
+    add_edge_and_compare(2);
+    cluster.run_client(1, "deploy --no-discovery --group base=2");
+    add_edge_and_compare(3);
+
+    let job = format!("{GROWN_JOB}rank.scale = 'proportional'");
+    std::fs::write(cluster.path().join("proportional.toml"), job).unwrap();
+    cluster.run_client(1, "deploy --no-discovery --job proportional.toml");
+    api.complete_epochs(1);
+    let summary = api.complete_epoch();
+    // Two seeds have the seed scale 2^21.
+    let edge_count = summary["edge_count"].as_u64().unwrap();
+    assert_eq!(summary["units_per_seed"], 2 * edge_count);
+}
+
+fn extract_grown_cluster() -> StoredCluster {
+    let mut clusters = StoredCluster::extract_directory(STORED_GROWN_DIRECTORY.as_ref());
+    clusters.pop().unwrap()
+}
+
+#[test]
+fn pruned_cluster_that_has_grown_through_a_rescale_continues() {
+    let cluster = extract_grown_cluster().start(env!("CARGO_BIN_EXE_gyre"), "");
+    assert_grown_cluster_continues(&cluster);
+    // The stored epochs are now rebuilt from the snapshot of release 0.3.0.
+    cluster.assert_stored_replies();
+}
+
+#[test]
+fn backup_of_a_pruned_cluster_that_has_grown_through_a_rescale_continues() {
+    let stored = extract_grown_cluster();
+    let backup_path = stored.path().join(BACKUP_DIRECTORY);
+    let options = format!("--restore {}", backup_path.display());
+    let cluster = Cluster::start_with_files(3, &[], &options);
+    assert_recorded_replies(stored.path(), &cluster.list_apis(3));
+    assert_grown_cluster_continues(&cluster);
+    assert_recorded_replies(stored.path(), &cluster.list_apis(3));
 }
