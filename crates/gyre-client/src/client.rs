@@ -255,14 +255,7 @@ impl Client {
         method: Method,
         path: &str,
     ) -> Result<T, ClientError> {
-        self.execute(
-            method,
-            path,
-            OverloadPolicy::Wait,
-            |request| request,
-            read_json,
-        )
-        .await
+        self.request_json(method, path, |request| request).await
     }
 
     /// Like [`Self::request`], with the JSON of `body`.
@@ -277,8 +270,18 @@ impl Client {
         body: &serde_json::Value,
     ) -> Result<T, ClientError> {
         let add_body = |request: RequestBuilder| request.body(body.to_string());
-        self.execute(method, path, OverloadPolicy::Wait, add_body, read_json)
-            .await
+        self.request_json(method, path, add_body).await
+    }
+
+    /// Like [`Self::request`], but passes each attempt through `complete_request`.
+    pub(crate) async fn request_json<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        complete_request: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<T, ClientError> {
+        let policy = OverloadPolicy::Wait;
+        (self.execute(method, path, policy, complete_request, read_json)).await
     }
 
     /// Like [`Self::request`] with GET, for a reply that is not JSON.

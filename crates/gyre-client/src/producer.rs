@@ -208,8 +208,7 @@ impl Client {
         batch: &EventBatch,
     ) -> Result<Vec<InvalidLine>, ClientError> {
         let add_body = |request: RequestBuilder| request.body(batch.body.clone());
-        let (path, policy) = ("/v1/events/validate", OverloadPolicy::Wait);
-        let reply = self.execute(Method::POST, path, policy, add_body, read_json);
+        let reply = self.request_json(Method::POST, "/v1/events/validate", add_body);
         reply
             .await
             .map(|reply: ValidationReply| reply.invalid_lines)

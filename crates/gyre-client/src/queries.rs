@@ -20,7 +20,6 @@ use tokio_util::io::StreamReader;
 
 use self::download::check_export_end;
 use crate::client::OverloadPolicy;
-use crate::http::read_json;
 use crate::{Client, ClientError};
 
 /// An export cannot resume on another node, so it outlasts a pause of this length.
@@ -177,14 +176,7 @@ impl Client {
             AccountsRequest { accounts },
         );
         let add_body = |request: RequestBuilder| request.json(&body);
-        self.execute(
-            Method::POST,
-            &path,
-            OverloadPolicy::Wait,
-            add_body,
-            read_json,
-        )
-        .await
+        self.request_json(Method::POST, &path, add_body).await
     }
 
     /// Returns the accounts with the highest rank from the seeds of `request`.
@@ -195,14 +187,7 @@ impl Client {
     ) -> Result<Complete<RankReply>, ClientError> {
         let path = format!("/v1/epochs/{epoch}/rank");
         let add_body = |builder: RequestBuilder| builder.json(request);
-        (self.execute(
-            Method::POST,
-            &path,
-            OverloadPolicy::Wait,
-            add_body,
-            read_json,
-        ))
-        .await
+        self.request_json(Method::POST, &path, add_body).await
     }
 
     /// Returns a shortest path between the accounts of `request`.
@@ -213,14 +198,7 @@ impl Client {
     ) -> Result<Complete<PathReply>, ClientError> {
         let path = format!("/v1/epochs/{epoch}/path");
         let add_query = |builder: RequestBuilder| builder.query(request);
-        (self.execute(
-            Method::GET,
-            &path,
-            OverloadPolicy::Wait,
-            add_query,
-            read_json,
-        ))
-        .await
+        self.request_json(Method::GET, &path, add_query).await
     }
 
     /// Returns the community that `member` belongs to.

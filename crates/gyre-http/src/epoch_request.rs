@@ -3,11 +3,12 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use axum::Json;
 use axum::extract::{FromRef, FromRequestParts};
 use axum::http::request::Parts;
 use futures::FutureExt;
 use gyre_model::Epoch;
-use gyre_model::api::ErrorCode;
+use gyre_model::api::{Complete, ErrorCode};
 use gyre_protocol::control::EncodedSummary;
 use serde::Deserialize;
 use tokio::time::timeout;
@@ -188,6 +189,13 @@ where
         let request = EpochRequest::from_request_parts(parts, state).await?;
         request.resolve_summary().await.map(Self)
     }
+}
+
+pub(crate) type CompleteReply<T> = Result<Json<Complete<T>>, ApiError>;
+
+/// Returns `value` with the status and the epoch of `summary`.
+pub(crate) fn label_complete<T>(summary: &EncodedSummary, value: T) -> CompleteReply<T> {
+    Ok(Json(Complete::new(summary.epoch, value)))
 }
 
 #[cfg(test)]

@@ -14,7 +14,9 @@ use utoipa::IntoParams;
 
 use super::JobApi;
 use crate::connection::{BYTES_PER_ROW, Reservation};
-use crate::epoch_request::{EpochPath, EstimateParameters, WaitParameters};
+use crate::epoch_request::{
+    CompleteReply, EpochPath, EstimateParameters, WaitParameters, label_complete,
+};
 use crate::extract::{Path, Query};
 use crate::page_limit::{DEFAULT_LIMIT, resolve_limit};
 use crate::{ApiError, CompleteEpoch, ReplyBudget};
@@ -119,7 +121,7 @@ pub(super) async fn list_rows(
     Query(page): Query<ResultPageParameters>,
     CompleteEpoch(summary): CompleteEpoch,
     budget: ReplyBudget,
-) -> Result<Json<Complete<ResultPage>>, ApiError> {
+) -> CompleteReply<ResultPage> {
     let (result, page) = (
         results.find_result(&name, summary.epoch)?,
         page.create_request()?,
@@ -137,7 +139,7 @@ pub(super) async fn list_rows(
     };
     let estimated_bytes = MIN_LISTING_BYTES.max(page.limit * BYTES_PER_ROW);
     let rows = budget.build_reply(estimated_bytes, read_page).await?;
-    Ok(Json(Complete::new(summary.epoch, rows)))
+    label_complete(&summary, rows)
 }
 
 /// Get the values of one key of a result.
@@ -153,7 +155,7 @@ pub(super) async fn get_values(
     Query(page): Query<ResultPageParameters>,
     CompleteEpoch(summary): CompleteEpoch,
     budget: ReplyBudget,
-) -> Result<Json<Complete<ResultValues>>, ApiError> {
+) -> CompleteReply<ResultValues> {
     let path = parameters.replace_key(path);
     let estimated_bytes = page.create_request()?.limit * BYTES_PER_ROW;
     let (results, summary, path, page) = (&results, &summary, &path, &page);
@@ -163,7 +165,7 @@ pub(super) async fn get_values(
         Ok(values)
     };
     let values = budget.build_reply(estimated_bytes, read_page).await?;
-    Ok(Json(Complete::new(summary.epoch, values)))
+    label_complete(summary, values)
 }
 
 /// Get the estimate for one key of a result.

@@ -5,6 +5,7 @@ mod events;
 mod export;
 mod export_copies;
 mod export_leases;
+mod paged_query;
 mod provisional;
 mod queries;
 mod seed_preparation;

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use gyre_dataflow::QueryError;
@@ -18,10 +17,13 @@ use gyre_social::{Direction, Page, Reader};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
+use super::paged_query::{PageParameters, PagedQuery};
 use super::{SocialApi, decode_summary};
-use crate::epoch_request::{EpochPath, EpochRequest, WaitParameters};
+use crate::epoch_request::{
+    CompleteReply, EpochPath, EpochRequest, WaitParameters, label_complete,
+};
 use crate::extract::{Path, Query};
-use crate::page_limit::{MAX_ROW_COUNT, resolve_limit};
+use crate::page_limit::MAX_ROW_COUNT;
 use crate::{ApiError, CompleteEpoch, ReplyBudget};
 
 /// The low bits of a neighbor cursor. The high bits identify the source, because each replica and
@@ -39,12 +41,6 @@ fn get_cursor_tag(source: &Workers) -> u64 {
         | (u64::from(source.is_rebuild()) * REPLICA_CURSOR_FLAG)
 }
 
-pub(super) type CompleteReply<T> = Result<Json<Complete<T>>, ApiError>;
-
-pub(super) fn label_complete<T>(summary: &EncodedSummary, value: T) -> CompleteReply<T> {
-    Ok(Json(Complete::new(summary.epoch, value)))
-}
-
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
 pub(super) struct AccountPath {
@@ -52,16 +48,6 @@ pub(super) struct AccountPath {
     #[serde(with = "id")]
     #[param(value_type = String)]
     pub id: AccountId,
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub(super) struct PageParameters {
-    /// The `next_after` of the previous page. Request all pages at the same numbered epoch.
-    #[param(value_type = Option<String>)]
-    pub after: Option<u64>,
-    /// The most rows in the page, from 1 to 10,000. The default is 1,000.
-    pub limit: Option<usize>,
 }
 
 impl SocialApi {
@@ -82,12 +68,11 @@ impl SocialApi {
     /// Returns one page of neighbors, from the same source as the previous page.
     async fn list_neighbors(
         &self,
-        summary: &EncodedSummary,
+        page: &PagedQuery,
         account: AccountId,
         direction: Direction,
-        page: &PageParameters,
     ) -> Result<Page<AccountId>, ApiError> {
-        let limit = resolve_limit(page.limit)?;
+        let (summary, limit) = (&page.summary, page.limit);
         let source = match page.after {
             None => self.context.history.select_source(summary).await?,
             Some(after) if after & REPLICA_CURSOR_FLAG == 0 => {
@@ -179,16 +164,11 @@ pub(super) async fn get_accounts(
 pub(super) async fn list_followers(
     State(social): State<Arc<SocialApi>>,
     Path(AccountPath { id }): Path<AccountPath>,
-    Query(page): Query<PageParameters>,
-    CompleteEpoch(summary): CompleteEpoch,
-    budget: ReplyBudget,
+    query: PagedQuery,
 ) -> CompleteReply<FollowerPage> {
-    let _permit = budget.reserve_rows(resolve_limit(page.limit)?).await?;
-    let page = social
-        .list_neighbors(&summary, id, Direction::In, &page)
-        .await?;
+    let page = social.list_neighbors(&query, id, Direction::In).await?;
     label_complete(
-        &summary,
+        &query.summary,
         FollowerPage {
             account: id,
             followers: page.items,
@@ -206,16 +186,11 @@ pub(super) async fn list_followers(
 pub(super) async fn list_following(
     State(social): State<Arc<SocialApi>>,
     Path(AccountPath { id }): Path<AccountPath>,
-    Query(page): Query<PageParameters>,
-    CompleteEpoch(summary): CompleteEpoch,
-    budget: ReplyBudget,
+    query: PagedQuery,
 ) -> CompleteReply<FollowingPage> {
-    let _permit = budget.reserve_rows(resolve_limit(page.limit)?).await?;
-    let page = social
-        .list_neighbors(&summary, id, Direction::Out, &page)
-        .await?;
+    let page = social.list_neighbors(&query, id, Direction::Out).await?;
     label_complete(
-        &summary,
+        &query.summary,
         FollowingPage {
             account: id,
             following: page.items,
@@ -281,17 +256,14 @@ pub(super) async fn get_community(
 pub(super) async fn list_members(
     State(social): State<Arc<SocialApi>>,
     Path(AccountPath { id }): Path<AccountPath>,
-    Query(page): Query<PageParameters>,
-    CompleteEpoch(summary): CompleteEpoch,
-    budget: ReplyBudget,
+    query: PagedQuery,
 ) -> CompleteReply<MemberPage> {
-    let _permit = budget.reserve_rows(resolve_limit(page.limit)?).await?;
     label_complete(
-        &summary,
+        &query.summary,
         social
-            .get_reader(&summary)
+            .get_reader(&query.summary)
             .await?
-            .list_members(summary.epoch, id, page.after, resolve_limit(page.limit)?)
+            .list_members(query.summary.epoch, id, query.after, query.limit)
             .await?,
     )
 }
@@ -314,18 +286,15 @@ pub(super) struct SizeParameters {
 pub(super) async fn list_communities(
     State(social): State<Arc<SocialApi>>,
     Query(sizes): Query<SizeParameters>,
-    Query(page): Query<PageParameters>,
-    CompleteEpoch(summary): CompleteEpoch,
-    budget: ReplyBudget,
+    query: PagedQuery,
 ) -> CompleteReply<CommunityPage> {
-    let _permit = budget.reserve_rows(resolve_limit(page.limit)?).await?;
     let sizes = sizes.min_size.unwrap_or(0)..=sizes.max_size.unwrap_or(u64::MAX);
     label_complete(
-        &summary,
+        &query.summary,
         social
-            .get_reader(&summary)
+            .get_reader(&query.summary)
             .await?
-            .list_communities(summary.epoch, sizes, page.after, resolve_limit(page.limit)?)
+            .list_communities(query.summary.epoch, sizes, query.after, query.limit)
             .await?,
     )
 }

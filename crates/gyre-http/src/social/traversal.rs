@@ -2,14 +2,13 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use gyre_model::api::{Complete, ErrorCode, PathReply, PathRequest, RankReply, RankRequest};
 use gyre_social::{TraversalError, TraversalLimits};
 
 use super::SocialApi;
-use crate::epoch_request::{EpochPath, WaitParameters};
+use crate::epoch_request::{CompleteReply, EpochPath, WaitParameters, label_complete};
 use crate::extract::Query;
 use crate::settings::{JobParameters, find_job_settings};
 use crate::{ApiError, CompleteEpoch, ReplyBudget};
@@ -37,7 +36,7 @@ pub(super) async fn compute_rank(
     CompleteEpoch(summary): CompleteEpoch,
     budget: ReplyBudget,
     body: Body,
-) -> Result<Json<Complete<RankReply>>, ApiError> {
+) -> CompleteReply<RankReply> {
     let request: &RankRequest = &social.context.body_budget.read_json(body).await?;
     request.validate().map_err(ApiError::invalid_request)?;
     let epoch = summary.epoch;
@@ -59,7 +58,7 @@ pub(super) async fn compute_rank(
                 )
             })
     });
-    Ok(Json(Complete::new(epoch, reply.await?)))
+    label_complete(&summary, reply.await?)
 }
 
 /// Find a shortest path between two accounts.
@@ -72,7 +71,7 @@ pub(super) async fn find_path(
     Query(request): Query<PathRequest>,
     CompleteEpoch(summary): CompleteEpoch,
     budget: ReplyBudget,
-) -> Result<Json<Complete<PathReply>>, ApiError> {
+) -> CompleteReply<PathReply> {
     request.validate().map_err(ApiError::invalid_request)?;
     let (epoch, reader) = (summary.epoch, &social.get_reader(&summary).await?);
     let reply = budget.build_reply(ESTIMATED_BYTES, |reservation| async move {
@@ -83,5 +82,5 @@ pub(super) async fn find_path(
         (reader.find_path(epoch, &request, limits).await)
             .map_err(|error| convert_error(error, "lower max_hops or max_degree"))
     });
-    Ok(Json(Complete::new(epoch, reply.await?)))
+    label_complete(&summary, reply.await?)
 }

@@ -16,12 +16,12 @@ use gyre_social::views::ViewReader;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::queries::{AccountPath, CompleteReply, PageParameters, label_complete};
+use super::paged_query::{PageParameters, PagedQuery};
+use super::queries::AccountPath;
 use super::{SocialApi, decode_batch};
-use crate::epoch_request::{EpochPath, WaitParameters};
-use crate::extract::{Path, Query};
+use crate::epoch_request::{CompleteReply, EpochPath, WaitParameters, label_complete};
+use crate::extract::Path;
 use crate::log_scan::LogScan;
-use crate::page_limit::resolve_limit;
 use crate::{ApiError, CompleteEpoch, ReplyBudget};
 
 /// Bounds the memory of the topics that are being counted.
@@ -124,22 +124,20 @@ pub(super) async fn list_views(
 pub(super) async fn list_groups(
     State(social): State<Arc<SocialApi>>,
     Path(ViewPath { name }): Path<ViewPath>,
-    Query(page): Query<PageParameters>,
-    CompleteEpoch(summary): CompleteEpoch,
-    budget: ReplyBudget,
+    query: PagedQuery,
 ) -> CompleteReply<GroupPage> {
-    let limit = resolve_limit(page.limit)?;
-    let _permit = budget.reserve_rows(limit).await?;
-    let page = match social.find_view_source(&summary, &name).await? {
+    let page = match social.find_view_source(&query.summary, &name).await? {
         Some(source) => {
-            (ViewReader::new(&source, &name, summary.epoch).list_groups(page.after, limit)).await?
+            (ViewReader::new(&source, &name, query.summary.epoch)
+                .list_groups(query.after, query.limit))
+            .await?
         }
         None => GroupPage {
             overflow: true,
             ..GroupPage::default()
         },
     };
-    label_complete(&summary, page)
+    label_complete(&query.summary, page)
 }
 
 /// List the accounts in all groups of a view.
@@ -151,23 +149,20 @@ pub(super) async fn list_groups(
 pub(super) async fn list_accounts(
     State(social): State<Arc<SocialApi>>,
     Path(ViewPath { name }): Path<ViewPath>,
-    Query(page): Query<PageParameters>,
-    CompleteEpoch(summary): CompleteEpoch,
-    budget: ReplyBudget,
+    query: PagedQuery,
 ) -> CompleteReply<MembershipPage> {
-    let limit = resolve_limit(page.limit)?;
-    let _permit = budget.reserve_rows(limit).await?;
-    let page = match social.find_view_source(&summary, &name).await? {
+    let page = match social.find_view_source(&query.summary, &name).await? {
         Some(source) => {
-            (ViewReader::new(&source, &name, summary.epoch).list_accounts(page.after, limit))
-                .await?
+            (ViewReader::new(&source, &name, query.summary.epoch)
+                .list_accounts(query.after, query.limit))
+            .await?
         }
         None => MembershipPage {
             overflow: true,
             ..MembershipPage::default()
         },
     };
-    label_complete(&summary, page)
+    label_complete(&query.summary, page)
 }
 
 /// Get the size, the edges and the topics of the group of any member.
@@ -205,14 +200,15 @@ pub(super) async fn list_group_members(
     State(social): State<Arc<SocialApi>>,
     Path(ViewPath { name }): Path<ViewPath>,
     Path(AccountPath { id }): Path<AccountPath>,
-    Query(page): Query<PageParameters>,
-    CompleteEpoch(summary): CompleteEpoch,
-    budget: ReplyBudget,
+    query: PagedQuery,
 ) -> CompleteReply<GroupMemberPage> {
-    let limit = resolve_limit(page.limit)?;
-    let _permit = budget.reserve_rows(limit).await?;
-    let create_error = || create_missing_group_error(&name, id, summary.epoch);
-    let source = (social.find_view_source(&summary, &name).await?).ok_or_else(create_error)?;
-    let page = ViewReader::new(&source, &name, summary.epoch).list_members(id, page.after, limit);
-    label_complete(&summary, page.await?.ok_or_else(create_error)?)
+    let create_error = || create_missing_group_error(&name, id, query.summary.epoch);
+    let source =
+        (social.find_view_source(&query.summary, &name).await?).ok_or_else(create_error)?;
+    let page = ViewReader::new(&source, &name, query.summary.epoch).list_members(
+        id,
+        query.after,
+        query.limit,
+    );
+    label_complete(&query.summary, page.await?.ok_or_else(create_error)?)
 }
