@@ -2,7 +2,8 @@
 //!
 //! An object is a directory and then its pages, each compressed with LZ4. The directory has the
 //! hash of each page, and the object's name has the hash of the directory, so one page can be read
-//! and verified alone.
+//! and verified alone. The name is `PREFIX/CLUSTER_ID/partition-P/END_INDEX-END_EPOCH-HASH-PREVIOUS_HASH`.
+//! The directory also names recent predecessors, which lead a reader past a missing object.
 //!
 //! An erasure overwrites the first pages with zeros, and appends what it retains of the last of them as
 //! a [`Remainder`]. The name, the directory and the other pages stay valid.

@@ -5,7 +5,10 @@
 //! The manifest counts them. It is written last, so a backup without one is unfinished.
 //!
 //! The streams of each attempt have their own parent directory, so that a write which the store applies
-//! late cannot replace a file of another attempt.
+//! late cannot replace a file of another attempt. It is named after the attempt's random id, and holds
+//! `summaries/N`, `partition-P/records-N` and `partition-P/state-N`. The file `started` reserves the
+//! location. It and the manifest are created with a conditional write, so only one of two concurrent
+//! commands succeeds. On a store without such writes, the location holds either's complete backup.
 
 use std::fmt;
 use std::time::Duration;

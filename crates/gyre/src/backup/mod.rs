@@ -1,4 +1,4 @@
-//! `gyre backup` and `gyre restore`. `docs/internals/input-log.md` describes the format.
+//! `gyre backup` and `gyre restore`. The module `files` describes the format.
 
 mod download;
 mod files;
