@@ -110,9 +110,9 @@ fn assert_grown_cluster_continues(cluster: &Cluster) {
         let event = Event::Follow { source: 1, target };
         let last_epoch = api.send_epoch([event.clone()]);
         for epoch in next_epoch..last_epoch {
-            reference.apply_epoch(&list_grown_events(epoch));
+            reference.apply_epoch(list_grown_events(epoch));
         }
-        reference.apply_epoch(&[event]);
+        reference.apply_epoch([event]);
         next_epoch = last_epoch + 1;
         let summary = reference.compute_summary();
         assert_eq!(summary.content.units_per_seed, GROWN_UNITS_PER_SEED);
