@@ -3,6 +3,7 @@
 pub(super) mod copies;
 pub(super) mod departures;
 pub(super) mod memory_rebalancer;
+mod primaries;
 pub(super) mod rebuild_hosts;
 pub(super) mod replicas;
 pub(super) mod returns;

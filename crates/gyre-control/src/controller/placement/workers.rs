@@ -11,6 +11,7 @@ use gyre_protocol::control::NodeState;
 use gyre_protocol::{Instant, NodeId};
 
 use super::copies::CopyPlanner;
+use super::primaries::PrimaryPlanner;
 use super::returns::ReturnPlanner;
 use super::roles::plan_role_moves;
 use crate::controller::admission::capacity::{MemoryFit, can_fit_workers_of, estimate_memory_fit};
@@ -58,6 +59,7 @@ pub(crate) struct WorkerPlanner {
     /// The moves of permanent copies whose targets are fetching the checkpoint.
     copy_moves: Vec<WorkerMove>,
     copies: CopyPlanner,
+    primaries: PrimaryPlanner,
     returns: ReturnPlanner,
     pub unconfirmed_hosts: UnconfirmedHosts,
 }
@@ -70,6 +72,7 @@ impl WorkerPlanner {
             abandoned_move_counts: BTreeMap::new(),
             copy_moves: Vec::new(),
             copies: CopyPlanner::default(),
+            primaries: PrimaryPlanner::default(),
             returns: ReturnPlanner::default(),
             unconfirmed_hosts: UnconfirmedHosts::default(),
         }
@@ -80,6 +83,7 @@ impl WorkerPlanner {
         if draft.has_permanent_copies() {
             self.returns.plan_returns(draft, health);
             self.continue_copy_moves(draft);
+            self.primaries.promote_faster_copies(draft);
         }
         for worker in 0..draft.view.workers.len() {
             let placement = &draft.view.workers[worker];

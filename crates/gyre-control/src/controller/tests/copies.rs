@@ -357,3 +357,22 @@ fn missing_copy_waits_for_its_node_rather_than_stop_the_input() {
         model.run_until_healed();
     }
 }
+
+#[test]
+fn faster_copy_becomes_the_primary_without_a_transfer() {
+    let mut model = start_model(&build_grouped_cluster());
+    let list_primaries = |model: &Model| [2, 3].map(|worker| model.view.workers[worker].primary.0);
+    (model.busy_fractions).extend([(NodeId(2), 0.3), (NodeId(3), 0.22), (NodeId(16), 0.3)]);
+    model.run_for_seconds(2);
+    assert_eq!(list_primaries(&model), [2, 3]);
+    model.run_for_seconds(4);
+    assert_eq!(list_primaries(&model), [14, 3]);
+    assert_eq!(model.view.workers[2].copy, Some(NodeId(2)));
+    assert_eq!(model.view.workers[4].primary, NodeId(4));
+
+    model.busy_fractions.clear();
+    model.run_for_seconds(60);
+    assert_eq!(list_primaries(&model), [14, 3]);
+    assert_eq!(model.started_instances, []);
+    assert_eq!(model.get_status().redundancy, Redundancy::Full);
+}
