@@ -60,6 +60,9 @@ pub struct ClusterConfig {
     /// The number of log partitions that was chosen for a new log. Releases up to 0.3.0 had one per base worker.
     #[serde(default)]
     pub planned_partition_count: Option<usize>,
+    /// Whether the layout was planned with the log on the workers' nodes, however many spares there are.
+    #[serde(default)]
+    pub has_mixed_roles: bool,
     /// Whether release 0.3.0 or a later one created the cluster. It determines how a backup is imported.
     #[serde(default, rename = "requires_file_owners")]
     pub is_from_release_0_3_or_later: bool,
@@ -109,6 +112,7 @@ impl ClusterConfig {
             copy_count: 1,
             restored_partition_count: None,
             planned_partition_count: None,
+            has_mixed_roles: false,
             is_from_release_0_3_or_later: true,
             job_identity,
             initial_members,
@@ -157,7 +161,7 @@ impl ClusterConfig {
         let spare_count = self.count_spares();
         let base_node_count = (self.initial_members.len() - spare_count) * self.base_worker_count()
             / (self.worker_count() * self.copy_count);
-        spare_count >= Self::count_min_storage_nodes(base_node_count)
+        !self.has_mixed_roles && spare_count >= Self::count_min_storage_nodes(base_node_count)
     }
 
     /// Returns the number of nodes without workers that [dedicated roles](Self::has_dedicated_roles)

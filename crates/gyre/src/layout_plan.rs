@@ -99,6 +99,7 @@ struct LayoutPlan {
     layout: WorkerLayout,
     copy_count: usize,
     compute_node_count: usize,
+    has_dedicated_roles: bool,
     /// With the spares and the storage nodes.
     node_count: usize,
     edge_count: u64,
@@ -156,6 +157,7 @@ impl LayoutPlanner<'_> {
                 layout,
                 copy_count,
                 compute_node_count,
+                has_dedicated_roles,
                 node_count: compute_node_count + other_count.max(self.spare_count),
                 edge_count,
             }
@@ -193,6 +195,7 @@ impl LayoutPlanner<'_> {
         let plan = self.find_plan()?;
         cluster.set_worker_layout(&plan.layout);
         cluster.copy_count = plan.copy_count;
+        cluster.has_mixed_roles = !plan.has_dedicated_roles;
         let nodes = &mut cluster.initial_members;
         let indexes = interleave_zones((0..self.node_count).collect(), |&it| {
             nodes[it].zone.as_ref()
@@ -398,6 +401,7 @@ mod tests {
             (128, 1, 2_000_000_000),
             (400, 1, 2_000_000_000),
             (15, 4, 2_000_000_000),
+            (21, 4, 2_000_000_000),
             (12, 8, 2_500_000_000),
             (1000, 1, 5_000_000_000),
         ] {

@@ -119,6 +119,7 @@ impl World {
         let cluster = ClusterConfig {
             restored_partition_count: None,
             planned_partition_count: scenario.partition_count,
+            has_mixed_roles: false,
             is_from_release_0_3_or_later: true,
             cluster_id: ClusterId(scheduler.random.random()),
             regions: scenario.layout.regions()[1..].to_vec(),
