@@ -102,9 +102,10 @@ impl FlushScheduler {
         self.unsent_run_time = (self.unsent_run_time + run_time) * u32::from(!has_output);
     }
 
-    /// Records that the worker has queued a batch of `hop`.
+    /// Records that the worker has queued a batch of `hop`. Workers whose epochs have their own writes
+    /// run them in different orders, so they do not wait for each other's hops.
     pub fn record_hop(&mut self, hop: SentHop) {
-        if !self.is_group_local {
+        if self.is_shared {
             self.new_hops.insert(hop.position.epoch, hop);
         }
     }
@@ -117,12 +118,11 @@ impl FlushScheduler {
     /// Appends the recorded hops that have started a write under the last policy to `hops`.
     pub fn take_sent_hops(&mut self, hops: &mut Vec<SentHop>) {
         if !self.is_postponed() {
-            let last_epoch = if self.is_shared {
-                self.oldest_epoch
-            } else {
-                Epoch::MAX
-            };
-            hops.extend(self.new_hops.drain(..=last_epoch).map(|(_, hop)| hop));
+            hops.extend(
+                self.new_hops
+                    .drain(..=self.oldest_epoch)
+                    .map(|(_, hop)| hop),
+            );
         }
     }
 

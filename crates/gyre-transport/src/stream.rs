@@ -60,6 +60,11 @@ impl PeerStream {
             options.set_tcp_user_timeout(Some(Duration::from_secs(3)))?;
             // Unsent bulk data stays in the encoder, where urgent records can pass it.
             options.set_tcp_notsent_lowat(256 << 10)?;
+            // A round is a burst, which BBR would pace at the connection's mean rate. Every user may
+            // select Reno; CUBIC may be missing or restricted.
+            (options.set_tcp_congestion(b"cubic"))
+                .or_else(|_| options.set_tcp_congestion(b"reno"))
+                .unwrap_or_else(|error| tracing::debug!(%error, "cannot set TCP_CONGESTION"));
         }
         let mut tls = tls.map(Box::new);
         if let Some(tls) = &mut tls {
