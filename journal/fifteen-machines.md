@@ -112,3 +112,10 @@ groups were idle for over a second while the third worked. Epochs seem to move f
 |---|---|---|
 | A single group | 34 rounds among seven machines, at about 25 ms each | None that reaches 0.5 s |
 | The pipeline | 9.2 bytes per edge on one machine, and the convoy | Finish the oldest epoch first in each group. Halve the replica, or split each group over two machines. |
+
+## The third cluster
+
+Questions that one machine cannot answer:
+
+1. A round takes 25 ms, of which an average worker computes for 2 and an empty exchange takes 6. Where is the rest? A build records every send, write, arrival and operator run, from which I follow each epoch's critical path.
+2. What are the failure rows with spares in every zone? Those need six more machines, which I add only for them.

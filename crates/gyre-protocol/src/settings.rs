@@ -70,7 +70,7 @@ pub struct Settings {
     /// effect if all nodes share a machine, or without the operating system's permission.
     pub realtime_workers: bool,
     /// How long the cores of a virtual machine keep from halting after a worker has computed. It has no
-    /// effect if all nodes share a machine.
+    /// effect if all nodes share a machine, or without write access to `/dev/cpu_dma_latency`.
     pub idle_poll_time: Duration,
     /// The bytes of sent batches that a worker retains in memory. The rest goes to disk.
     pub max_resident_batch_bytes: u64,
@@ -158,7 +158,7 @@ impl Default for Settings {
             shared_tick: true,
             max_pipelined_peers: 2,
             realtime_workers: true,
-            idle_poll_time: Duration::from_millis(50),
+            idle_poll_time: Duration::from_millis(500),
             max_resident_batch_bytes: 32 << 20,
             min_discarded_batch_bytes: 64 << 20,
             batch_window_bytes: 4 << 20,

@@ -142,8 +142,17 @@ impl Transport {
 impl NetworkThread {
     /// Starts delivering to `handler`, until [`Transport::stop`].
     pub fn spawn(self, handler: impl PacketHandler) -> io::Result<JoinHandle<()>> {
+        self.spawn_with(handler, |run| run())
+    }
+
+    /// Like [`Self::spawn`], but the new thread passes its event loop to `wrapper`, which must call it.
+    pub fn spawn_with(
+        self,
+        handler: impl PacketHandler,
+        wrapper: impl FnOnce(Box<dyn FnOnce()>) + Send + 'static,
+    ) -> io::Result<JoinHandle<()>> {
         let builder = std::thread::Builder::new().name(NETWORK_THREAD_NAME.to_owned());
-        builder.spawn(move || self.0.run(handler))
+        builder.spawn(move || wrapper(Box::new(move || self.0.run(handler))))
     }
 }
 

@@ -10,7 +10,7 @@ mod gateway;
 mod handle;
 mod hedging;
 #[cfg(target_os = "linux")]
-mod idle_pollers;
+mod idle_polling;
 mod mailbox;
 mod query_deadlines;
 #[cfg(target_os = "linux")]
@@ -165,12 +165,20 @@ impl Node {
             transport,
             Arc::clone(&context.clock),
         ));
+        // On one core, the network thread would starve its own watchdog.
+        let is_network_realtime = context.settings.realtime_workers
+            && !context.cluster.is_on_one_machine()
+            && core_count > 1;
         let supervisor = Arc::new(Supervisor::new(Arc::clone(&router), context, job));
         let mailboxes = PERMANENT_SERVICES.map(|service| router.open_mailbox(service, Vec::new()));
         let node = Self {
             handle: NodeHandle::new(Arc::clone(&supervisor)),
             supervisor,
-            network_thread: Some(network_thread.spawn(PacketReceiver::new(router))?),
+            network_thread: Some(spawn_network_thread(
+                network_thread,
+                router,
+                is_network_realtime,
+            )?),
             _directory: directory,
         };
         for (service, mailbox) in PERMANENT_SERVICES.into_iter().zip(mailboxes) {
@@ -207,5 +215,24 @@ impl Drop for Node {
         if let Some(thread) = self.network_thread.take() {
             _ = thread.join();
         }
+    }
+}
+
+/// Starts `network_thread`, which delivers to `router`.
+fn spawn_network_thread(
+    network_thread: gyre_transport::NetworkThread,
+    router: Arc<ServiceRouter>,
+    is_realtime: bool,
+) -> std::io::Result<std::thread::JoinHandle<()>> {
+    let receiver = PacketReceiver::new(Arc::clone(&router));
+    match is_realtime {
+        #[cfg(target_os = "linux")]
+        true => network_thread.spawn_with(receiver, move |run| {
+            let priority = realtime::NETWORK_PRIORITY;
+            if let Err(error) = realtime::run_with_realtime_priority(priority, || true, run) {
+                router.stop_node(error.into());
+            }
+        }),
+        _ => network_thread.spawn(receiver),
     }
 }

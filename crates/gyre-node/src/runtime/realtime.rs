@@ -1,4 +1,4 @@
-//! Real-time scheduling of workers that compute in short bursts.
+//! Real-time scheduling of the workers and the network thread, which run in short bursts.
 //!
 //! A round waits for its slowest worker. Among hundreds of small machines, that is usually one whose
 //! burst of 2 ms was preempted. See `journal/coordination.md`.
@@ -19,7 +19,9 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_REALTIME_CPU_TIME: Duration = Duration::from_millis(30);
 
 const NORMAL_PRIORITY: i32 = 0;
-const WORKER_PRIORITY: i32 = 1;
+pub const WORKER_PRIORITY: i32 = 1;
+/// A batch that has arrived for one epoch must not wait while all workers compute another.
+pub const NETWORK_PRIORITY: i32 = 2;
 const WATCHDOG_PRIORITY: i32 = 2;
 
 /// Returns whether `node` hosts `worker`, and at most `core_count` workers in all.
@@ -35,9 +37,10 @@ pub fn is_worker_eligible(
     view.workers[worker].is_hosted_on(node) && view.hosted_workers(node).count() <= core_count
 }
 
-/// Calls `function`. Meanwhile the calling thread has real-time priority whenever `is_eligible`
+/// Calls `function`. Meanwhile the calling thread has the real-time `priority` whenever `is_eligible`
 /// returns `true` and the thread is idle for much of the time, if the process is permitted to.
 pub fn run_with_realtime_priority<T>(
+    priority: i32,
     is_eligible: impl Fn() -> bool + Send,
     function: impl FnOnce() -> T,
 ) -> io::Result<T> {
@@ -52,7 +55,7 @@ pub fn run_with_realtime_priority<T>(
                 let is_realtime =
                     cpu_time - previous_time <= MAX_REALTIME_CPU_TIME && is_eligible();
                 worker.set_priority(if is_realtime {
-                    WORKER_PRIORITY
+                    priority
                 } else {
                     NORMAL_PRIORITY
                 })?;
@@ -167,7 +170,7 @@ mod tests {
             wait_for_policy(false, std::hint::spin_loop);
             wait_for_policy(true, sleep);
         };
-        run_with_realtime_priority(|| true, alternate_load).unwrap();
+        run_with_realtime_priority(WORKER_PRIORITY, || true, alternate_load).unwrap();
         assert!(!is_realtime());
     }
 }

@@ -22,7 +22,7 @@ use tokio::sync::watch;
 use self::worker_starts::FailedStarts;
 use super::disk_probe::DiskProbe;
 #[cfg(target_os = "linux")]
-use super::idle_pollers::IdlePollers;
+use super::idle_polling::IdlePolling;
 use super::mailbox::{Closure, Mailbox};
 use super::router::{Dispatcher, ServiceRouter};
 use super::watchdog::Watchdog;
@@ -52,15 +52,15 @@ pub struct Supervisor {
     threads: Mutex<HashMap<ServiceId, JoinHandle<()>>>,
     failed_starts: Mutex<Option<FailedStarts>>,
     #[cfg(target_os = "linux")]
-    idle_pollers: Option<IdlePollers>,
+    idle_polling: Option<IdlePolling>,
 }
 
 impl Supervisor {
     pub fn new(router: Arc<ServiceRouter>, context: ServiceContext, job: Arc<dyn Job>) -> Self {
         Self {
             #[cfg(target_os = "linux")]
-            idle_pollers: IdlePollers::start_if_useful(&context).unwrap_or_else(|error| {
-                tracing::info!(%error, "cannot start the idle pollers");
+            idle_polling: IdlePolling::start_if_useful(&context).unwrap_or_else(|error| {
+                tracing::info!(%error, "cannot start idle polling");
                 None
             }),
             router,
@@ -227,7 +227,9 @@ impl Supervisor {
             ServiceId::Worker(worker)
                 if settings.realtime_workers && !cluster.is_on_one_machine() =>
             {
-                use super::realtime::{is_worker_eligible, run_with_realtime_priority};
+                use super::realtime::{
+                    WORKER_PRIORITY, is_worker_eligible, run_with_realtime_priority,
+                };
 
                 let core_count = std::thread::available_parallelism().map_or(1, usize::from);
                 let is_eligible = || {
@@ -237,7 +239,7 @@ impl Supervisor {
                     })
                 };
                 let run = || self.run_service(id, mailbox, core_count == 1);
-                return run_with_realtime_priority(is_eligible, run)?;
+                return run_with_realtime_priority(WORKER_PRIORITY, is_eligible, run)?;
             }
             _ => {}
         }
@@ -296,8 +298,8 @@ impl Supervisor {
                     .chain(dispatcher.write_deadline())
                     .min();
                 #[cfg(target_os = "linux")]
-                if let Some(pollers) = &self.idle_pollers {
-                    pollers.record_work(now - poll_start, || self.router.list_workers().len());
+                if let Some(polling) = &self.idle_polling {
+                    polling.record_work(now - poll_start, || self.router.list_workers().len());
                 }
                 if blocks_network_stack && has_work && write_count >= MIN_HOP_WRITE_COUNT {
                     std::thread::sleep(PACKET_SEND_TIME * write_count as u32);
