@@ -119,3 +119,8 @@ Questions that one machine cannot answer:
 
 1. A round takes 25 ms, of which an average worker computes for 2 and an empty exchange takes 6. Where is the rest? A build records every send, write, arrival and operator run, from which I follow each epoch's critical path.
 2. What are the failure rows with spares in every zone? Those need six more machines, which I add only for them.
+
+## The fourth cluster
+
+Questions: what do those changes give over ten minutes on 15 unselected machines, and what are the failure rows on 21? Both clusters run side by side, each with four clients.
+Their machines then carry a quarter of the large load, which asks whether rounds among more machines still keep up.
