@@ -120,6 +120,56 @@ Questions that one machine cannot answer:
 1. A round takes 25 ms, of which an average worker computes for 2 and an empty exchange takes 6. Where is the rest? A build records every send, write, arrival and operator run, from which I follow each epoch's critical path.
 2. What are the failure rows with spares in every zone? Those need six more machines, which I add only for them.
 
+### The critical path
+
+The path follows the last arrival of each round backward from the copy that finishes first. Cells are milliseconds per epoch, from traces of 5 to 8 s at the full load.
+
+| Part | Before, both copies | CUBIC, a real-time network thread and no deferred writes | Also kernel polling, on other machines |
+|---|---|---|---|
+| Length of an epoch | 278 | 136 | 232 |
+| From the socket write to the arrival | 572 | 377 | 411 |
+| The epoch's own operators | About 110 | 53 | 83 |
+| Operators of other epochs | About 245 | 28 | 43 |
+| From the arrival to the worker | 160 | 27 | 29 |
+| Waiting for the node's other workers to send | 111 | 7 | 8 |
+| Encoding and the rest | 77 | 11 | 12 |
+| **Path** | **1,290** | **508** | **598** |
+
+The first column averages both copies, so it overstates the gain: the second is 888 by that method.
+
+**Two thirds of the path is the network.** The last of six packets takes 9 to 11 ms at the median, whether it has 8 bytes or 8,000, although the least is 0.7 ms. The machines' user-space tunnel shares their
+cores: a packet took 2.9 ms while no worker computed on either side, and 13 ms while four did on one. **Wrong guess:** that operators of other epochs delay the rounds.
+
+### Scheduling
+
+Each cell is the median freshness of one interval of 9 to 14 s, in seconds, while one run switched between the settings. A bad interval also hurts the next, and the machines' stolen time varied.
+
+| Idle cores | Real-time workers | Workers at normal priority | The same, each pinned to a core |
+|---|---|---|---|
+| Halt | 1.16 | 1.47 | |
+| Run a `SCHED_IDLE` thread that spins | 0.93 to 1.56 | 1.9 to 5.2 | 1.26 |
+| Run one that sleeps for 60 µs at a time | 2.5 | 4.1 | 1.9 |
+| Poll in the kernel | 0.91 to 1.00 | 1.15 | 1.11 |
+
+**The spinning threads were harmful.** The scheduler pulls a waiting thread only to an idle core, so two workers at normal priority shared one core while another spun; pinning them removed most of that.
+Every user without real-time priority had that cell, and so did any worker that the watchdog demoted in a load or a burst. A request to `/dev/cpu_dma_latency` replaces the threads.
+
+| Other change | Median freshness, before and after | Kept |
+|---|---|---|
+| CUBIC instead of the machines' BBR, with a real-time network thread | 1.03, 0.84; not separated | Yes |
+| No deferred writes while each epoch has its own | 0.84, 0.77; 1.02, 0.91; 0.98, 0.97 | Yes, for half as many packets again |
+| Twice the span of incomplete epochs | 0.91, 0.94 | No |
+| Log leaders on the other copy's machines | Lost in the noise | No |
+
+### Slow machines on both sides
+
+With one machine that lost 55% of its time among the primaries, two among the other copies, and `move_stragglers` off, freshness was 7 to 12 s. Each slow machine's twin was fast, but waited for its own side.
+The controller now makes the faster twin the primary, which collects the slow machines on one side. It swapped 7 times in the next run of 210 s, four of them one pair. Its gain was not measured by itself.
+
+### Twenty-one hosts
+
+`gyre init` left seven hosts over, which then counted as storage nodes and got the whole log: 19 GB each. The upload took twice as long, and one disk refused input. A plan now records whether it has such roles.
+
 ## The fourth cluster
 
 Questions: what do those changes give over ten minutes on 15 unselected machines, and what are the failure rows on 21? Both clusters run side by side, each with four clients.
