@@ -6,6 +6,8 @@
 
 #[cfg(all(target_os = "linux", target_pointer_width = "64"))]
 mod sparse_arena;
+#[cfg(feature = "global-allocator")]
+pub mod thread_cache;
 
 use std::time::{Duration, Instant};
 

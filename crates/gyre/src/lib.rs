@@ -91,5 +91,5 @@ pub use social::Social;
 
 #[cfg(feature = "global-allocator")]
 #[global_allocator]
-static ALLOCATOR: gyre_protocol::GuardedAllocator<mimalloc::MiMalloc> =
-    gyre_protocol::GuardedAllocator(mimalloc::MiMalloc);
+static ALLOCATOR: gyre_protocol::GuardedAllocator<allocator::thread_cache::CachingAllocator> =
+    gyre_protocol::GuardedAllocator(allocator::thread_cache::CachingAllocator);
