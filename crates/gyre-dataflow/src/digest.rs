@@ -11,21 +11,19 @@ use crate::batch::Payload;
 pub struct BatchDigest {
     round_count: u32,
     progress_hash: u64,
-    /// Those with records, in the order of their first ones. Most channels have none.
     channels: Vec<ChannelDigest>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct ChannelDigest {
-    channel: u16,
     /// The sum of the hashes of the channel's records.
     hash: u64,
     /// The round after the last one in which the channel had records.
     end_round: u32,
 }
 
-/// The initial capacity of [`BatchDigest::channels`].
-const USUAL_CHANNEL_COUNT: usize = 16;
+/// A batch that names a higher channel is malformed.
+const MAX_CHANNEL: usize = u16::MAX as usize;
 
 impl BatchDigest {
     /// Returns the number of rounds that the digest covers, from round 0.
@@ -41,20 +39,17 @@ impl BatchDigest {
         let mut payload = Payload::parse(payload)?;
         add_hash(&mut self.progress_hash, payload.progress);
         while let Some(section) = payload.take_section()? {
-            let channel = u16::try_from(section.channel).map_err(|_| {
-                DecodeError::new(format!("channel {} does not exist", section.channel))
-            })?;
-            let position = self.find_position(channel).unwrap_or_else(|| {
-                self.channels
-                    .reserve(USUAL_CHANNEL_COUNT.saturating_sub(self.channels.len()));
-                self.channels.push(ChannelDigest {
-                    channel,
-                    ..ChannelDigest::default()
-                });
-                self.channels.len() - 1
-            });
-            add_hash(&mut self.channels[position].hash, section.records);
-            self.channels[position].end_round = self.round_count + 1;
+            let channel = section.channel;
+            if channel > MAX_CHANNEL {
+                return Err(DecodeError::new(format!(
+                    "channel {channel} does not exist"
+                )));
+            }
+            if self.channels.len() <= channel {
+                self.channels.resize(channel + 1, ChannelDigest::default());
+            }
+            add_hash(&mut self.channels[channel].hash, section.records);
+            self.channels[channel].end_round = self.round_count + 1;
         }
         self.round_count += 1;
         Ok(())
@@ -64,24 +59,11 @@ impl BatchDigest {
     ///
     /// `replay` may cover fewer rounds. A channel is compared once `replay` covers its last records.
     pub(crate) fn find_different_channel(&self, replay: &Self) -> Option<usize> {
-        let get_digest =
-            |digest: &Self, channel| Some(digest.channels[digest.find_position(channel)?]);
-        let is_different = |&channel: &u16| {
-            let expected = get_digest(self, channel);
-            expected.is_none_or(|digest| digest.end_round <= replay.round_count)
-                && expected != get_digest(replay, channel)
-        };
-        let channels = self
-            .channels
-            .iter()
-            .chain(&replay.channels)
-            .map(|digest| digest.channel);
-        channels.filter(is_different).min().map(usize::from)
-    }
-
-    fn find_position(&self, channel: u16) -> Option<usize> {
-        self.channels
-            .iter()
-            .rposition(|digest| digest.channel == channel)
+        let get_channel =
+            |digest: &Self, index| digest.channels.get(index).copied().unwrap_or_default();
+        (0..self.channels.len().max(replay.channels.len())).find(|&index| {
+            let expected: ChannelDigest = get_channel(self, index);
+            expected.end_round <= replay.round_count && expected != get_channel(replay, index)
+        })
     }
 }

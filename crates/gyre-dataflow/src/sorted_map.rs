@@ -1,6 +1,5 @@
 //! An ordered map for the bookkeeping of rounds.
 
-use std::cell::Cell;
 use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::ops::{Bound, Range, RangeBounds};
@@ -12,15 +11,12 @@ use std::ops::{Bound, Range, RangeBounds};
 #[derive(Clone, Debug)]
 pub struct SortedMap<K, V> {
     entries: VecDeque<(K, V)>,
-    /// Where the last search among the older entries has ended.
-    recent_index: Cell<usize>,
 }
 
 impl<K, V> Default for SortedMap<K, V> {
     fn default() -> Self {
         Self {
             entries: VecDeque::new(),
-            recent_index: Cell::new(0),
         }
     }
 }
@@ -30,7 +26,6 @@ impl<K: Ord, V> SortedMap<K, V> {
     pub fn with_capacity(capacity: usize) -> Self {
         Self {
             entries: VecDeque::with_capacity(capacity),
-            recent_index: Cell::new(0),
         }
     }
 
@@ -145,31 +140,16 @@ impl<K: Ord, V> SortedMap<K, V> {
         }
     }
 
-    #[inline(always)]
+    #[inline]
     fn find_index(&self, key: &K) -> Result<usize, usize> {
         let length = self.entries.len();
         match self.entries.back().map(|entry| entry.0.cmp(key)) {
-            None | Some(Ordering::Less) => Err(length),
-            Some(Ordering::Equal) => Ok(length - 1),
-            Some(Ordering::Greater) => self.find_older_index(key),
+            None | Some(Ordering::Less) => return Err(length),
+            Some(Ordering::Equal) => return Ok(length - 1),
+            Some(Ordering::Greater) => {}
         }
-    }
-
-    /// Like [`Self::find_index`], for a `key` below the greatest.
-    fn find_older_index(&self, key: &K) -> Result<usize, usize> {
-        // The batches of one hop have the same key, and those of one message have consecutive keys.
-        let has_key = |&index: &usize| self.entries.get(index).is_some_and(|entry| entry.0 == *key);
-        let recent_index = self.recent_index.get();
-        let result = ((recent_index..recent_index + 2).find(has_key))
-            .map_or_else(|| self.search_from_end(key), Ok);
-        self.recent_index.set(result.unwrap_or_else(|index| index));
-        result
-    }
-
-    #[inline]
-    fn search_from_end(&self, key: &K) -> Result<usize, usize> {
         // Most keys lie near the end, and the older entries are not in the cache.
-        let (mut start, mut count) = (self.entries.len() - 1, 0);
+        let (mut start, mut count) = (length - 1, 0);
         while start > 0 && (count == 0 || self.entries[start].0 > *key) {
             count = (2 * count + 1).min(start);
             start -= count;

@@ -117,15 +117,6 @@ impl Stages {
             .insert((location, vertex.select_stage(iteration)), epoch);
     }
 
-    /// Returns the epoch of the last run at `pointstamp`.
-    pub(super) fn find_last_epoch(&self, pointstamp: &Pointstamp) -> Option<Epoch> {
-        Some(
-            self.stages[pointstamp.location]
-                .get(&pointstamp.iteration)?
-                .last_epoch,
-        )
-    }
-
     /// Asserts progress safety: no record arrives at or before a timestamp that has finished.
     ///
     /// It checks the stage of `timestamp` and the next one, so that its cost stays constant.

@@ -6,8 +6,8 @@ use std::ops::RangeBounds;
 use bytes::Bytes;
 
 use crate::graph::{Link, Schedule, Vertex};
-use crate::progress::{Pointstamp, Reachability};
-use crate::{Epoch, Iteration, SortedMap};
+use crate::progress::{Location, Pointstamp, Reachability};
+use crate::{Epoch, Iteration, MAX_LOOP_DEPTH, SortedMap};
 
 /// One run of an operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -169,12 +169,18 @@ impl EpochState {
     /// Returns the open links, and the serial pointstamps of the frontier that cannot run before
     /// one of those is received. No further round would advance them.
     fn list_work_behind_links(&self, vertices: &[Vertex], paths: &Reachability) -> Vec<Pointstamp> {
+        // This is the converse of `is_next_in_series`, for one `source`.
         let holds_back = |source: &Pointstamp, target: &Pointstamp| {
-            let vertex = &vertices[target.location];
+            let (vertex, counters) = (&vertices[target.location], target.iteration.counters);
+            let find_arrival = |location| {
+                let arrivals =
+                    [false, true].map(|it| paths.find_earliest_arrival(source, location, it));
+                arrivals.into_iter().flatten().min()
+            };
             vertex.schedule == Schedule::Serial
-                && [false, true]
-                    .into_iter()
-                    .any(|is_remote| precedes_in_series(source, target, vertex, is_remote, paths))
+                && (find_arrival(target.location).is_some_and(|arrival| arrival <= counters)
+                    || (vertex.state_readers.0.borrow().iter())
+                        .any(|&reader| find_arrival(reader).is_some_and(|it| it < counters)))
         };
         let mut blocked = Vec::from_iter(
             (self.pending_pointstamps())
@@ -206,13 +212,7 @@ impl EpochState {
                 Schedule::LinkReceiver(_) => continue,
                 // A link batch tells its receiver whether the epoch is checkpointed.
                 Schedule::LinkSender(_) if !self.is_checkpoint_known => continue,
-                Schedule::Serial => {
-                    let is_held_back =
-                        |is_remote| self.is_held_back(&pointstamp, vertex, is_remote, paths);
-                    (pending.is_reached_remotely)
-                        .update(|is_reached| is_reached || is_held_back(true));
-                    !pending.is_reached_remotely.get() && !is_held_back(false)
-                }
+                Schedule::Serial => self.is_next_in_series(&pointstamp, vertex, paths),
                 _ => {
                     let is_reached = &pending.is_reached_remotely;
                     is_reached.update(|it| it || self.is_reached_remotely(&pointstamp, paths));
@@ -309,31 +309,42 @@ impl EpochState {
                 || self.is_reached_locally(target, paths);
         }
         let readers = vertex.state_readers.0.borrow();
-        (readers.iter().chain([&target.location])).any(|&location| {
-            let arrives = |source, is_remote| {
-                paths
-                    .find_earliest_arrival(source, location, is_remote)
-                    .is_some()
-            };
-            self.frontier.iter().any(|source| arrives(source, true))
-                || self.pending.keys().any(|source| arrives(source, false))
-        })
+        (readers.iter().chain([&target.location]))
+            .any(|&location| self.iterate_arrivals(location, paths).next().is_some())
     }
 
-    /// Returns whether a pointstamp of the frontier if `is_remote`, or else one of this worker,
-    /// [precedes](precedes_in_series) `target` at the serial `vertex`.
-    fn is_held_back(
+    /// Returns whether nothing else could reach the serial `vertex` up to `target`, or a reader of
+    /// its state before `target`, in lexicographic order.
+    fn is_next_in_series(
         &self,
         target: &Pointstamp,
         vertex: &Vertex,
-        is_remote: bool,
         paths: &Reachability,
     ) -> bool {
-        let precedes = |source| precedes_in_series(source, target, vertex, is_remote, paths);
-        match is_remote {
-            true => self.frontier.iter().any(precedes),
-            false => self.pending.keys().any(precedes),
-        }
+        let counters = target.iteration.counters;
+        let mut arrivals = self.iterate_arrivals(target.location, paths);
+        // `target` arrives at itself along the empty path.
+        arrivals.all(|(source, arrival)| arrival > counters || source == target)
+            && vertex.state_readers.0.borrow().iter().all(|&reader| {
+                (self.iterate_arrivals(reader, paths)).all(|(_, arrival)| arrival >= counters)
+            })
+    }
+
+    /// Returns each pointstamp that could reach `location` on this worker, with the earliest
+    /// counters at which it could.
+    fn iterate_arrivals(
+        &self,
+        location: Location,
+        paths: &Reachability,
+    ) -> impl Iterator<Item = (&Pointstamp, [u32; MAX_LOOP_DEPTH])> {
+        let remote_sources = self.frontier.iter().map(|source| (source, true));
+        let local_sources = self.pending.keys().map(|source| (source, false));
+        remote_sources
+            .chain(local_sources)
+            .filter_map(move |(source, is_remote)| {
+                let arrival = paths.find_earliest_arrival(source, location, is_remote)?;
+                Some((source, arrival))
+            })
     }
 
     /// Returns whether the work of any worker could result in `target` through an exchange.
@@ -346,21 +357,4 @@ impl EpochState {
         (self.pending.keys())
             .any(|source| source != target && paths.reaches_locally(source, target))
     }
-}
-
-/// Returns whether `source` could reach the serial `vertex` up to `target`, or a reader of its state
-/// before `target`, in lexicographic order. `is_remote` selects the class of paths.
-fn precedes_in_series(
-    source: &Pointstamp,
-    target: &Pointstamp,
-    vertex: &Vertex,
-    is_remote: bool,
-    paths: &Reachability,
-) -> bool {
-    let counters = target.iteration.counters;
-    let find_arrival = |location| paths.find_earliest_arrival(source, location, is_remote);
-    // `target` arrives at itself along the empty path.
-    source != target && find_arrival(target.location).is_some_and(|arrival| arrival <= counters)
-        || (vertex.state_readers.0.borrow().iter())
-            .any(|&reader| find_arrival(reader).is_some_and(|arrival| arrival < counters))
 }

@@ -22,13 +22,8 @@ impl Worker {
             !earlier.is_checkpoint_known
                 || earlier.must_precede(pointstamp, vertex, &self.reachability)
         };
-        // The last run has already waited for all epochs before its own.
-        let last_epoch = (index > 1)
-            .then(|| self.stages.find_last_epoch(pointstamp))
-            .flatten();
-        let start = last_epoch.unwrap_or(0).saturating_sub(self.oldest_epoch) as usize;
         self.epochs
-            .range(start.min(index)..index)
+            .range(..index)
             .rev()
             .find(is_blocking)
             .map(|earlier| earlier.epoch)
