@@ -24,6 +24,7 @@ Bugs have [their own index](bugs/README.md).
 - [Worker groups](worker-groups.md)
 - [The cost of a round on real machines](coordination.md)
 - [A worker's time per round](worker-time.md)
+- [Allocations and bookkeeping in a round](round-overhead.md)
 - [The machine as the unit of communication](machine-exchange.md)
 - [Delivering batches: subscriptions, credit and the shared tick](batch-subscriptions.md)
 - [Bytes and CPU time of a round](wire-format.md)
