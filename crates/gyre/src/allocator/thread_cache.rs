@@ -167,9 +167,15 @@ mod tests {
                 }));
                 for (block, size) in blocks {
                     let new_block = CachingAllocator.realloc(block, create_layout(size), new_size);
-                    assert_eq!([block, new_block].map(|pointer| pointer.addr() % alignment), [0; 2]);
+                    assert_eq!(
+                        [block, new_block].map(|pointer| pointer.addr() % alignment),
+                        [0; 2]
+                    );
                     let content = std::slice::from_raw_parts(new_block, size.min(new_size));
-                    assert!(content.iter().all(|&byte| byte == size as u8), "size {size}");
+                    assert!(
+                        content.iter().all(|&byte| byte == size as u8),
+                        "size {size}"
+                    );
                     new_block.write_bytes(0, new_size);
                     CachingAllocator.dealloc(new_block, create_layout(new_size));
                 }
