@@ -16,17 +16,27 @@ use crate::controller::admission::capacity::{MemoryFit, can_fit_workers_of, esti
 use crate::controller::draft::Draft;
 use crate::controller::health::HealthTracker;
 
-/// A copy that has not caught up for this time, plus its longest restore time, is evicted even if
-/// its node cannot be marked slow. That bounds the batches that its senders retain.
+/// A copy whose lag has not fallen by a fifth in this time, plus its longest restore time, is evicted
+/// even if its node cannot be marked slow. That bounds the batches that its senders retain.
 pub(crate) const COPY_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A node that restores a checkpoint at a lower rate is considered defective.
 const MIN_RESTORE_BYTES_PER_SECOND: u64 = 20 << 20;
 
+/// A copy or successor that is behind a twin that has caught up.
+#[derive(Clone, Copy)]
+struct LaggingInstance {
+    node: NodeId,
+    /// When it fell behind, or last reduced its lag by a fifth.
+    since: Instant,
+    /// Its first known lag from then on, in epochs.
+    epoch_count: Option<u64>,
+}
+
 #[derive(Default)]
 pub(crate) struct CopyPlanner {
-    /// The copy or successor that is behind a twin that has caught up, and since when, by worker.
-    lagging_since: BTreeMap<usize, (NodeId, Instant)>,
+    /// By worker.
+    lagging_instances: BTreeMap<usize, LaggingInstance>,
 }
 
 impl CopyPlanner {
@@ -42,7 +52,7 @@ impl CopyPlanner {
 
     fn evict_lagging_instance(&mut self, draft: &mut Draft, worker: usize) {
         let now = draft.state.now;
-        let previous_lag = self.lagging_since.remove(&worker);
+        let previous_lag = self.lagging_instances.remove(&worker);
         let placement = &draft.view.workers[worker];
         let (primary, copy) = (placement.primary, placement.copy);
         // Before the first checkpoint, a replacement would have to repeat the whole load.
@@ -54,11 +64,22 @@ impl CopyPlanner {
         let Some(node) = placement.instances().find(is_lagging) else {
             return;
         };
-        let (_, since) =
-            (previous_lag.filter(|&(previous, _)| previous == node)).unwrap_or((node, now));
+        let retired_epoch = (draft.get_instance(node, worker)).and_then(|copy| copy.retired_epoch);
+        let epoch_count = (draft.state.complete_epoch.zip(retired_epoch))
+            .map(|(complete_epoch, retired_epoch)| complete_epoch.saturating_sub(retired_epoch));
+        let has_gained = |previous: &LaggingInstance| {
+            (epoch_count.zip(previous.epoch_count))
+                .is_some_and(|(count, previous_count)| count < previous_count / 5 * 4)
+        };
+        let previous_lag = previous_lag.filter(|lag| lag.node == node && !has_gained(lag));
+        let lag = LaggingInstance {
+            node,
+            since: previous_lag.map_or(now, |lag| lag.since),
+            epoch_count: previous_lag.and_then(|lag| lag.epoch_count).or(epoch_count),
+        };
         let restore_seconds = draft.get_checkpoint_bytes(worker) / MIN_RESTORE_BYTES_PER_SECOND;
-        if now - since < COPY_CATCH_UP_TIMEOUT + Duration::from_secs(restore_seconds) {
-            self.lagging_since.insert(worker, (node, since));
+        if now - lag.since < COPY_CATCH_UP_TIMEOUT + Duration::from_secs(restore_seconds) {
+            self.lagging_instances.insert(worker, lag);
             return;
         }
         tracing::warn!(worker, %node, "evicting a copy that does not catch up");

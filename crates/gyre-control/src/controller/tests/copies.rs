@@ -376,3 +376,19 @@ fn faster_copy_becomes_the_primary_without_a_transfer() {
     assert_eq!(model.started_instances, []);
     assert_eq!(model.get_status().redundancy, Redundancy::Full);
 }
+
+#[test]
+fn copy_is_evicted_only_if_it_does_not_reduce_its_lag() {
+    for (gained_epochs_per_second, is_kept) in [(5, true), (1, false)] {
+        let mut model = start_model(&build_grouped_cluster());
+        model.run_for_seconds(110);
+        // With a backlog, no node is marked slow for a copy that has fallen behind.
+        model.backlog_epoch_count = 16;
+        for second in 0..150 {
+            let lag = 1000 - second * gained_epochs_per_second;
+            (model.lagging_nodes).insert(NodeId(15), model.complete_epoch.unwrap() - lag);
+            model.run_for_seconds(1);
+        }
+        assert_eq!(model.view.workers[3].copy == Some(NodeId(15)), is_kept);
+    }
+}
