@@ -63,15 +63,20 @@ Instead, a query walks the members' mentions in the present window, and reads th
 
 ## Memory
 
-The first version accepted any view. A chain of 500,000 accounts stopped nodes of 600 MiB for good, because the deletion could only follow that epoch. Growth of the peak resident memory, on one worker:
+The first version accepted any view. A chain of 500,000 accounts stopped nodes of 600 MiB for good, because the deletion could only follow that epoch.
+Each member was two entries of a B-tree, of its undo log and of a checkpoint. The store now keeps all three, and an epoch's assignments, in LZ4 pages of 16 to 31 entries.
 
-| Members | Groups | First epoch | After a replacement |
-|---|---|---|---|
-| 500,001 | 1 | 398 MiB | 411 MiB |
-| 500,000 | 500,000 | 918 MiB | 1,008 MiB |
-| 1,000,000 | 500,000 | 1,166 MiB | 1,671 MiB |
+Growth of the peak resident memory in MiB, on one worker with random ids, in one run of a development build each:
 
-Those epochs took 3.7, 3.6 and 7.4 s of wall time on the busy machine. That is far from the 12 bytes per member that the result needs: each is two entries of a B-tree, of its undo log and of a checkpoint. Sorted runs would fix it.
+| Members | Groups | First epoch, B-tree | Pages | After a replacement, B-tree | Pages |
+|---|---|---|---|---|---|
+| 32,768, with 2^20 edge ends | 1 | 40 | 38 | 52 | 57 |
+| 524,289 | 1 | 431 | 274 | 521 | 281 |
+| 1,048,576 | 524,288 | 1,376 | 779 | 1,508 | 779 |
+| 524,288, replaced by others | 524,288 | 969 | 523 | 1,655 | 835 |
+
+The first epochs took about the same processor time, and the replacements up to twice as much. Small epochs were not measured. The reserve follows the last row.
+That is still far from the 12 bytes per member that the result needs; by its sizes, most of the rest is the owner's hash tables, at half load.
 
 The first remedy compared that worst case, for the present graph, with the spare memory at `PUT`. A view that was defined on a smaller graph could still exhaust a node.
 
@@ -83,6 +88,7 @@ The first remedy compared that worst case, for the present graph, with the spare
 
 The controller also limits the pending events to a quarter of what the remaining memory allows at two new accounts each, because one epoch can both add accounts and make them match.
 A deletion of a view is exempt from that limit, which can be 0.
+The reserve covers one such epoch. Many that are already accepted each add their history, as those of rank and communities do.
 
 ## Parser
 

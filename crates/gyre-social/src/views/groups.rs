@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use super::ViewId;
 use super::matches::Redefinition;
-use super::members::{MemberChange, MemberUpdate, NeighborLists};
-use super::store::{Assignment, Key, Value};
+use super::members::{MemberChange, MemberChanges, MemberUpdate, NeighborLists};
+use super::store::{AssignmentRun, Assignments, Key, Value};
 use crate::graph::{Direction, Vertex};
 use crate::state::apply_toggles;
 
@@ -58,7 +58,7 @@ struct ViewEditor<'a> {
     state: ViewState,
     tables: &'a mut Tables,
     partitioner: Partitioner,
-    assignments: &'a mut Vec<Assignment>,
+    assignments: &'a mut Assignments,
 }
 
 impl ViewEditor<'_> {
@@ -78,8 +78,9 @@ impl ViewEditor<'_> {
             old.or(new)
                 .map(|_| (Key::Label(account), new.map(Value::Account))),
         ];
-        let assignments = assignments.into_iter().flatten();
-        (self.assignments).extend(assignments.map(|(key, value)| ((self.view, key), value)));
+        for (key, value) in assignments.into_iter().flatten() {
+            self.assignments.push((self.view, key), value);
+        }
     }
 
     /// Adds the group with `row` and `hash` to the totals and the store, or else removes it.
@@ -97,11 +98,11 @@ impl ViewEditor<'_> {
             });
         }
         for (key, value) in [
-            (Key::Group(row.group), Value::Row(Box::new(row))),
-            (Key::get_order(&row), Value::Row(Box::new(row))),
+            (Key::Group(row.group), Value::Row(row)),
+            (Key::get_order(&row), Value::Row(row)),
             (Key::Name(label), Value::Account(row.group)),
         ] {
-            (self.assignments).push(((self.view, key), is_present.then_some(value)));
+            (self.assignments).push((self.view, key), is_present.then_some(value));
         }
     }
 
@@ -130,9 +131,9 @@ impl ViewEditor<'_> {
     }
 
     /// Applies `changes` to the members, and returns the internal edges that appear or disappear.
-    fn apply_changes(&mut self, changes: &[(Vertex, MemberChange)]) -> Vec<[Vertex; 2]> {
+    fn apply_changes(&mut self, changes: &[MemberChanges]) -> Vec<[Vertex; 2]> {
         let mut edges = Vec::new();
-        for &(vertex, ref change) in changes {
+        for &(vertex, ref change) in changes.iter().flatten() {
             match change {
                 MemberChange::Insert(account, neighbors) => {
                     let member = Member {
@@ -164,7 +165,7 @@ impl ViewEditor<'_> {
             }
         }
         // Only now are all members known.
-        for &(vertex, ref change) in changes {
+        for &(vertex, ref change) in changes.iter().flatten() {
             let is_member = |&end: &Vertex| end == vertex || self.get_member(end).is_some();
             let is_internal = |edge: &[Vertex; 2]| edge.iter().all(is_member);
             match change {
@@ -243,11 +244,12 @@ impl ViewEditor<'_> {
         Some((label?, (row, row.compute_hash(member_hash))))
     }
 
-    fn update_groups(&mut self, changes: &[(Vertex, MemberChange)]) {
-        let mut edges = self.apply_changes(changes);
+    fn update_groups(&mut self, changes: Vec<MemberChanges>) {
+        let mut edges = self.apply_changes(&changes);
+        let vertices = Vec::from_iter(changes.into_iter().flatten().map(|change| change.0));
         self.toggle_edges(&mut edges);
         let (mut visited, mut groups) = (HashSet::new(), Vec::new());
-        for vertex in (changes.iter().map(|change| change.0)).chain(edges.into_flattened()) {
+        for vertex in vertices.into_iter().chain(edges.into_flattened()) {
             if visited.insert(vertex) && self.get_member(vertex).is_some() {
                 groups.extend(self.search_component(vertex, &mut visited));
             }
@@ -271,7 +273,7 @@ fn list_edges(vertex: Vertex, neighbors: &NeighborLists) -> impl Iterator<Item =
 pub(super) fn build(
     updates: &Stream<MemberUpdate>,
     redefinitions: &Stream<Redefinition>,
-) -> (Stream<Assignment>, Stream<(ViewId, ViewTotals)>) {
+) -> (Stream<AssignmentRun>, Stream<(ViewId, ViewTotals)>) {
     let scope = updates.scope();
     let (worker, partitioner) = (scope.worker_index(), scope.partitioner());
     let redefinitions =
@@ -295,7 +297,7 @@ struct Groups {
     updates: Input<MemberUpdate>,
     redefinitions: Input<Redefinition>,
     /// Only the order of each key's assignments is deterministic.
-    assignments: Output<Assignment>,
+    assignments: Output<AssignmentRun>,
     totals: Output<(ViewId, ViewTotals)>,
     partitioner: Partitioner,
     tables: Tables,
@@ -306,6 +308,7 @@ impl Groups {
     fn edit_view(
         &mut self,
         view: ViewId,
+        assignments: &mut Assignments,
         edit: impl FnOnce(&mut ViewEditor),
     ) -> Option<ViewTotals> {
         let old_state = *self.tables.views.get(&view).expect("the view is defined");
@@ -314,7 +317,7 @@ impl Groups {
             state: old_state,
             tables: &mut self.tables,
             partitioner: self.partitioner,
-            assignments: &mut self.assignments.buffer(),
+            assignments,
         };
         edit(&mut editor);
         let state = editor.state;
@@ -325,6 +328,7 @@ impl Groups {
 
 impl Operator for Groups {
     fn run(&mut self, context: &mut Context) {
+        let mut assignments = Assignments::new();
         for (view, definition) in self.redefinitions.take(context) {
             if let Some(definition) = &definition {
                 let (min_size, totals) = (definition.rule.min_size, ViewTotals::default());
@@ -332,21 +336,24 @@ impl Operator for Groups {
                     .views
                     .insert(view, ViewState { min_size, totals });
             } else {
-                self.edit_view(view, |editor| editor.remove_all_members());
+                self.edit_view(view, &mut assignments, |editor| editor.remove_all_members());
                 self.tables.views.remove(&view);
             }
             let value = definition.map(|definition| Value::Definition(Box::new(definition)));
-            self.assignments.send(((view, Key::Definition), value));
+            assignments.push((view, Key::Definition), value);
         }
         let mut changes = BTreeMap::<ViewId, Vec<_>>::new();
         for (view, worker_changes) in self.updates.take(context) {
-            changes.entry(view).or_default().extend(worker_changes);
+            changes.entry(view).or_default().push(worker_changes);
         }
         for (view, changes) in changes {
-            if let Some(totals) = self.edit_view(view, |editor| editor.update_groups(&changes)) {
+            if let Some(totals) = self.edit_view(view, &mut assignments, |editor| {
+                editor.update_groups(changes)
+            }) {
                 self.totals.send((view, totals));
             }
         }
+        self.assignments.buffer().extend(assignments.finish());
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter) {

@@ -41,7 +41,9 @@ pub(super) enum MemberChange {
 }
 
 /// One worker's changes to the members of a view.
-pub(super) type MemberUpdate = (ViewId, Vec<(Vertex, MemberChange)>);
+pub(super) type MemberChanges = Vec<(Vertex, MemberChange)>;
+
+pub(super) type MemberUpdate = (ViewId, MemberChanges);
 
 /// The outputs of [`build`].
 pub(super) struct MemberStreams {
@@ -125,7 +127,7 @@ struct ChangeWriter<'a> {
     cells: &'a [AccountCell],
     members: &'a mut [StateMap<u32, ()>; MAX_VIEW_COUNT],
     overflowing_slots: SlotMask,
-    changes: [Vec<(Vertex, MemberChange)>; MAX_VIEW_COUNT],
+    changes: [MemberChanges; MAX_VIEW_COUNT],
 }
 
 impl ChangeWriter<'_> {

@@ -18,6 +18,7 @@ mod matches;
 mod members;
 mod query;
 mod reserve;
+mod sorted_run;
 mod store;
 mod summary;
 mod versioned_map;

@@ -6,6 +6,7 @@ use gyre_model::api::{
     Change, GroupMemberPage, GroupMembership, GroupPage, GroupRow, MembershipPage,
 };
 use gyre_model::{AccountId, ViewDefinition, ViewSummary};
+use hashbrown::HashMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +21,7 @@ use crate::remote::query_worker;
 const MAX_PAGE_LENGTH: usize = 2048;
 
 /// Bounds the product of a reply's entries and the epochs that each must undo.
-const MAX_LOOKUP_COUNT: usize = 1 << 14;
+const MAX_LOOKUP_COUNT: usize = 1 << 13;
 
 type Entry = (Key, Value);
 
@@ -59,9 +60,9 @@ impl QueryHandler for ViewHandler {
         let ((view, request), store) = (codec::decode::<(ViewId, _)>(request)?, self.0.borrow());
         let max_length = MAX_LOOKUP_COUNT / (1 + store.count_epochs_after(epoch));
         let max_length = max_length.clamp(1, MAX_PAGE_LENGTH);
-        let get_value = |key| store.get(epoch, &(view, key));
-        let get_account = |key| get_value(key).and_then(Value::get_account);
-        let get_row = |name| get_value(Key::Group(name)).and_then(Value::get_row);
+        let get_value = |key| store.get(epoch, (view, key));
+        let get_account = |key| get_value(key)?.get_account();
+        let get_row = |name| get_value(Key::Group(name))?.get_row();
         let list_page = |epoch, start: Key, limit: usize| {
             let (start, last) = ((view, start), (view, start.get_last()));
             let (entries, next) = store.list_page(epoch, start, last, limit.clamp(1, max_length));
@@ -81,9 +82,12 @@ impl QueryHandler for ViewHandler {
             }
             Request::List(start, limit) => {
                 let (entries, next) = list_page(epoch, start, limit);
+                let mut names = HashMap::new();
                 let resolve_label = |(key, value)| match (key, value) {
-                    (Key::Label(_), &Value::Account(label)) => {
-                        Some((key, get_value(Key::Name(label))?))
+                    (Key::Label(_), Value::Account(label)) => {
+                        let name =
+                            (names.entry(label)).or_insert_with(|| get_value(Key::Name(label)));
+                        Some((key, name.clone()?))
                     }
                     entry => Some(entry),
                 };
@@ -92,8 +96,8 @@ impl QueryHandler for ViewHandler {
             Request::ListPreviousGroups(start) => list_groups(epoch.saturating_sub(1), start),
             Request::ListGroups(start) => list_groups(epoch, start),
             Request::ListChangedGroups(start) => {
-                let changes = store.get_changes(epoch, (view, Key::Group(start))).iter();
-                let mut names = changes.map_while(|change| match change.0 {
+                let changes = store.iterate_changed_keys(epoch, (view, Key::Group(start)));
+                let mut names = changes.map_while(|key| match key {
                     (changed_view, Key::Group(name)) if changed_view == view => Some(name),
                     _ => None,
                 });

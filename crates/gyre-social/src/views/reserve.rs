@@ -4,12 +4,12 @@ use gyre_dataflow::MemoryReserve;
 use gyre_model::ViewRule;
 
 /// The peak memory of an epoch in which all members arrive or are replaced, with its checkpoint.
-const BYTES_PER_MEMBER: u64 = 1000;
-const BYTES_PER_GROUP: u64 = 1400;
+const BYTES_PER_MEMBER: u64 = 750;
+const BYTES_PER_GROUP: u64 = 900;
 const BYTES_PER_EDGE_END: u64 = 40;
 
 /// The least part of [`BYTES_PER_MEMBER`] that the owner holds between such epochs.
-const RESIDENT_BYTES_PER_MEMBER: u64 = 100;
+const RESIDENT_BYTES_PER_MEMBER: u64 = 150;
 
 /// The accounts that have an edge, and the sum of their degrees.
 #[derive(Clone, Copy, Debug)]

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ViewId;
 use super::groups::Label;
-use super::versioned_map::VersionedMap;
+use super::versioned_map::{AssignmentBuffer, ChangeRun, VersionedMap};
 
 /// An entry of one view. Each variant is a sorted table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -61,7 +61,7 @@ impl Key {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Value {
     Definition(Box<ViewDefinition>),
-    Row(Box<GroupRow>),
+    Row(GroupRow),
     Account(AccountId),
     Present,
 }
@@ -69,7 +69,7 @@ pub(super) enum Value {
 impl Value {
     pub fn get_row(&self) -> Option<GroupRow> {
         match self {
-            Self::Row(row) => Some(**row),
+            Self::Row(row) => Some(*row),
             _ => None,
         }
     }
@@ -82,14 +82,16 @@ impl Value {
     }
 }
 
-/// Sets or deletes an entry.
-pub(super) type Assignment = ((ViewId, Key), Option<Value>);
+pub(super) type Assignments = AssignmentBuffer<(ViewId, Key), Value>;
+
+/// A part of one epoch's [`Assignments`].
+pub(super) type AssignmentRun = ChangeRun<(ViewId, Key), Value>;
 
 pub(super) type SharedStore = Rc<RefCell<VersionedMap<(ViewId, Key), Value>>>;
 
 /// Builds the store. It runs in every epoch, so that its history expires. Its pointstamp follows that of
 /// `last_records`, the last that an epoch without views exchanges, and thus adds no bytes to a round.
-pub(super) fn build(assignments: &Stream<Assignment>, last_records: &Stream<()>) -> SharedStore {
+pub(super) fn build(assignments: &Stream<AssignmentRun>, last_records: &Stream<()>) -> SharedStore {
     let mut builder = assignments.scope().new_operator("views.store");
     builder.new_input(&last_records.without_records());
     builder.run_every_epoch();
@@ -103,7 +105,7 @@ pub(super) fn build(assignments: &Stream<Assignment>, last_records: &Stream<()>)
 }
 
 struct Store {
-    assignments: Input<Assignment>,
+    assignments: Input<AssignmentRun>,
     store: SharedStore,
 }
 

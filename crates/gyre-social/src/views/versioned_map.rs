@@ -1,55 +1,155 @@
 //! An ordered map that is readable as of any recent epoch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::Peekable;
 
-use gyre_dataflow::{DecodeError, Epoch, History, Record, StateWriter, codec};
+use gyre_dataflow::{DecodeError, Epoch, EpochMap, Record, StateWriter, codec};
+use itertools::{EitherOrBoth, Itertools};
 
+use super::sorted_run::{Page, RunBuilder, SortedRun};
 use crate::accounts::Chunk;
 
-const ENTRY_TABLE: u8 = 0;
+const PAGE_TABLE: u8 = 0;
 const HISTORY_TABLE: u8 = 1;
 
+/// The most assignments that an [`AssignmentBuffer`] holds uncompressed.
+const MAX_PENDING_COUNT: usize = if cfg!(test) { 50 } else { 1 << 16 };
+
+/// The new or previous values of some keys. `None` stands for no entry.
+pub(super) type ChangeRun<K, V> = SortedRun<K, Option<V>>;
+
+/// Collects one epoch's assignments.
+pub(super) struct AssignmentBuffer<K, V> {
+    runs: Vec<ChangeRun<K, V>>,
+    pending: Vec<(K, Option<V>)>,
+}
+
+impl<K: Record + Ord + Copy, V: Record> AssignmentBuffer<K, V> {
+    pub fn new() -> Self {
+        Self {
+            runs: Vec::new(),
+            pending: Vec::new(),
+        }
+    }
+
+    /// Sets or deletes the entry of `key`. The last assignment of a key takes effect.
+    pub fn push(&mut self, key: K, value: Option<V>) {
+        self.pending.push((key, value));
+        if self.pending.len() == MAX_PENDING_COUNT {
+            self.write_run();
+        }
+    }
+
+    fn write_run(&mut self) {
+        self.pending.reverse();
+        self.pending.sort_by_key(|assignment| assignment.0);
+        self.pending.dedup_by_key(|assignment| assignment.0);
+        let mut builder = RunBuilder::new();
+        (self.pending.drain(..)).for_each(|(key, value)| builder.push(key, value));
+        self.runs.push(builder.finish());
+    }
+
+    /// Returns the input of [`VersionedMap::apply_epoch`].
+    pub fn finish(mut self) -> Vec<ChangeRun<K, V>> {
+        if !self.pending.is_empty() {
+            self.write_run();
+        }
+        self.runs
+    }
+}
+
 pub(super) struct VersionedMap<K, V> {
-    entries: BTreeMap<K, V>,
-    history: History<K, Option<V>>,
-    /// They can repeat.
-    unsaved_keys: Vec<K>,
+    /// By first key.
+    pages: BTreeMap<K, Page<K, V>>,
+    /// The values that each recent epoch has replaced.
+    history: EpochMap<ChangeRun<K, V>>,
+    /// The first keys of the pages that were written or removed since the last checkpoint.
+    unsaved_keys: BTreeSet<K>,
 }
 
 impl<K: Record + Ord + Copy, V: Record + PartialEq> VersionedMap<K, V> {
     pub fn new() -> Self {
         Self {
-            entries: BTreeMap::new(),
-            history: History::default(),
-            unsaved_keys: Vec::new(),
+            pages: BTreeMap::new(),
+            history: EpochMap::default(),
+            unsaved_keys: BTreeSet::new(),
         }
     }
 
-    /// Applies the last of the `assignments` of each key in `epoch`, and expires old epochs.
-    pub fn apply_epoch(&mut self, epoch: Epoch, mut assignments: Vec<(K, Option<V>)>) {
-        assignments.reverse();
-        assignments.sort_by_key(|assignment| assignment.0);
-        assignments.dedup_by_key(|assignment| assignment.0);
-        assignments.retain_mut(|(key, value)| {
-            let previous_value = match value.clone() {
-                Some(value) => self.entries.insert(*key, value),
-                None => self.entries.remove(key),
-            };
-            let is_changed = previous_value != *value;
-            *value = previous_value;
-            is_changed
-        });
-        if self.unsaved_keys.len() + assignments.len() > self.unsaved_keys.capacity() {
-            self.deduplicate_unsaved_keys();
-            (self.unsaved_keys).reserve(self.unsaved_keys.len() + assignments.len());
+    /// Applies `runs` in order, as the only changes of `epoch`, and expires old epochs.
+    pub fn apply_epoch(&mut self, epoch: Epoch, runs: Vec<ChangeRun<K, V>>) {
+        let mut assignments = (runs.into_iter().rev().enumerate())
+            .map(|(age, run)| {
+                run.into_entries()
+                    .map(move |(key, value)| (key, age, value))
+            })
+            .kmerge_by(|left, right| (left.0, left.1) < (right.0, right.1))
+            .dedup_by(|left, right| left.0 == right.0)
+            .map(|(key, _, value)| (key, value))
+            .peekable();
+        let mut previous_values = RunBuilder::new();
+        while let Some(&(key, _)) = assignments.peek() {
+            self.rewrite_pages(key, &mut assignments, &mut previous_values);
         }
-        (self.unsaved_keys).extend(assignments.iter().map(|assignment| assignment.0));
-        self.history.record(epoch, assignments);
+        let previous_values = previous_values.finish();
+        self.history.expire_history(epoch);
+        // No query asks about the state before epoch 0.
+        if !previous_values.pages.is_empty() && epoch > 0 {
+            self.history.insert(epoch, previous_values);
+        }
     }
 
-    fn deduplicate_unsaved_keys(&mut self) {
-        self.unsaved_keys.sort();
-        self.unsaved_keys.dedup();
+    /// Returns the first key of the page that holds `key`, or would.
+    fn find_page(&self, key: K) -> Option<K> {
+        let page = self.pages.range(..=key).next_back();
+        Some(*page.or(self.pages.first_key_value())?.0)
+    }
+
+    /// Applies the leading `assignments` to the page of `key`. If few entries remain, they join the next page.
+    fn rewrite_pages(
+        &mut self,
+        key: K,
+        assignments: &mut Peekable<impl Iterator<Item = (K, Option<V>)>>,
+        previous_values: &mut RunBuilder<K, Option<V>>,
+    ) {
+        let (mut builder, mut page_key) = (RunBuilder::new(), self.find_page(key));
+        loop {
+            let page = page_key.and_then(|key| self.pages.remove(&key));
+            self.unsaved_keys.extend(page_key);
+            page_key = page_key.and_then(|key| Some(*self.pages.range(key..).next()?.0));
+            let new_entries = assignments
+                .peeking_take_while(|assignment| page_key.is_none_or(|end| assignment.0 < end));
+            let old_entries = page.iter().flat_map(Page::iterate_entries);
+            for entries in old_entries.merge_join_by(new_entries, |old, new| old.0.cmp(&new.0)) {
+                let (key, old_value, new_value) = match entries {
+                    EitherOrBoth::Left((key, value)) => {
+                        builder.push(key, value);
+                        continue;
+                    }
+                    EitherOrBoth::Right((key, new)) => (key, None, new),
+                    EitherOrBoth::Both((key, old), (_, new)) => (key, Some(old), new),
+                };
+                if old_value != new_value {
+                    previous_values.push(key, old_value);
+                }
+                (new_value.into_iter()).for_each(|value| builder.push(key, value));
+            }
+            if page_key.is_none() || !builder.has_short_page() {
+                break;
+            }
+        }
+        for (key, page) in builder.finish().pages {
+            self.pages.insert(key, page);
+            self.unsaved_keys.insert(key);
+        }
+    }
+
+    /// Iterates over the entries of the newest epoch from `start` on.
+    fn iterate_newest(&self, start: K) -> impl Iterator<Item = (K, Option<V>)> {
+        (self.pages.range(self.find_page(start).unwrap_or(start)..))
+            .flat_map(|(_, page)| page.iterate_entries())
+            .skip_while(move |entry| entry.0 < start)
+            .map(|(key, value)| (key, Some(value)))
     }
 
     /// Returns the number of epochs that a lookup at `epoch` searches.
@@ -57,57 +157,104 @@ impl<K: Record + Ord + Copy, V: Record + PartialEq> VersionedMap<K, V> {
         self.history.iterate_after(epoch).count()
     }
 
-    pub fn get(&self, epoch: Epoch, key: &K) -> Option<&V> {
-        (self.history.get(epoch, key)).map_or_else(|| self.entries.get(key), Option::as_ref)
+    pub fn get(&self, epoch: Epoch, key: K) -> Option<V> {
+        let has_key = |entry: &(K, Option<V>)| entry.0 == key;
+        (self.history.iterate_after(epoch))
+            .find_map(|changes| changes.iterate_from(key).next().filter(has_key))
+            .or_else(|| self.iterate_newest(key).next().filter(has_key))?
+            .1
     }
 
-    /// Returns the keys from `start` on that `epoch` has changed, with their previous values.
-    pub fn get_changes(&self, epoch: Epoch, start: K) -> &[(K, Option<V>)] {
-        skip_keys(self.history.get_changes(epoch), start)
+    /// Iterates over the keys from `start` on that `epoch` has changed.
+    pub fn iterate_changed_keys(&self, epoch: Epoch, start: K) -> impl Iterator<Item = K> {
+        (self.history.get(epoch).into_iter())
+            .flat_map(move |changes| changes.iterate_from(start))
+            .map(|change| change.0)
     }
 
     /// Returns at most `limit` entries at `epoch` from `start` through `last`, and the `start` of the
     /// next page. A page can be empty before the end.
-    pub fn list_page(&self, epoch: Epoch, start: K, last: K, limit: usize) -> Chunk<(K, &V), K> {
-        let later_changes =
-            (self.history.iterate_after(epoch).rev()).map(|changes| skip_keys(changes, start));
-        let later_changes = Vec::from_iter(later_changes);
-        let newest_entries = self.entries.range(start..=last);
+    pub fn list_page(&self, epoch: Epoch, start: K, last: K, limit: usize) -> Chunk<(K, V), K> {
+        let (mut page, mut end) = (BTreeMap::new(), None::<K>);
         // The page ends where the first source has supplied `limit` keys.
-        let ends = (later_changes
-            .iter()
-            .map(|changes| Some(changes.get(limit)?.0)))
-        .chain([newest_entries.clone().nth(limit).map(|(&key, _)| key)]);
-        let end = ends.flatten().min().filter(|&end| end <= last);
-        let is_in_page = |key: K| end.map_or(key <= last, |end| key < end);
-        let newest_entries = newest_entries.map(|(&key, value)| (key, Some(value)));
-        let mut page = BTreeMap::from_iter(newest_entries.take_while(|entry| is_in_page(entry.0)));
-        for changes in later_changes {
-            let changes = changes.iter().take_while(|change| is_in_page(change.0));
-            page.extend(changes.map(|(key, value)| (*key, value.as_ref())));
+        let mut read_source = |source: &mut dyn Iterator<Item = (K, Option<V>)>| {
+            let is_in_page = |key: K| end.map_or(key <= last, |end| key < end);
+            let mut entries = source.take_while(|entry| is_in_page(entry.0)).fuse();
+            page.extend(entries.by_ref().take(limit));
+            end = entries.next().map(|entry| entry.0).or(end);
+        };
+        read_source(&mut self.iterate_newest(start));
+        for changes in self.history.iterate_after(epoch).rev() {
+            read_source(&mut changes.iterate_from(start));
         }
-        let mut entries = (page.into_iter()).filter_map(|(key, value)| Some((key, value?)));
+        let mut entries = (page.into_iter())
+            .take_while(|entry| end.is_none_or(|end| entry.0 < end))
+            .filter_map(|(key, value)| Some((key, value?)))
+            .fuse();
         let page = Vec::from_iter(entries.by_ref().take(limit));
         (page, entries.next().map(|entry| entry.0).or(end))
     }
 
     pub fn checkpoint(&mut self, writer: &mut StateWriter) {
-        self.deduplicate_unsaved_keys();
         for key in std::mem::take(&mut self.unsaved_keys) {
-            (writer.table(ENTRY_TABLE)).set_encoded(&key, self.entries.get(&key));
+            (writer.table(PAGE_TABLE)).set_encoded(&key, self.pages.get(&key));
         }
         self.history.checkpoint(writer.table(HISTORY_TABLE));
+        self.history.declare_expiry(writer.table(HISTORY_TABLE));
     }
 
     pub fn restore(&mut self, table: u8, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
         if table == HISTORY_TABLE {
             return self.history.restore(key, value);
         }
-        (self.entries).insert(codec::decode(key)?, codec::decode(value)?);
+        (self.pages).insert(codec::decode(key)?, codec::decode(value)?);
         Ok(())
     }
 }
 
-fn skip_keys<K: Ord, V>(entries: &[(K, V)], start: K) -> &[(K, V)] {
-    &entries[entries.partition_point(|entry| entry.0 < start)..]
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::super::sorted_run::PAGE_LENGTH;
+    use super::*;
+
+    #[test]
+    fn every_epoch_equals_a_copy_of_the_map_and_pages_stay_half_full() {
+        for seed in 0..8 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let (mut map, mut copies) = (VersionedMap::<u64, u8>::new(), Vec::new());
+            let mut expected = BTreeMap::new();
+            for epoch in 0..30 {
+                let (mut buffer, density) = (AssignmentBuffer::new(), random.random::<f64>());
+                for _ in 0..[0, 3, 40, 2000][random.random_range(0..4)] {
+                    let key = random.random_range(0..600);
+                    let value =
+                        (random.random_bool(density.powi(2))).then(|| random.random_range(0..3));
+                    buffer.push(key, value);
+                    _ = match value {
+                        Some(value) => expected.insert(key, value),
+                        None => expected.remove(&key),
+                    };
+                }
+                map.apply_epoch(epoch, buffer.finish());
+                copies.push(expected.clone());
+                assert!(map.pages.len() <= expected.len() / (PAGE_LENGTH / 2) + 1);
+            }
+            for (epoch, expected) in (0..).zip(&copies) {
+                assert!((0..600).all(|key| map.get(epoch, key) == expected.get(&key).copied()));
+                let (mut entries, mut start) = (Vec::new(), Some(50));
+                while let Some(key) = start {
+                    let page;
+                    (page, start) = map.list_page(epoch, key, 500, random.random_range(1..40));
+                    entries.extend(page);
+                }
+                let expected_entries = expected.range(50..=500).map(|(&key, &value)| (key, value));
+                assert_eq!(entries, Vec::from_iter(expected_entries));
+                let previous = &copies[(epoch as usize).saturating_sub(1)];
+                let changed_keys = (50..600).filter(|key| previous.get(key) != expected.get(key));
+                assert!(map.iterate_changed_keys(epoch, 50).eq(changed_keys));
+            }
+        }
+    }
 }
