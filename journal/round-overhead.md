@@ -21,6 +21,8 @@ before and after, for each pair. Wall time followed the other processes, and sho
 Huge pages held only a quarter of the resident memory in the stream. Allowing them throughout, and purging only whole ones, doubled that share. At 30,000 events per epoch it saved 6% and 5% of the workers' time,
 for 10% and 6% more memory. It was rejected, because it brings back [the stalls](memory.md#page-faults-on-real-machines) on real machines.
 
+`lto = "fat"` with one codegen unit has no A/B. On the busy machine, its build had not finished after 700 s, and that of the default took 410 s.
+
 ## What remains
 
 - A round should take [1.5 µs](peer-comparison.md#roofline). Its cost grows with the batches per round, so small graphs want few workers: single runs at 5M edges gave 58,000, 42,000 and 30,000 events/s with 2, 4 and 8.
