@@ -14,8 +14,10 @@ const MAX_CACHED_SUMMARIES: usize = 1024;
 /// A child that is further behind skips epochs, and fetches them only if a client asks.
 const MAX_SUMMARIES_PER_UPDATE: usize = 64;
 
-/// A child that is further behind gets the whole view.
-const MAX_CACHED_DELTAS: usize = 16;
+/// A node that is further behind than the cached deltas gets the whole view. Its size grows with the
+/// cluster, and so does the cache.
+const MIN_DELTA_CACHE_LENGTH: usize = 16;
+const NODES_PER_CACHED_DELTA: usize = 4;
 
 /// Holds only committed facts, so it accepts them from any source and in any order.
 pub(super) struct MetadataFeed {
@@ -82,10 +84,10 @@ impl MetadataFeed {
             return;
         }
         delta.apply_to(Arc::make_mut(&mut self.view));
-        if self.deltas.len() == MAX_CACHED_DELTAS {
-            self.deltas.pop_front();
-        }
         self.deltas.push_back(delta);
+        let max_length = MIN_DELTA_CACHE_LENGTH.max(self.view.nodes.len() / NODES_PER_CACHED_DELTA);
+        self.deltas
+            .drain(..self.deltas.len().saturating_sub(max_length));
     }
 
     /// Adopts `summary` if it is newer than the latest.
@@ -103,13 +105,27 @@ impl MetadataFeed {
         self.summaries.drain(..self.summaries.len() - kept_count);
     }
 
+    /// Adopts `view`, and applies `deltas`, as far as they are newer.
+    pub fn record_view_changes(
+        &mut self,
+        view: Option<Arc<ClusterView>>,
+        deltas: Vec<Arc<ViewDelta>>,
+    ) {
+        view.inspect(|view| self.record_view(view));
+        deltas
+            .into_iter()
+            .for_each(|delta| self.record_delta(delta));
+    }
+
+    /// Returns the deltas from `view_version` to the current view, if all of them are cached.
+    pub fn list_deltas_since(&self, view_version: u64) -> Option<Vec<Arc<ViewDelta>>> {
+        let missing_count = self.view.version.saturating_sub(view_version) as usize;
+        let first_index = self.deltas.len().checked_sub(missing_count)?;
+        Some(self.deltas.range(first_index..).cloned().collect())
+    }
+
     pub fn record_update(&mut self, update: Update) {
-        if let Some(view) = &update.view {
-            self.record_view(view);
-        }
-        for delta in update.view_deltas {
-            self.record_delta(delta);
-        }
+        self.record_view_changes(update.view, update.view_deltas);
         // An earlier update was lost. A summary must not overtake the view that names its job version.
         if self.view.version < update.view_version {
             return;
@@ -125,11 +141,8 @@ impl MetadataFeed {
             view_version: self.view.version,
             ..Update::default()
         };
-        let missing_delta_count = self.view.version.saturating_sub(position.view_version) as usize;
-        match self.deltas.len().checked_sub(missing_delta_count) {
-            Some(first_index) => update
-                .view_deltas
-                .extend(self.deltas.range(first_index..).cloned()),
+        match self.list_deltas_since(position.view_version) {
+            Some(deltas) => update.view_deltas = deltas,
             None => update.view = Some(Arc::clone(&self.view)),
         }
         let missing_summary_count = self

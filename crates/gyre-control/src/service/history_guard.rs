@@ -114,9 +114,12 @@ impl ControlService {
                 history_id,
                 root,
                 view,
+                view_deltas,
             } => {
                 // A view must not precede its history.
-                view.take_if(|_| own_id.is_none());
+                if own_id.is_none() {
+                    (*view, *view_deltas) = Default::default();
+                }
                 (*history_id, root.is_some())
             }
             _ if root.is_some_and(|root| Some(root.history_id) != own_id) => return Ok(false),

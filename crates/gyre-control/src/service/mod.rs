@@ -16,6 +16,7 @@ mod settings;
 mod speed_monitor;
 #[cfg(test)]
 mod tests;
+mod view_gossip;
 mod witness_read;
 mod witness_write;
 
@@ -42,6 +43,7 @@ use self::publisher::NoticePublisher;
 use self::requests::{ReadRequester, Requests};
 use self::settings::SettingsAdoption;
 use self::speed_monitor::SpeedMonitor;
+use self::view_gossip::ViewGossip;
 use self::witness_read::WitnessRead;
 use super::cluster_clock::ClusterClock;
 use super::feed::MetadataFeed;
@@ -82,6 +84,7 @@ pub struct ControlService {
     monitor: PeerMonitor,
     uplink: Uplink,
     children: Children,
+    view_gossip: ViewGossip,
     /// The parent and the leader's term under which messages were last sent upward.
     path: Option<(NodeId, Option<u64>)>,
     /// The last poll at which this node had a path to the leader.
@@ -141,6 +144,7 @@ impl ControlService {
             monitor: PeerMonitor::new(node, settings),
             uplink: Uplink::new(node, settings),
             children: Children::new(settings),
+            view_gossip: ViewGossip::new(settings),
             path: None,
             leader_reached_at: None,
             reporter: Reporter::new(&context),
@@ -416,6 +420,7 @@ impl Service for ControlService {
                 self.monitor.record_disconnect(now, node);
                 self.uplink.record_disconnect(node);
                 self.children.record_disconnect(node);
+                self.view_gossip.record_disconnect(node);
                 self.replica.record_disconnect(node);
                 if let Some(leadership) = &mut self.leadership {
                     leadership.record_disconnect(node);

@@ -1,7 +1,5 @@
 //! Passes each message of another Control service to the component that it is for.
 
-use std::sync::Arc;
-
 use gyre_protocol::control::{ControlPeerMessage, ControlRequest, send_to_peer};
 use gyre_protocol::{Fatal, Instant, NodeId, Outbox};
 
@@ -25,24 +23,36 @@ impl ControlService {
         }
         match message {
             ControlPeerMessage::Ping {
-                stale_view_version, ..
+                stale_view_version,
+                history_id: peer_history_id,
             } => {
-                let view = self.feed.view();
-                let is_needed = stale_view_version.is_some_and(|version| version < view.version);
+                let (root, history_id) = (self.get_root(now), self.context.history.get_id());
+                // The peer discards the views of a history that it does not have or join.
+                let accepts_views = peer_history_id.is_some() || root.is_some();
+                let (view, view_deltas) = (stale_view_version.filter(|_| accepts_views))
+                    .map(|version| {
+                        self.view_gossip
+                            .select_changes(now, &self.feed, peer, version)
+                    })
+                    .unwrap_or_default();
                 let pong = ControlPeerMessage::Pong {
-                    root: self.get_root(now),
-                    view: is_needed.then(|| Arc::clone(view)),
-                    history_id: self.context.history.get_id(),
+                    root,
+                    view,
+                    view_deltas,
+                    history_id,
                 };
                 send_to_peer(outbox, peer, pong);
             }
-            ControlPeerMessage::Pong { root, view, .. } => {
+            ControlPeerMessage::Pong {
+                root,
+                view,
+                view_deltas,
+                ..
+            } => {
                 self.monitor.record_pong(now, peer);
                 self.settings_adoption.has_reached_peer = true;
                 self.uplink.record_root(now, peer, root);
-                if let Some(view) = view {
-                    self.feed.record_view(&view);
-                }
+                self.feed.record_view_changes(view, view_deltas);
             }
             ControlPeerMessage::NewLeader(root) => self.uplink.record_root(now, peer, Some(root)),
             ControlPeerMessage::Heartbeat { position, reports } => {

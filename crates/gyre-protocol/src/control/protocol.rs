@@ -30,9 +30,12 @@ pub enum ControlPeerMessage {
     Pong {
         /// The sender's path to the leader, if it has one.
         root: Option<LeaderPath>,
-        /// The sender's view, if it is newer than the `stale_view_version` of the ping.
+        /// The sender's view, if it lacks the deltas from the `stale_view_version` of the ping.
         #[serde(with = "crate::tagged")]
         view: Option<Arc<ClusterView>>,
+        /// Those deltas otherwise, without the ones that a recent pong has carried.
+        #[serde(with = "crate::tagged")]
+        view_deltas: Vec<Arc<ViewDelta>>,
         /// As in a ping.
         history_id: Option<u64>,
     },

@@ -30,7 +30,7 @@ const DELAY: Duration = Duration::from_millis(1);
 pub struct Process {
     pub host: ServiceHost<ControlService>,
     pub clock: Arc<ManualClock>,
-    started_at: Instant,
+    pub started_at: Instant,
     pub view: Option<Arc<ClusterView>>,
     pub complete_epoch: Option<Epoch>,
     /// The socket writes and reads, counted as one per peer and poll.

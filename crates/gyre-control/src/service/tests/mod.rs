@@ -11,6 +11,7 @@ mod removals;
 mod replica_moves;
 mod settings;
 mod stored_files;
+mod view_gossip;
 mod witnesses;
 
 use std::time::Duration;
