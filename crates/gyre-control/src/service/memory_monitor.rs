@@ -15,10 +15,53 @@ const RELAXED_HEADROOM_BYTES: u64 = 2 << 30;
 /// About how long memory keeps growing after a sample has caused the input to stop.
 const GROWTH_WINDOW: Duration = Duration::from_secs(1);
 
+/// The buffers of a checkpoint or a repair are freed within this time, whether or not input stops.
+const TRANSIENT_WINDOW: Duration = Duration::from_secs(5);
+
+/// At most the limit divided by this counts as transient, so that input stops before workers pause.
+const MAX_TRANSIENT_DIVISOR: u64 = 10;
+
+/// The resident bytes since the last sample before [`TRANSIENT_WINDOW`].
+#[derive(Default)]
+struct MemoryHistory {
+    samples: VecDeque<(Instant, u64)>,
+    /// The last sample during a restore, whose growth ends with it and is not caused by input.
+    restored_at: Instant,
+    was_restoring: bool,
+}
+
+impl MemoryHistory {
+    /// Records `usage`, and returns it with its `growth_bytes` and `transient_bytes`.
+    fn record_usage(
+        &mut self,
+        now: Instant,
+        usage: MemoryUsage,
+        is_restoring: bool,
+    ) -> MemoryUsage {
+        if std::mem::replace(&mut self.was_restoring, is_restoring) || is_restoring {
+            self.restored_at = now;
+        }
+        self.samples.push_back((now, usage.resident_bytes));
+        while (self.samples.get(1)).is_some_and(|&(time, _)| now - time >= TRANSIENT_WINDOW) {
+            self.samples.pop_front();
+        }
+        let (_, previous_bytes) = (self.samples.iter())
+            .rfind(|&&(time, _)| now - time >= GROWTH_WINDOW || time <= self.restored_at)
+            .unwrap_or(&self.samples[0]);
+        let growth_bytes = usage.resident_bytes.saturating_sub(*previous_bytes);
+        let lasting_bytes = (self.samples.iter()).fold(u64::MAX, |min, sample| min.min(sample.1));
+        MemoryUsage {
+            growth_bytes,
+            transient_bytes: (usage.resident_bytes - lasting_bytes + growth_bytes)
+                .min(usage.limit_bytes / MAX_TRANSIENT_DIVISOR),
+            ..usage
+        }
+    }
+}
+
 pub(super) struct MemoryMonitor {
     next_sample_at: Instant,
-    /// The resident bytes since the last sample before the growth window.
-    samples: VecDeque<(Instant, u64)>,
+    history: MemoryHistory,
     resident_metric: Metric,
     limit_metric: Metric,
 }
@@ -28,7 +71,7 @@ impl MemoryMonitor {
         let register_gauge = |name, help| context.metrics.register_gauge(name, help, &[]);
         Self {
             next_sample_at: Instant::ZERO,
-            samples: VecDeque::new(),
+            history: MemoryHistory::default(),
             resident_metric: register_gauge(
                 "memory_resident_bytes",
                 "The resident memory of the process.",
@@ -40,13 +83,13 @@ impl MemoryMonitor {
         }
     }
 
-    /// Returns the resident bytes of the last sample.
     /// Returns the node's usage if a sample is due.
     pub fn sample_usage(
         &mut self,
         now: Instant,
         context: &ServiceContext,
         view: &ClusterView,
+        is_restoring: bool,
     ) -> Option<MemoryUsage> {
         if now < self.next_sample_at {
             return None;
@@ -56,19 +99,55 @@ impl MemoryMonitor {
         if usage.limit_bytes < usage.resident_bytes + RELAXED_HEADROOM_BYTES {
             self.next_sample_at = now + context.settings.heartbeat_interval / 2;
         }
-        self.samples.push_back((now, usage.resident_bytes));
-        while self
-            .samples
-            .get(1)
-            .is_some_and(|&(sampled_at, _)| now - sampled_at >= GROWTH_WINDOW)
-        {
-            self.samples.pop_front();
-        }
         self.resident_metric.set(usage.resident_bytes);
         self.limit_metric.set(usage.limit_bytes);
-        Some(MemoryUsage {
-            growth_bytes: usage.resident_bytes.saturating_sub(self.samples[0].1),
-            ..usage
+        Some(self.history.record_usage(now, usage, is_restoring))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Samples every 100 ms for 20 s, and returns the first index at which input would be refused.
+    fn find_refusal(get_percent: impl Fn(u64) -> u64, restore_end_index: u64) -> Option<u64> {
+        let mut history = MemoryHistory::default();
+        (0..200).find(|&index| {
+            let usage = MemoryUsage {
+                resident_bytes: get_percent(index),
+                growth_bytes: 0,
+                transient_bytes: 0,
+                awaited_bytes: 0,
+                limit_bytes: 100,
+                max_limit_bytes: 100,
+            };
+            let now = Instant::ZERO + Duration::from_millis(100 * index);
+            let usage = history.record_usage(now, usage, index < restore_end_index);
+            usage.projected_bytes() >= usage.threshold_bytes()
         })
+    }
+
+    #[test]
+    fn buffers_of_a_checkpoint_cause_no_refusal() {
+        let get_percent = |index| if (100..130).contains(&index) { 79 } else { 70 };
+        assert_eq!(find_refusal(get_percent, 0), None);
+    }
+
+    #[test]
+    fn restore_causes_no_refusal_unless_its_result_does() {
+        assert_eq!(find_refusal(|index| (5 * index).min(75), 15), None);
+        assert_eq!(find_refusal(|index| (5 * index).min(85), 17), Some(66));
+    }
+
+    #[test]
+    fn lasting_usage_above_the_threshold_causes_a_refusal() {
+        let get_percent = |index| if index < 100 { 79 } else { 81 };
+        assert_eq!(find_refusal(get_percent, 0), Some(150));
+    }
+
+    #[test]
+    fn fast_growth_causes_a_refusal_below_the_threshold() {
+        let get_percent = |index: u64| 30 + 2 * index.saturating_sub(100);
+        assert_eq!(find_refusal(get_percent, 0).map(get_percent), Some(70));
     }
 }

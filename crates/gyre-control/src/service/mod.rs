@@ -221,9 +221,10 @@ impl ControlService {
 
     /// Runs the timers of memory sampling, failure detection and the tree.
     fn run_tick(&mut self, now: Instant) {
-        if let Some(usage) = self
-            .memory_monitor
-            .sample_usage(now, &self.context, self.feed.view())
+        let is_restoring = self.reporter.is_restoring();
+        if let Some(usage) =
+            self.memory_monitor
+                .sample_usage(now, &self.context, self.feed.view(), is_restoring)
         {
             self.reporter.record_memory(usage);
         }
