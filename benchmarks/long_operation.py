@@ -17,6 +17,7 @@ import os
 import random
 import shutil
 import signal
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -169,18 +170,22 @@ def print_minutes(
 
     print_header(
         [
-            *["Minute", "Million edges", "p99 ms", "Peak bytes per edge: resident, disk, log"],
-            *["Fullest node", "First epoch of the log", "Redundancy full", "Faults"],
+            *["Minute", "Million edges", "p99 ms", "Longest gap, ms", "Refused events"],
+            *["Peak bytes per edge: resident, disk, log", "Fullest node: median, peak"],
+            *["First epoch of the log", "Redundancy full", "Faults"],
         ]
     )
     for minute, group in groupby(samples, lambda sample: get_minute(sample.time)):
         rows = list(group)
         columns = [(sum(it.resident_bytes.values()), it.disk_bytes, it.log_bytes) for it in rows]
+        seconds = report["series"][60 * minute :][:60] if minute >= 0 else []
+        usages = [max(it.resident_bytes.values(), default=0) / limit for it in rows]
         print_row(
-            *[minute, f"{rows[-1].edge_count / 1e6:.1f}"],
-            compute_p99_ms(report["series"][60 * minute :][:60]) if minute >= 0 else "",
+            *[minute, f"{rows[-1].edge_count / 1e6:.1f}", compute_p99_ms(seconds)],
+            round(max((it["longest_completion_gap_ms"] or 0 for it in seconds), default=0)),
+            sum(it["refused_events"] for it in seconds),
             ", ".join(f"{max(it) / rows[-1].edge_count:.0f}" for it in zip(*columns, strict=True)),
-            f"{max(max(it.resident_bytes.values(), default=0) for it in rows) / limit:.0%}",
+            f"{statistics.median(usages):.0%}, {max(usages):.0%}",
             rows[-1].first_log_epoch,
             f"{sum(it.is_redundancy_full for it in rows) / len(rows):.0%}",
             ", ".join(fault for start, fault in faults if get_minute(start) == minute),
