@@ -31,19 +31,9 @@ pub enum SocialCommand {
     Send(send::SendArgs),
     /// Load an edge list, seeds or a synthetic graph
     Load(load::LoadArgs),
-    /// Copy a Kafka topic into the cluster, exactly once
-    #[cfg(feature = "kafka")]
-    Kafka(crate::kafka::KafkaArgs),
-    /// Write each epoch's changes to a Kafka topic, exactly once
-    #[cfg(feature = "kafka")]
-    KafkaSink(crate::kafka::sink::KafkaSinkArgs),
-    /// Post each epoch's changes to a URL, in order and at least once
-    WebhookSink(webhook_sink::WebhookSinkArgs),
-    /// List or delete producers
-    #[command(subcommand)]
-    Producers(producers::ProducersCommand),
-    /// Show the epochs, the nodes and what completion waits for
-    Status(status::StatusArgs),
+    #[command(flatten)]
+    #[allow(missing_docs, reason = "its variants document the commands")]
+    Shared(SharedCommand),
     /// Follow iterations as they converge and epochs as they complete
     Watch(watch::WatchArgs),
     /// Look up a summary, accounts, a community or provisional results
@@ -72,13 +62,7 @@ impl SocialCommand {
         let result = match self {
             Self::Send(args) => args.run(EventFormat::Social).await,
             Self::Load(args) => args.run().await,
-            #[cfg(feature = "kafka")]
-            Self::Kafka(args) => args.run().await,
-            #[cfg(feature = "kafka")]
-            Self::KafkaSink(args) => args.run().await,
-            Self::WebhookSink(args) => args.run().await,
-            Self::Producers(command) => command.run().await,
-            Self::Status(args) => args.run().await,
+            Self::Shared(command) => command.run().await,
             Self::Watch(args) => args.run().await,
             Self::Query(args) => args.run().await,
             Self::Export(args) => args.run().await,
@@ -97,19 +81,9 @@ impl SocialCommand {
 pub enum JobCommand {
     /// Send a file of events, in order and exactly once
     Send(send::SendArgs),
-    /// Copy a Kafka topic into the cluster, exactly once
-    #[cfg(feature = "kafka")]
-    Kafka(crate::kafka::KafkaArgs),
-    /// Write each epoch's changes to a Kafka topic, exactly once
-    #[cfg(feature = "kafka")]
-    KafkaSink(crate::kafka::sink::KafkaSinkArgs),
-    /// Post each epoch's changes to a URL, in order and at least once
-    WebhookSink(webhook_sink::WebhookSinkArgs),
-    /// List or delete producers
-    #[command(subcommand)]
-    Producers(producers::ProducersCommand),
-    /// Show the epochs, the nodes and what completion waits for
-    Status(status::StatusArgs),
+    #[command(flatten)]
+    #[allow(missing_docs, reason = "its variants document the commands")]
+    Shared(SharedCommand),
     /// Follow epochs as they complete, and keys as they converge
     Watch(results::JobWatchArgs),
     /// Print the summary, a whole result, or the values of one key
@@ -123,6 +97,36 @@ impl JobCommand {
     pub async fn run(self, events: JsonEvents) -> Result<()> {
         let result = match self {
             Self::Send(args) => args.run(EventFormat::Json(events)).await,
+            Self::Shared(command) => command.run().await,
+            Self::Watch(args) => args.run().await,
+            Self::Query(args) => args.run().await,
+            Self::Export(args) => args.run().await,
+        };
+        result.or_else(ignore_closed_output)
+    }
+}
+
+/// A client command that is the same for every job.
+#[derive(clap::Subcommand)]
+pub enum SharedCommand {
+    /// Copy a Kafka topic into the cluster, exactly once
+    #[cfg(feature = "kafka")]
+    Kafka(crate::kafka::KafkaArgs),
+    /// Write each epoch's changes to a Kafka topic, exactly once
+    #[cfg(feature = "kafka")]
+    KafkaSink(crate::kafka::sink::KafkaSinkArgs),
+    /// Post each epoch's changes to a URL, in order and at least once
+    WebhookSink(webhook_sink::WebhookSinkArgs),
+    /// List or delete producers
+    #[command(subcommand)]
+    Producers(producers::ProducersCommand),
+    /// Show the epochs, the nodes and what completion waits for
+    Status(status::StatusArgs),
+}
+
+impl SharedCommand {
+    async fn run(self) -> Result<()> {
+        match self {
             #[cfg(feature = "kafka")]
             Self::Kafka(args) => args.run().await,
             #[cfg(feature = "kafka")]
@@ -130,11 +134,7 @@ impl JobCommand {
             Self::WebhookSink(args) => args.run().await,
             Self::Producers(command) => command.run().await,
             Self::Status(args) => args.run().await,
-            Self::Watch(args) => args.run().await,
-            Self::Query(args) => args.run().await,
-            Self::Export(args) => args.run().await,
-        };
-        result.or_else(ignore_closed_output)
+        }
     }
 }
 
