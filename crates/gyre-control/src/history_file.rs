@@ -4,10 +4,6 @@ use std::io;
 use std::path::Path;
 
 use gyre_fs::{FileFormat, FileSystem, is_corruption, read_atomic_file, write_atomic_file};
-use gyre_protocol::control::build_initial_view;
-use gyre_protocol::{ClusterConfig, NodeHistory, NodeId};
-
-use crate::view_file::load_view_file;
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYREHIST",
@@ -21,20 +17,6 @@ pub(crate) const DIVERGED_MARKER: &str = "diverged";
 /// The name of an empty file that marks the data as that of a sole member whose cluster has since grown.
 /// The next process must move the data away before it starts the services.
 pub const OUTDATED_MARKER: &str = "outdated";
-
-/// Reads the history of `node` from its disk.
-pub fn load_history(
-    file_system: &dyn FileSystem,
-    node: NodeId,
-    cluster: &ClusterConfig,
-) -> io::Result<NodeHistory> {
-    let view_file = load_view_file(file_system, cluster.cluster_id)?;
-    // A node that starts from a view must not adopt another history than that view's.
-    let view_history_id = view_file.as_ref().and_then(|file| file.history_id);
-    let history_id = load_history_id(file_system)?.or(view_history_id);
-    let view = view_file.map_or_else(|| build_initial_view(cluster), |file| file.view);
-    Ok(NodeHistory::new(node, history_id, &view))
-}
 
 /// Returns the stored id. A corrupt file counts as none, since the write-ahead logs hold the id too.
 pub(crate) fn load_history_id(file_system: &dyn FileSystem) -> io::Result<Option<u64>> {

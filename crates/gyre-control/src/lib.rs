@@ -33,8 +33,8 @@ mod settings_vote;
 mod tree;
 mod view_file;
 
-pub use history_file::{OUTDATED_MARKER, create_marker, load_history};
+pub use history_file::{OUTDATED_MARKER, create_marker};
 pub use metadata::DIRECTORY as METADATA_DIRECTORY;
 pub use metadata::import::{NodeImporter, RetainedHistory, SummaryImporter};
 pub use service::ControlService;
-pub use view_file::{add_view_owner, load_view, save_view};
+pub use view_file::{add_view_owner, load_history, load_view, save_view};

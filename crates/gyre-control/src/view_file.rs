@@ -5,7 +5,8 @@ use std::path::Path;
 
 use gyre_fs::{FileFormat, FileSystem, is_corruption, read_atomic_file, write_atomic_file};
 use gyre_protocol::control::ClusterView;
-use gyre_protocol::{ClusterId, tagged};
+use gyre_protocol::control::build_initial_view;
+use gyre_protocol::{ClusterConfig, ClusterId, NodeHistory, NodeId, tagged};
 use serde::{Deserialize, Serialize};
 
 use super::history_file::load_history_id;
@@ -134,6 +135,20 @@ pub(super) fn has_same_membership(left: &ClusterView, right: &ClusterView) -> bo
         && (left.nodes.values().zip(right.nodes.values()))
             .all(|(left, right)| left.peer_address == right.peer_address)
         && left.removed_nodes().eq(right.removed_nodes())
+}
+
+/// Reads the history of `node` from its disk.
+pub fn load_history(
+    file_system: &dyn FileSystem,
+    node: NodeId,
+    cluster: &ClusterConfig,
+) -> io::Result<NodeHistory> {
+    let view_file = load_view_file(file_system, cluster.cluster_id)?;
+    // A node that starts from a view must not adopt another history than that view's.
+    let view_history_id = view_file.as_ref().and_then(|file| file.history_id);
+    let history_id = load_history_id(file_system)?.or(view_history_id);
+    let view = view_file.map_or_else(|| build_initial_view(cluster), |file| file.view);
+    Ok(NodeHistory::new(node, history_id, &view))
 }
 
 #[cfg(test)]

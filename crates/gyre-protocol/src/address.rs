@@ -1,4 +1,4 @@
-//! Identifiers of nodes and of the services on them.
+//! Identifiers of nodes, of the services on them, and of their requests.
 
 use std::fmt;
 
@@ -115,3 +115,7 @@ impl fmt::Display for Address {
         write!(formatter, "node-{}/{}", self.node, self.service)
     }
 }
+
+/// Matches a [`Reply`](crate::Reply) to its request. It is unique per requesting service, across restarts too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RequestId(pub u64);

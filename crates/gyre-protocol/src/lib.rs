@@ -27,7 +27,7 @@ mod time;
 mod zone;
 
 pub use activation::{Activation, FormationPhase};
-pub use address::{Address, NodeId, ServiceId, WorkerId};
+pub use address::{Address, NodeId, RequestId, ServiceId, WorkerId};
 pub use config::{
     ClusterConfig, ClusterId, JobMismatch, NodeDescriptor, check_same_job, is_format_key,
 };
@@ -36,7 +36,7 @@ pub use disk_forecast::{DiskForecast, DiskForecaster, SNAPSHOT_RESERVE_GAUGE};
 pub use gyre_log::{CopyBudget, CopyDirection, CopyStream};
 pub use history::NodeHistory;
 pub use memory::{GuardedAllocator, MemoryReading, guard_mapping, set_release_hook};
-pub use message::{Message, Notice, Reply, RequestId};
+pub use message::{Message, Notice, Reply};
 pub use rate_limiter::RateLimiter;
 pub use service::{Delivery, Envelope, Fatal, Lane, Outbox, Output, Service, ServiceContext};
 pub use settings::Settings;

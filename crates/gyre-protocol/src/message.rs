@@ -9,11 +9,7 @@ use crate::checkpoint::StoreMessage;
 use crate::control::{ClusterView, ControlMessage, ControlResult};
 use crate::execution::{WorkerMessage, WorkerReply};
 use crate::input::{LogMessage, LogReply};
-use crate::{Address, Epoch, NodeId, ServiceId};
-
-/// Matches a [`Reply`] to its request. It is unique per requesting service, across restarts too.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct RequestId(pub u64);
+use crate::{Address, Epoch, NodeId, RequestId, ServiceId};
 
 /// A message between services. The receiving service defines each variant's content.
 ///

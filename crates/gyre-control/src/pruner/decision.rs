@@ -9,7 +9,7 @@ use gyre_protocol::control::{ClusterView, InputSnapshot, NodeStatus, get_window_
 use gyre_protocol::input::ReadRequest;
 use gyre_protocol::{Epoch, NodeId};
 
-use super::attempt::{SnapshotProgress, Stop};
+use super::progress::{SnapshotProgress, Stop};
 use super::{PruneAction, PruneOutcome, PruneReply};
 
 /// The snapshot with which an attempt continues.

@@ -6,6 +6,7 @@
 
 mod attempt;
 mod decision;
+mod progress;
 #[cfg(test)]
 mod tests;
 
@@ -19,7 +20,8 @@ use gyre_protocol::control::{
 use gyre_protocol::input::{BatchKind, ReadRequest, SavedBatch};
 use gyre_protocol::{Epoch, Instant, NodeId};
 
-use self::attempt::{Attempt, SnapshotProgress, Stop};
+use self::attempt::Attempt;
+use self::progress::{SnapshotProgress, Stop};
 
 const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
 

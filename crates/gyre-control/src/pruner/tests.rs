@@ -3,8 +3,8 @@ use gyre_protocol::control::{
 };
 use gyre_protocol::testing::build_cluster;
 
-use super::attempt::find_last_obsolete_rebuild;
 use super::decision::compute_required_bytes;
+use super::progress::find_last_obsolete_rebuild;
 use super::*;
 
 #[test]

@@ -3,6 +3,7 @@
 mod checkpoint_schedule;
 mod cluster_settings;
 mod deployment;
+mod error;
 mod job_builds;
 mod key_sketch;
 mod layout;
@@ -32,6 +33,7 @@ pub use cluster_settings::{
     ClusterSettings, FirstJob, OptionSet, SettingValues, SettingsProposal, SettingsSource,
 };
 pub use deployment::{Computation, Deployment, DeploymentRole, Deployments, JobVersion};
+pub use error::ControlError;
 pub use job_builds::{BuildDeclaration, find_binary};
 pub use key_sketch::KeySketch;
 pub use layout::{
@@ -39,8 +41,8 @@ pub use layout::{
 };
 pub use memory_usage::MemoryUsage;
 pub use message::{
-    AdminCommand, CommandFence, CommandTicket, ControlError, ControlMessage, ControlReply,
-    ControlRequest, ControlResult, EncodedSummary, MAX_SUMMARIES_PER_REPLY, MAX_SUMMARY_BYTES,
+    AdminCommand, CommandFence, CommandTicket, ControlMessage, ControlReply, ControlRequest,
+    ControlResult, EncodedSummary, MAX_SUMMARIES_PER_REPLY, MAX_SUMMARY_BYTES,
     MAX_SUMMARY_LIST_BYTES, SummaryOffer, limit_summaries,
 };
 pub use past_commands::PastCommands;

@@ -5,6 +5,7 @@ mod columns;
 mod configuration;
 mod delimited;
 mod directory;
+mod edge_list_args;
 mod edge_type;
 mod events;
 mod parquet;
@@ -17,11 +18,11 @@ mod table;
 mod tests;
 
 pub use configuration::{read_job_settings, read_text};
+pub use edge_list_args::EdgeListArgs;
 pub(crate) use events::{EventReader, read_event_batches};
 pub(crate) use parts::{OpenTable, Part, PartList, visit_parts};
 pub(crate) use position::TextPosition;
 pub(crate) use source::{InputSource, can_read_twice, is_standard_input};
-pub use table::EdgeListArgs;
 pub(crate) use table::Table;
 
 /// Returns the start of untrusted `text` in quotes, with control characters escaped.

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use super::columns::normalize_name;
 use super::directory::{PartPath, list_parts};
 use super::source::{InputSource, can_read_twice, is_directory};
-use super::table::{EdgeListArgs, Table};
+use super::{EdgeListArgs, Table};
 use crate::output::print_diagnostic;
 
 /// The longest text that is compared with the header of another part.

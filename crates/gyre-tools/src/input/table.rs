@@ -6,38 +6,12 @@
 use anyhow::{Result, anyhow};
 use gyre_model::GraphEvent;
 
-use super::columns::{ColumnSelector, Columns, IdRow, Schema};
+use super::EdgeListArgs;
+use super::columns::{Columns, IdRow, Schema};
 use super::delimited::DelimitedFile;
 use super::parquet::ParquetFile;
 use super::rounding::check_rounding;
 use super::source::InputSource;
-
-/// How to read an edge list and a seeds file.
-#[derive(Clone, Default, clap::Args)]
-#[command(next_help_heading = "Edge list and seeds")]
-pub struct EdgeListArgs {
-    /// Column of the follower: a header, or an index from 1
-    #[arg(long, value_name = "COLUMN")]
-    pub(crate) source_column: Option<ColumnSelector>,
-    /// Column of the followed account: a header, or an index from 1
-    #[arg(long, value_name = "COLUMN")]
-    pub(crate) target_column: Option<ColumnSelector>,
-    /// Add each row in both directions
-    #[arg(long)]
-    pub(crate) undirected: bool,
-    /// Add each row in one direction, whatever the file says
-    #[arg(long, conflicts_with = "undirected")]
-    pub(crate) directed: bool,
-    /// Column of the seeds file: a header, or an index from 1
-    #[arg(long, value_name = "COLUMN")]
-    pub(crate) seed_column: Option<ColumnSelector>,
-    /// Whether a quoted field can span lines [default: yes, but refuse if they look like rows]
-    #[arg(long, value_name = "BOOL")]
-    pub(crate) quoted_newlines: Option<bool>,
-    /// Accept long ids that all end in zeros after 15 digits, as a spreadsheet's rounded ones do
-    #[arg(long)]
-    pub(crate) accept_round_ids: bool,
-}
 
 /// Appends the events of a row.
 type AppendEvents<const N: usize> = fn(IdRow<N>, &mut Vec<GraphEvent>);

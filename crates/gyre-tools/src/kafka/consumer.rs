@@ -5,10 +5,9 @@ use std::ffi::CString;
 
 use anyhow::{Result, bail};
 use rdkafka::bindings::rd_kafka_get_watermark_offsets;
-use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::consumer::{Consumer, ConsumerContext, StreamConsumer};
-use rdkafka::error::{KafkaError, KafkaResult};
-use rdkafka::{ClientConfig, ClientContext, Offset, TopicPartitionList};
+use rdkafka::error::KafkaResult;
+use rdkafka::{ClientConfig, Offset, TopicPartitionList};
 use tokio::time::Instant;
 
 use super::bootstrap::BootstrapBrokers;
@@ -21,21 +20,6 @@ use crate::parallel::run_blocking;
 
 /// An offset for each partition.
 pub(super) type Offsets = BTreeMap<i32, i64>;
-
-pub(super) struct WarningPrinter;
-
-impl ClientContext for WarningPrinter {
-    fn log(&self, _: RDKafkaLogLevel, facility: &str, message: &str) {
-        // Failed connections are reported as errors too.
-        if facility != "FAIL" {
-            print_warning(format_args!("Kafka: {message}"));
-        }
-    }
-
-    fn error(&self, _: KafkaError, reason: &str) {
-        print_warning(format_args!("Kafka: {reason}"));
-    }
-}
 
 /// Reads assigned partitions of one topic. It does not join its consumer group.
 #[derive(Clone, Copy)]

@@ -8,7 +8,7 @@ use rdkafka::consumer::ConsumerContext;
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode as Code};
 use rdkafka::message::BorrowedMessage;
 
-use super::consumer::WarningPrinter;
+use super::messages::WarningPrinter;
 
 pub(super) enum ConsumerEvent<'a> {
     Record(BorrowedMessage<'a>),

@@ -3,6 +3,10 @@
 use std::fmt::Display;
 use std::io::Write;
 
+use rdkafka::ClientContext;
+use rdkafka::config::RDKafkaLogLevel;
+use rdkafka::error::KafkaError;
+
 /// Writes a line with the time to standard error. Unlike `eprintln!`, it survives a closed pipe.
 pub(super) fn print_message(message: impl Display) {
     _ = writeln!(std::io::stderr(), "{:.0} {message}", jiff::Timestamp::now());
@@ -10,4 +14,19 @@ pub(super) fn print_message(message: impl Display) {
 
 pub(super) fn print_warning(message: impl Display) {
     print_message(format_args!("warning: {message}"));
+}
+
+pub(super) struct WarningPrinter;
+
+impl ClientContext for WarningPrinter {
+    fn log(&self, _: RDKafkaLogLevel, facility: &str, message: &str) {
+        // Failed connections are reported as errors too.
+        if facility != "FAIL" {
+            print_warning(format_args!("Kafka: {message}"));
+        }
+    }
+
+    fn error(&self, _: KafkaError, reason: &str) {
+        print_warning(format_args!("Kafka: {reason}"));
+    }
 }

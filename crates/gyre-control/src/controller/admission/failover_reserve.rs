@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BinaryHeap};
 use gyre_protocol::NodeId;
 use gyre_protocol::control::{MemoryUsage, NodeState, REPLICA_COUNT, RefusalReason, WaitCause};
 
+use super::RESUME_PERCENT;
 use super::capacity::{WARNING_PERCENT, WorkerSizes};
-use super::memory::RESUME_PERCENT;
 use crate::controller::LeaderState;
 use crate::controller::draft::Draft;
 

@@ -3,7 +3,7 @@
 use gyre_dataflow::LoadLimits;
 use gyre_protocol::control::KeySketch;
 
-use super::memory::list_instance_reports;
+use super::list_instance_reports;
 use crate::controller::draft::Draft;
 
 /// The saved part of the initial load. It is empty once epoch 0 is complete.

@@ -12,13 +12,11 @@ use gyre_protocol::{Instant, NodeId};
 use super::failover_reserve::FailoverReserve;
 use super::job_reserve;
 use super::load_size::LoadSize;
+use super::{RESUME_PERCENT, list_instance_reports};
 use crate::controller::draft::Draft;
 
 /// How long the reports of a node may still include the memory of a deployment that has left it.
 const RELEASE_DELAY: Duration = Duration::from_secs(3);
-
-/// Input resumes only below this fraction of the threshold, so that it does not flap.
-pub(crate) const RESUME_PERCENT: u64 = 95;
 
 /// The peak memory per byte of input in the worst known case: edges between new accounts, which form
 /// pairs or one long chain, take up to 900 bytes each.
@@ -98,15 +96,6 @@ fn keep_stricter_limits(draft: &mut Draft) {
     if view.refusal_reason.is_none() {
         (view.refusal_reason).clone_from(&previous.refusal_reason);
     }
-}
-
-/// Iterates over the recent reports of the instances of the deployment that `draft` describes.
-pub(crate) fn list_instance_reports<'a>(
-    draft: &'a Draft,
-) -> impl Iterator<Item = &'a InstanceReport> {
-    (draft.observations.list_reports(draft.state.now))
-        .flat_map(|report| &report.instances)
-        .filter(|instance| instance.generation == draft.view.generation)
 }
 
 fn update_job_refusal(draft: &mut Draft, load_size: &LoadSize) {

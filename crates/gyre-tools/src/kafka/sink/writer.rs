@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use super::SinkDestination;
 use crate::kafka::bootstrap::BootstrapBrokers;
-use crate::kafka::consumer::WarningPrinter;
+use crate::kafka::messages::WarningPrinter;
 use crate::parallel::run_blocking;
 
 const TRANSACTION_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);

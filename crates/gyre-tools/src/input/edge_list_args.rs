@@ -1,0 +1,30 @@
+//! The options for reading edge lists and seeds files.
+
+use super::columns::ColumnSelector;
+
+/// How to read an edge list and a seeds file.
+#[derive(Clone, Default, clap::Args)]
+#[command(next_help_heading = "Edge list and seeds")]
+pub struct EdgeListArgs {
+    /// Column of the follower: a header, or an index from 1
+    #[arg(long, value_name = "COLUMN")]
+    pub(crate) source_column: Option<ColumnSelector>,
+    /// Column of the followed account: a header, or an index from 1
+    #[arg(long, value_name = "COLUMN")]
+    pub(crate) target_column: Option<ColumnSelector>,
+    /// Add each row in both directions
+    #[arg(long)]
+    pub(crate) undirected: bool,
+    /// Add each row in one direction, whatever the file says
+    #[arg(long, conflicts_with = "undirected")]
+    pub(crate) directed: bool,
+    /// Column of the seeds file: a header, or an index from 1
+    #[arg(long, value_name = "COLUMN")]
+    pub(crate) seed_column: Option<ColumnSelector>,
+    /// Whether a quoted field can span lines [default: yes, but refuse if they look like rows]
+    #[arg(long, value_name = "BOOL")]
+    pub(crate) quoted_newlines: Option<bool>,
+    /// Accept long ids that all end in zeros after 15 digits, as a spreadsheet's rounded ones do
+    #[arg(long)]
+    pub(crate) accept_round_ids: bool,
+}
