@@ -15,6 +15,11 @@ const RELAXED_HEADROOM_BYTES: u64 = 2 << 30;
 /// About how long memory keeps growing after a sample has caused the input to stop.
 const GROWTH_WINDOW: Duration = Duration::from_secs(1);
 
+/// Input makes memory grow in each of this many slices of that window. A checkpoint raises it in one
+/// step, which is not projected up to the limit divided by [`MAX_STEP_DIVISOR`].
+const SLICE_COUNT: u32 = 3;
+const MAX_STEP_DIVISOR: u64 = 5;
+
 /// The buffers of a checkpoint or a repair are freed within this time, whether or not input stops.
 const TRANSIENT_WINDOW: Duration = Duration::from_secs(5);
 
@@ -45,10 +50,18 @@ impl MemoryHistory {
         while (self.samples.get(1)).is_some_and(|&(time, _)| now - time >= TRANSIENT_WINDOW) {
             self.samples.pop_front();
         }
-        let (_, previous_bytes) = (self.samples.iter())
-            .rfind(|&&(time, _)| now - time >= GROWTH_WINDOW || time <= self.restored_at)
-            .unwrap_or(&self.samples[0]);
-        let growth_bytes = usage.resident_bytes.saturating_sub(*previous_bytes);
+        let find_bytes = |slice_count| {
+            let age = GROWTH_WINDOW * slice_count / SLICE_COUNT;
+            let mut samples = self.samples.iter();
+            let sample = samples.rfind(|&&(time, _)| now - time >= age || time <= self.restored_at);
+            sample.unwrap_or(&self.samples[0]).1
+        };
+        let measure_growth = |start, end| find_bytes(end).saturating_sub(find_bytes(start));
+        let slice_growths = (0..SLICE_COUNT).map(|index| measure_growth(index + 1, index));
+        let steady_bytes = slice_growths.fold(u64::MAX, u64::min) * u64::from(SLICE_COUNT);
+        let max_step_bytes = usage.limit_bytes / MAX_STEP_DIVISOR;
+        let growth_bytes =
+            steady_bytes.max(measure_growth(SLICE_COUNT, 0).saturating_sub(max_step_bytes));
         let lasting_bytes = (self.samples.iter()).fold(u64::MAX, |min, sample| min.min(sample.1));
         MemoryUsage {
             growth_bytes,
@@ -129,7 +142,7 @@ mod tests {
 
     #[test]
     fn buffers_of_a_checkpoint_cause_no_refusal() {
-        let get_percent = |index| if (100..130).contains(&index) { 79 } else { 70 };
+        let get_percent = |index| if (100..130).contains(&index) { 85 } else { 70 };
         assert_eq!(find_refusal(get_percent, 0), None);
     }
 
@@ -146,8 +159,10 @@ mod tests {
     }
 
     #[test]
-    fn fast_growth_causes_a_refusal_below_the_threshold() {
-        let get_percent = |index: u64| 30 + 2 * index.saturating_sub(100);
-        assert_eq!(find_refusal(get_percent, 0).map(get_percent), Some(70));
+    fn fast_growth_causes_a_refusal_at_once() {
+        let get_percent = |index: u64| 10 + 2 * index.saturating_sub(100);
+        assert_eq!(find_refusal(get_percent, 0).map(get_percent), Some(72));
+        let get_percent = |index| if index < 100 { 40 } else { 80 };
+        assert_eq!(find_refusal(get_percent, 0), Some(100));
     }
 }

@@ -10,7 +10,7 @@ const PAUSE_PERCENT: u64 = 93;
 pub struct MemoryUsage {
     /// The resident memory of the process.
     pub resident_bytes: u64,
-    /// The increase during the last second or so.
+    /// The increase during the last second or so, as far as it is likely to continue.
     pub growth_bytes: u64,
     /// The part of `resident_bytes` and `growth_bytes` that is too recent to be a reason for a refusal.
     pub transient_bytes: u64,
