@@ -138,7 +138,8 @@ fn create_provider() -> Arc<rustls::crypto::CryptoProvider> {
     let preferred_suite = rustls::CipherSuite::TLS13_AES_128_GCM_SHA256;
     (provider.cipher_suites).sort_by_key(|suite| suite.suite() != preferred_suite);
     // The default, P-384, takes milliseconds, and a restarted zone opens thousands of connections.
-    (provider.kx_groups).sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+    // A server prefers P-384 whatever the order of the groups.
+    provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
     Arc::new(provider)
 }
 
@@ -184,5 +185,29 @@ impl PeerTls {
     /// Creates the session of a connection that this node accepts.
     pub fn create_server(&self) -> Result<rustls::Connection, rustls::Error> {
         ServerConnection::new(Arc::clone(&self.server)).map(Into::into)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn transfer_records(sender: &mut rustls::Connection, receiver: &mut rustls::Connection) {
+        let mut bytes = Vec::new();
+        sender.write_tls(&mut bytes).unwrap();
+        receiver.read_tls(&mut &bytes[..]).unwrap();
+        receiver.process_new_packets().unwrap();
+    }
+
+    #[test]
+    fn peers_agree_on_x25519_in_one_round_trip() {
+        let authority = CertificateAuthority::generate().unwrap();
+        let tls = PeerTls::new(&authority.issue_credentials(&[]).unwrap()).unwrap();
+        let (mut client, mut server) = (tls.create_client().unwrap(), tls.create_server().unwrap());
+        transfer_records(&mut client, &mut server);
+        transfer_records(&mut server, &mut client);
+        assert!(!client.is_handshaking());
+        let group = client.negotiated_key_exchange_group().unwrap();
+        assert_eq!(group.name(), rustls::NamedGroup::X25519);
     }
 }
