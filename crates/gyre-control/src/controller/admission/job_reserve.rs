@@ -6,7 +6,7 @@ use gyre_dataflow::MemoryReserve;
 use gyre_protocol::NodeId;
 use gyre_protocol::control::RefusalReason;
 
-use super::memory::RESUME_PERCENT;
+use super::RESUME_PERCENT;
 use crate::controller::draft::Draft;
 
 /// The percentage of a node's limit that its usage and its reserve may add up to. It is below the pause.
