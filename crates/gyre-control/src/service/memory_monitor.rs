@@ -26,6 +26,16 @@ const TRANSIENT_WINDOW: Duration = Duration::from_secs(5);
 /// At most the limit divided by this counts as transient, so that input stops before workers pause.
 const MAX_TRANSIENT_DIVISOR: u64 = 10;
 
+/// What makes a node's memory grow.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum MemoryPhase {
+    /// Epoch 0 is incomplete, so no checkpoint is written and all growth counts.
+    InitialLoad,
+    /// A local worker loads its checkpoint.
+    Restore,
+    Stream,
+}
+
 /// The resident bytes since the last sample before [`TRANSIENT_WINDOW`].
 #[derive(Default)]
 struct MemoryHistory {
@@ -41,8 +51,9 @@ impl MemoryHistory {
         &mut self,
         now: Instant,
         usage: MemoryUsage,
-        is_restoring: bool,
+        phase: MemoryPhase,
     ) -> MemoryUsage {
+        let is_restoring = phase == MemoryPhase::Restore;
         if std::mem::replace(&mut self.was_restoring, is_restoring) || is_restoring {
             self.restored_at = now;
         }
@@ -57,6 +68,12 @@ impl MemoryHistory {
             sample.unwrap_or(&self.samples[0]).1
         };
         let measure_growth = |start, end| find_bytes(end).saturating_sub(find_bytes(start));
+        if phase == MemoryPhase::InitialLoad {
+            return MemoryUsage {
+                growth_bytes: measure_growth(SLICE_COUNT, 0),
+                ..usage
+            };
+        }
         let slice_growths = (0..SLICE_COUNT).map(|index| measure_growth(index + 1, index));
         let steady_bytes = slice_growths.fold(u64::MAX, u64::min) * u64::from(SLICE_COUNT);
         let max_step_bytes = usage.limit_bytes / MAX_STEP_DIVISOR;
@@ -102,7 +119,7 @@ impl MemoryMonitor {
         now: Instant,
         context: &ServiceContext,
         view: &ClusterView,
-        is_restoring: bool,
+        phase: MemoryPhase,
     ) -> Option<MemoryUsage> {
         if now < self.next_sample_at {
             return None;
@@ -114,7 +131,7 @@ impl MemoryMonitor {
         }
         self.resident_metric.set(usage.resident_bytes);
         self.limit_metric.set(usage.limit_bytes);
-        Some(self.history.record_usage(now, usage, is_restoring))
+        Some(self.history.record_usage(now, usage, phase))
     }
 }
 
@@ -135,7 +152,11 @@ mod tests {
                 max_limit_bytes: 100,
             };
             let now = Instant::ZERO + Duration::from_millis(100 * index);
-            let usage = history.record_usage(now, usage, index < restore_end_index);
+            let phase = match index < restore_end_index {
+                true => MemoryPhase::Restore,
+                false => MemoryPhase::Stream,
+            };
+            let usage = history.record_usage(now, usage, phase);
             usage.projected_bytes() >= usage.threshold_bytes()
         })
     }
