@@ -57,6 +57,9 @@ fn store_archived_cluster() {
         .map(|(source, target)| Event::Follow { source, target });
     batches.send_batch(&api, "idle", follows.collect());
 
+    // The snapshot holds the first view, and the retained log the second.
+    cluster.run_client(0, "view apply followed --where in_degree>0");
+
     join_and_remove_node(&cluster);
     while batches.complete_epoch(&api, 1500) < OLDEST_EPOCH + 3 {}
     api.send_with_retries(Method::PUT, &format!("/v1/pins/{PINNED_EPOCH}"))
@@ -88,6 +91,8 @@ fn store_archived_cluster() {
         batches.complete_epoch(&api, 1500);
     }
 
+    cluster.run_client(0, "view apply following --where out_degree>0");
+    batches.send_batch(&api, "", vec![Event::DeleteAccount { source: u64::MAX }]);
     cluster.write_last_checkpoints(|| batches.complete_epoch(&api, 0));
     let [_, last_epoch] = [0; 2].map(|count| batches.complete_epoch(&api, count));
     batches.send_mixed_events(&api);
@@ -115,6 +120,7 @@ fn list_recorded_paths(last_epoch: u64) -> Vec<String> {
     let mut paths = vec![
         "/v1/job".to_owned(),
         "/v1/pins".to_owned(),
+        "/v1/views".to_owned(),
         "/v1/producers/idle".to_owned(),
         "/v1/producers/small@2".to_owned(),
         "/v1/events?from_epoch=1".to_owned(),
@@ -127,6 +133,8 @@ fn list_recorded_paths(last_epoch: u64) -> Vec<String> {
             "",
             "/accounts/1000",
             "/communities/1",
+            "/views",
+            "/views/followed",
             "/export",
             "/export?format=edges",
         ];
