@@ -30,15 +30,25 @@ struct SharedWorkers {
 }
 
 impl SharedWorkers {
-    fn is_primary_slower(&self) -> bool {
+    fn is_busy(&self) -> bool {
         self.primary_busy_fraction >= MIN_BUSY_FRACTION * self.workers.len() as f32
-            && self.primary_busy_fraction >= MIN_BUSY_RATIO * self.copy_busy_fraction
+    }
+
+    fn is_primary_slower(&self) -> bool {
+        self.is_busy() && self.primary_busy_fraction >= MIN_BUSY_RATIO * self.copy_busy_fraction
+    }
+
+    /// Returns whether these workers should take the roles of `reversed`, which the same two nodes run
+    /// in the opposite roles. Both sets wait for a node that has some of each.
+    fn should_join(&self, reversed: &Self) -> bool {
+        let get_size = |shared: &Self| (shared.workers.len(), shared.workers[0]);
+        self.is_busy() && !reversed.is_primary_slower() && get_size(self) < get_size(reversed)
     }
 }
 
 #[derive(Default)]
 pub(crate) struct PrimaryPlanner {
-    /// Since when the first node of each pair has been a slower primary than the second would be.
+    /// Since when the first node of each pair has been a worse primary than the second would be.
     slow_since: BTreeMap<(NodeId, NodeId), Instant>,
 }
 
@@ -50,8 +60,11 @@ impl PrimaryPlanner {
             return;
         }
         let now = draft.state.now;
-        for ((primary, copy), shared) in group_workers_by_nodes(draft) {
-            if !shared.is_primary_slower() || !draft.view.is_up(copy) {
+        let groups = group_workers_by_nodes(draft);
+        for (&(primary, copy), shared) in &groups {
+            let should_join =
+                (groups.get(&(copy, primary))).is_some_and(|reversed| shared.should_join(reversed));
+            if !(shared.is_primary_slower() || should_join) || !draft.view.is_up(copy) {
                 continue;
             }
             let since = previous_times.get(&(primary, copy)).copied().unwrap_or(now);
@@ -61,7 +74,7 @@ impl PrimaryPlanner {
                     && !draft.move_targets.contains_key(&worker)
             };
             if now - since >= MIN_SLOW_TIME && shared.workers.iter().all(is_ready) {
-                for worker in shared.workers {
+                for &worker in &shared.workers {
                     draft.place_worker(worker, copy, Some(primary));
                 }
             } else {

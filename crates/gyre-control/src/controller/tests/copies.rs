@@ -392,3 +392,18 @@ fn copy_is_evicted_only_if_it_does_not_reduce_its_lag() {
         assert_eq!(model.view.workers[3].copy == Some(NodeId(15)), is_kept);
     }
 }
+
+#[test]
+fn busy_twin_nodes_do_not_keep_some_primaries_each() {
+    let mut cluster = build_cluster(4, 1, 6);
+    cluster.copy_count = 2;
+    let mut model = start_model(&cluster);
+    let expected_workers = model.view.workers.clone();
+    model.busy_fractions = (0..4).map(|node| (NodeId(node), 0.3)).collect();
+    let placement = &mut model.view.workers[1];
+    (placement.primary, placement.copy) = (placement.copy.unwrap(), Some(placement.primary));
+    model.run_for_seconds(2);
+    assert_ne!(model.view.workers, expected_workers);
+    model.run_for_seconds(20);
+    assert_eq!(model.view.workers, expected_workers);
+}
