@@ -19,9 +19,6 @@ use super::metrics::StoreMetrics;
 use super::pacing::select_merge_pause;
 use super::worker_store::WorkerStore;
 
-/// The workers whose deferred changes the service's own thread can encode as fast as they arise.
-const MAX_WORKERS_PER_ENCODER: usize = 4;
-
 /// Stores the checkpoints of all workers for which this node is a holder.
 pub struct StoreService {
     context: ServiceContext,
@@ -39,11 +36,6 @@ pub struct StoreService {
 
 fn find_view(views: &[Arc<ClusterView>], generation: u64) -> Option<&Arc<ClusterView>> {
     views.iter().find(|view| view.generation == generation)
-}
-
-fn run_concurrently(context: &ServiceContext, mut tasks: Vec<impl FnMut() + Send>) {
-    let tasks = (tasks.iter_mut()).map(|task| task as &mut (dyn FnMut() + Send));
-    (context.file_system).run_concurrently(&mut Vec::from_iter(tasks));
 }
 
 impl StoreService {
@@ -115,18 +107,6 @@ impl StoreService {
         Ok(())
     }
 
-    /// Encodes the deferred changes on several threads, if too many workers have some for this one.
-    fn encode_deltas(&mut self) {
-        let tasks = Vec::from_iter(
-            self.stores
-                .values_mut()
-                .filter_map(WorkerStore::create_encoding_task),
-        );
-        if tasks.len() > MAX_WORKERS_PER_ENCODER {
-            run_concurrently(&self.context, tasks);
-        }
-    }
-
     /// Lets every store write a slice, and syncs all finished runs together. On a slow disk, a
     /// checkpoint then takes two syncs however many workers the node has.
     fn write_runs(&mut self, now: Instant, outbox: &mut Outbox) -> io::Result<()> {
@@ -137,9 +117,14 @@ impl StoreService {
             .stores
             .values_mut()
             .flat_map(WorkerStore::iterate_sealed_runs);
-        let commits = Vec::from_iter(runs.map(|run| || run.prepare_commit()));
+        let mut commits = Vec::from_iter(runs.map(|run| || run.prepare_commit()));
         if commits.len() > 1 {
-            run_concurrently(&self.context, commits);
+            let mut tasks = Vec::from_iter(
+                commits
+                    .iter_mut()
+                    .map(|commit| commit as &mut (dyn FnMut() + Send)),
+            );
+            self.context.file_system.run_concurrently(&mut tasks);
         }
         Ok(())
     }
@@ -253,7 +238,6 @@ impl Service for StoreService {
             return Ok(None);
         };
         let start_time = self.context.clock.now();
-        self.encode_deltas();
         self.write_runs(now, outbox)?;
         let mut deadlines = Vec::new();
         for (store, view) in self.iterate_stores() {

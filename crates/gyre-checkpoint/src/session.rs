@@ -86,16 +86,6 @@ impl Session {
         byte_counts.next().unwrap_or(0) / 2 > byte_counts.sum()
     }
 
-    /// Returns whether [`Self::encode_deltas`] has anything to do.
-    pub fn has_deferred_changes(&self) -> bool {
-        (self.deltas.iter().flat_map(|delta| &delta.tables)).any(TableDelta::has_deferred)
-    }
-
-    /// Encodes all deferred changes now, instead of in the slices of later calls.
-    pub fn encode_deltas(&mut self) {
-        _ = (0..self.deltas.len()).all(|index| self.write_deferred_changes(index, usize::MAX));
-    }
-
     /// Writes a slice of the oldest unsaved delta, and returns its run for [`Self::commit_delta`] at the end.
     ///
     /// After an error of either, the next call starts that delta again.

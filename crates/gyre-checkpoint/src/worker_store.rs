@@ -209,19 +209,6 @@ impl WorkerStore {
         Ok(())
     }
 
-    /// Returns a task for any thread that encodes the deferred changes, if there are any.
-    pub fn create_encoding_task(&mut self) -> Option<impl FnMut() + Send> {
-        let id = WorkerId {
-            generation: self.generation,
-            index: self.worker,
-        };
-        let session = (self.session.as_mut()).filter(|session| session.has_deferred_changes())?;
-        Some(move || {
-            let _scope = WorkerScope::enter(id);
-            session.encode_deltas();
-        })
-    }
-
     /// Saves and transfers a slice each. [`Self::poll`] must follow before any message.
     pub fn write_slices(
         &mut self,

@@ -154,11 +154,6 @@ impl TableDelta {
             .push_back(DeferredChanges(Arc::new(write)));
     }
 
-    /// Returns whether [`Self::write_deferred`] has anything to do.
-    pub fn has_deferred(&self) -> bool {
-        !self.deferred_changes.is_empty()
-    }
-
     /// Makes the oldest deferred changes, and returns whether there were any.
     pub fn write_deferred(&mut self) -> bool {
         let changes = self.deferred_changes.pop_front();
