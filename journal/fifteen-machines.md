@@ -106,13 +106,6 @@ I had expected shorter epochs to lower the latency, since workers are mostly idl
 At the lower rate it is faster than the single group was at 300,000, on an earlier build. At the higher one the first group used 1.8 of its cores and the last about one, yet the backlog grew: in a trace, two
 groups were idle for over a second while the third worked. Epochs seem to move from group to group together. The planner had chosen this layout for that rate, so I halved its rate budgets.
 
-## What limits the target
-
-| Layout | Limit | Next step |
-|---|---|---|
-| A single group | 34 rounds among seven machines, at about 25 ms each | None that reaches 0.5 s |
-| The pipeline | 9.2 bytes per edge on one machine, and the convoy | Finish the oldest epoch first in each group. Halve the replica, or split each group over two machines. |
-
 ## The third cluster
 
 Questions that one machine cannot answer:
@@ -174,3 +167,45 @@ The controller now makes the faster twin the primary, which collects the slow ma
 
 Questions: what do those changes give over ten minutes on 15 unselected machines, and what are the failure rows on 21? Both clusters run side by side, each with four clients.
 Their machines then carry a quarter of the large load, which asks whether rounds among more machines still keep up.
+
+| Machines | Upload; epoch 0 | p50 / p99 | Equals the reference |
+|---|---|---|---|
+| 15, for ten minutes | 36 s; 136 s | 0.63 / 0.90 s | Yes |
+| 21, with nine faults | 45 s; 132 s | 0.70 / 1.88 s | Yes |
+| 39, with 5 billion edges and seven faults | 56 s; 418 s | 0.99 / 22 s | VERIFIED |
+
+**These machines were quieter** than those of the second cluster, where three lost 14% to 25% of their time, and this build had link-time optimization. So the fall from 1.94 s is not all due to the changes. In the third cluster, I had
+dropped the four machines with the most stolen time; here none was replaced.
+
+The later phases on the 15 machines were too short and too close together: 30 s without any extra load had a p99 of 1.9 s, and the next 45 s, with rank and path queries, 0.77 s. The manual compares them with the ten minutes.
+
+### What the faults showed
+
+| Observation | Cause | Change |
+|---|---|---|
+| After a zone's return, its copies were evicted while their twins sent them 70 to 90 MB/s of retained batches | A fixed timeout for catching up | A copy stays while its lag falls by a fifth per timeout. Only the controller's model has tested that. |
+| After a restart, twin machines each had some primaries, so both sides waited for both | A brief lag swaps single workers | A busy pair gives all primaries to one node. The 39 machines ran with that, and their rank group's p50 fell from 2.1 to 0.8 s within a minute of the start. Warming up may explain part of it. |
+| A restarted machine needs 70 to 100 s to catch up | Not examined; it restores a checkpoint and replays beside the live epochs | None |
+| Epochs stopped for 20 s on the 39 machines | A partition had lost one replica for good a minute before, and the next fault cut off a second | None. The new replica of 1.4 GB waits for the repair delay, and then for the copy budget. |
+| In the load of 5 billion edges, seven workers moved to spares, and repeated their load there | Their machines neared the memory limit | None. The planner's budgets leave that load no margin. |
+
+The large load was not run. A quarter of it misses without any fault, and its load already takes 21 of 24 GB of disk.
+
+### One large node
+
+With 16 workers and 2 billion edges, the Store service's one thread was up to 93% busy encoding ranks, while the workers were idle for seconds. `0281cc96` encodes each worker's deferred changes on its own thread.
+Each cell is one run at 1.5 million events/s straight after the load, on a shared 32-core machine.
+
+| Edges | Load average | Build | p50 / p99 | Longest gap |
+|---|---|---|---|---|
+| 400 million | About 100 | One thread | 1.3 / 2.3 s | 1.0 s |
+| 400 million | About 100 | Parallel | 1.3 / 2.4 s | 0.9 s |
+| 800 million | Falling from 50 | One thread | 0.14 / 2.9 s | 2.4 s |
+| 800 million | Over 50 | Parallel | 11 / 17 s | 6.3 s |
+| 800 million | About 20 | Parallel | 0.59 / 1.5 s | 0.7 s |
+
+The last row suggests a gain, but the builds also differed in link-time optimization, and the noise is greater than the effect. I reverted it; an alternating comparison on an idle machine would decide.
+
+## One-core machines
+
+Question: has the redesign hurt machines of one core, where 0.2.0 needed 400 with two copies? Only the target's 100 machines can tell.
