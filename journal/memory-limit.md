@@ -102,3 +102,21 @@ Three estimates assumed that all workers are alike, and that each reads one part
 | A typical worker, for failover and relief | The median of all, and a count of workers per node | Weighted by the mean checkpoint of the worker's region |
 
 Dividing the input by each group's own width would charge the single forest worker for all of it, and refuse every large load.
+
+## Short rises
+
+In the [long run](sorted-snapshots.md#the-hour-under-faults), nodes at 60% to 70% of their limit refused input at most repairs. Each refusal delayed acknowledgements by 0.6 to 1.7 s, and the burst after it got 429.
+Samples every 30 ms and a profile of page faults showed why. The first checkpoint after skipped ones takes 45 to 70 MB for about a second, on nodes of 300 MB, and that counted twice: as resident memory and as growth.
+A restore's growth was projected too. Refusing input frees neither.
+
+| Rule | Run, at 48,000 events/s and a fault a minute | Refused events |
+|---|---|---|
+| Resident memory and the last second's growth | 12 minutes at 490 MB, partly on an overloaded machine | 2.4% |
+| A rise of up to a tenth of the limit counts after 5 s, and a restore is not projected | 9 minutes at 450 MB, at a median of 70% | 0.24% |
+| And growth counts only if each third of the second has some, or beyond a fifth of the limit | 34 minutes at 460 MB, at a median of about 63% | 0 |
+
+A fast flood is now refused once its projection reaches 90% instead of 80%. The budget of pending input still ends at 85% of the resident memory, so a checkpoint that passes that level causes 429.
+
+**Wrong guess.** I applied the rule to the initial load too, and `initial_load_of_pairs_completes_or_is_refused` accepted a load that then waited for memory. All growth counts until epoch 0 is complete.
+
+Encoding and writing a delta one table at a time would shrink the rise itself. The store keeps the whole encoded delta, so that it can start again on a full disk.

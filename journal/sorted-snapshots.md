@@ -102,12 +102,25 @@ Memory fell from 105 to 63 bytes per edge, and disk use stayed between 156 and 2
 were refused, and seven minutes had a p99 above 1 s, at most 7.6 s. p99 was 1.6 s during snapshots and 0.59 s without; in a run without faults it was 223 and 216 ms.
 
 One cause of the refusals was a new metadata leader, which had no reports of memory and started the waiting copy. That is fixed, and so is the move of a slow copy, but no run has either fix.
-Nodes with one worker also passed the threshold briefly, around restores; I did not find out why.
+Nodes with one worker also passed the threshold briefly, because of [checkpoints and restores](memory-limit.md#short-rises).
+
+| Later runs | Refused | Minutes above 1 s | Notes |
+|---|---|---|---|
+| 16 million edges, 490 MB, 12 minutes | 2.4% | 6, up to 4.9 s | Slow seconds followed a refusal, or overlapped a run of 1,000 nodes. `nice` had no effect, because the scheduler groups each session. |
+| The same with the first rule for short rises, 450 MB, 9 minutes | 0.24% | 2, up to 1.5 s | One followed a refusal. In the other, builds raised the machine's I/O pressure to 30%, so later runs keep their data in memory. |
+| The final rule, 10 million edges, 50,000 events/s, 460 MB, 34 minutes, 33 faults | 0 | 1, at 1.07 s | At most 290 ms for 30 minutes. From minute 31 a job of 19 cores shared the machine, and a second cluster slowed down at the same time. |
+| The final rule, no faults, 16 million edges, `--mix 45/5/50`, 600 MB, 15 minutes | 0 | 0 | The graph doubled with a longest gap of 191 ms. |
+
+Each equals the reference. Without faults, the four snapshots took 2.3%, 9.1%, 4.7% and 6.7% more memory. A periodic checkpoint alone raised the fullest node by 12% to 22%, and the second and the fourth
+snapshot seem to overlap one. The median memory stayed at 60% of the limit while the graph doubled, because a node returns free pages only from that level.
+
+Five `add_seed` requests on 32 million edges at 48,000 events/s caused gaps of 235 to 304 ms, against 131 ms without them.
 
 ## What remains
 
 - **A snapshot starts over if a host fails,** or freezes for longer than the failure timeout. By my count, one fault a minute makes a write at the standard load take about 14 minutes instead of 4.
-- **Summaries are not archived.** They take 108 GB a year on each of three nodes. They could be a further chain of objects whose head is in the view, but the Control service would have to wait for the store
+- **Summaries are not archived.** They take 67 to 108 GB a year on each of three nodes: the metadata segments grew by 214 bytes per epoch, views included, over 3,657 epochs with 32 million edges,
+  and [an earlier sample](tagged-encoding.md#smaller-summaries) had 344. `max_age` prunes them, and backups hold them. They could be a further chain of objects whose head is in the view, but the Control service would have to wait for the store
   in its reads by epoch and by time, and in those for `max_age`.
 - The previous snapshot is shuffled and sorted again, although it is already sorted. If the summary of the snapshot's own epoch were kept until the commit, the check could hash the parts without a sort.
 - Rebuilds and deployments still receive a snapshot as one epoch.
