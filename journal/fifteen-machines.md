@@ -172,7 +172,7 @@ Their machines then carry a quarter of the large load, which asks whether rounds
 |---|---|---|---|
 | 15, for ten minutes | 36 s; 136 s | 0.63 / 0.90 s | Yes |
 | 21, with nine faults | 45 s; 132 s | 0.70 / 1.88 s | Yes |
-| 39, with 5 billion edges and seven faults | 56 s; 418 s | 0.99 / 22 s | VERIFIED |
+| 39, with 5 billion edges and seven faults | 56 s; 418 s | 0.99 / 22 s | Yes |
 
 **These machines were quieter** than those of the second cluster, where three lost 14% to 25% of their time, and this build had link-time optimization. So the fall from 1.94 s is not all due to the changes. In the third cluster, I had
 dropped the four machines with the most stolen time; here none was replaced.
@@ -209,3 +209,8 @@ The last row suggests a gain, but the builds also differed in link-time optimiza
 ## One-core machines
 
 Question: has the redesign hurt machines of one core, where 0.2.0 needed 400 with two copies? Only the target's 100 machines can tell.
+
+`gyre init` planned `base=6x5` with two copies on 60 machines, and 40 for storage. The load took 42 s and 149 s. Over 330 s, p50 was 0.64 s and p99 1.70 s, or 1.5 to 1.8 s in each third.
+Nothing was refused, and the last epoch equals the reference. Workers were busy for a quarter of the time, in 1.6 GB each, and the median machine lost 2% of its time, the worst 23%. I did not examine the slow epochs.
+
+The benchmark's report counted no checkpoint, although the status showed commits about every 135 s. Its count seems to come from the storage nodes, which its clients contact.
