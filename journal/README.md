@@ -9,6 +9,7 @@ Bugs have [their own index](bugs/README.md).
 - [The full load on 15 machines](fifteen-machines.md)
 - [Runs at the full load](full-load-runs.md)
 - [The baseline](baseline.md)
+- [The cost of 0.4.0 on one machine](cost-of-0.4.0.md)
 - [The comparison with differential dataflow](peer-comparison.md)
 - [The cost of the correctness fixes](cost-of-correctness-fixes.md)
 - [Scenarios at the full size: a faster forest, and frequent authors](worst-day-scenarios.md)
