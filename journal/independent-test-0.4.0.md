@@ -24,7 +24,7 @@ They ran on `d4a79aee`, apart from the adapted ones, and not on later commits.
 | Earlier bugs | 166 of 194 | Eleven pass once their set-up follows the current interface. |
 
 Of the remaining 17, twelve fail in their set-up, and five fail their check. Those are `enter-at-counter-overflow`, a known issue; `absent-binary-rebuilds-forever`, which expects a refusal and gets an answer;
-and three in which a cluster waits for a member that is down: `j20`, `restarted-survivor-cannot-remove-peer` and `remove-does-not-end-rejoin-wait`. They were not adapted.
+and three in which a cluster waits for a member that is down: [`j20`](bugs/restart-beside-down-member.md), and [two that tests replace](bugs/removal-does-not-restore-quorum.md). Earlier runs also had such set-up failures; those twelve were not examined again.
 
 ## Simulator
 
