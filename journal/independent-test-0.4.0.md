@@ -7,7 +7,8 @@ A tester who wrote none of the code ran real node processes, each in its own net
 About 35 runs of 1 to 14 minutes used builds up to `3e775852`. They covered pruning, restores, deployments, erasure, views, deletions and an upgrade from 0.3.0, under kills, pauses, cuts and damaged files.
 None showed a loss or a wrong answer. Five ended early, because the harness sent a request that the manual refuses.
 
-FINAL
+A developer ran that harness twice more on the release's code, with 12 nodes in three zones, views, deletions and queries. Zones were killed, paused, cut off and restarted, and one zone's disks were deleted.
+The checker found no violation in 13,880 batches and 2,219 reads. The first run also pruned, and in the second `gyre verify` matched.
 
 ## One find
 
@@ -32,4 +33,4 @@ and three in which a cluster waits for a member that is down: [`j20`](bugs/resta
 |---|---|---|
 | `d4a79aee` | 900 | One stall, in which a lost copy was never replaced; fixed in `3e775852` |
 | Near `7f9915af` | 735 | None |
-| `f6345c3d`, in five modes | SEEDS |
+| The release's code, in five modes | 400 | None |

@@ -124,3 +124,8 @@ Five `add_seed` requests on 32 million edges at 48,000 events/s caused gaps of 2
   in its reads by epoch and by time, and in those for `max_age`.
 - The previous snapshot is shuffled and sorted again, although it is already sorted. If the summary of the snapshot's own epoch were kept until the commit, the check could hash the parts without a sort.
 - Rebuilds and deployments still receive a snapshot as one epoch.
+
+### The full hour
+
+The graph grew from 16 to 33 million edges through 59 faults, and the fullest node ended at a peak of 70%. Nothing was refused, and the last epoch equals the reference. p99 was 451 ms. The worst minutes had 1,130 and 974 ms,
+while a benchmark with 16 workers ran on the same machine; the next had 647 ms. The manual has the other figures. The run of 34 minutes had a p99 of 418 ms, 1,073 ms in its worst minute, and no refusal.
