@@ -116,6 +116,11 @@ snapshot seem to overlap one. The median memory stayed at 60% of the limit while
 
 Five `add_seed` requests on 32 million edges at 48,000 events/s caused gaps of 235 to 304 ms, against 131 ms without them.
 
+### The full hour
+
+The graph grew from 16 to 33 million edges through 59 faults, and the fullest node ended at a peak of 70%. Nothing was refused, and the last epoch equals the reference. p99 was 451 ms. The worst minutes had 1,130 and 974 ms,
+while a benchmark with 16 workers ran on the same machine; the next had 647 ms. The manual has the other figures. The run of 34 minutes had a p99 of 418 ms, 1,073 ms in its worst minute, and no refusal.
+
 ## What remains
 
 - **A snapshot starts over if a host fails,** or freezes for longer than the failure timeout. By my count, one fault a minute makes a write at the standard load take about 14 minutes instead of 4.
@@ -124,8 +129,3 @@ Five `add_seed` requests on 32 million edges at 48,000 events/s caused gaps of 2
   in its reads by epoch and by time, and in those for `max_age`.
 - The previous snapshot is shuffled and sorted again, although it is already sorted. If the summary of the snapshot's own epoch were kept until the commit, the check could hash the parts without a sort.
 - Rebuilds and deployments still receive a snapshot as one epoch.
-
-### The full hour
-
-The graph grew from 16 to 33 million edges through 59 faults, and the fullest node ended at a peak of 70%. Nothing was refused, and the last epoch equals the reference. p99 was 451 ms. The worst minutes had 1,130 and 974 ms,
-while a benchmark with 16 workers ran on the same machine; the next had 647 ms. The manual has the other figures. The run of 34 minutes had a p99 of 418 ms, 1,073 ms in its worst minute, and no refusal.
