@@ -101,3 +101,14 @@ through its last old replica while every log partition started empty. The new lo
 events in epochs that were already announced as complete. This is beyond the fault model, but there the
 cluster must stop and not give a wrong answer. A partition that lacks a complete epoch now refuses
 everything. No simulator seed had wiped all three replicas of one group while sparing another group.
+
+## Against release 0.4.0
+
+The closed loop of the comparison above ran again, with `--seed 38629`, 1,400 epochs and a window of 700, on 8 cores of an idle 32-core machine. Every run committed six or seven checkpoints, and its last epoch equals the reference.
+
+| Version | Events/s, in the order of the runs | p99, ms |
+|---|---|---|
+| The tag `baseline` | 300,540; 318,282; 298,386 | 301; 274; 287 |
+| `f6345c3d` | 597,877; 603,050; 549,641 | 161; 154; 167 |
+
+The ratio is 2.0, against 1.9 for the candidate for 0.2.0. At this size the redesign saved memory, and hardly any time.
