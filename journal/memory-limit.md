@@ -120,3 +120,6 @@ A fast flood is now refused once its projection reaches 90% instead of 80%. The 
 **Wrong guess.** I applied the rule to the initial load too, and `initial_load_of_pairs_completes_or_is_refused` accepted a load that then waited for memory. All growth counts until epoch 0 is complete.
 
 Encoding and writing a delta one table at a time would shrink the rise itself. The store keeps the whole encoded delta, so that it can start again on a full disk.
+
+**Both laxer rules are reverted.** With them, `hostile_traffic_completes_within_the_memory_limit` failed in one of two full test runs: after a flood and its removal, the failover reserve still refused input 120 s later.
+Of 16 simultaneous runs, 2 finished within 45 s, and 15 did with the first rule; a build competed only with the former. The flood probably takes more memory before it is refused. The rules are `a1c7d67c`, `cf5918f8` and `cbc1434a`, and the hour ran with them.

@@ -225,7 +225,6 @@ mod tests {
         MemoryUsage {
             resident_bytes: mebibytes << 20,
             growth_bytes: 0,
-            transient_bytes: 0,
             awaited_bytes: 0,
             limit_bytes: 1000 << 20,
             max_limit_bytes: 1000 << 20,

@@ -296,7 +296,6 @@ mod tests {
             let usage = MemoryUsage {
                 resident_bytes: percent << 20,
                 growth_bytes: 0,
-                transient_bytes: 0,
                 awaited_bytes: 0,
                 limit_bytes: 100 << 20,
                 max_limit_bytes: 100 << 20,

@@ -10,10 +10,8 @@ const PAUSE_PERCENT: u64 = 93;
 pub struct MemoryUsage {
     /// The resident memory of the process.
     pub resident_bytes: u64,
-    /// The increase during the last second or so, as far as it is likely to continue.
+    /// The increase during the last second or so.
     pub growth_bytes: u64,
-    /// The part of `resident_bytes` and `growth_bytes` that is too recent to be a reason for a refusal.
-    pub transient_bytes: u64,
     /// The allocations inside which workers wait, because they would exceed the limit.
     pub awaited_bytes: u64,
     /// The memory that the node may use.
@@ -92,10 +90,9 @@ impl MemoryUsage {
         .threshold_bytes()
     }
 
-    /// Returns the lasting usage by the time that a refusal would take effect.
+    /// Returns the usage by the time that a refusal would take effect.
     pub fn projected_bytes(self) -> u64 {
-        (self.resident_bytes + self.growth_bytes + self.awaited_bytes)
-            .saturating_sub(self.transient_bytes)
+        self.resident_bytes + self.growth_bytes + self.awaited_bytes
     }
 
     /// Returns the projected usage in twentieths of the limit.

@@ -37,12 +37,10 @@ pub struct MemoryLimit {
 impl MemoryLimit {
     /// Returns the limit of the node of `context` in `view`.
     pub fn new(context: &ServiceContext, view: &ClusterView) -> Self {
-        let own_info = view.nodes.get(&context.node_id);
-        // It ends with the colon before the port.
-        let host_prefix = own_info.map(|info| info.peer_address.trim_end_matches(|it| it != ':'));
-        let sharing_nodes = view.nodes.values().filter(|info| {
-            host_prefix.is_some_and(|it| info.peer_address.starts_with(it)) && info.state.is_live()
-        });
+        let get_host = |node| Some(view.nodes.get(node)?.peer_address.rsplit_once(':')?.0);
+        let host = get_host(&context.node_id);
+        let sharing_nodes =
+            (view.nodes.keys()).filter(|&node| view.is_live(*node) && get_host(node) == host);
         Self {
             configured_bytes: context.settings.memory_limit_bytes,
             sharing_node_count: sharing_nodes.count().max(1) as u64,
@@ -62,7 +60,7 @@ impl MemoryLimit {
         (self.measure_usage()).map_or(max_bytes, |usage| max_bytes.min(usage.limit_bytes / 64))
     }
 
-    /// Reads the node's usage and limit, with `growth_bytes` and `transient_bytes` 0.
+    /// Reads the node's usage and limit, with `growth_bytes` 0.
     pub fn measure_usage(self) -> Option<MemoryUsage> {
         let reading = (self.measure_memory)()?;
         let get_limit = |available_bytes: u64| {
@@ -75,7 +73,6 @@ impl MemoryLimit {
         Some(MemoryUsage {
             resident_bytes: reading.resident_bytes,
             growth_bytes: 0,
-            transient_bytes: 0,
             awaited_bytes: guard::count_awaited_bytes(),
             limit_bytes: get_limit(reading.available_bytes / self.sharing_node_count),
             max_limit_bytes: get_limit(reading.available_bytes),
