@@ -160,10 +160,11 @@ impl Cluster {
         sum.unwrap_or_else(|| panic!("no node has the metric {name}"))
     }
 
-    /// Returns the process id of initial member `index`.
+    /// Returns the process id of initial member `index`, and waits for it if it is restarting.
     pub fn get_pid(&self, index: usize) -> u32 {
         wait_for("a pid", || {
-            self.get_api(index).get("/v1/status").expect_json()["nodes"][index]["pid"].as_u64()
+            let reply = self.get_api(index).get_with_retries("/v1/status");
+            reply.expect_json()["nodes"][index]["pid"].as_u64()
         }) as u32
     }
 
