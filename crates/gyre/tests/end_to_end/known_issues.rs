@@ -1,6 +1,7 @@
 //! Expected failures. Each test asserts the promised behavior for a known issue of the README.
 
 use gyre_fs::{FileSystem, OsFileSystem};
+use gyre_model::mix;
 use reqwest::Method;
 use serde_json::json;
 
@@ -42,6 +43,46 @@ fn check_pruned_epoch_on_cut_off_node() {
         reply.status, 200,
         "the cut-off node has answered for the pruned epoch"
     );
+}
+
+/// Rank allocates its masses when they first reach the accounts, and admission reserves no memory for that.
+#[test]
+#[should_panic(expected = "the accepted seed waits for memory")]
+fn first_seed_completes_or_is_refused() {
+    // The graph takes about half of `LIMIT_BYTES`, and rank then needs over 400 bytes per account.
+    const ACCOUNT_COUNT: u64 = 300_000;
+    const JOB: &str = "rank.iterations = 200\nrank.damping_percent = 100";
+    /// A refusal that lasts this many epochs is not caused by the restore.
+    const REFUSED_EPOCH_COUNT: u64 = 300;
+    let format_edge = |index| format!("{} {}\n", index / 2, mix(index) % ACCOUNT_COUNT);
+    let edges = String::from_iter((0..2 * ACCOUNT_COUNT).map(format_edge));
+    let files = [("edges.txt", edges.as_str()), ("job.toml", JOB)];
+    let mut cluster = Cluster::start_with_files(1, &files, "--edges edges.txt --job job.toml");
+    let api = cluster.get_api(0);
+    let get_status = || api.get_with_retries("/v1/status").expect_json();
+    wait_until("a checkpoint", || get_status()["checkpoint_epoch"].is_u64());
+    let last_epoch = get_status()["open_epoch"].as_u64().unwrap() + REFUSED_EPOCH_COUNT;
+    cluster.stop();
+    cluster.up_arguments += &format!(" --set memory_limit_bytes={LIMIT_BYTES}");
+    cluster.restart();
+
+    let seed = json!({"type": "add_seed", "source": 1}).to_string();
+    let outcome = wait_for("a saved seed or a lasting refusal", || {
+        let is_final = get_status()["complete_epoch"].as_u64() > Some(last_epoch);
+        Some(send_batch(&api, &seed)).filter(|outcome| outcome.is_ok() || is_final)
+    });
+    let Ok(epoch) = outcome else {
+        return;
+    };
+    wait_until("the epoch of the seed to complete", || {
+        let status = get_status();
+        let causes = status["blocked_on"].to_string();
+        assert!(
+            !causes.contains("memory limit"),
+            "the accepted seed waits for memory: {causes}"
+        );
+        status["complete_epoch"].as_u64() >= Some(epoch)
+    });
 }
 
 /// The snapshot is written before the input that it replaces is deleted.
