@@ -5,6 +5,7 @@ use std::collections::btree_map::Entry;
 use std::io;
 use std::sync::Arc;
 
+use gyre_fs::FileSystem;
 use gyre_protocol::checkpoint::StoreEvent;
 use gyre_protocol::control::{ClusterView, ControlMessage, StoreReport};
 use gyre_protocol::execution::WorkerMessage;
@@ -13,11 +14,17 @@ use gyre_protocol::{
     WorkerId,
 };
 
+use super::SLICE_LENGTH;
 use super::disk_pressure::DiskPressure;
 use super::generations::{FormerGenerations, open_generation};
 use super::metrics::StoreMetrics;
 use super::pacing::select_merge_pause;
+use super::run::SYNC_LENGTH;
 use super::worker_store::WorkerStore;
+
+/// The slices that each worker saves per poll while several save at once. They fill one sync, and
+/// outweigh the start of a thread.
+const CONCURRENT_SLICE_COUNT: usize = SYNC_LENGTH as usize / SLICE_LENGTH;
 
 /// Stores the checkpoints of all workers for which this node is a holder.
 pub struct StoreService {
@@ -36,6 +43,16 @@ pub struct StoreService {
 
 fn find_view(views: &[Arc<ClusterView>], generation: u64) -> Option<&Arc<ClusterView>> {
     views.iter().find(|view| view.generation == generation)
+}
+
+/// Runs `tasks` on a thread each, if there are several.
+fn run_concurrently(
+    file_system: &dyn FileSystem,
+    tasks: impl Iterator<Item = impl FnMut() + Send>,
+) {
+    let mut tasks = Vec::from_iter(tasks);
+    let tasks = (tasks.iter_mut()).map(|task| task as &mut (dyn FnMut() + Send));
+    file_system.run_concurrently(&mut Vec::from_iter(tasks));
 }
 
 impl StoreService {
@@ -107,25 +124,36 @@ impl StoreService {
         Ok(())
     }
 
-    /// Lets every store write a slice, and syncs all finished runs together. On a slow disk, a
+    /// Continues the saves of all workers, each on a thread of its own, so that both their encoding
+    /// and their syncs overlap. See `journal/concurrent-saves.md`.
+    fn save_deltas(&mut self, now: Instant) -> io::Result<()> {
+        let file_system = Arc::clone(&self.context.file_system);
+        let stores = (self.iterate_stores()).filter(|(store, view)| store.is_save_due(now, view));
+        let mut saves = Vec::from_iter(stores.map(|(store, view)| (store, view, Ok(()))));
+        let slice_count = match saves.len() {
+            1 => 1,
+            _ => CONCURRENT_SLICE_COUNT,
+        };
+        let tasks = (saves.iter_mut()).map(|(store, view, result)| {
+            move || *result = store.save_slices(now, view, slice_count)
+        });
+        run_concurrently(&*file_system, tasks);
+        saves.into_iter().try_for_each(|(_, _, result)| result)
+    }
+
+    /// Lets every store write some slices, and syncs all finished runs together. On a slow disk, a
     /// checkpoint then takes two syncs however many workers the node has.
     fn write_runs(&mut self, now: Instant, outbox: &mut Outbox) -> io::Result<()> {
+        self.save_deltas(now)?;
         for (store, view) in self.iterate_stores() {
-            store.write_slices(now, view, outbox)?;
+            store.download_slice(now, view, outbox)?;
         }
         let runs = self
             .stores
             .values_mut()
             .flat_map(WorkerStore::iterate_sealed_runs);
-        let mut commits = Vec::from_iter(runs.map(|run| || run.prepare_commit()));
-        if commits.len() > 1 {
-            let mut tasks = Vec::from_iter(
-                commits
-                    .iter_mut()
-                    .map(|commit| commit as &mut (dyn FnMut() + Send)),
-            );
-            self.context.file_system.run_concurrently(&mut tasks);
-        }
+        let commits = runs.map(|run| || run.prepare_commit());
+        run_concurrently(&*self.context.file_system, commits);
         Ok(())
     }
 
@@ -271,5 +299,88 @@ impl Service for StoreService {
             .busy_microseconds
             .add(busy_time.as_micros() as u64);
         Ok(deadlines.into_iter().min())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Condvar, Mutex};
+    use std::time::Duration;
+
+    use gyre_dataflow::StateDelta;
+    use gyre_fs::{OsFileSystem, SimulatedFileSystem};
+    use gyre_protocol::NodeId;
+    use gyre_protocol::checkpoint::{LocalRequest, StoreBody, StoreMessage};
+    use gyre_protocol::control::build_initial_view;
+    use gyre_protocol::testing::{build_cluster, create_context};
+
+    use super::*;
+    use crate::testing::build_delta;
+
+    /// Saves `delta` for each of the `worker_count` workers of a sole node.
+    fn save_deltas(file_system: Arc<dyn FileSystem>, worker_count: usize, delta: &StateDelta) {
+        let (cluster, node) = (Arc::new(build_cluster(1, 0, worker_count)), NodeId(0));
+        let disk = SimulatedFileSystem::new(0);
+        let context = ServiceContext {
+            file_system,
+            ..create_context(node, &cluster, &Arc::default(), &disk)
+        };
+        let (view, metrics) = (build_initial_view(&cluster), context.metrics.clone());
+        let generation = view.generation;
+        let mut service = StoreService::new(context).unwrap();
+        let (now, session, outbox) = (Instant::ZERO, 1, &mut Outbox::default());
+        (service.handle_notice(now, Notice::View(Arc::new(view)), outbox)).unwrap();
+        for is_open in [false, true] {
+            for worker in 0..worker_count {
+                let delta = delta.clone();
+                let body = StoreBody::Local(match is_open {
+                    false => LocalRequest::Open { session },
+                    true => LocalRequest::Save { session, delta },
+                });
+                let message = StoreMessage {
+                    worker,
+                    generation,
+                    body,
+                };
+                (service.handle_message(now, Address::store(node), message.into(), outbox))
+                    .unwrap();
+            }
+            while service.poll(now, outbox).unwrap() == Some(now) {}
+        }
+        assert_eq!(metrics.sum_series("checkpoint_saves"), worker_count as u64);
+    }
+
+    #[test]
+    fn deferred_changes_of_all_workers_are_encoded_concurrently() {
+        const WORKER_COUNT: usize = 4;
+        const TIMEOUT: Duration = Duration::from_secs(60);
+        let barrier = (Mutex::new(0), Condvar::new());
+        let mut delta = build_delta(0, [(0, vec![0], Some(vec![0]))]);
+        delta.tables[0].defer(move |_| {
+            let (encoder_count, condition) = &barrier;
+            let mut count = encoder_count.lock().unwrap();
+            *count += 1;
+            condition.notify_all();
+            let wait = condition.wait_timeout_while(count, TIMEOUT, |count| *count < WORKER_COUNT);
+            assert!(
+                !wait.unwrap().1.timed_out(),
+                "the other encoders have not started"
+            );
+        });
+        let directory = tempfile::tempdir().unwrap();
+        let file_system = Arc::new(OsFileSystem::new(directory.path()).unwrap());
+        save_deltas(file_system, WORKER_COUNT, &delta);
+    }
+
+    #[test]
+    fn syncs_of_large_deltas_overlap() {
+        let changes = (0..64).map(|key| (0, vec![key], Some(vec![key; SLICE_LENGTH])));
+        let delta = build_delta(0, changes);
+        let count_serial_syncs = |worker_count| {
+            let disk = SimulatedFileSystem::new(0);
+            save_deltas(Arc::new(disk.clone()), worker_count, &delta);
+            disk.statistics().sync_count
+        };
+        assert_eq!(count_serial_syncs(4), count_serial_syncs(1));
     }
 }

@@ -78,21 +78,28 @@ impl Session {
         has_credit
     }
 
-    fn is_backlog_small(&mut self) -> bool {
-        if !(1..self.deltas.len()).all(|index| self.write_deferred_changes(index, usize::MAX)) {
-            return false;
-        }
+    fn is_backlog_small(&self) -> bool {
         let mut byte_counts = self.deltas.iter().map(count_bytes);
-        byte_counts.next().unwrap_or(0) / 2 > byte_counts.sum()
+        !self.has_unencoded_backlog() && byte_counts.next().unwrap_or(0) / 2 > byte_counts.sum()
+    }
+
+    /// Returns whether a delta behind the oldest one has deferred changes.
+    pub fn has_unencoded_backlog(&self) -> bool {
+        let mut tables = self.deltas.iter().skip(1).flat_map(|delta| &delta.tables);
+        tables.any(TableDelta::has_deferred)
+    }
+
+    /// Encodes a slice of the deltas behind the oldest one, which shows their sizes and frees most of
+    /// their memory.
+    pub fn encode_backlog_slice(&mut self) {
+        _ = (1..self.deltas.len()).all(|index| self.write_deferred_changes(index));
     }
 
     /// Writes a slice of the oldest unsaved delta, and returns its run for [`Self::commit_delta`] at the end.
     ///
     /// After an error of either, the next call starts that delta again.
     pub fn save_slice(&mut self, directory: &RunDirectory) -> io::Result<Option<SealedRun>> {
-        if self.deltas.is_empty()
-            || self.writer.is_none() && !self.write_deferred_changes(0, SLICE_LENGTH)
-        {
+        if self.deltas.is_empty() || self.writer.is_none() && !self.write_deferred_changes(0) {
             return Ok(None);
         }
         let delta = &mut self.deltas[0];
@@ -118,16 +125,16 @@ impl Session {
         Ok(run)
     }
 
-    /// Encodes about `max_byte_count` bytes of the changes that the operators deferred in
+    /// Encodes about [`SLICE_LENGTH`] bytes of the changes that the operators deferred in
     /// `deltas[index]`, and returns whether that delta is complete. A panic discards all deltas.
-    fn write_deferred_changes(&mut self, index: usize, max_byte_count: usize) -> bool {
+    fn write_deferred_changes(&mut self, index: usize) -> bool {
         let delta = &mut self.deltas[index];
         let mut byte_count = 0;
         for table in &mut delta.tables {
             let start_length = table.byte_count();
             let write_table = || {
                 while table.write_deferred() {
-                    if byte_count + table.byte_count() - start_length >= max_byte_count {
+                    if byte_count + table.byte_count() - start_length >= SLICE_LENGTH {
                         return false;
                     }
                 }
@@ -181,6 +188,7 @@ mod tests {
                 previous_epoch: epoch.checked_sub(1),
                 tables: vec![table],
             });
+            session.encode_backlog_slice();
             session.take_credit()
         };
         byte_counts.iter().zip(0..).map(push_delta).collect()

@@ -41,7 +41,7 @@ pub struct WorkerStore {
     /// Whether the newest runs came from another node, and the instance has not overtaken them.
     is_following: bool,
     replicator: Replicator,
-    /// The runs that [`Self::write_slices`] has finished, until the next poll.
+    /// The runs that [`Self::save_slices`] and [`Self::download_slice`] have finished, until the next poll.
     saved_run: Option<SealedRun>,
     downloaded_run: Option<SealedRun>,
     compactor: Compactor,
@@ -209,8 +209,25 @@ impl WorkerStore {
         Ok(())
     }
 
-    /// Saves and transfers a slice each. [`Self::poll`] must follow before any message.
-    pub fn write_slices(
+    /// Returns whether [`Self::save_slices`] has anything to do.
+    pub fn is_save_due(&self, now: Instant, view: &ClusterView) -> bool {
+        (self.get_save_deadline(now, view)).is_some_and(|deadline| now >= deadline)
+    }
+
+    /// Encodes or writes up to `slice_count` slices of the unsaved deltas, on any thread.
+    /// [`Self::poll`] must follow before any message.
+    pub fn save_slices(
+        &mut self,
+        now: Instant,
+        view: &ClusterView,
+        slice_count: usize,
+    ) -> io::Result<()> {
+        let result = self.try_save_slices(now, view, slice_count);
+        self.recover_from_error(now, result)
+    }
+
+    /// Transfers a slice. [`Self::poll`] must follow before any message.
+    pub fn download_slice(
         &mut self,
         now: Instant,
         view: &ClusterView,
@@ -219,7 +236,11 @@ impl WorkerStore {
         if now < self.write_time {
             return Ok(());
         }
-        let result = self.try_write_slices(now, view, outbox);
+        let is_masked = self.has_twin && view.workers[self.worker].primary != self.node;
+        let is_urgent = self.is_restoring() && !is_masked;
+        let (catalog, directory) = (&self.catalog, &self.directory);
+        let result = (self.replicator).advance_download(now, is_urgent, catalog, directory, outbox);
+        let result = result.map(|run| self.downloaded_run = run);
         self.recover_from_error(now, result)
     }
 
@@ -244,15 +265,8 @@ impl WorkerStore {
             .verify_slice(now, &self.catalog, &self.directory);
         self.recover_from_error(now, result)?;
 
-        let is_saving = self
-            .session
-            .as_ref()
-            .is_some_and(Session::has_unsaved_deltas);
-        let write_deadline = if is_saving {
-            Some(now.max(self.get_next_save_time(view)))
-        } else {
-            self.replicator.get_download_deadline(now)
-        };
+        let write_deadline = (self.get_save_deadline(now, view))
+            .or_else(|| self.replicator.get_download_deadline(now));
         let is_space_needed = || {
             (self
                 .directory
@@ -310,24 +324,33 @@ impl WorkerStore {
         (self.save_time).max(self.saved_at + select_save_pause(uncommitted.count()))
     }
 
-    fn try_write_slices(
+    /// Returns when the next slice of the unsaved deltas is due, if there are any.
+    fn get_save_deadline(&self, now: Instant, view: &ClusterView) -> Option<Instant> {
+        let session = (self.session.as_ref()).filter(|session| session.has_unsaved_deltas())?;
+        let deadline = match session.has_unencoded_backlog() {
+            true => now,
+            false => now.max(self.get_next_save_time(view)),
+        };
+        Some(deadline.max(self.write_time))
+    }
+
+    fn try_save_slices(
         &mut self,
         now: Instant,
         view: &ClusterView,
-        outbox: &mut Outbox,
+        slice_count: usize,
     ) -> Result<(), RunError> {
         let _scope = self.enter_worker_scope();
-        if (self.session.as_ref()).is_some_and(Session::has_unsaved_deltas)
-            && now >= self.get_next_save_time(view)
-            && let Some(session) = &mut self.session
-        {
-            self.saved_run = session.save_slice(&self.directory)?;
+        let is_write_due = now >= self.get_next_save_time(view);
+        let Some(session) = &mut self.session else {
+            return Ok(());
+        };
+        for _ in 0..slice_count {
+            session.encode_backlog_slice();
+            if is_write_due && self.saved_run.is_none() {
+                self.saved_run = session.save_slice(&self.directory)?;
+            }
         }
-        let is_masked = self.has_twin && view.workers[self.worker].primary != self.node;
-        let is_urgent = self.is_restoring() && !is_masked;
-        let (catalog, directory) = (&self.catalog, &self.directory);
-        self.downloaded_run =
-            (self.replicator).advance_download(now, is_urgent, catalog, directory, outbox)?;
         Ok(())
     }
 
@@ -338,7 +361,6 @@ impl WorkerStore {
         view: &ClusterView,
         outbox: &mut Outbox,
     ) -> Result<(), RunError> {
-        let _scope = self.enter_worker_scope();
         if let Some((run, session)) = self.saved_run.take().zip(self.session.as_mut()) {
             let run = session.commit_delta(run)?;
             self.is_following &= Some(run.id.checkpoint.epoch) <= view.checkpoint_epoch();

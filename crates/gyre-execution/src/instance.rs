@@ -41,6 +41,10 @@ const MAX_STEP_COUNT: usize = 4096;
 /// The unsaved checkpoints at which the instance stops taking input, which bounds their memory.
 const MAX_UNSAVED_CHECKPOINTS: usize = 2;
 
+/// That limit while the node uses less than half of its memory. It covers the large checkpoints
+/// after a load or after skipped ones, which arrive faster than a disk writes them.
+const MAX_BUFFERED_CHECKPOINTS: usize = 16;
+
 /// How long spilling stops after the store has run out of space. It covers several of its retries.
 const SPILL_SUSPENSION: Duration = Duration::from_secs(5);
 
@@ -103,6 +107,8 @@ pub struct Instance {
     progress: ProgressMonitor,
     flush_scheduler: FlushScheduler,
     unsaved_checkpoint_count: usize,
+    /// The `unsaved_checkpoint_count` at which the instance stops taking input.
+    max_unsaved_count: usize,
     /// When batches may be spilled again.
     spill_resume_time: Instant,
     /// Whether the instance pauses, because its batches fit neither on the disk nor in memory.
@@ -213,6 +219,7 @@ impl Instance {
             progress: ProgressMonitor::new(first_epoch, context.clock.now()),
             flush_scheduler: FlushScheduler::default(),
             unsaved_checkpoint_count: 0,
+            max_unsaved_count: MAX_UNSAVED_CHECKPOINTS,
             spill_resume_time: Instant::ZERO,
             is_out_of_space: false,
             restored_byte_count: start.restored_byte_count,
@@ -364,6 +371,18 @@ impl Instance {
             && (limit.measure_usage()).is_some_and(|it| it.is_filled_by_batches(excess_bytes));
     }
 
+    /// Lets epochs continue beside further unsaved checkpoints, unless memory or disk space is short.
+    pub fn limit_unsaved_checkpoints(&mut self, now: Instant, limit: MemoryLimit) {
+        let can_buffer = self.unsaved_checkpoint_count >= MAX_UNSAVED_CHECKPOINTS
+            && now >= self.spill_resume_time
+            && (limit.measure_usage())
+                .is_some_and(|usage| usage.resident_bytes < usage.limit_bytes / 2);
+        self.max_unsaved_count = match can_buffer {
+            true => MAX_BUFFERED_CHECKPOINTS,
+            false => MAX_UNSAVED_CHECKPOINTS,
+        };
+    }
+
     /// Handles a message from the instance `from`, and returns whether this instance can continue.
     /// Only a rebuild cannot, if `from` needs batches that it has discarded.
     ///
@@ -484,7 +503,7 @@ impl Instance {
     ) -> Result<bool, Fatal> {
         // The base group stops at its input instead, and no other group can get ahead of it.
         let has_to_save =
-            self.feed.is_none() && self.unsaved_checkpoint_count > MAX_UNSAVED_CHECKPOINTS;
+            self.feed.is_none() && self.unsaved_checkpoint_count > self.max_unsaved_count;
         let replay_end_epoch = self.expected_digests.get_end_epoch();
         self.worker.limit_epochs(match has_to_save {
             true => 0,
@@ -538,7 +557,7 @@ impl Instance {
             .add((end_time - start_time).as_micros() as u64);
         let position = self.progress.update_position(&self.worker, end_time);
         self.monitor_wait(start_time, end_time);
-        if self.unsaved_checkpoint_count < MAX_UNSAVED_CHECKPOINTS
+        if self.unsaved_checkpoint_count < self.max_unsaved_count
             && let Some(feed) = &mut self.feed
         {
             let awaited_epochs = self.input_rewriter.get_awaited_epochs(&self.worker);
@@ -655,7 +674,7 @@ impl Instance {
             .spilled_batch_bytes
             .set(self.publisher.retention_mut().log.count_spilled_bytes());
         let mut wait = self.progress.describe_wait(&self.worker, self.index, now);
-        if self.unsaved_checkpoint_count >= MAX_UNSAVED_CHECKPOINTS {
+        if self.unsaved_checkpoint_count >= self.max_unsaved_count {
             wait.has_unsaved_checkpoints = true;
             let explanation = "its checkpoints are not saved yet; the node's disk is full or slow";
             wait.explanation.get_or_insert(explanation.into());

@@ -636,6 +636,7 @@ impl WorkerService {
                 let backlog = input_count.saturating_sub(count_epochs(self.complete_epoch));
                 (self.context.copy_budget).record_backlog(now.since_origin(), backlog);
                 instance.check_batch_space(self.memory_limit);
+                instance.limit_unsaved_checkpoints(now, self.memory_limit);
                 instance.repeat_start_announcement(now, &self.view, outbox);
                 let next_epoch = count_epochs(instance.get_retired_epoch());
                 (self.recomputation).fetch_remaining_summaries(next_epoch, &self.plan, outbox);

@@ -40,7 +40,8 @@ pub trait FileSystem: Debug + Send + Sync {
     /// Makes earlier creations, renames and removals of files directly under `path` durable.
     fn sync_directory(&self, path: &Path) -> io::Result<()>;
 
-    /// Runs `tasks` at the same time, so that their syncs wait for the device together.
+    /// Runs `tasks` at the same time, so that they use several cores and their syncs wait for the
+    /// device together. A single task runs on the calling thread.
     fn run_concurrently(&self, tasks: &mut [&mut (dyn FnMut() + Send)]);
 
     /// Returns the capacity and free space of the underlying device.

@@ -25,5 +25,5 @@ mod simulated;
 
 pub use atomic_file::{FileFormat, read_atomic_file, write_atomic_file};
 pub use file_system::{DiskSpace, File, FileSystem, SECTOR_BYTES, corruption_error, is_corruption};
-pub use os::OsFileSystem;
+pub use os::{OsFileSystem, TASK_THREAD_NAME};
 pub use simulated::{DiskImage, DiskStatistics, SimulatedFileSystem};

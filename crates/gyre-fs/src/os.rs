@@ -13,6 +13,9 @@ use crate::{DiskSpace, File, FileSystem};
 /// The most threads of [`FileSystem::run_concurrently`].
 const MAX_THREAD_COUNT: usize = 32;
 
+/// The name of the threads that [`FileSystem::run_concurrently`] starts.
+pub const TASK_THREAD_NAME: &str = "store-task";
+
 /// A directory of the operating system's file system.
 #[derive(Clone, Debug)]
 pub struct OsFileSystem {
@@ -92,8 +95,10 @@ impl FileSystem for OsFileSystem {
         let run_tasks = || std::iter::from_fn(take_task).for_each(|task| task());
         std::thread::scope(|scope| {
             // The other threads run the tasks of one that cannot be started.
-            (1..thread_count)
-                .for_each(|_| _ = std::thread::Builder::new().spawn_scoped(scope, run_tasks));
+            for _ in 1..thread_count {
+                let builder = std::thread::Builder::new().name(TASK_THREAD_NAME.to_owned());
+                _ = builder.spawn_scoped(scope, run_tasks);
+            }
             run_tasks();
         });
     }

@@ -34,7 +34,7 @@ pub(super) use reader::{RunError, RunReader, RunVerifier, list_tables};
 pub(super) use record::{Key, RunRecord};
 #[cfg(test)]
 pub(super) use writer::MAX_FRAME_LENGTH;
-pub(super) use writer::{PendingFile, RunWriter, SealedRun};
+pub(super) use writer::{PendingFile, RunWriter, SYNC_LENGTH, SealedRun};
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYRE_RUN",

@@ -21,7 +21,7 @@ pub const MAX_FRAME_LENGTH: usize = 4 << 20;
 
 /// The unsynced bytes at which a file is synced. One large sync would delay the input log's syncs
 /// on the same device.
-const SYNC_LENGTH: u64 = 2 << 20;
+pub const SYNC_LENGTH: u64 = 2 << 20;
 
 /// A file under a temporary name, which is removed unless the file is committed.
 pub struct PendingFile {

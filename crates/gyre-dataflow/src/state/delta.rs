@@ -147,11 +147,16 @@ impl TableDelta {
 
     /// Postpones the changes that `write` makes, which then follow all immediate ones.
     ///
-    /// A cluster calls `write` on the store's thread. An operator can therefore hand over raw data
+    /// A cluster calls `write` on a thread of the store. An operator can therefore hand over raw data
     /// and leave its sorting and encoding to a time when the worker is idle.
     pub fn defer(&mut self, write: impl Fn(&mut Self) + Send + Sync + 'static) {
         self.deferred_changes
             .push_back(DeferredChanges(Arc::new(write)));
+    }
+
+    /// Returns whether [`Self::write_deferred`] has anything to do.
+    pub fn has_deferred(&self) -> bool {
+        !self.deferred_changes.is_empty()
     }
 
     /// Makes the oldest deferred changes, and returns whether there were any.

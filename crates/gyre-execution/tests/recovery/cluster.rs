@@ -78,8 +78,8 @@ pub struct Cluster {
 }
 
 thread_local! {
-    /// Whether all nodes measure 87% of their memory limit. Otherwise they measure nothing.
-    pub static IS_MEMORY_EXHAUSTED: Cell<bool> = const { Cell::new(false) };
+    /// The percentage of their memory limit that all nodes measure, if they measure anything.
+    pub static MEMORY_PERCENT: Cell<Option<u64>> = const { Cell::new(None) };
 }
 
 impl Cluster {
@@ -307,9 +307,9 @@ impl Cluster {
             random_seed: self.random.random(),
             metrics: self.metrics[node_index].clone(),
             measure_memory: || {
-                IS_MEMORY_EXHAUSTED.get().then_some(MemoryReading {
-                    resident_bytes: 87 << 20,
-                    available_bytes: 13 << 20,
+                MEMORY_PERCENT.get().map(|percent| MemoryReading {
+                    resident_bytes: percent << 20,
+                    available_bytes: (100 - percent) << 20,
                     mappable_bytes: u64::MAX,
                 })
             },

@@ -117,6 +117,26 @@ fn checkpoints_are_copied_between_stores_that_answer_slowly() {
 }
 
 #[test]
+fn epochs_wait_for_a_slow_store_only_without_spare_memory_or_after_many_checkpoints() {
+    // Returns the checkpoint intervals that complete while the store saves nothing.
+    let count_intervals = |memory_percent| {
+        cluster::MEMORY_PERCENT.set(Some(memory_percent));
+        let mut cluster = create_cluster(1, SMALL, 0);
+        cluster.commit_epochs(1);
+        (cluster.store_poll_times).insert(NodeId(0), Duration::from_secs(60));
+        cluster.epoch_count += 30 * cluster::CHECKPOINT_INTERVAL;
+        cluster.run_for(Duration::from_secs(30));
+        let interval_count = cluster.outputs.len() as u64 / cluster::CHECKPOINT_INTERVAL;
+        cluster.store_poll_times.clear();
+        cluster.commit_epochs(1);
+        interval_count
+    };
+    // Input that was granted before the limit was reached can span one more interval.
+    let counts = [49, 50].map(count_intervals);
+    assert!(matches!(counts, [16..=17, 2..=3]), "{counts:?}");
+}
+
+#[test]
 fn replay_exceeds_the_window_and_reads_spilled_batches() {
     for seed in [5, 6] {
         let mut cluster = create_cluster(2, LARGE, seed);
@@ -393,7 +413,7 @@ fn recovery_is_confined_after_the_first_checkpoint_on_short_disks() {
 fn workers_that_pause_with_unspilled_batches_resume_once_the_disks_have_space() {
     let mut cluster = run_out_of_space(0, &[0, 1, 2, 3]);
     assert!(cluster.get_metric(0, "worker_resident_batch_bytes") > 4 << 20);
-    cluster::IS_MEMORY_EXHAUSTED.set(true);
+    cluster::MEMORY_PERCENT.set(Some(87));
     cluster.epoch_count += 1;
     cluster.run_for(Duration::from_secs(2));
     cluster.epoch_count += 1;
@@ -416,7 +436,7 @@ fn paused_workers_spill_until_only_min_free_disk_bytes_are_left() {
     (cluster.disks.iter()).for_each(|it| it.set_capacity(capacity_bytes));
     cluster.run_for(Duration::from_secs(1));
     assert!(cluster.get_metric(0, "worker_resident_batch_bytes") > 4 << 20);
-    cluster::IS_MEMORY_EXHAUSTED.set(true);
+    cluster::MEMORY_PERCENT.set(Some(87));
     cluster.complete_epochs(3);
     cluster.run_until(|cluster| cluster.get_metric(0, "worker_resident_batch_bytes") < 4 << 20);
 }

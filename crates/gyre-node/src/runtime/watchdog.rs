@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use gyre_fs::TASK_THREAD_NAME;
 use gyre_protocol::ServiceId;
 use parking_lot::Mutex;
 
@@ -62,6 +63,7 @@ impl Watchdog {
                 && cpu_time == thread.cpu_time
                 && thread.mailbox.is_busy()
                 && !thread.stat_path.as_deref().is_some_and(is_runnable)
+                && !(*service == ServiceId::Store && is_any_store_task_runnable())
             {
                 thread.stalled_sample_count += 1;
             } else {
@@ -87,6 +89,15 @@ fn is_runnable(path: &Path) -> bool {
     let stat = std::fs::read_to_string(path).unwrap_or_default();
     // The state follows the thread's name, which is in parentheses and may contain them.
     (stat.rsplit_once(") ")).is_some_and(|(_, fields)| fields.starts_with('R'))
+}
+
+/// Returns whether a thread to which the store has passed a task is running or waits for a core.
+fn is_any_store_task_runnable() -> bool {
+    let threads = std::fs::read_dir("/proc/self/task").into_iter().flatten();
+    threads.flatten().map(|entry| entry.path()).any(|path| {
+        let name = std::fs::read_to_string(path.join("comm")).unwrap_or_default();
+        name.trim_end() == TASK_THREAD_NAME && is_runnable(&path.join("stat"))
+    })
 }
 
 /// The processor clock of one thread, if the system has such clocks.
@@ -174,6 +185,24 @@ mod tests {
             }
             (0..STUCK_SAMPLE_COUNT).for_each(|_| watchdog.sample_threads());
             assert_eq!(watchdog.list_stuck_services(), []);
+        });
+    }
+
+    #[test]
+    fn store_that_waits_for_a_computing_task_is_not_stuck() {
+        let (watchdog, (sender, receiver)) = (&Watchdog::default(), channel::<()>());
+        let sample_threads = move || {
+            (0..10 * STUCK_SAMPLE_COUNT).for_each(|_| watchdog.sample_threads());
+            watchdog.list_stuck_services()
+        };
+        std::thread::scope(|scope| {
+            let (_sender, mailbox) = (sender, create_mailbox(true));
+            let wait = move || receiver.recv();
+            scope.spawn(move || watchdog.monitor_service(ServiceId::Store, &mailbox, wait));
+            wait_until("a stuck store", || !sample_threads().is_empty());
+            let builder = std::thread::Builder::new().name(TASK_THREAD_NAME.to_owned());
+            let task = builder.spawn_scoped(scope, sample_threads).unwrap();
+            assert_eq!(task.join().unwrap(), []);
         });
     }
 

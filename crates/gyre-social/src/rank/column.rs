@@ -1,6 +1,6 @@
 //! The checkpoints of arrays of masses or ranks.
 
-use std::cell::RefCell;
+use std::sync::Mutex;
 
 use bytes::Bytes;
 use gyre_dataflow::{DecodeError, StateWriter, TableDelta};
@@ -12,9 +12,17 @@ use super::narrow_array::{BLOCK_LENGTH, Cell, NarrowArray};
 use super::plan::Slot;
 use crate::state::{LargeArray, RollingSnapshot, SnapshotRecord};
 
-thread_local! {
-    /// The working memory for encoding logs. Its page faults would take as long as the encoding.
-    static LOG_SUMS: RefCell<ChangeSums> = RefCell::default();
+/// Unused working memory for encoding logs, whose page faults would take as long as the encoding.
+/// The threads that encode them are short-lived.
+static SPARE_SUMS: Mutex<Vec<ChangeSums>> = Mutex::new(Vec::new());
+
+/// Returns one list with the sums of the lists of `log`.
+fn consolidate_log(log: &[Bytes]) -> Bytes {
+    let lock_spares = || SPARE_SUMS.lock().expect("no holder of the lock panics");
+    let mut sums = lock_spares().pop().unwrap_or_default();
+    let list = sums.consolidate_lists(log);
+    lock_spares().push(sums);
+    list
 }
 
 /// A checkpointed [`NarrowArray`].
@@ -81,10 +89,7 @@ impl<C: Cell> Column<C> {
         // The sizes are estimates: sums take half the bytes of their terms, and a mass four bits.
         let put_log = |table: &mut TableDelta, key: Vec<u8>| {
             let byte_count = count_bytes(&log) / 2;
-            table.defer(move |table| {
-                let list = LOG_SUMS.with_borrow_mut(|sums| sums.consolidate_lists(&log));
-                table.put(&key, &list);
-            });
+            table.defer(move |table| table.put(&key, &consolidate_log(&log)));
             byte_count
         };
         let put_block = |table: &mut TableDelta, key: [u8; 9], number| {
