@@ -214,3 +214,8 @@ Question: has the redesign hurt machines of one core, where 0.2.0 needed 400 wit
 Nothing was refused, and the last epoch equals the reference. Workers were busy for a quarter of the time, in 1.6 GB each, and the median machine lost 2% of its time, the worst 23%. I did not examine the slow epochs.
 
 The benchmark's report counted no checkpoint, although the status showed commits about every 135 s. Its count seems to come from the storage nodes, which its clients contact.
+
+## The scenarios
+
+Question: what are the five scenarios' freshness and a new view's first result at the full load on 15 machines? Those scenarios add rounds, and a round between processes of one machine lacks the 10 ms
+that dominate here. The smallest cluster is again 15 machines and four clients.
