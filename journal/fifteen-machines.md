@@ -219,3 +219,19 @@ The benchmark's report counted no checkpoint, although the status showed commits
 
 Question: what are the five scenarios' freshness and a new view's first result at the full load on 15 machines? Those scenarios add rounds, and a round between processes of one machine lacks the 10 ms
 that dominate here. The smallest cluster is again 15 machines and four clients.
+
+The build was `a759cf8c`, with default settings and the seeds 47713 and 58207. The working machines lost 5% to 15% of their time, and none was replaced. Each run began 15 s after the previous one.
+Cells cover all four clients, from second 10 to 50 for a scenario. The window was 10% to 100% full. Nothing was refused, and no query failed.
+
+| Run | Freshness p50 / p99 / greatest, ms | Longest gap, ms |
+|---|---|---|
+| No scenario, for 80 s | 643 / 942 / 1,187 | 450 |
+| `chain` | 606 / 860 / 1,007 | 282 |
+| `bot-tree` | 630 / 1,044 / 1,671 | 310 |
+| `dominant-author`, at 4.5 million events/s for 30 s | 770 / 1,269 / 1,703 | 790 |
+| `celebrity` | 647 / 1,531 / 2,195 | 648 |
+| One view at a time | 630 / 880 / 991 | 379 |
+| `merge-split`, after a load of its own with 2.5 billion edges | 753 / 1,236 / 1,646 | 562 |
+
+The standard load alone takes nearly the whole second, so only `chain` meets it. `celebrity` is slow only in the 10 s in which the top account gains its million followers. `merge-split` was already at 1.4 s before its scenario began, soon after the load.
+I profiled none of them. From `gyre view apply` until `gyre query view` answered took 802 to 1,120 ms for five views; three of those overflowed, and two had no group.
