@@ -155,7 +155,8 @@ fn slow_disk_of_a_log_leader_delays_announcements_only_until_the_handover() {
             "seed {seed}: {gaps:?}"
         );
     };
-    std::thread::scope(|scope| _ = [1, 11].map(|seed| scope.spawn(move || check_seed(seed))));
+    let seeds = [1, 3, 11, 40];
+    std::thread::scope(|scope| _ = seeds.map(|seed| scope.spawn(move || check_seed(seed))));
 }
 
 /// Its epochs last 20 ms, and its `batch_window_bytes` is 256.

@@ -301,8 +301,9 @@ impl<S: StateMachine> Groups<S> {
             self.process_ready_replicas()?;
         }
         self.send_paced_appends(now);
-        self.is_sync_postponed = self.shared.wal.needs_sync();
-        self.is_maintenance_due = !self.is_sync_postponed
+        let needs_sync = self.shared.wal.needs_sync();
+        self.is_sync_postponed = needs_sync && !self.is_awaiting_successor();
+        self.is_maintenance_due = !needs_sync
             && !self.is_waiting_for_space
             && (self.is_checkpoint_due(now) || self.find_fullest_replica().is_some());
         Ok(())
@@ -350,7 +351,14 @@ impl<S: StateMachine> Groups<S> {
     }
 
     fn is_sync_due(&self) -> bool {
-        self.shared.wal.needs_sync() && !(self.is_out_of_space && self.is_waiting_for_space)
+        self.shared.wal.needs_sync()
+            && !(self.is_out_of_space && self.is_waiting_for_space)
+            && !self.is_awaiting_successor()
+    }
+
+    /// Returns whether syncs wait for a handover, which a slow disk would otherwise delay.
+    fn is_awaiting_successor(&self) -> bool {
+        self.replicas.values().any(Replica::is_awaiting_successor)
     }
 
     fn sync_wal(&mut self, now: Duration) -> io::Result<()> {

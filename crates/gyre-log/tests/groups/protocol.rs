@@ -261,3 +261,39 @@ fn replacement_can_be_reverted_after_a_restart_at_any_step() {
         (0..4).for_each(|node| network.restart_node(node).unwrap());
     });
 }
+
+/// Returns a group whose leader 0 has just sent an entry and begun a handover to node 1, and its sync count.
+fn start_handover_with_unsynced_entry() -> (Network, u64) {
+    let mut network = Network::start(&[0, 1, 2]);
+    network.run_ticks(4);
+    network.set_placement(&[1, 0, 2]);
+    network.propose_command(8);
+    let sync_count = network.nodes[&0].get_disk_activity().sync_count;
+    network.now += TICK;
+    network.poll_node(0);
+    assert_eq!(network.nodes[&0].get_leader_term(GROUP), None);
+    (network, sync_count)
+}
+
+#[test]
+fn handover_does_not_wait_for_a_sync_of_the_leader() {
+    let (mut network, sync_count) = start_handover_with_unsynced_entry();
+    let term = network.get_status(1).term;
+    while network.get_status(1).term == term {
+        assert_eq!(network.nodes[&0].get_disk_activity().sync_count, sync_count);
+        (0..3).for_each(|node| network.poll_node(node));
+        for packet in std::mem::take(&mut network.packets) {
+            network.deliver_packet(packet);
+        }
+    }
+    network.wait_until_converged();
+}
+
+#[test]
+fn handover_to_a_silent_node_postpones_syncs_for_one_tick() {
+    let (mut network, sync_count) = start_handover_with_unsynced_entry();
+    network.isolated_node = Some(1);
+    network.now += TICK;
+    (0..2).for_each(|_| network.poll_node(0));
+    assert!(network.nodes[&0].get_disk_activity().sync_count > sync_count);
+}

@@ -218,6 +218,17 @@ impl<S: StateMachine> Replica<S> {
         self.leadership.as_ref().is_some_and(|it| it.is_commit_late)
     }
 
+    /// Returns whether a transfer has started at the latest tick, and its target has yet to
+    /// acknowledge the last entry, after which it is told to campaign.
+    pub fn is_awaiting_successor(&self) -> bool {
+        let raft = &self.raw_node.raft;
+        let progress = raft.lead_transferee.and_then(|id| raft.prs().get(id));
+        progress.is_some_and(|progress| progress.matched < raft.raft_log.last_index())
+            && (self.leadership.as_ref()).is_some_and(|leadership| {
+                leadership.transfer_started_tick == Some(leadership.tick_count)
+            })
+    }
+
     pub fn iterate_paced_appends(&self) -> impl Iterator<Item = (&NodeId, &PacedAppends)> {
         self.leadership.iter().flat_map(|it| &it.paced_appends)
     }
