@@ -335,14 +335,7 @@ pub(crate) mod tests {
         scenario.settings.max_epochs_in_flight = 2;
         scenario.settings.catch_up_timeout = Duration::from_secs(20);
         run_scenario_script(scenario, None, async |handle| {
-            let request = DeploymentRequest {
-                layout: Grid::new(&[6]).into(),
-                copy_count: 1,
-                node_count: 6,
-                job: None,
-                window_epochs: 3000,
-                ..draw_request(handle)
-            };
+            let request = draw_layout_request(handle, 6, 1);
             send_request(handle, || request.clone()).await?;
             expect_takeover(handle).await?;
 
@@ -358,6 +351,30 @@ pub(crate) mod tests {
         });
     }
 
+    /// Returns a request that keeps the job, and gives each copy of each worker a node of its own.
+    fn draw_layout_request(
+        handle: &WorldHandle,
+        worker_count: usize,
+        copy_count: usize,
+    ) -> DeploymentRequest {
+        DeploymentRequest {
+            layout: Grid::new(&[worker_count]).into(),
+            copy_count,
+            node_count: worker_count * copy_count,
+            job: None,
+            window_epochs: 3000,
+            ..draw_request(handle)
+        }
+    }
+
+    /// Sends `request` once, and returns as soon as its candidate is placed.
+    async fn start_candidate(handle: &WorldHandle, request: DeploymentRequest) {
+        (administer(handle, AdminCommand::Deploy(request, RequiredHistory::None)).await).unwrap();
+        while get_view(handle).project_other().is_none() {
+            handle.sleep_millis(0..1).await;
+        }
+    }
+
     /// Deploys a candidate that starts 120 epochs behind, and whose rate depends on `network_delay`.
     /// The epochs are too long to be lengthened. `check_outcome` gets the last view and the duration.
     fn deploy_trailing_candidate(network_delay: Duration, check_outcome: fn(&ClusterView, u64)) {
@@ -371,13 +388,8 @@ pub(crate) mod tests {
         run_scenario_script(scenario, None, async move |handle| {
             handle.sleep(Duration::from_secs(60)).await;
             let request = DeploymentRequest {
-                layout: Grid::new(&[6]).into(),
-                copy_count: 1,
-                node_count: 6,
-                job: None,
-                window_epochs: 3000,
                 can_coalesce: false,
-                ..draw_request(handle)
+                ..draw_layout_request(handle, 6, 1)
             };
             send_request(handle, || request.clone()).await?;
             let mut seconds = 0;
@@ -422,19 +434,10 @@ pub(crate) mod tests {
                     handle.sleep(Duration::from_secs(12)).await;
                 }
                 let request = DeploymentRequest {
-                    layout: Grid::new(&[1]).into(),
-                    copy_count: 2,
-                    node_count: 2,
-                    job: None,
-                    window_epochs: 3000,
                     can_coalesce,
-                    ..draw_request(handle)
+                    ..draw_layout_request(handle, 1, 2)
                 };
-                (administer(handle, AdminCommand::Deploy(request, RequiredHistory::None)).await)
-                    .unwrap();
-                while get_view(handle).project_other().is_none() {
-                    handle.sleep_millis(0..1).await;
-                }
+                start_candidate(handle, request).await;
                 let rollout = get_view(handle).deployments.rollout.clone().unwrap();
                 assert_eq!(rollout.is_coalescing, can_coalesce);
                 let candidate = get_view(handle).project_other().unwrap();
@@ -492,19 +495,10 @@ pub(crate) mod tests {
         let report = run_scenario_script(scenario, None, async |handle| {
             handle.sleep(Duration::from_secs(120)).await;
             let request = DeploymentRequest {
-                layout: Grid::new(&[1]).into(),
-                copy_count: 2,
-                node_count: 2,
-                job: None,
-                window_epochs: 3000,
                 can_coalesce: false,
-                ..draw_request(handle)
+                ..draw_layout_request(handle, 1, 2)
             };
-            (administer(handle, AdminCommand::Deploy(request, RequiredHistory::None)).await)
-                .unwrap();
-            while get_view(handle).project_other().is_none() {
-                handle.sleep_millis(0..1).await;
-            }
+            start_candidate(handle, request).await;
             let copy = get_view(handle).project_other().unwrap().workers[0].copy;
             // It stays near the start of the log, while its twin commits checkpoints alone.
             handle.world().machines[copy.unwrap().0 as usize].slowdown = 5000;
@@ -576,19 +570,8 @@ pub(crate) mod tests {
     #[test]
     fn latest_epoch_stays_readable_after_a_takeover_with_a_long_backlog() {
         run_script(0, None, async |handle| {
-            let request = DeploymentRequest {
-                layout: Grid::new(&[1]).into(),
-                copy_count: 1,
-                node_count: 1,
-                job: None,
-                window_epochs: 3000,
-                ..draw_request(handle)
-            };
-            (administer(handle, AdminCommand::Deploy(request, RequiredHistory::None)).await)
-                .unwrap();
-            while get_view(handle).project_other().is_none() {
-                handle.sleep_millis(0..1).await;
-            }
+            let request = draw_layout_request(handle, 1, 1);
+            start_candidate(handle, request).await;
             // The candidate computes the backlog while no metadata quorum can make it active.
             handle.sleep(Duration::from_millis(5)).await;
             let view = get_view(handle).project_other().unwrap();

@@ -126,15 +126,8 @@ pub fn build_cluster(active_count: u32, spare_count: u32, worker_count: usize) -
     });
     ClusterConfig {
         cluster_id: ClusterId(1),
-        regions: Vec::new(),
-        copy_count: 1,
-        restored_partition_count: None,
-        planned_partition_count: None,
-        has_mixed_roles: false,
-        is_from_release_0_3_or_later: true,
         seed: 1,
         grid: gyre_dataflow::Grid::for_worker_count(worker_count),
-        job_identity: Vec::new(),
-        initial_members: initial_members.collect(),
+        ..ClusterConfig::generate(initial_members.collect(), worker_count, Vec::new())
     }
 }
