@@ -336,48 +336,105 @@ fn view_whose_accounts_might_not_fit_in_memory_is_refused() {
     assert_eq!(page.expect_json()["overflow"], true);
 }
 
-/// The graph grows until input is refused. An unfollow, which is still accepted, then makes all of it match.
+/// One node whose graph is the seed 0, which follows account 1, which follows all others. Its view was
+/// defined on an empty graph, and matches those accounts only once the seed unfollows.
+struct StarWithView {
+    cluster: Cluster,
+    api: Api,
+    limit_bytes: u64,
+    account_count: u64,
+    batch_length: u64,
+}
+
+fn create_edge_event(kind: &str, source: u64, target: u64) -> Value {
+    json!({"type": kind, "source": source, "target": target})
+}
+
+impl StarWithView {
+    fn start(limit_bytes: u64) -> Self {
+        let options = format!("--set memory_limit_bytes={limit_bytes}");
+        let cluster = Cluster::start_with_files(1, &[], &options);
+        let api = cluster.get_api(0);
+        api.complete_epoch();
+        send_rule(&api, "a", Some(&json!({"where": "rank_units = 0"}))).expect_json();
+        let seed = json!({"type": "add_seed", "source": 0});
+        api.send_events("/v1/events", [seed, create_edge_event("follow", 0, 1)]);
+        Self {
+            cluster,
+            api,
+            limit_bytes,
+            account_count: 2,
+            batch_length: 8_000,
+        }
+    }
+
+    /// Adds accounts until there are `account_count`, or a refusal satisfies `is_final`. Any other refusal
+    /// is retried with a shorter batch. Returns whether all accounts were accepted.
+    fn grow_to(&mut self, account_count: u64, is_final: impl Fn(&str) -> bool) -> bool {
+        while self.account_count < account_count {
+            let description = format!("the acceptance of account {}", self.account_count);
+            let accepted_end = wait_for(&description, || {
+                let end = account_count.min(self.account_count + self.batch_length);
+                let lines = (self.account_count..end)
+                    .map(|target| format!("{}\n", create_edge_event("follow", 1, target)));
+                match memory::send_batch(&self.api, &String::from_iter(lines)) {
+                    Ok(_) => return Some(Some(end)),
+                    Err(message) if is_final(&message) => return Some(None),
+                    Err(_) => self.batch_length = (self.batch_length / 2).max(125),
+                }
+                None
+            });
+            let Some(end) = accepted_end else {
+                return false;
+            };
+            self.account_count = end;
+        }
+        true
+    }
+
+    /// Makes all accounts match in one epoch, which must neither wait for memory nor exceed the limit.
+    fn match_all_accounts(&self) {
+        let api = &self.api;
+        let receipt = api.send_events("/v1/events", [create_edge_event("unfollow", 0, 1)]);
+        wait_until("the epoch of the unfollow", || {
+            let status = api.get_with_retries("/v1/status").expect_json();
+            let causes = status["blocked_on"].to_string();
+            assert!(
+                !causes.contains("memory limit"),
+                "the view waits for memory: {causes}"
+            );
+            status["complete_epoch"].as_u64() >= receipt["epoch"].as_u64()
+        });
+        let views = (api.get_with_retries("/v1/epochs/latest/views")).expect_json();
+        assert_eq!(views["views"][0]["account_count"], self.account_count - 1);
+        let peak_bytes = memory::read_process_bytes(self.cluster.get_pid(0), "VmHWM:");
+        assert!(peak_bytes < self.limit_bytes, "peak_bytes is {peak_bytes}");
+    }
+}
+
+fn is_refused_for_view(message: &str) -> bool {
+    message.contains("its views need")
+}
+
+/// The reserve for this graph is 679 MiB.
+#[test]
+fn graph_whose_view_fits_in_memory_is_accepted_and_can_match_at_once() {
+    let mut star = StarWithView::start(1280 << 20);
+    let is_accepted = star.grow_to(400_000, is_refused_for_view);
+    assert!(is_accepted, "refused at {} accounts", star.account_count);
+    star.match_all_accounts();
+}
+
+/// The reserve is 85 MiB for 50,000 accounts, and exceeds 90% of the limit for 140,000.
 #[test]
 fn view_that_was_defined_on_an_empty_graph_does_not_stop_the_job() {
-    let options = format!("--set memory_limit_bytes={}", memory::LIMIT_BYTES);
-    let cluster = Cluster::start_with_files(1, &[], &options);
-    let api = cluster.get_api(0);
-    api.complete_epoch();
-    send_rule(&api, "a", Some(&json!({"where": "rank_units = 0"}))).expect_json();
-    let create_edge =
-        |kind, source, target| json!({"type": kind, "source": source, "target": target});
-    let seed = json!({"type": "add_seed", "source": 0});
-    api.send_events("/v1/events", [seed, create_edge("follow", 0, 1)]);
-    let (mut account_count, mut batch_length) = (2, 8_000);
-    let refusal = wait_for("a refusal of the smallest batch", || {
-        let targets = account_count..account_count + batch_length;
-        let lines = targets.map(|target| format!("{}\n", create_edge("follow", 1, target)));
-        match memory::send_batch(&api, &String::from_iter(lines)) {
-            Ok(_) => account_count += batch_length,
-            Err(message) if batch_length == 125 => return Some(message),
-            Err(_) => batch_length /= 2,
-        }
-        None
-    });
-    assert!(account_count > 40_000, "{account_count}: {refusal}");
+    let mut star = StarWithView::start(memory::LIMIT_BYTES);
+    star.grow_to(50_000, |_| false);
+    let is_accepted = star.grow_to(140_000, is_refused_for_view);
+    assert!(!is_accepted, "the graph has outgrown the view's reserve");
+    star.match_all_accounts();
 
-    let receipt = api.send_events("/v1/events", [create_edge("unfollow", 0, 1)]);
-    wait_until("the epoch of the unfollow", || {
-        let status = api.get_with_retries("/v1/status").expect_json();
-        let causes = status["blocked_on"].to_string();
-        assert!(
-            !causes.contains("memory limit"),
-            "the view waits for memory: {causes}"
-        );
-        status["complete_epoch"].as_u64() >= receipt["epoch"].as_u64()
-    });
-    let views = api
-        .get_with_retries("/v1/epochs/latest/views")
-        .expect_json();
-    assert_eq!(views["views"][0]["account_count"], account_count - 1);
-    assert!(refusal.contains("its views need"), "{refusal}");
-    memory::assert_within_limit(&[cluster.get_pid(0)]);
-
-    send_rule(&api, "a", None).expect_json();
-    api.send_events("/v1/events", [create_edge("follow", 2, 3)]);
+    send_rule(&star.api, "a", None).expect_json();
+    star.batch_length = 8_000;
+    star.grow_to(140_000, |_| false);
 }
