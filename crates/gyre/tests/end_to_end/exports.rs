@@ -1,5 +1,7 @@
 //! Exports that outlast their epochs, and of old epochs.
 
+use std::io::Read;
+
 use gyre_model::mix;
 use reqwest::Method;
 use serde_json::json;
@@ -182,6 +184,40 @@ fn download_over_http_1_0_needs_an_end_marker() {
             "{path}: {reply}"
         );
         assert!(reply.ends_with(expected_end), "{path}: {reply}");
+    }
+}
+
+#[test]
+fn download_whose_epoch_expires_ends_with_an_error_and_without_its_end_marker() {
+    // The export has 40 MB, far more than the buffers of a socket.
+    let first_id = 10_u64.pow(18);
+    let edges: String = (0..1_000_000)
+        .map(|index| {
+            format!(
+                "{} {}\n",
+                first_id + index / 1000,
+                2 * first_id + index % 1000
+            )
+        })
+        .collect();
+    let files = [("job.toml", MANUAL_SEAL_JOB), ("edges", &edges)];
+    let cluster = Cluster::start_with_files(3, &files, "--job job.toml --edges edges");
+    let api = cluster.get_api(0);
+    api.wait_for_summary(0);
+    let path = "/v1/epochs/0/export?format=edges&end_line=true";
+    let reply = api.create_request(Method::GET, path).send().unwrap();
+    assert_eq!(reply.status(), 200);
+    let request = format!("GET {path} HTTP/1.0\r\n\r\n");
+    let mut stream = open_connection(&cluster.ports.get_address(0), request.as_bytes());
+    assert_eq!(read_status(&mut stream), Some(200));
+
+    api.complete_epochs(EXPIRY_EPOCH_COUNT + 100);
+    let readers: [(_, Box<dyn Read>); 2] = [("1.1", Box::new(reply)), ("1.0", Box::new(stream))];
+    for (version, mut reader) in readers {
+        let mut body = Vec::new();
+        let result = reader.read_to_end(&mut body);
+        assert!(result.is_err(), "HTTP/{version}: {result:?}");
+        assert!(!body.ends_with(b"# end\n"), "HTTP/{version}");
     }
 }
 

@@ -1,6 +1,7 @@
 //! Disks that fill up, and the commands that free them. These tests mount file systems.
 
 use std::fs;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use reqwest::Method;
@@ -286,6 +287,56 @@ fn node_whose_replicas_are_out_of_space_is_drained() {
     let path = format!("/v1/events?producer=source@{partition}&sequence=0");
     let batch = json!({"type": "follow", "source": 1, "target": 2}).to_string();
     api.post(&path, &batch).expect_json();
+}
+
+#[test]
+fn recomputation_completes_on_disks_with_space_for_one_generation_of_checkpoints() {
+    const RESERVE_BYTES: u64 = 4 << 20;
+    let (job, options) = ("[rank]\niterations = 1\n", "--await-load");
+    let Some(mut cluster) =
+        SmallCluster::start_with_reserve(3, 256 << 20, RESERVE_BYTES, job, options)
+    else {
+        return;
+    };
+    let api = cluster.deployment.get_api(0);
+    api.get_with_retries("/v1/log").expect_json();
+    (cluster.deployment)
+        .run_client("load --initial --generate 5M --finish")
+        .unwrap();
+    let edge_count = api.wait_for_summary(0)["edge_count"].take();
+    let wait_for_checkpoint = || {
+        let epoch = api.complete_epochs(1);
+        wait_until("a checkpoint", || {
+            let status = api.get_with_retries("/v1/status").expect_json();
+            status["checkpoint_epoch"].as_u64() > Some(epoch)
+        });
+    };
+    wait_for_checkpoint();
+    // The restart releases the spill files of the load.
+    cluster.restart_nodes();
+    api.wait_until_healthy(3);
+    wait_for_checkpoint();
+
+    (0..3).for_each(|index| cluster.deployment.kill_node(index));
+    let count_bytes = |directory: &Path| {
+        let paths = list_files(directory).into_iter();
+        paths
+            .map(|path| path.metadata().unwrap().len())
+            .sum::<u64>()
+    };
+    let former_generations = list_checkpoint_directories(cluster.deployment.path());
+    let lost_directories = (former_generations.iter()).map(|generation| generation.join("0"));
+    let lost_directories = Vec::from_iter(lost_directories.filter(|path| path.exists()));
+    let worker_bytes = lost_directories.iter().map(|path| count_bytes(path)).max();
+    // A generation has the checkpoints of two workers on each node.
+    let capacity = RESERVE_BYTES + 2 * worker_bytes.unwrap() * 14 / 10;
+    for disk in &cluster.disks {
+        disk.fill_space(capacity.saturating_sub(count_bytes(&disk.path().join("checkpoints"))));
+    }
+    (lost_directories.iter()).for_each(|path| fs::remove_dir_all(path).unwrap());
+    cluster.restart_nodes();
+    wait_for_checkpoint();
+    assert_eq!(api.complete_epoch()["edge_count"], edge_count);
 }
 
 /// Expects node `index` to exit on the full `disk` without creating a file, and then frees the disk.

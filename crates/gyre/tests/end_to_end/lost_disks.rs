@@ -1,8 +1,12 @@
 //! Nodes that return with empty or old disks.
 
 use std::fs;
+use std::time::Duration;
 
-use crate::support::{Cluster, Deployment, Load, copy_directory, list_files, wait_until};
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::support::*;
 
 #[test]
 fn next_disk_may_be_lost_as_soon_as_redundancy_is_full() {
@@ -115,22 +119,27 @@ fn sole_initial_member_waits_for_the_joined_nodes_if_all_of_them_are_down() {
     load.stop_and_verify(&apis);
 }
 
-#[test]
-fn restored_sole_member_needs_activation_and_its_fork_never_replaces_the_log() {
+/// Lets node 0 fork the log from its image while the others are stopped, or else paused, and restarts it.
+fn discard_fork_of_restored_sole_member(are_peers_restarted: bool) {
     let (mut deployment, load) = grow_cluster();
     let apis = deployment.list_apis(4);
     load.stop_and_verify(&apis);
     let last_epoch = apis[1].complete_epochs(1);
     let paths = Vec::from_iter(
         ((0..=last_epoch).map(|epoch| format!("/v1/epochs/{epoch}")))
-            .chain([format!("/v1/events?to_epoch={last_epoch}")]),
+            .chain(["/v1/events", "/v1/producers"].map(str::to_owned)),
     );
     let read_history = |index: usize| {
         Vec::from_iter((paths.iter()).map(|path| apis[index].get_with_retries(path).expect_text()))
     };
     let expected_history = read_history(1);
 
-    (1..4).for_each(|index| deployment.kill_node(index));
+    for index in 1..4 {
+        match are_peers_restarted {
+            true => deployment.kill_node(index),
+            false => pause_process(deployment.processes[&index].pid()),
+        }
+    }
     deployment.wipe_node(0);
     fs::rename(deployment.get_path("image"), deployment.get_path("node-0")).unwrap();
     deployment.start_node(0);
@@ -139,16 +148,70 @@ fn restored_sole_member_needs_activation_and_its_fork_never_replaces_the_log() {
     // The operator is mistaken.
     deployment.run_client("activate").unwrap();
     apis[0].wait_until_ready();
-    apis[0].send_epoch([serde_json::json!({"type": "follow", "source": 7, "target": 8})]);
+    apis[0].send_epoch([create_follow(7, 8)]);
     deployment.kill_node(0);
 
-    (1..4).for_each(|index| deployment.start_node(index));
+    for index in 1..4 {
+        match are_peers_restarted {
+            true => deployment.start_node(index),
+            false => send_signal(deployment.processes[&index].pid(), libc::SIGCONT),
+        }
+    }
     deployment.start_node(0);
     (deployment.processes.get_mut(&0).unwrap()).wait_for_output("moved outdated data away");
     apis[0].wait_until_healthy(4);
-    for index in 0..4 {
-        assert!(read_history(index) == expected_history, "node {index}");
+    let assert_history = |index| assert!(read_history(index) == expected_history, "node {index}");
+    (0..4).for_each(assert_history);
+
+    // As the leader, node 0 would replace the logs of the others with its own.
+    for index in 1..3 {
+        deployment.run_client(&format!("drain {index}")).unwrap();
     }
+    deployment.kill_node(3);
+    wait_until("the leadership of node 0", || {
+        let status = apis[0].get_with_retries("/v1/status").expect_json();
+        status["nodes"][0]["led_partitions"] == json!([0])
+    });
+    assert_history(0);
+}
+
+#[test]
+fn restored_sole_member_needs_activation_and_its_fork_never_replaces_the_log() {
+    discard_fork_of_restored_sole_member(true);
+}
+
+#[test]
+fn fork_of_a_restored_sole_member_never_replaces_the_log_of_running_nodes() {
+    discard_fork_of_restored_sole_member(false);
+}
+
+fn create_follow(source: u64, target: u64) -> Value {
+    json!({"type": "follow", "source": source, "target": target})
+}
+
+#[test]
+fn removal_ends_the_wait_for_a_lost_member_that_has_answered() {
+    let mut deployment = Deployment::start(3, "");
+    let apis = deployment.list_apis(3);
+    apis[0].wait_until_healthy(3);
+    apis[0].send_epoch([create_follow(1, 2)]);
+    (1..3).for_each(|index| deployment.kill_node(index));
+    // The log of node 0 ends with entries that no other node has.
+    let request = apis[0].create_request(Method::POST, "/v1/events");
+    let request = request.body(create_follow(2, 3).to_string());
+    let reply = Reply::try_receive(request.timeout(Duration::from_secs(1)));
+    assert!(reply.is_none_or(|reply| reply.status == 503));
+    deployment.kill_node(0);
+
+    (0..2).for_each(|index| deployment.start_node(index));
+    for process in deployment.processes.values_mut() {
+        process.wait_for_output("a restarted replica needs every other member");
+    }
+    deployment.wipe_node(0);
+    deployment.start_node(2);
+    (deployment.run_client("remove 0 --accept-data-loss")).unwrap();
+    let epoch = apis[1].send_epoch([create_follow(3, 4)]);
+    assert_eq!(apis[1].wait_for_summary(epoch)["edge_count"], 2);
 }
 
 /// Replaces the disk of the last of `node_count` nodes as the runbook says.

@@ -129,7 +129,8 @@ fn restarted_survivor_of_two_members_accepts_only_a_new_local_token() {
         api.url
     );
     run_gyre(&deployment.get_path(""), &arguments).unwrap();
-    api.wait_until_ready();
+    let epoch = api.send_epoch([json!({"type": "follow", "source": 1, "target": 2})]);
+    assert_eq!(api.wait_for_summary(epoch)["edge_count"], 1);
 }
 
 #[test]
