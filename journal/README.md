@@ -98,6 +98,7 @@ Bugs have [their own index](bugs/README.md).
 - [The speed of a new copy](copy-budget.md)
 - [Recovery without a checkpoint](recomputation.md)
 - [Slow disks on every node](slow-disks.md)
+- [The handover from a leader with a slow disk](handover-from-a-slow-disk.md)
 
 ## Control plane
 

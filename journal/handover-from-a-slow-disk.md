@@ -1,0 +1,35 @@
+# The handover from a leader with a slow disk
+
+`slow_disk_of_a_log_leader_delays_announcements_only_until_the_handover` gives a log leader with syncs of 450 ms three seconds to hand over. Its seed 3 took 3.5 s, and had been left out.
+On `259b4a04` that seed passed, but only because its schedule had changed: seeds 40, 42 and 48 of the first 60 failed in the same way.
+
+## Where the time goes
+
+The Log thread reads no message during a sync, so each step costs a whole one.
+
+| Step | Syncs |
+|---|---|
+| The disk counts as slow | 2 or 3 |
+| The controller's decision arrives during the next sync | 1 |
+| The leader sends its last entries, syncs them, and only then reads the successor's acknowledgement and tells it to campaign | 1 |
+
+## Options
+
+The times are from the slowdown until the successor leads, in the simulator, with two handovers per seed.
+
+| Change | Median | Longest | Seeds that fail |
+|---|---|---|---|
+| None | 2.25 s | 3.44 s | 3 of 60 |
+| Report a change of the disk's speed in the poll that measures it | 2.26 s | 3.23 s | 3 of 120 |
+| **Postpone the leader's sync until the successor has acknowledged, for at most one tick** | 1.76 s | 3.32 s | 2 of 120 |
+
+The first guess was wrong. A report does not wait for another sync, because a poll with output postpones its sync.
+
+The chosen change is safe because a leader's own sync only adds its vote to a quorum, and the successor has synced those entries. It can delay the node's other groups by one tick per handover, if the successor is silent.
+`handover_does_not_wait_for_a_sync_of_the_leader` and `handover_to_a_silent_node_postpones_syncs_for_one_tick` cover both. The simulator's test gained seeds 3 and 40.
+
+## What remains
+
+In seeds 62 and 75, a follower happens to have one sync of over 40 ms. The controller then waits two seconds for that disk to count as fast again, on purpose: disks that slow down together must move nothing.
+
+With the discarded change, seed 18 marked a healthy worker's node `slow` three seconds after the handover. That was not diagnosed, and none of the other 299 runs showed it.
