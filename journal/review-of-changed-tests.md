@@ -133,3 +133,4 @@ A model tester that wrote none of these changes compared every test function of 
 | A log leader's slow disk | Its syncs are random again, with two seeds. The 3 s of the handover exclude a sync of over twice the mean, and no gap in them may exceed `failure_timeout`. With the plain 3 s, seeds 3 and 11 of 16 failed. Seed 3 is back in the test, after [a fix](handover-from-a-slow-disk.md). |
 | Epochs of 20 ms | They draw a window of 256 bytes again, after [a fix](bugs/copy-never-catches-up.md) |
 | `view_that_was_defined_on_an_empty_graph_does_not_stop_the_job` | With 256 MiB, it requires the acceptance of 50,000 accounts, a refusal for the view before 140,000, and their acceptance without the view. A second test requires all 400,000 with 1,280 MiB. Both check the peak when all accounts match. |
+| A rollback of all workers | Less strict in one case. After [another change](handover-from-a-slow-disk.md), seed 101 with views lost one copy to a crash and the other to a corrupt run, and the controller placed a replacement 0.2 s before the rollback. That had nothing to restore, but counted as a healthy copy. It now counts once it runs. |

@@ -72,6 +72,8 @@ pub struct Checker {
     snapshot_deliveries: BTreeSet<(Address, u64, Epoch)>,
     /// The last epoch that each worker instance has reported as retired.
     pub retired_epochs: BTreeMap<Address, Epoch>,
+    /// By generation and worker, the nodes of its copies when one of them last started to run.
+    started_copies: BTreeMap<(u64, usize), Vec<NodeId>>,
     worker_reports: BTreeMap<Address, WorkerReport>,
     /// The job version of each generation that has been active.
     job_versions: BTreeMap<u64, usize>,
@@ -98,6 +100,7 @@ impl Checker {
             partial_batches: BTreeMap::new(),
             snapshot_deliveries: BTreeSet::new(),
             retired_epochs: BTreeMap::new(),
+            started_copies: BTreeMap::new(),
             worker_reports: BTreeMap::new(),
             job_versions: BTreeMap::new(),
         }
@@ -292,10 +295,14 @@ impl Checker {
     }
 
     /// Returns whether some worker of `view` has two copies, and the node of each has a fault.
+    /// A replacement that has not started to run yet does not count in place of its predecessor.
     fn has_lost_both_copies(&self, view: &ClusterView) -> bool {
-        view.workers.iter().any(|placement| {
-            placement.instances().count() > 1
-                && (placement.instances()).all(|node| self.faulty_nodes.contains(&node))
+        let are_lost = |nodes: &Vec<NodeId>| {
+            nodes.len() > 1 && nodes.iter().all(|node| self.faulty_nodes.contains(node))
+        };
+        view.workers.iter().enumerate().any(|(worker, placement)| {
+            are_lost(&placement.instances().collect())
+                || (self.started_copies.get(&(view.generation, worker))).is_some_and(are_lost)
         })
     }
 
@@ -371,6 +378,15 @@ impl Checker {
         report: &WorkerReport,
     ) -> Result<(), Violation> {
         (self.retired_epochs).extend(report.retired_epoch.map(|epoch| (address, epoch)));
+        if let Some(view) = &self.view
+            && view.generation == report.generation
+            && report.retired_epoch.is_some()
+        {
+            let nodes = (self.started_copies.entry((view.generation, report.worker))).or_default();
+            if !nodes.contains(&address.node) {
+                *nodes = view.workers[report.worker].instances().collect();
+            }
+        }
         let is_primary = |view: &Arc<ClusterView>| {
             view.generation == report.generation
                 && view.workers[report.worker].primary == address.node
