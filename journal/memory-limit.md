@@ -123,3 +123,32 @@ Encoding and writing a delta one table at a time would shrink the rise itself. T
 
 **Both laxer rules are reverted.** With them, `hostile_traffic_completes_within_the_memory_limit` failed in one of two full test runs: after a flood and its removal, the failover reserve still refused input 120 s later.
 Of 16 simultaneous runs, 2 finished within 45 s, and 15 did with the first rule; a build competed only with the former. The flood probably takes more memory before it is refused. The rules are `a1c7d67c`, `cf5918f8` and `cbc1434a`, and the hour ran with them.
+
+## A refusal that outlasted its flood
+
+The laxer admission only made this likelier. With the strict one, 8 simultaneous runs of the hostile test on 8 busy cores all failed to finish within 110 s, and one sat at 154, 128 and 133 MiB without input.
+The reserve resumes below about 150 MiB on the largest of such nodes. A debugger on that node, with 115 MiB of anonymous memory in another run, showed what it held:
+
+| Part | MiB | How I knew |
+|---|---|---|
+| Free pages of threads | 32 | `mi_collect` on each thread in turn: 17 from the four HTTP threads, 4 from the network thread, 4 from the store, 3 from the workers |
+| Pages that hold only zeros | 24 | A scan of the arena. An empty node had 45 MiB, of which 40 were huge pages. |
+| Live blocks | About 20 | mimalloc's sampling profiler, on some node of a later run |
+
+The purge ran on one thread of the blocking pool, which can release only pages that no thread owns. A worker released its own from 80% of the limit, but the reserve refuses from about 58%.
+
+| Change | Gain by itself |
+|---|---|
+| While input is refused, every service thread, the network thread and each HTTP thread releases its pages twice a second | The first row |
+| No huge pages under a limit below 1 GiB | An empty node takes 18 MiB instead of 45, and the zero pages after a flood are 5 MiB |
+
+With both, 32 of 32 runs passed, 8 at a time on 8 cores with a load average above 200.
+
+**Wrong guess:** that the workers' heaps held the garbage, or the trending dictionary. It was the threads that had received the flood.
+
+**What remains** is fragmentation: 67 MiB stay resident for 16 MiB of live blocks, probably since each thread keeps a partly used page per size class. Over 24 episodes in place of the test's 4, the nodes
+levelled off at about 148, 137 and 135 MiB, and input resumed after each episode, twice only after half a minute.
+
+`epoch_that_does_not_fit_completes_once_a_node_is_added` had failed because its load fitted: it relied on that waste. The load is now twice the largest that was seen to fit.
+
+`graph_that_fits_no_single_node_is_rebuilt_pruned_and_survives_a_failure` passed 3 of 3 simultaneous runs on 8 busy cores, in 260 s each. Its rebuilds run at a niceness of 10, so a host without an idle core slows them tenfold.

@@ -9,11 +9,14 @@ mod sparse_arena;
 #[cfg(feature = "global-allocator")]
 pub mod thread_cache;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use gyre_node::NodeHandle;
 use gyre_protocol::WorkerId;
-use gyre_protocol::control::{MemoryUsage, RefusalReason};
+use gyre_protocol::control::{ClusterView, MemoryUsage, RefusalReason};
+use gyre_protocol::memory::{measure_total_bytes, release_free_pages, request_page_release};
 use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
 use rlimit::Resource;
 
@@ -24,6 +27,13 @@ const STALL_TIME: Duration = Duration::from_secs(2);
 
 /// The growth per [`POLL_INTERVAL`] from which huge pages are used although epochs complete.
 const BULK_GROWTH_BYTES: u64 = 16 << 20;
+
+/// The least memory limit under which a node takes huge pages. They make the unused parts of every
+/// thread's allocator pages resident, about 30 MiB, which no purge returns.
+const MIN_HUGE_PAGE_LIMIT_BYTES: u64 = 1 << 30;
+
+/// How long a thread of the async runtime waits in [`run_on_runtime_threads`] for the others.
+const RENDEZVOUS_TIMEOUT: Duration = Duration::from_millis(50);
 
 const MAX_PURGE_INTERVAL: Duration = Duration::from_secs(120);
 
@@ -127,12 +137,10 @@ impl PurgePolicy {
         self.workers = workers;
     }
 
-    /// Records the `reason` for which the cluster refuses input. The failover reserve depends on the
+    /// Records that the cluster refuses input for lack of memory. The failover reserve depends on the
     /// resident memory of all nodes, so none may keep free pages meanwhile.
-    fn record_refusal(&mut self, now: Instant, reason: &RefusalReason) {
-        if !matches!(reason, RefusalReason::JobLimit(_)) {
-            self.purge_deadline = now;
-        }
+    fn record_refusal(&mut self, now: Instant) {
+        self.purge_deadline = now;
     }
 
     /// Takes the node's `usage`, and whether an epoch has completed since the last call.
@@ -158,13 +166,47 @@ impl PurgePolicy {
         }
         Decision {
             must_purge,
-            uses_huge_pages: is_bulk,
+            uses_huge_pages: is_bulk && usage.limit_bytes >= MIN_HUGE_PAGE_LIMIT_BYTES,
         }
     }
 }
 
 fn is_near_limit(usage: MemoryUsage) -> bool {
     usage.resident_bytes >= usage.threshold_bytes() / 4 * 3
+}
+
+/// Returns whether `view` refuses input for a reason that less resident memory could end.
+fn is_short_of_memory(view: &ClusterView) -> bool {
+    view.memory_shortage.is_some()
+        || !matches!(view.refusal_reason, None | Some(RefusalReason::JobLimit(_)))
+}
+
+/// Calls `work` on each thread of the async runtime that becomes available within
+/// [`RENDEZVOUS_TIMEOUT`]. A task cannot select its thread, so each blocks its own until all have one.
+async fn run_on_runtime_threads(work: fn()) {
+    let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
+    let deadline = Instant::now() + RENDEZVOUS_TIMEOUT;
+    let started_count = Arc::new(AtomicUsize::new(0));
+    let mut tasks = tokio::task::JoinSet::new();
+    for started_count in std::iter::repeat_n(started_count, thread_count) {
+        tasks.spawn(async move {
+            started_count.fetch_add(1, Ordering::Relaxed);
+            work();
+            while started_count.load(Ordering::Relaxed) < thread_count && Instant::now() < deadline
+            {
+                std::thread::sleep(Duration::from_micros(200));
+            }
+        });
+    }
+    tasks.join_all().await;
+}
+
+/// Disallows huge pages before the threads of a small node start, given the setting `memory_limit_bytes`.
+pub fn prepare_pages(configured_bytes: u64) {
+    let limits = [configured_bytes, measure_total_bytes().unwrap_or(0)];
+    if (limits.iter()).any(|limit| (1..MIN_HUGE_PAGE_LIMIT_BYTES).contains(limit)) {
+        allow_huge_pages(false);
+    }
 }
 
 /// Applies the [`PurgePolicy`] to the process of `node`, forever.
@@ -189,17 +231,24 @@ pub async fn manage_pages(node: NodeHandle) {
             policy.record_checkpoint(Instant::now());
         }
         if let Some(usage) = node.measure_memory() {
-            if let Some(view) = node.get_view() {
+            let view = node.get_view();
+            if let Some(view) = &view {
                 let workers = view.list_worker_services(node.node_id());
                 policy.record_workers(Instant::now(), workers, usage);
-                if let Some(reason) = &view.refusal_reason {
-                    policy.record_refusal(Instant::now(), reason);
-                }
+            }
+            let is_refusing = view.is_some_and(|view| is_short_of_memory(&view));
+            if is_refusing {
+                policy.record_refusal(Instant::now());
             }
             let decision = policy.observe(Instant::now(), usage, has_completed);
             allow_huge_pages(decision.uses_huge_pages);
             if decision.must_purge {
                 _ = tokio::task::spawn_blocking(|| mimalloc::collect(true)).await;
+            }
+            // This follows the purge, so that the other threads release only their own pages.
+            if is_refusing {
+                request_page_release();
+                run_on_runtime_threads(release_free_pages).await;
             }
         }
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -226,12 +275,12 @@ mod tests {
             resident_bytes: mebibytes << 20,
             growth_bytes: 0,
             awaited_bytes: 0,
-            limit_bytes: 1000 << 20,
-            max_limit_bytes: 1000 << 20,
+            limit_bytes: 1024 << 20,
+            max_limit_bytes: 1024 << 20,
         }
     }
 
-    /// Observes each `(resident_mebibytes, has_completed)` a second apart, under a 1,000 MiB limit.
+    /// Observes each `(resident_mebibytes, has_completed)` a second apart, under a 1 GiB limit.
     /// Returns the indexes of the purges, and those of the observations that allow huge pages.
     fn run_policy(observations: &[(u64, bool)]) -> (Vec<u64>, Vec<u64>) {
         let start = Instant::now();
@@ -251,6 +300,31 @@ mod tests {
         let load = [(10, false), (300, false), (500, false), (500, true)];
         let observations = [&load[..], &[(300, true); 20]].concat();
         assert_eq!(run_policy(&observations), (vec![1, 5], vec![0, 1, 2]));
+    }
+
+    #[test]
+    fn node_with_a_small_limit_takes_no_huge_pages() {
+        let usage = MemoryUsage {
+            limit_bytes: 256 << 20,
+            ..create_usage(100)
+        };
+        let now = Instant::now();
+        let decision = PurgePolicy::new(now).observe(now, usage, false);
+        assert!(!decision.uses_huge_pages);
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+    async fn repeated_work_reaches_every_thread_of_the_runtime() {
+        static THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
+        thread_local! {
+            static REGISTRATION: usize = THREAD_COUNT.fetch_add(1, Ordering::Relaxed);
+        }
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while THREAD_COUNT.load(Ordering::Relaxed) < 4 {
+            assert!(Instant::now() < deadline, "a thread never runs the work");
+            let task = run_on_runtime_threads(|| REGISTRATION.with(|_| ()));
+            tokio::spawn(task).await.unwrap();
+        }
     }
 
     #[test]
@@ -317,10 +391,7 @@ mod tests {
     fn node_purges_while_the_failover_reserve_refuses_input() {
         let (now, usage) = (Instant::now(), create_usage(300));
         let mut policy = PurgePolicy::new(now);
-        policy.record_refusal(
-            now,
-            &RefusalReason::FailoverReserve(gyre_protocol::NodeId(1)),
-        );
+        policy.record_refusal(now);
         assert!(policy.observe(now, usage, true).must_purge);
         assert!(!policy.observe(now, usage, true).must_purge);
     }

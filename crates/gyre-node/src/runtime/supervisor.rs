@@ -307,6 +307,7 @@ impl Supervisor {
             } else {
                 dispatcher.flush();
             }
+            gyre_protocol::memory::serve_release_request();
             timeout = deadline.map(|deadline| deadline - clock.now());
         }
         for delivery in deliveries {

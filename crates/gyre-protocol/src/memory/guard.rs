@@ -9,13 +9,13 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::{Cell, OnceCell};
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use gyre_dataflow::MappingEvent;
 
 use super::MemoryLimit;
+use super::page_release::release_free_pages;
 use crate::control::MemoryUsage;
 use crate::job_crash::WorkerScope;
 
@@ -45,31 +45,14 @@ thread_local! {
 
 static AWAITED_BYTES: AtomicU64 = AtomicU64::new(0);
 
-static RELEASE_HOOK: OnceLock<fn()> = OnceLock::new();
-
-/// Sets the function that returns the calling thread's free pages to the operating system.
-///
-/// A worker calls it near the limit. Other threads free its checkpoints and batches, but only it can
-/// release their pages, so a waiting worker could otherwise wait for its own garbage.
-pub fn set_release_hook(hook: fn()) {
-    _ = RELEASE_HOOK.set(hook);
-}
-
-/// Returns the calling thread's free pages to the operating system, if there is a hook for it.
-pub fn release_free_pages() {
-    RELEASE_HOOK.get().into_iter().for_each(|hook| hook());
-}
-
 /// Measures the usage, after releasing this thread's free pages if it is above the threshold.
 fn measure_after_release(limit: MemoryLimit) -> Option<MemoryUsage> {
     let usage = limit.measure_usage()?;
-    match RELEASE_HOOK.get() {
-        Some(release_pages) if usage.resident_bytes >= usage.threshold_bytes() => {
-            release_pages();
-            limit.measure_usage()
-        }
-        _ => Some(usage),
+    if usage.resident_bytes < usage.threshold_bytes() {
+        return Some(usage);
     }
+    release_free_pages();
+    limit.measure_usage()
 }
 
 /// Returns the size of the allocations inside which threads are waiting for memory.

@@ -3,9 +3,13 @@
 mod guard;
 #[cfg(target_os = "linux")]
 mod linux;
+mod page_release;
 
-pub use guard::{GuardedAllocator, guard_mapping, release_free_pages, set_release_hook};
+pub use guard::{GuardedAllocator, guard_mapping};
 pub use guard::{MemoryGuard, RETRY_INTERVAL, is_any_thread_blocked, set_block_handler};
+pub use page_release::{
+    release_free_pages, request_page_release, serve_release_request, set_release_hook,
+};
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::ServiceContext;

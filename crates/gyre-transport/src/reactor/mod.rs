@@ -235,6 +235,7 @@ impl Reactor {
             }
             self.run_timers(handler);
             handler.finish_batch();
+            gyre_protocol::memory::serve_release_request();
         }
     }
 

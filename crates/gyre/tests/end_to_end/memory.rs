@@ -360,7 +360,8 @@ test_with_and_without_reserve!(initial_load_of_short_chains_that_fits_is_accepte
 fn epoch_that_does_not_fit_completes_once_a_node_is_added() {
     let mut cluster = Cluster::start_awaiting_load("");
     let api = cluster.get_api(0);
-    let batch_count = 220;
+    // Half as many fit, with a peak of about 220 MiB per node.
+    let batch_count = 440;
     for index in 0..batch_count {
         let batch = build_batch("follow", index);
         wait_until("a saved batch", || {
