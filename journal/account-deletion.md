@@ -47,3 +47,20 @@ The profile is flat: no function has over 9%. Five million unfollows would cost 
 
 Two seconds therefore need at least 22 busy cores per copy. On 12 workers of that shared machine, with 125 million edges and 94,000 events/s, the deletion's epoch completed after 5.0 and 6.9 s.
 That misses the target. A shadow cannot hide rank's part as it does for a seed, unless it learns to prepare edge changes.
+
+A second profile, with 2.5 million followers among 60 million edges on 6 workers, had rank at 61% and the cores at 28%. The largest functions were `apply_edits` at 12% and `apply_sums` at 10%.
+The followers are most of the accounts, so the epoch recomputes rank and replaces the core's root. No local change removes more than a tenth, where the target needs two thirds, so none was made.
+
+## Admission
+
+A deletion needs about 70 bytes per edge, and 330 per account that loses its last one, but was charged as one event.
+
+| Option | Verdict |
+|---|---|
+| Less memory per edge | Any constant leaves a degree that does not fit |
+| A `MemoryReserve` for the largest account | Refuses all input earlier, for an event that may never come |
+| Ask each node for its spare memory, as a view's definition does | Concurrent deletions through different nodes each see all of it |
+| **Read the degrees, and charge them to the budget of pending input** | The log refuses after it has looked for a duplicate, and the arbiter of large batches adds up concurrent deletions |
+
+The charge is not saved, so no stored format changed. It assumes that every neighbor loses its last edge and that one node owns all deleted accounts, so it is several times too high for a typical hub.
+The view has no budget while `max_pending_bytes` is the tighter limit, and a deletion is then not charged. Publishing the budget always would close that gap, at the cost of more views in every cluster.

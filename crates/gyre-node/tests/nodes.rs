@@ -221,6 +221,7 @@ impl Cluster {
             writer_id: None,
             generation: None,
             is_removal: false,
+            implied_event_count: 0,
             producer: Some(ProducerSequence {
                 name: "test".to_owned(),
                 sequence,

@@ -125,10 +125,13 @@ pub(super) async fn append_events(
     } = encode_batch(&server, media_type, body.bytes, Arc::clone(&reservation)).await?;
     scope.require(required_scope, "an event of this batch")?;
     // Only seed events and deletions require that scope.
-    let mut _guard = None;
+    let (mut _guard, mut implied_event_count) = (None, 0);
     if required_scope == TokenScope::Admin {
         let get_complete_epoch = || *server.node.watch_complete().borrow();
         check_seed_change(&server.jobs, get_complete_epoch())?;
+        if !is_initial {
+            implied_event_count = server.job.count_implied_events(&payload).await?;
+        }
         if !is_initial && seal_epoch.is_none() {
             _guard = server.job.prepare_seeds(&payload).await;
             // A deployment may have started meanwhile.
@@ -144,6 +147,7 @@ pub(super) async fn append_events(
         is_removal,
         seal_epoch,
         event_count,
+        implied_event_count,
         payload,
     };
     let confirmation = async { (grant.confirm_validity().await).map_err(ApiError::into_refusal) };

@@ -1,6 +1,7 @@
 //! The API of the built-in job: communities, rank and trending.
 
 mod account_events;
+mod deletion_memory;
 mod events;
 mod export;
 mod export_copies;

@@ -69,3 +69,30 @@ fn concurrent_large_batches_share_one_budget() {
         cluster.run_for(500);
     }
 }
+
+#[test]
+fn implied_events_count_in_one_budget_until_their_epoch_is_complete() {
+    let mut cluster = start_cluster();
+    let append_batch = |cluster: &mut Cluster, index: u8, implied_event_count| {
+        let batch = AppendRequest {
+            implied_event_count,
+            ..create_batch(None, vec![index])
+        };
+        cluster.append(usize::from(index) % 3, batch)
+    };
+    let result = append_batch(&mut cluster, 0, 200);
+    assert!(matches!(result, Err(LogError::Refused(_))), "{result:?}");
+    cluster.is_completion_stalled = true;
+    // Each batch counts as 750 bytes, which is less than the share of a partition.
+    for index in 1..=4 {
+        append_batch(&mut cluster, index, 49).unwrap();
+    }
+    let result = append_batch(&mut cluster, 5, 49);
+    assert!(
+        matches!(result, Err(LogError::Overloaded { .. })),
+        "{result:?}"
+    );
+    cluster.is_completion_stalled = false;
+    cluster.run_for(500);
+    append_batch(&mut cluster, 5, 49).unwrap();
+}

@@ -15,6 +15,7 @@ pub fn create_batch(producer: Option<(&str, u64)>, payload: impl Into<Bytes>) ->
     AppendRequest {
         kind: BatchKind::Events,
         is_removal: false,
+        implied_event_count: 0,
         writer_id: None,
         generation: None,
         producer: producer.map(|(name, sequence)| ProducerSequence {

@@ -102,7 +102,8 @@ pub struct MemoryBudget {
 impl AppendRequest {
     /// Returns the bytes that the batch counts as in a [`MemoryBudget`].
     pub fn count_charged_bytes(&self) -> u64 {
-        count_charged_bytes(self.payload.len(), self.event_count)
+        let implied_bytes = self.implied_event_count.saturating_mul(MIN_EVENT_BYTES);
+        count_charged_bytes(self.payload.len(), self.event_count).saturating_add(implied_bytes)
     }
 
     /// Checks the limits that do not depend on the log's state.
@@ -182,9 +183,13 @@ pub(super) fn admit_batch(
     if let Some(MemoryBudget { total_bytes, .. }) = memory_budget
         && request.count_charged_bytes() > total_bytes
     {
+        let remedy = match request.implied_event_count {
+            0 => "send smaller batches",
+            _ => "delete fewer accounts at once, first unfollow their edges",
+        };
         return Err(LogError::Refused(format!(
             "a node is near its memory limit: the batch counts as {} bytes, and {total_bytes} are \
-             sure to fit; send smaller batches, retry later, or add memory",
+             sure to fit; {remedy}, retry later, or add memory",
             request.count_charged_bytes()
         )));
     }

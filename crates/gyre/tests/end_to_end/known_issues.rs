@@ -151,38 +151,3 @@ fn prune_frees_a_disk_that_other_files_have_filled() {
     });
     cluster.run_client(0, &format!("prune --before-epoch {epoch}"));
 }
-
-/// Admission charges a batch by its bytes, and the edges that a deletion removes are not in the batch.
-#[test]
-#[should_panic(expected = "the accepted deletion waits for memory")]
-fn deletion_of_a_hub_completes_or_is_refused() {
-    let edges = String::from_iter((1..=1_000_000).map(|follower| format!("{follower} 0\n")));
-    let files = [("edges.txt", edges.as_str())];
-    let mut cluster = Cluster::start_with_files(1, &files, "--edges edges.txt");
-    let api = cluster.get_api(0);
-    let get_status = || api.get_with_retries("/v1/status").expect_json();
-    wait_until("a checkpoint", || get_status()["checkpoint_epoch"].is_u64());
-    cluster.stop();
-    // Admission would refuse the load under this limit.
-    cluster.up_arguments += &format!(" --set memory_limit_bytes={LIMIT_BYTES}");
-    cluster.restart();
-    let follow = json!({"type": "follow", "source": 1, "target": 2}).to_string();
-    api.wait_for_summary(wait_for("a saved follow", || {
-        send_batch(&api, &follow).ok()
-    }));
-
-    let deletion = json!({"type": "delete_account", "source": 0}).to_string();
-    let Ok(epoch) = send_batch(&api, &deletion) else {
-        return;
-    };
-    wait_until("the epoch of the deletion to complete", || {
-        let status = get_status();
-        let causes = status["blocked_on"].to_string();
-        assert!(
-            !causes.contains("memory limit"),
-            "the accepted deletion waits for memory: {causes}"
-        );
-        status["complete_epoch"].as_u64() >= Some(epoch)
-    });
-    assert_eq!(api.wait_for_summary(epoch)["edge_count"], 1);
-}

@@ -541,3 +541,47 @@ fn accepted_stream_of_new_accounts_fits_in_memory() {
     }
     assert_peaks_below(&[cluster.get_pid(0)], limit_bytes);
 }
+
+/// The edges that a deletion removes are not in its batch.
+#[test]
+fn deletion_of_a_hub_completes_or_is_refused() {
+    let (large_degree, small_degree) = (1_000_000, 20_000);
+    let format_edge = |index| format!("{} {}\n", index + 2, u8::from(index >= large_degree));
+    let edges = String::from_iter((0..large_degree + small_degree).map(format_edge));
+    let files = [("edges.txt", edges.as_str())];
+    let mut cluster = Cluster::start_with_files(1, &files, "--edges edges.txt");
+    let api = cluster.get_api(0);
+    let get_status = || api.get_with_retries("/v1/status").expect_json();
+    wait_until("a checkpoint", || get_status()["checkpoint_epoch"].is_u64());
+    cluster.stop();
+    // Admission would refuse the load under this limit.
+    cluster.up_arguments += &format!(" --set memory_limit_bytes={LIMIT_BYTES}");
+    cluster.restart();
+    let delete_account = |id| {
+        send_batch(
+            &api,
+            &format!(r#"{{"type":"delete_account","source":{id}}}"#),
+        )
+    };
+    let epoch = wait_for("a saved deletion", || delete_account(1).ok());
+    assert_eq!(api.wait_for_summary(epoch)["edge_count"], large_degree);
+
+    let is_decided = |result: &Result<_, String>| {
+        (result.as_ref().err()).is_none_or(|message| message.contains("first unfollow their edges"))
+    };
+    let result = wait_for("a decision", || Some(delete_account(0)).filter(is_decided));
+    let (epoch, edge_count) = match result {
+        Ok(epoch) => (epoch, 0),
+        Err(_) => (select_future_epoch(&api), large_degree),
+    };
+    wait_until("the epoch of the deletion to complete", || {
+        let status = get_status();
+        let causes = status["blocked_on"].to_string();
+        assert!(
+            !causes.contains("memory limit"),
+            "the accepted deletion waits for memory: {causes}"
+        );
+        status["complete_epoch"].as_u64() >= Some(epoch)
+    });
+    assert_eq!(api.wait_for_summary(epoch)["edge_count"], edge_count);
+}
