@@ -126,8 +126,8 @@ Of 16 simultaneous runs, 2 finished within 45 s, and 15 did with the first rule;
 
 ## A refusal that outlasted its flood
 
-The laxer admission only made this likelier. With the strict one, 8 simultaneous runs of the hostile test on 8 busy cores all failed to finish within 110 s, and one sat at 154, 128 and 133 MiB without input.
-The reserve resumes below about 150 MiB on the largest of such nodes. A debugger on that node, with 115 MiB of anonymous memory in another run, showed what it held:
+The laxer admission only made this likelier. With the strict one, runs of the hostile test stayed at about 154, 128 and 133 MiB without input, until history expired or for longer.
+The reserve resumes below about 150 MiB on the largest of such nodes. One of them, with 115 MiB of anonymous memory, held:
 
 | Part | MiB | How I knew |
 |---|---|---|
@@ -142,12 +142,19 @@ The purge ran on one thread of the blocking pool, which can release only pages t
 | While input is refused, every service thread, the network thread and each HTTP thread releases its pages twice a second | The first row |
 | No huge pages under a limit below 1 GiB | An empty node takes 18 MiB instead of 45, and the zero pages after a flood are 5 MiB |
 
-With both, 32 of 32 runs passed, 8 at a time on 8 cores with a load average above 200.
+With both, 32 of 32 runs passed, 8 at a time on 8 cores with a load average above 200. The former build usually passes too, so I compared four runs of each, all at once on 8 cores, with `GYRE_HOSTILE_SEEDS=0..16`:
+
+| | Before | After |
+|---|---|---|
+| A run's longest time from the end of a flood to accepted input | 42 to 59 s | 3 to 7 s |
+| Duration of a run | 245 to 259 s | 97 to 104 s |
+
+The laxer admission was not tried again, and the refusals during repairs were not measured again.
 
 **Wrong guess:** that the workers' heaps held the garbage, or the trending dictionary. It was the threads that had received the flood.
 
-**What remains** is fragmentation: 67 MiB stay resident for 16 MiB of live blocks, probably since each thread keeps a partly used page per size class. Over 24 episodes in place of the test's 4, the nodes
-levelled off at about 148, 137 and 135 MiB, and input resumed after each episode, twice only after half a minute.
+**What remains** is fragmentation: 67 MiB stay resident for 16 MiB of live blocks, probably since each thread keeps a partly used page per size class. Over 23 episodes in place of the test's 4, on an overloaded machine, the nodes
+levelled off at about 148, 137 and 135 MiB, and input resumed after each episode, although two episodes took about half a minute.
 
 `epoch_that_does_not_fit_completes_once_a_node_is_added` had failed because its load fitted: it relied on that waste. The load is now twice the largest that was seen to fit.
 
