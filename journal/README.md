@@ -91,6 +91,7 @@ Bugs have [their own index](bugs/README.md).
 - [The checkpoint store](checkpoint-store.md)
 - [Checkpointing an epoch while later epochs run](selective-checkpoints.md)
 - [What a checkpoint costs a worker](checkpoint-cost.md)
+- [Saving the checkpoints of many workers](concurrent-saves.md)
 - [Expiring runs and skipped checkpoints](checkpoint-skipping.md)
 - [Restoring redundancy without loading the survivors](checkpoint-mirrors.md)
 - [Controlling two copies of every worker](two-copies.md)

@@ -213,7 +213,7 @@ Question: has the redesign hurt machines of one core, where 0.2.0 needed 400 wit
 `gyre init` planned `base=6x5` with two copies on 60 machines, and 40 for storage. The load took 42 s and 149 s. Over 330 s, p50 was 0.64 s and p99 1.70 s, or 1.5 to 1.8 s in each third.
 Nothing was refused, and the last epoch equals the reference. Workers were busy for a quarter of the time, in 1.6 GB each, and the median machine lost 2% of its time, the worst 23%. I did not examine the slow epochs.
 
-The benchmark's report counted no checkpoint, although the status showed commits about every 135 s. Its count seems to come from the storage nodes, which its clients contact.
+The benchmark's report counted no checkpoint, although the status showed commits about every 135 s. I had read another shard's report: only shard 0 polls the status, and it counted six. The others now say so.
 
 ## The scenarios
 

@@ -1,4 +1,4 @@
-//! A checkpoint record of masses or ranks, which the store's thread encodes.
+//! A checkpoint record of masses or ranks, which the store encodes.
 
 use gyre_dataflow::DecodeError;
 use gyre_dataflow::codec::{BitReader, BitWriter};

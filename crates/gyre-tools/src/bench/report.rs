@@ -55,8 +55,9 @@ pub(super) struct BenchTotals {
     query_ms: Quantiles,
     #[serde(default)]
     change_delay_ms: Quantiles,
-    /// The number of times that the committed checkpoint advanced after the warmup.
-    checkpoint_count: usize,
+    /// The number of times that the committed checkpoint advanced after the warmup. Only shard 0
+    /// polls the status, so a report without it has none.
+    checkpoint_count: Option<usize>,
     /// These include the warmup.
     counts: Counts,
 }
@@ -171,7 +172,8 @@ impl BenchReport {
             acknowledgement_ms: self.histograms.acknowledgement.compute_quantiles(),
             query_ms: self.histograms.query.compute_quantiles(),
             change_delay_ms: self.histograms.change_delay.compute_quantiles(),
-            checkpoint_count: checkpoints.len().saturating_sub(1),
+            checkpoint_count: (self.shards.iter().any(|shard| shard.index == 0))
+                .then_some(checkpoints.len().saturating_sub(1)),
             counts,
         };
     }
@@ -302,9 +304,13 @@ impl fmt::Display for BenchReport {
             format_table(["MILLISECONDS", "P50", "P90", "P99", "P99.9", "MAX"], rows)
         )?;
         let [first_epoch, last_epoch] = self.measured_epochs.unwrap_or_default();
+        let checkpoints = match checkpoint_count {
+            Some(count) => format!("{count} checkpoints"),
+            None => "only shard 0 counts checkpoints".to_owned(),
+        };
         writeln!(
             formatter,
-            "{} events/s for {:.1} s after {:.1} s of warmup; epochs {first_epoch} to {last_epoch}, {checkpoint_count} checkpoints",
+            "{} events/s for {:.1} s after {:.1} s of warmup; epochs {first_epoch} to {last_epoch}, {checkpoints}",
             HumanCount(*events_per_second as u64),
             self.measured_seconds,
             self.warmup_seconds,

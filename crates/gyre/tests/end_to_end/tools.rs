@@ -174,6 +174,10 @@ fn sharded_bench_outlasts_a_node_and_verifies_offline() {
     )
     .unwrap();
     let report = read_json::<Value>(&cluster.path().join("merged.json"));
+    let [first_count, second_count] = ["0.json", "1.json"]
+        .map(|name| read_json::<Value>(&cluster.path().join(name))["checkpoint_count"].as_u64());
+    assert_eq!((first_count.is_some(), second_count), (true, None));
+    assert_eq!(report["checkpoint_count"].as_u64(), first_count);
     let get_count = |name: &str| report["counts"][name].as_u64().unwrap();
     let sample_count: u64 = (report["series"].as_array().unwrap().iter())
         .flat_map(|second| second["histograms"]["freshness"].as_object().unwrap())
