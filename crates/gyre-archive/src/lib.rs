@@ -225,8 +225,7 @@ impl Archive {
     ) -> Task<u64> {
         let (archive, markers) = (self.get_partition(partition), self.markers.clone());
         self.start_update(archive_id, async move {
-            let (mut ids, _) = archive.classify_objects(head).await?;
-            ids.retain(|&id| is_pruned(id, first_epoch));
+            let ids = archive.list_pruned_objects(head, first_epoch).await?;
             if let Some(markers) = markers.filter(|_| !ids.is_empty()) {
                 markers.check_exclusive_use().await?;
             }

@@ -266,6 +266,17 @@ impl PartitionArchive {
         }))
     }
 
+    /// Returns the objects of the chain of `head` that no read from `first_epoch` on needs, oldest first.
+    pub async fn list_pruned_objects(
+        &self,
+        head: ObjectId,
+        first_epoch: Epoch,
+    ) -> Result<Vec<ObjectId>, ArchiveError> {
+        let (mut ids, _) = self.classify_objects(head).await?;
+        ids.retain(|&id| is_pruned(id, first_epoch));
+        Ok(ids)
+    }
+
     /// Returns the contents of the object `id` without the commands that only epochs before `first_epoch`
     /// need, if it has any.
     pub async fn read_erased_object(

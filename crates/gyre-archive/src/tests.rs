@@ -339,14 +339,18 @@ async fn listing_that_outlasts_the_timeout_is_continued() {
     let archive = Archive::create_in_memory();
     let ids = upload_chain(&archive, 20, 1);
     let partition = open_unsorted_partition(&archive, |_, _| false);
-    let list_objects = || tokio::time::timeout(TASK_TIMEOUT, partition.classify_objects(ids[19]));
+    let list_objects =
+        || tokio::time::timeout(TASK_TIMEOUT, partition.list_pruned_objects(ids[19], 100));
     assert!(list_objects().await.is_err() && list_objects().await.is_err());
-    assert_eq!(list_objects().await.unwrap().unwrap().0, ids);
+    assert_eq!(list_objects().await.unwrap().unwrap(), ids);
 
     // The chain grows while a listing runs.
     assert!(list_objects().await.is_err());
     let ids = upload_chain(&archive, 50, 1);
-    assert_eq!(partition.classify_objects(ids[49]).await.unwrap().0, ids);
+    assert_eq!(
+        partition.list_pruned_objects(ids[49], 200).await.unwrap(),
+        ids
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -354,11 +358,11 @@ async fn listing_is_continued_after_each_failed_request() {
     let archive = Archive::create_in_memory();
     let ids = upload_chain(&archive, 50, 1);
     let partition = open_unsorted_partition(&archive, |number, _| number % 5 == 0);
-    let list_objects = || partition.classify_objects(ids[49]);
+    let list_objects = || partition.list_pruned_objects(ids[49], 200);
     for _ in 0..50 / 4 {
         list_objects().await.unwrap_err();
     }
-    assert_eq!(list_objects().await.unwrap().0, ids);
+    assert_eq!(list_objects().await.unwrap(), ids);
 }
 
 #[tokio::test(start_paused = true)]
@@ -368,11 +372,11 @@ async fn listing_starts_over_if_its_page_token_stays_refused() {
     let partition = open_unsorted_partition(&archive, |number, token| {
         token.is_some() && number <= MAX_FAILURE_COUNT + 2
     });
-    let list_objects = || partition.classify_objects(ids[2]);
+    let list_objects = || partition.list_pruned_objects(ids[2], 200);
     for _ in 0..MAX_FAILURE_COUNT {
         list_objects().await.unwrap_err();
     }
-    assert_eq!(list_objects().await.unwrap().0, ids);
+    assert_eq!(list_objects().await.unwrap(), ids);
 }
 
 #[test]
