@@ -5,12 +5,21 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::state::{BatchPosition, push_bounded};
+use super::state::BatchPosition;
 use super::{AppendRequest, BatchKind, LogError, SNAPSHOT_PART_PREFIX};
 use crate::Epoch;
 
 /// The snapshots whose parts are recognized. Attempts on different numbers of hosts differ.
 const RETAINED_SNAPSHOT_COUNT: usize = 4;
+
+/// The snapshots whose first and last epoch are known, because an erasure must find them.
+const TRACKED_SNAPSHOT_COUNT: usize = 32;
+
+/// The id under which the epochs of all earlier snapshots are merged.
+const MERGED_SNAPSHOT_ID: u64 = u64::MAX;
+
+/// The shard under which a table keeps those two epochs. No worker has this index.
+const BOUNDARY_SHARD: u32 = u32::MAX;
 
 /// The header of a part.
 struct PartId {
@@ -47,6 +56,18 @@ impl AppendRequest {
 /// The payload's hash and the position of each part, by shard and index.
 type PartTable = BTreeMap<(u32, u32), (u64, BatchPosition)>;
 
+/// Returns a table that recognizes no part, and has the first and the last position of `tables`.
+fn reduce_to_boundaries(tables: &[&PartTable]) -> PartTable {
+    let parts = (tables.iter()).flat_map(|table| table.values().copied());
+    let get_epoch = |(_, position): &(u64, BatchPosition)| position.epoch;
+    let boundaries = [
+        parts.clone().min_by_key(get_epoch),
+        parts.max_by_key(get_epoch),
+    ];
+    let keys = (0..).map(|index| (BOUNDARY_SHARD, index));
+    keys.zip(boundaries.into_iter().flatten()).collect()
+}
+
 /// The parts in one partition, by snapshot id. The snapshot that was written last is at the back.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct SavedParts(VecDeque<(u64, PartTable)>);
@@ -60,11 +81,17 @@ impl SavedParts {
         let index = self.0.iter().position(|it| it.0 == id.snapshot_id);
         let (_, mut parts) = index.and_then(|it| self.0.remove(it)).unwrap_or_default();
         parts.insert((id.shard, id.index), (xxh3_64(payload), position));
-        push_bounded(
-            &mut self.0,
-            (id.snapshot_id, parts),
-            RETAINED_SNAPSHOT_COUNT,
-        );
+        self.0.push_back((id.snapshot_id, parts));
+        if let Some((_, parts)) = self.0.iter_mut().nth_back(RETAINED_SNAPSHOT_COUNT) {
+            *parts = reduce_to_boundaries(&[parts]);
+        }
+        if self.0.len() > TRACKED_SNAPSHOT_COUNT {
+            self.0[1] = (
+                MERGED_SNAPSHOT_ID,
+                reduce_to_boundaries(&[&self.0[0].1, &self.0[1].1]),
+            );
+            self.0.pop_front();
+        }
     }
 
     /// Returns the last epoch with a part of a snapshot other than `snapshot_id`, among those that
@@ -96,5 +123,47 @@ impl SavedParts {
             )),
             _ => Ok(part.map(|&(_, position)| position)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec::{decode, encode};
+
+    fn create_part(snapshot_id: u64, index: u32) -> AppendRequest {
+        let (id, index) = (snapshot_id.to_be_bytes(), index.to_be_bytes());
+        AppendRequest {
+            kind: BatchKind::SnapshotPart,
+            payload: [SNAPSHOT_PART_PREFIX, &[2], &id, &[0; 4], &index]
+                .concat()
+                .into(),
+            ..AppendRequest::default()
+        }
+    }
+
+    #[test]
+    fn earlier_snapshot_is_found_after_any_number_of_later_ones() {
+        let mut saved_parts = SavedParts::default();
+        // Snapshot N has its parts in the epochs 10 N to 10 N + 2, and snapshot 2 is the committed one.
+        for snapshot_id in 1..100 {
+            for index in 0..3 {
+                let epoch = 10 * snapshot_id + Epoch::from(index);
+                let position = decode(&encode(&(epoch, 0_u64, 0_u32))).unwrap();
+                let part = create_part(snapshot_id, index);
+                saved_parts.record_batch(part.kind, &part.payload, position);
+            }
+            let epoch = saved_parts.find_last_other_epoch(2, 22);
+            match snapshot_id as usize <= TRACKED_SNAPSHOT_COUNT {
+                true => assert_eq!(epoch, Some(12), "after snapshot {snapshot_id}"),
+                false => assert!(epoch >= Some(12), "after snapshot {snapshot_id}"),
+            }
+            let is_recognized = saved_parts.find_part(&create_part(1, 0)).unwrap().is_some();
+            assert_eq!(
+                is_recognized,
+                snapshot_id as usize <= RETAINED_SNAPSHOT_COUNT
+            );
+        }
+        assert_eq!(saved_parts.0.len(), TRACKED_SNAPSHOT_COUNT);
     }
 }
