@@ -107,6 +107,13 @@ groups:
         annotations:
           summary: Pruned input cannot be deleted, so the disks are filling up.
 
+      - alert: GyreErasureOverdue
+        expr: max by (job) (max_over_time(gyre_erasure_overdue[5m])) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: Deleted accounts cannot be erased. `gyre status` shows the reason.
+
       - alert: GyreArchiveFailing
         expr: sum by (job) (gyre_archive_failing_partitions) > 0
         for: 10m

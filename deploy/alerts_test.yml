@@ -69,6 +69,16 @@ tests:
         eval_time: 12m
         exp_samples: [{ labels: '{job="gyre"}', value: 1 }]
 
+  - name: an erasure raises its warning only if it stays overdue
+    interval: 1m
+    input_series:
+      - { series: 'gyre_erasure_overdue{job="gyre", instance="a"}', values: 1x8 0x1 1x30 }
+      - { series: 'gyre_erasure_overdue{job="gyre-recovered", instance="b"}', values: 1x10 0x30 }
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertstate="firing", alertname="GyreErasureOverdue"})
+        eval_time: 32m
+        exp_samples: [{ labels: '{job="gyre"}', value: 1 }]
+
   - name: disk and memory that run out after 100 hours raise alerts long before
     interval: 5m
     input_series:

@@ -25,16 +25,53 @@ After a deletion and a prune, the account's id was still in `log/`, `metadata/` 
 - **Archived objects: overwrite under the same name.** The name has the directory's hash, and successors name it, so a new object would need a second chain. The pruned pages become zeros, and the retained
   commands of the last one follow the object as a frame. Storing them in that page's own range was rejected, because a suffix can compress worse than the whole. Cached directories stay valid.
   The leader also discards the records that it has collected for the next object. This overwrites the only copy, so plain pruning does not do it.
-- **Only on request.** An automatic erasure would start a deployment that nobody has asked for. Nodes keep no state about it, so the command polls, and a restart repeats a node's part.
+- **Nodes keep no state about it,** so its driver polls, and a restart repeats a node's part. A request joins a running one with a later epoch, because two drivers would otherwise restart each other.
 
 With 20 million edges on three nodes, a window of 100 epochs and 15,000 events/s, the command took 44 s on an overloaded machine, about half of it for the snapshot. No event was refused.
 
+## The schedule
+
+At first an erasure ran only on request, which broke the promise of a stated time. The pruner now takes the command's steps, each derived from the view, so a new pruner continues them.
+
+| Finding the deletions | Verdict |
+|---|---|
+| Commit a note before each deletion is appended | Input would need the metadata group, and the epoch is unknown before the append |
+| Count them in the summary | It changes a stored format |
+| Scan the pruned input | A cluster without deletions would read that input once more |
+| **Test the header's flag in the two existing reads** | The pruner counts input that is not worth a snapshot, and a snapshot's merge reads all other. The commit of the snapshot records its deletions. |
+
+The view keeps only the first and the last epoch. A manual prune by fewer than 128 epochs can therefore start an attempt that erases nothing.
+
+The deployment is the dangerous step. A candidate has no memory budget, lowers `max_pending_bytes` as it grows, and competes for cores. So it starts only if 1.5 times the active workers' memory fits below 60% of each host's limit, which is checked
+again at the placement. It is aborted at half of `max_pending_bytes`, at any refusal, on a nearly full disk, and when a node fails under a single copy. An operator's request replaces it, also under the same number. The interval is a day, because five slow minutes
+are 0.35% of that, and every six hours would be 1.4%, which moves p99.
+
+With 12 million edges on three nodes, a `max_age` of 20 s and 9,000 events/s, the fullest node rose from 218 to 371 MiB, which is 0.7 times its memory and not 1.5. The deployment took 87 s, and no event was refused. That is one run of a test build at a load
+average of 200 to 285, so its latencies say nothing, and the factor stays. **The price:** the standard cluster uses 36% of its memory, where the limit is 24%, so it reports an overdue erasure until it gets spares or `--erase`.
+
+## Earlier snapshots
+
+A snapshot that is written at epoch p replaces the input before p − R, where R is `max_age`. It must hold every account that was deleted since, and it lies in epoch p. So an account outlives its pruning by up to R, and with regular deletions no schedule of snapshots avoids that.
+
+| Option | Verdict |
+|---|---|
+| Overwrite the parts in retained segments | Not built. Backups, rebuilds, repairs and the recognition of saved parts assume that a retained entry never changes. It would scan 120 GB per hour of R. An archived object names each page's hash and has room for one replacement, so it needs a new format. |
+| Encrypt the parts, and forget the key | A new format, and the key would lie in retained entries of the metadata log |
+| Store snapshots outside the log | The real fix, and a [redesign](sorted-snapshots.md#snapshots-stay-in-the-log) |
+| **Wait until those epochs are pruned, and erase again** | No new mechanism. The stated time includes R twice: for the snapshot of the previous erasure, and for this one's. |
+
+The view records the last epoch of the snapshots that the first pass has found. Asking the log again would always find a later one. The command waits in the same way, and ignores earlier snapshots if no deletion is pending.
+
+**A false success.** A partition remembered four snapshots, and each deployment writes one. The fourth identical command therefore reported success while the account was in the log. A partition now keeps the first and the last epoch of 32, and merges the older ones.
+
 ## Not solved
 
-Earlier snapshots in retained epochs stay until they are pruned. The command detects that and fails. With `max_age`, the retained epochs nearly always hold
-an earlier snapshot. Storing snapshots outside the log would remove that case.
+- `--erase` is not immediate while retained epochs hold an earlier snapshot, and fails if nothing will prune them. A test is expected to fail for that. It also counts a snapshot that is later than all pending deletions, because a part does not name its `next_epoch`.
+- The bound is `window_epochs` + 128. For a window above 600 epochs, that exceeds the goal of max(`window_epochs`, 728) by up to 128.
 
 ## Tests
 
 The end-to-end test decompresses each frame, decodes sorted batches, and searches for the id as text, as a varint, in both byte orders and at every bit offset. It first has to find the id in
 all three directories, and afterwards a retained account. The storage test loses power at a random write of an erasure, and half of the random Raft schedules erase after each prune.
+The automatic erasure is tested with the same search: under `max_age`, with the metadata leader and the pruner killed once its deployment has started, and while it is overdue. The limits of its deployment are tested in the controller's model. The simulator runs
+the recording of deletions, but not the erasure, whose driver is in the server.

@@ -49,7 +49,7 @@ The other nine have these counterparts, which were found by name and not compare
 |---|---|
 | A log leader's slow disk | Stricter than before, but it omits seed 3, which fails, and its 3 s exclude unusually long syncs |
 | `view_that_was_defined_on_an_empty_graph_does_not_stop_the_job` | No longer an expected failure. It accepts a refusal from 40,000 accounts on, where it sent 400,000. |
-| Three tests of the archive's listing | They no longer pass through the filter for pruned objects |
+| Three tests of the archive's listing | They no longer passed through the filter for pruned objects. That is restored. |
 | The others | As strict or stricter. The test of the idle pollers was replaced with its subject. |
 
 ## Simulator

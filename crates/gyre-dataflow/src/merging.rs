@@ -20,6 +20,9 @@ pub trait InputMerging: Send + Sync {
         shard_count: usize,
     ) -> Vec<Option<Bytes>>;
 
+    /// Returns whether an event of `payload` deletes a key that the stored files must then lose.
+    fn has_deletions(&self, payload: &[u8]) -> bool;
+
     /// Creates the merger of one shard, which sorts `buffer_bytes` at a time.
     fn create_merger(&self, buffer_bytes: usize) -> Box<dyn InputMerger>;
 

@@ -117,6 +117,7 @@ interface Status {
   redundancy_issues: string[];
   capacity_issues: string[];
   snapshot_failure: string | null;
+  erasure_issue: string | null;
   recommendations: string[];
   worker_groups: WorkerGroup[];
   deployment: { number: number; phase: string; replayed_epoch: number | null } | null;

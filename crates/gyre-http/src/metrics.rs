@@ -147,6 +147,12 @@ impl Exposition {
         self.add_gauge("snapshot_failed", help, has_failed);
     }
 
+    /// Adds whether the erasure of deleted accounts `is_overdue`.
+    pub fn add_erasure_issue(&self, is_overdue: bool) {
+        let help = "1 if the erasure of deleted accounts is overdue. The status has the reason.";
+        self.add_gauge("erasure_overdue", help, is_overdue);
+    }
+
     /// Adds the gauges that describe the whole cluster.
     pub fn add_cluster_status(&self, status: &ClusterStatus) {
         let has_quorum = status.metadata_leader.is_some();

@@ -95,6 +95,8 @@ pub struct Settings {
     pub min_mirrored_bytes: u64,
     /// The time after which a deployment is aborted if its workers have not reduced their lag.
     pub catch_up_timeout: Duration,
+    /// The time from the pruning of a deleted account to the start of its erasure, and between two attempts.
+    pub erasure_interval: Duration,
     /// The pause between background verifications of the stored checkpoints.
     pub checkpoint_scrub_interval: Duration,
     /// Whether a node without credentials may listen on an address other than loopback.
@@ -168,6 +170,7 @@ impl Default for Settings {
             copy_bytes_per_second: 0,
             min_mirrored_bytes: 768 << 20,
             catch_up_timeout: Duration::from_secs(600),
+            erasure_interval: Duration::from_secs(24 * 3600),
             checkpoint_scrub_interval: Duration::from_secs(600),
             allow_plaintext_peers: false,
             is_activated: true,

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use gyre_client::{Client, Method};
 use gyre_model::Epoch;
 use gyre_model::api::{
-    Deployments, ErasureProgress, NewDeployment, PruneProgress, Retention, SnapshotState,
+    Deployments, EarlierSnapshot, ErasureProgress, NewDeployment, PruneProgress, Retention,
+    SnapshotState,
 };
 use gyre_tools::{ConnectionArgs, print_outcome};
 
@@ -22,12 +23,12 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 This cannot be undone, and `gyre verify` no longer works afterwards. The command waits until a
 snapshot has replaced the input of the deleted epochs, and fails if none can be written. The
-cluster continues if the command is interrupted, but an erasure must then be repeated.")]
+cluster continues if the command is interrupted, and erases deleted accounts by itself later.")]
 pub struct PruneCommand {
     /// The first epoch to keep. It must be complete
     #[arg(long, value_name = "N")]
     before_epoch: Epoch,
-    /// Also remove deleted accounts from all files. This needs further epochs, and the memory of a deployment
+    /// Also remove deleted accounts from all files now. This needs further epochs, and the memory of a deployment
     #[arg(long)]
     erase: bool,
     #[command(flatten)]
@@ -56,7 +57,15 @@ impl PruneCommand {
         wait_for_snapshot(&client, oldest_epoch, self.erase).await?;
         if self.erase {
             replace_checkpoints(&client).await?;
-            erase_files(&client, oldest_epoch).await?;
+            let progress = erase_files(&client, oldest_epoch).await?;
+            let epoch = progress.before_epoch;
+            if let Some(snapshot) = progress.earlier_snapshot {
+                (erase_earlier_snapshot(&client, snapshot).await)
+                    .with_context(|| describe_incomplete_erasure(epoch))?;
+            }
+            print_outcome(format_args!(
+                "The accounts that were deleted before epoch {epoch} are erased, unless a later event names them."
+            ))?;
         }
         Ok(())
     }
@@ -76,21 +85,54 @@ async fn replace_checkpoints(client: &Client) -> Result<()> {
     run_deployment(client, last_number + 1, deployment).await
 }
 
+fn describe_incomplete_erasure(epoch: Epoch) -> String {
+    format!("the erasure of the accounts that were deleted before epoch {epoch} is incomplete")
+}
+
+/// Waits until `max_age` has pruned the epochs that hold `snapshot`, and erases them. The snapshots that
+/// are retained by then are later than the deletions.
+async fn erase_earlier_snapshot(client: &Client, snapshot: EarlierSnapshot) -> Result<()> {
+    let (part_epoch, retry_epoch) = (snapshot.last_part_epoch, snapshot.retry_epoch);
+    let message = format!(
+        "the log holds an earlier snapshot in epoch {part_epoch}; prune and unpin the epochs before {retry_epoch}"
+    );
+    ensure!(snapshot.will_expire, message);
+    print_outcome(format_args!(
+        "Waiting for max_age to prune the epochs before {retry_epoch}, which hold an earlier snapshot."
+    ))?;
+    loop {
+        let retention: Retention = client.request(Method::GET, "/v1/pins").await?;
+        ensure!(
+            retention.pins.iter().all(|&pin| pin >= retry_epoch),
+            message
+        );
+        if retention.oldest_epoch >= retry_epoch {
+            break;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    let first_log_epoch = wait_for_snapshot(client, retry_epoch, true).await?;
+    ensure!(
+        first_log_epoch > part_epoch,
+        "the log keeps an earlier snapshot in epoch {part_epoch}"
+    );
+    erase_files(client, retry_epoch).await.map(drop)
+}
+
 /// Waits until the members' files hold nothing that only the epochs before `oldest_epoch` need.
-async fn erase_files(client: &Client, oldest_epoch: Epoch) -> Result<()> {
+async fn erase_files(client: &Client, oldest_epoch: Epoch) -> Result<ErasureProgress> {
     let path = format!("/v1/prune/erasure?before_epoch={oldest_epoch}");
     let mut last_cause = None;
     loop {
-        let progress: ErasureProgress = client.request(Method::POST, &path).await?;
-        let Some(cause) = progress.waiting_for else {
-            let (epoch, exceptions) = (progress.before_epoch, progress.exceptions.join("\n  "));
+        let mut progress: ErasureProgress = client.request(Method::POST, &path).await?;
+        let Some(cause) = progress.waiting_for.take() else {
             ensure!(
-                exceptions.is_empty(),
-                "the erasure of the accounts that were deleted before epoch {epoch} is incomplete:\n  {exceptions}"
+                progress.exceptions.is_empty(),
+                "{}:\n  {}",
+                describe_incomplete_erasure(progress.before_epoch),
+                progress.exceptions.join("\n  ")
             );
-            return Ok(print_outcome(format_args!(
-                "The accounts that were deleted before epoch {epoch} are erased, unless a later event names them."
-            ))?);
+            return Ok(progress);
         };
         if last_cause.as_ref() != Some(&cause) {
             print_outcome(format_args!("Waiting for {cause}."))?;
@@ -102,7 +144,8 @@ async fn erase_files(client: &Client, oldest_epoch: Epoch) -> Result<()> {
 
 /// Waits until the cluster has freed as much input before `oldest_epoch` as it can, and reports the outcome.
 /// If `is_forced`, any amount is freed, and the wait includes that for a further epoch.
-async fn wait_for_snapshot(client: &Client, oldest_epoch: Epoch, is_forced: bool) -> Result<()> {
+/// Returns the first epoch of the log.
+async fn wait_for_snapshot(client: &Client, oldest_epoch: Epoch, is_forced: bool) -> Result<Epoch> {
     let (method, path) = match is_forced {
         true => (Method::POST, "/v1/prune/snapshot"),
         false => (Method::GET, "/v1/prune"),
@@ -132,7 +175,7 @@ async fn wait_for_snapshot(client: &Client, oldest_epoch: Epoch, is_forced: bool
             print_outcome(format_args!(
                 "The log keeps the input from epoch {epoch} on."
             ))?;
-            return Ok(());
+            return Ok(epoch);
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }

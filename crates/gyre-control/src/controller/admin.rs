@@ -1,8 +1,11 @@
 //! Turns an operator's command into the next view.
 
 use gyre_protocol::NodeId;
-use gyre_protocol::control::{AdminCommand, ClusterView, ControlError, NodeInfo, NodeState};
+use gyre_protocol::control::{
+    AdminCommand, ClusterView, ControlError, ErasureCommand, NodeInfo, NodeState,
+};
 
+use super::deployment::automatic_rollouts::check_capacity;
 use super::{Controller, LeaderState};
 
 impl Controller {
@@ -94,6 +97,14 @@ impl Controller {
             }
             AdminCommand::Deploy(ref request, required_history) => {
                 view.start_rollout(request, required_history, state.complete_epoch)?;
+                None
+            }
+            AdminCommand::Erasure(ref command) => {
+                if let ErasureCommand::Deploy(request) = command {
+                    check_capacity(state.now, &view, &self.observations, request, None)
+                        .map_err(ControlError::Invalid)?;
+                }
+                view.apply_erasure_command(command, state.complete_epoch)?;
                 None
             }
             AdminCommand::Rebuild { goal, after_number } => {

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use gyre_fs::{FileSystem, OsFileSystem};
 use gyre_log::{GroupImporter, ImportedLog, StateMachine};
 use gyre_protocol::control::{
-    ClusterView, Deployment, EncodedSummary, InitialPlacement, InputSnapshot, JobVersion,
-    build_initial_view, find_binary,
+    ClusterView, DeletionEpochs, Deployment, EncodedSummary, InitialPlacement, InputSnapshot,
+    JobVersion, build_initial_view, find_binary,
 };
 use gyre_protocol::{ClusterConfig, Epoch, NodeHistory, NodeId, input};
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,9 @@ pub struct RetainedHistory {
     /// Empty unless an upgrade has taken over. Without one, the new cluster accepts any build.
     binaries: Vec<BTreeSet<String>>,
     first_exact_epoch: Epoch,
+    /// The earlier snapshots in the copied log may hold the accounts of these deletions.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    unerased_epochs: Option<DeletionEpochs>,
 }
 
 impl RetainedHistory {
@@ -53,6 +56,7 @@ impl RetainedHistory {
             input_snapshot: view.input_snapshot,
             job_versions: job_versions.to_vec(),
             first_exact_epoch: view.get_first_exact_epoch(),
+            unerased_epochs: view.get_unerased_epochs(),
         }
     }
 
@@ -104,6 +108,7 @@ impl RetainedHistory {
             ..build_initial_view(cluster)
         };
         view.set_first_summary_epoch(self.first_summary_epoch);
+        view.record_deletions(self.unerased_epochs);
         let deployments = Arc::make_mut(&mut view.deployments);
         let (layout, instance_count) = (
             InitialPlacement::new(cluster),

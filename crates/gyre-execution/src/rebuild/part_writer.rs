@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use gyre_protocol::control::{InputSnapshot, RebuildReport};
+use gyre_protocol::control::{DeletionEpochs, InputSnapshot, RebuildReport};
 use gyre_protocol::input::{
     AppendRequest, BatchKind, LogError, LogMessage, LogReply, LogRequest, LogResponse,
     encode_snapshot_part,
@@ -134,10 +134,13 @@ impl PartWriter {
         self.saved_parts.part_count.into()
     }
 
-    /// Returns the report of a worker that has finished or is stalled.
-    pub fn describe_state(&self) -> Option<RebuildReport> {
+    /// Returns the report of a worker that has finished or is stalled, and has read `deletion_epochs`.
+    pub fn describe_state(&self, deletion_epochs: Option<DeletionEpochs>) -> Option<RebuildReport> {
         match (&self.part, self.next_append_time) {
-            (None, None) => Some(RebuildReport::Written(self.saved_parts)),
+            (None, None) => Some(RebuildReport::Written(InputSnapshot {
+                deletion_epochs,
+                ..self.saved_parts
+            })),
             _ => (self.errors.get(STALLED_ATTEMPT_COUNT - 1))
                 .map(|error| RebuildReport::Stalled(error.to_string())),
         }

@@ -515,7 +515,8 @@ impl RebuildWorker {
         if let RebuildReport::Running { step_count, .. } = &mut progress {
             *step_count += writer.count_saved_parts();
         }
-        writer.describe_state().unwrap_or(progress)
+        let deletion_epochs = self.merge.as_ref().and_then(|merge| merge.deletion_epochs);
+        writer.describe_state(deletion_epochs).unwrap_or(progress)
     }
 
     /// Returns a [`RebuildReport::Running`], and updates `overdue_hosts`.

@@ -73,7 +73,7 @@ function describeNodes(nodes, condition) {
 
 /** @param {Status} status */
 function createClusterAlerts(status) {
-  const { nodes, blocked_on, snapshot_failure } = status;
+  const { nodes, blocked_on, snapshot_failure, erasure_issue } = status;
   const stoppedNodes = nodes.filter((node) => isStoppedAfterDrain(node, blocked_on));
   const failedNodes = nodes.filter((node) => node.state === "down" && !isStoppedAfterDrain(node, blocked_on));
   const isLoading = status.has_quorum && status.complete_epoch === null && status.open_epoch === 0;
@@ -90,6 +90,7 @@ function createClusterAlerts(status) {
     ...createAlerts("blocking", listCauses(status).map(describeCurrentDelay)),
     ...createAlerts("ended", describeEndedDelay(getNodeTime())),
     ...createAlerts("degraded", snapshot_failure ? [snapshotMessage] : []),
+    ...createAlerts("degraded", erasure_issue ? [`The erasure of deleted accounts is overdue: ${erasure_issue}`] : []),
     ...createAlerts("degraded", capacityMessages),
     ...createAlerts(
       "info",

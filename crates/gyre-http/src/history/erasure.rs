@@ -5,9 +5,12 @@ use std::collections::BTreeMap;
 use futures::future::try_join_all;
 use gyre_dataflow::codec::encode;
 use gyre_model::Epoch;
-use gyre_model::api::{ErasureProgress, ErrorCode};
+use gyre_model::api::{EarlierSnapshot, ErasureProgress, ErrorCode};
 use gyre_node::NodeHandle;
-use gyre_protocol::control::MAX_DELTA_BASE_AGE;
+use gyre_protocol::NodeId;
+use gyre_protocol::control::{
+    AdminCommand, ClusterView, ErasureCommand, MAX_DELTA_BASE_AGE, NodeState, compute_erasure_bound,
+};
 use gyre_protocol::input::LogErasure;
 use serde::{Deserialize, Serialize};
 
@@ -63,7 +66,25 @@ async fn erase_local_files(node: NodeHandle, request: Request) -> Result<NodeEra
     })
 }
 
+/// Iterates over the members that may return with their files.
+pub(super) fn iterate_down_nodes(view: &ClusterView) -> impl Iterator<Item = NodeId> {
+    let members = view.nodes.iter();
+    members.filter_map(|(&node, info)| (info.state == NodeState::Down).then_some(node))
+}
+
 impl HistoryAccess {
+    /// Returns the longest `window_epochs` of the job versions from the first stored epoch's to the
+    /// active one, or `Epoch::MAX` if one is unknown.
+    pub(super) async fn find_longest_window(&self, view: &ClusterView) -> Result<Epoch, ApiError> {
+        let first_version = view.find_job_version(view.get_first_stored_epoch());
+        let mut max_window_epochs = 0;
+        for version in first_version..=view.get_current_job_version().max(first_version) {
+            let window_epochs = self.find_version_window(view, version).await?;
+            max_window_epochs = max_window_epochs.max(window_epochs.unwrap_or(Epoch::MAX));
+        }
+        Ok(max_window_epochs)
+    }
+
     pub(super) fn serve_erasure_requests(&self, calls: &CallRouter) {
         let node = self.node.clone();
         calls.add_handler(move |request| {
@@ -82,32 +103,18 @@ impl HistoryAccess {
             first_summary_epoch: view.get_first_summary_epoch().min(before_epoch),
             generation: view.generation,
         };
-        let (live_nodes, other_nodes): (Vec<_>, Vec<_>) = view
-            .nodes
-            .keys()
-            .copied()
-            .partition(|&node| view.is_live(node));
+        let live_nodes =
+            Vec::from_iter((view.nodes.keys().copied()).filter(|&node| view.is_live(node)));
         let calls = (live_nodes.iter()).map(|&node| call_node(&self.node, node, &request));
         let replies: Vec<NodeErasure> = try_join_all(calls).await?;
 
         let mut exceptions = Vec::from_iter(
-            (other_nodes.iter())
+            iterate_down_nodes(&view)
                 .map(|node| format!("node {node} is down; repeat this once it is back")),
         );
         if view.iterate_stored_user_jobs().next().is_some() {
             exceptions
                 .push("it is not guaranteed for a job other than the built-in one".to_owned());
-        }
-        let part_epochs = replies
-            .iter()
-            .filter_map(|reply| reply.log.superseded_part_epoch);
-        if let Some(epoch) = part_epochs
-            .max()
-            .filter(|&epoch| epoch >= request.first_log_epoch)
-        {
-            exceptions.push(format!(
-                "the log holds an earlier snapshot in epoch {epoch}; repeat this once the window has left that epoch"
-            ));
         }
         let archive_results: BTreeMap<_, _> = (replies.iter())
             .flat_map(|reply| reply.log.archive_results.clone())
@@ -133,14 +140,42 @@ impl HistoryAccess {
                 "the leader of partition {partition} to remove its pruned input from the archive"
             ))
         });
-        // The checkpoints may keep any account that the workers have seen since they started.
-        let start = (view.deployments.current.as_ref()).and_then(|deployment| deployment.start);
-        let first_seen_epoch = start.map_or(0, |start| start.snapshot.next_epoch);
+        let window_epochs = self.find_longest_window(&view).await?;
+        let before_epoch = (request.first_log_epoch.saturating_sub(MAX_DELTA_BASE_AGE))
+            .min(compute_erasure_bound(
+                request.first_summary_epoch,
+                window_epochs,
+            ))
+            .min(view.get_first_seen_epoch());
+        // An earlier snapshot matters only if it may hold an account that this erasure covers.
+        let has_deletions =
+            (view.get_unerased_epochs()).is_some_and(|epochs| epochs.first < before_epoch);
+        let part_epoch = (replies.iter())
+            .filter_map(|reply| reply.log.superseded_part_epoch)
+            .max()
+            .filter(|&epoch| epoch >= request.first_log_epoch && has_deletions);
+        if waiting_for.is_none() && exceptions.is_empty() && has_deletions {
+            let command = ErasureCommand::RecordErasure {
+                first_log_epoch: request.first_log_epoch,
+                before_epoch,
+                part_epoch,
+            };
+            self.node.administer(AdminCommand::Erasure(command)).await?;
+        }
+        let earlier_snapshot = part_epoch.map(|last_part_epoch| {
+            let retry_epoch = last_part_epoch.saturating_add(window_epochs);
+            EarlierSnapshot {
+                last_part_epoch,
+                retry_epoch,
+                will_expire: view.get_first_stored_epoch() >= retry_epoch
+                    || view.will_prune_before(retry_epoch),
+            }
+        });
         Ok(ErasureProgress {
             waiting_for,
-            before_epoch: (request.first_log_epoch.saturating_sub(MAX_DELTA_BASE_AGE))
-                .min(first_seen_epoch),
+            before_epoch,
             exceptions,
+            earlier_snapshot,
         })
     }
 }

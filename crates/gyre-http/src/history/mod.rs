@@ -1,5 +1,6 @@
 //! Finds the workers that answer an epoch, and has the cluster rebuild it if there are none.
 
+mod automatic_erasure;
 mod erasure;
 mod rebuilds;
 mod replay;

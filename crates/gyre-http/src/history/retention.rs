@@ -8,11 +8,10 @@ use gyre_control::pruner::{
 };
 use gyre_dataflow::codec::encode;
 use gyre_model::api::{ErrorCode, PruneProgress, SnapshotState};
-use gyre_model::{Epoch, EventFormat};
-use gyre_node::NodeHandle;
+use gyre_model::{Epoch, EventBatch, EventFormat};
 use gyre_protocol::Instant;
-use gyre_protocol::control::ClusterView;
-use gyre_protocol::input::ReadRequest;
+use gyre_protocol::control::{AdminCommand, ClusterView, DeletionEpochs, ErasureCommand};
+use gyre_protocol::input::{BatchKind, ReadRequest, SavedBatch};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -26,12 +25,12 @@ use crate::settings::wait_for_view;
 /// How long the reply to a prune waits for a pruner that does not answer.
 const RETRY_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// How often each node asks the pruner whether the snapshot has failed.
+/// How often each node asks the pruner whether the snapshot has failed or an erasure is overdue.
 const FAILURE_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Serialize, Deserialize)]
 enum Request {
-    /// Returns the payload bytes of one page of the log, and the cursor of the next page.
+    /// Returns the [`PageCount`] of one page of the log.
     CountInput(ReadRequest),
     /// Returns the progress in freeing the input before this epoch. It goes to the pruner.
     GetPruneProgress(Epoch),
@@ -39,6 +38,15 @@ enum Request {
     RetrySnapshot,
     /// Like `GetPruneProgress`, after [`Pruner::force_snapshot`].
     ForceSnapshot(Epoch),
+    /// Returns why the erasure is overdue. It goes to the pruner.
+    GetErasureIssue,
+}
+
+#[derive(Serialize, Deserialize)]
+struct PageCount {
+    event_bytes: u64,
+    deletion_epochs: Option<DeletionEpochs>,
+    next_cursor: Option<u64>,
 }
 
 impl Call for Request {
@@ -57,9 +65,13 @@ impl From<ApiError> for PruneError {
 /// What a node knows about the pruner's attempts.
 #[derive(Default)]
 pub(super) struct PruneState {
-    pruner: Mutex<Pruner>,
+    pub pruner: Mutex<Pruner>,
     /// Why the snapshot has failed, as the pruner has last reported it to this node.
     reported_failure: Mutex<Option<String>>,
+    /// Why the erasure is overdue, if this node is the pruner.
+    pub erasure_issue: Mutex<Option<String>>,
+    /// The pruner's `erasure_issue`, as it has last reported that to this node.
+    reported_erasure_issue: Mutex<Option<String>>,
 }
 
 impl HistoryAccess {
@@ -68,13 +80,18 @@ impl HistoryAccess {
     pub(super) fn start_pruner(self: &Arc<Self>, calls: &CallRouter) {
         tokio::spawn(Arc::clone(self).run_pruner());
         tokio::spawn(Arc::clone(self).prune_unused_summaries());
-        tokio::spawn(Arc::clone(self).poll_snapshot_failure());
+        tokio::spawn(Arc::clone(self).run_erasures());
+        tokio::spawn(Arc::clone(self).poll_pruner_issues());
         let history = Arc::clone(self);
         calls.add_handler(move |request| {
             let history = Arc::clone(&history);
             async move {
                 match request {
-                    Request::CountInput(read) => encode(&count_page(&history.node, read).await),
+                    Request::CountInput(read) => encode(&history.count_page(read).await),
+                    Request::GetErasureIssue => {
+                        let issue = history.prune_state.erasure_issue.lock().clone();
+                        encode(&Ok::<_, ApiError>(issue))
+                    }
                     Request::GetPruneProgress(epoch) => encode(&history.describe_attempts(epoch)),
                     Request::ForceSnapshot(epoch) => {
                         history.prune_state.pruner.lock().force_snapshot(epoch);
@@ -94,14 +111,26 @@ impl HistoryAccess {
         self.prune_state.reported_failure.lock().clone()
     }
 
-    /// Copies the pruner's failure to this node, so that no status request waits for the pruner.
-    async fn poll_snapshot_failure(self: Arc<Self>) {
+    /// Returns why the erasure of deleted accounts is overdue, if it is.
+    pub fn get_erasure_issue(&self) -> Option<String> {
+        self.prune_state.reported_erasure_issue.lock().clone()
+    }
+
+    /// Copies the pruner's failures to this node, so that no status request waits for the pruner.
+    async fn poll_pruner_issues(self: Arc<Self>) {
         loop {
             sleep(FAILURE_POLL_INTERVAL).await;
             let view = (self.node.get_view()).filter(|view| view.oldest_epoch > 0);
-            let Some(pruner) = view.and_then(|view| find_pruner(&view)) else {
+            let Some((pruner, view)) = view.and_then(|view| Some((find_pruner(&view)?, view)))
+            else {
                 continue;
             };
+            let call = call_node(&self.node, pruner, &Request::GetErasureIssue);
+            if view.deployments.erasure.is_none() {
+                *self.prune_state.reported_erasure_issue.lock() = None;
+            } else if let Ok(Ok(issue)) = timeout(FAILURE_POLL_INTERVAL, call).await {
+                *self.prune_state.reported_erasure_issue.lock() = issue;
+            }
             let call = call_node(&self.node, pruner, &Request::GetPruneProgress(0));
             if let Ok(Ok(PruneProgress {
                 snapshot, reason, ..
@@ -231,9 +260,14 @@ impl HistoryAccess {
             PruneAction::GetStatus => PruneReply::Nodes(node.get_status().await?.nodes),
             PruneAction::CountInput(request) => {
                 let target = find_reader(node, request.partition);
-                let (byte_count, cursor) =
+                let count: PageCount =
                     call_node(node, target, &Request::CountInput(request)).await?;
-                PruneReply::InputBytes(byte_count, cursor)
+                // No snapshot may be due for a long time, whose merge would find them.
+                if let Some(epochs) = count.deletion_epochs {
+                    let command = ErasureCommand::RecordDeletions(epochs);
+                    node.administer(AdminCommand::Erasure(command)).await?;
+                }
+                PruneReply::InputBytes(count.event_bytes, count.next_cursor)
             }
             PruneAction::GetRebuildReport(generation) => {
                 PruneReply::Rebuild(node.get_rebuild_report(generation).await?)
@@ -244,13 +278,20 @@ impl HistoryAccess {
             }
         })
     }
-}
 
-/// Returns the bytes of events in one page of the log, and the cursor of the next page.
-async fn count_page(
-    node: &NodeHandle,
-    request: ReadRequest,
-) -> Result<(u64, Option<u64>), ApiError> {
-    let page = (node.read_epochs(request).await).map_err(ApiError::from_log_read)?;
-    Ok((count_event_bytes(&page.batches), page.next_cursor))
+    async fn count_page(&self, request: ReadRequest) -> Result<PageCount, ApiError> {
+        let page = (self.node.read_epochs(request).await).map_err(ApiError::from_log_read)?;
+        let is_social = matches!(self.jobs.get_event_format(), EventFormat::Social);
+        let find_deletion = |batch: &SavedBatch| {
+            let has_deletions = is_social
+                && batch.kind == BatchKind::Events
+                && EventBatch::new(&batch.payload).is_ok_and(|events| events.has_deletions());
+            has_deletions.then(|| DeletionEpochs::new(batch.epoch))
+        };
+        Ok(PageCount {
+            event_bytes: count_event_bytes(&page.batches),
+            deletion_epochs: DeletionEpochs::merge_ranges(page.batches.iter().map(find_deletion)),
+            next_cursor: page.next_cursor,
+        })
+    }
 }

@@ -13,12 +13,13 @@ use gyre_model::api::{
     NewDeployment, RegionShape,
 };
 use gyre_model::{Epoch, EventFormat, JobSettings};
+use gyre_node::NodeHandle;
 use gyre_protocol::control::{
     AdminCommand, ClusterStatus, ClusterView, DeploymentRequest, NewJob, NodeState,
     RequiredHistory, RolloutPhase, StateReset,
 };
 
-use gyre_protocol::check_same_job;
+use gyre_protocol::{ClusterConfig, check_same_job};
 
 use super::Server;
 use super::command_fences::FenceQuery;
@@ -26,7 +27,7 @@ use super::deployment_history::check_automatic_units;
 use crate::ApiError;
 use crate::access::AccessGrant;
 use crate::extract::{Path, Query};
-use crate::job_catalog::{JobDescription, JobRequest};
+use crate::job_catalog::{JobCatalog, JobDescription, JobRequest};
 use crate::settings::{wait_for_condition, wait_for_view};
 
 /// Returns the regions of `layout`, as the API shows them.
@@ -101,6 +102,7 @@ pub(super) fn describe_progress(
     Some(DeploymentProgress {
         snapshot_epoch: start.map(|it| it.snapshot.next_epoch - 1),
         number: rollout.request.number,
+        is_automatic: rollout.is_automatic,
         phase,
         replayed_epoch: status.and_then(|it| it.candidate_epoch),
         first_epoch,
@@ -108,17 +110,7 @@ pub(super) fn describe_progress(
     })
 }
 
-fn describe_deployments(
-    server: &Server,
-    view: &ClusterView,
-    status: Option<&ClusterStatus>,
-) -> Json<Deployments> {
-    let cluster = server.node.cluster();
-    let job_versions = &view.deployments.job_versions[..view.get_current_job_version()];
-    let members = view
-        .nodes
-        .values()
-        .filter(|it| it.state != NodeState::Removed);
+fn describe_layout(view: &ClusterView, cluster: &ClusterConfig) -> DeploymentLayout {
     // An upgrade starts on the nodes that have its binary, and spreads to the others later.
     let copy_count = view.get_copy_count(cluster);
     let hosts = BTreeSet::from_iter(
@@ -126,12 +118,25 @@ fn describe_deployments(
             .iter()
             .flat_map(|it| it.instances().take(copy_count)),
     );
+    DeploymentLayout {
+        regions: describe_regions(&view.get_worker_layout(cluster)),
+        copy_count,
+        node_count: view.count_home_nodes(cluster).max(hosts.len()),
+    }
+}
+
+fn describe_deployments(
+    server: &Server,
+    view: &ClusterView,
+    status: Option<&ClusterStatus>,
+) -> Json<Deployments> {
+    let job_versions = &view.deployments.job_versions[..view.get_current_job_version()];
+    let members = view
+        .nodes
+        .values()
+        .filter(|it| it.state != NodeState::Removed);
     Json(Deployments {
-        layout: DeploymentLayout {
-            regions: describe_regions(&view.get_worker_layout(cluster)),
-            copy_count,
-            node_count: view.count_home_nodes(cluster).max(hosts.len()),
-        },
+        layout: describe_layout(view, server.node.cluster()),
         compute_node_count: members.filter(|it| !it.is_spare).count(),
         job_epochs: std::iter::once(0)
             .chain(job_versions.iter().map(|it| it.first_epoch))
@@ -175,7 +180,8 @@ pub(super) async fn start_deployment(
     let complete_epoch = status.complete_epoch.unwrap_or(0);
     let open_epoch = status.open_epoch.unwrap_or(0).max(complete_epoch + 1);
     let (request, required_history) = build_request(
-        &server,
+        &server.node,
+        &server.jobs,
         &view,
         complete_epoch,
         open_epoch,
@@ -212,9 +218,31 @@ pub(super) async fn cancel_deployment(
     Ok(describe_deployments(&server, &view, None))
 }
 
+/// Returns the request that deploys the active layout and job of `view` again.
+pub(crate) async fn build_redeployment(
+    node: &NodeHandle,
+    jobs: &JobCatalog,
+    view: &ClusterView,
+) -> Result<DeploymentRequest, ApiError> {
+    let deployment = NewDeployment {
+        layout: describe_layout(view, node.cluster()),
+        job: None,
+        job_build: None,
+        is_confirmed: false,
+        is_snapshot_sufficient: false,
+    };
+    let number =
+        (view.deployments.rollout.as_ref()).map_or(1, |rollout| rollout.request.number + 1);
+    let epoch = node.watch_complete().borrow().unwrap_or(0);
+    let (request, _) =
+        build_request(node, jobs, view, epoch, epoch + 1, number, deployment).await?;
+    Ok(request)
+}
+
 /// Validates `deployment` as the successor of deployment `number - 1` in `view`.
 async fn build_request(
-    server: &Server,
+    node: &NodeHandle,
+    jobs: &JobCatalog,
     view: &ClusterView,
     complete_epoch: Epoch,
     open_epoch: Epoch,
@@ -223,7 +251,7 @@ async fn build_request(
 ) -> Result<(DeploymentRequest, RequiredHistory), ApiError> {
     // The request depends on its predecessor's job, so `view` must have that one's outcome.
     view.check_deployment_number(number)?;
-    if let Some(request) = find_retried_request(server, view, number, &deployment) {
+    if let Some(request) = find_retried_request(jobs, view, number, &deployment) {
         return Ok((request.clone(), RequiredHistory::None));
     }
     let DeploymentLayout {
@@ -236,7 +264,7 @@ async fn build_request(
             "copy_count must be 1 or 2 and at most node_count {node_count}, got {copy_count}"
         )));
     }
-    let (jobs, version) = (&server.jobs, view.get_current_job_version());
+    let version = view.get_current_job_version();
     let current_settings = jobs.get_settings(view, version)?;
     let settings = complete_settings(deployment.job, &current_settings, Some(open_epoch));
     settings.validate().map_err(ApiError::invalid_request)?;
@@ -255,7 +283,7 @@ async fn build_request(
         let nodes = view.list_binary_nodes(build.as_deref());
         nodes.into_iter().any(|node| view.is_up(node))
     };
-    let Some(node_view) = wait_for_condition(&server.node, has_build).await else {
+    let Some(node_view) = wait_for_condition(node, has_build).await else {
         return Err(ApiError::invalid_request(format!(
             "no node that is up runs build {}; start or restart nodes with that binary and --upgrade",
             build.as_deref().unwrap_or(BUILT_IN_BUILD)
@@ -341,12 +369,12 @@ fn complete_settings(
 /// Returns the accepted request that `deployment` repeats. A retry is not validated again, because
 /// the active job, the nodes and the retained history may have changed since.
 fn find_retried_request<'a>(
-    server: &Server,
+    jobs: &JobCatalog,
     view: &'a ClusterView,
     number: u64,
     deployment: &NewDeployment,
 ) -> Option<&'a DeploymentRequest> {
-    let rollout = view.deployments.rollout.as_ref()?;
+    let rollout = (view.deployments.rollout.as_ref()).filter(|rollout| !rollout.is_automatic)?;
     let (request, layout) = (&rollout.request, &deployment.layout);
     if (number, layout.copy_count, layout.node_count)
         != (request.number, request.copy_count, request.node_count)
@@ -357,7 +385,7 @@ fn find_retried_request<'a>(
     // Omitted fields have the values of the version that was active at the first attempt.
     let is_replaced = request.job.is_some() && matches!(rollout.phase, RolloutPhase::Active { .. });
     let former_version = view.get_current_job_version() - usize::from(is_replaced);
-    let former_settings = server.jobs.get_settings(view, former_version).ok()?;
+    let former_settings = jobs.get_settings(view, former_version).ok()?;
     let former_builds = list_build_names(view, former_version);
     let is_upgrade = |build: &&str| !former_builds.iter().any(|it| it == build);
     let (settings, build) = match &request.job {

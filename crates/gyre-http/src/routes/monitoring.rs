@@ -133,6 +133,7 @@ pub(super) async fn get_status(
         are_logs_replicated: status.are_logs_replicated,
         capacity_issues: status.capacity_issues,
         snapshot_failure: server.history.get_snapshot_failure(),
+        erasure_issue: server.history.get_erasure_issue(),
         recommendations: list_recommendations(&server.jobs),
         worker_count: layout.worker_count() as u32,
         worker_groups: describe_worker_groups(&layout, view.get_copy_count(cluster)),
@@ -220,6 +221,7 @@ fn get_variant_name(unit_variant: impl Serialize) -> String {
 pub(super) async fn get_metrics(State(server): State<Arc<Server>>) -> impl IntoResponse {
     let exposition = Exposition::new(&server.metrics);
     exposition.add_snapshot_failure(server.history.get_snapshot_failure().is_some());
+    exposition.add_erasure_issue(server.history.get_erasure_issue().is_some());
     if let Some(summary) = server.epochs.get_last_announced() {
         exposition.add_last_announcement(&summary);
         if matches!(

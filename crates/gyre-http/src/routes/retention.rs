@@ -22,6 +22,7 @@ fn describe_retention(view: &ClusterView) -> Json<Retention> {
         oldest_epoch: view.oldest_epoch,
         pins: view.pins.iter().copied().collect(),
         first_log_epoch: view.get_first_log_epoch(),
+        first_unerased_epoch: view.get_unerased_epochs().map(|epochs| epochs.first),
     })
 }
 

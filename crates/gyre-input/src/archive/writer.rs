@@ -117,12 +117,12 @@ impl ArchiveWriter {
             }
             let state = self.led_partitions.get_mut(&partition)?;
             match state.finished_erasure.take() {
-                Some((erased_epoch, result)) if erased_epoch == epoch => {
-                    state.finished_erasure = result.is_ok().then_some((epoch, Ok(())));
+                Some((erased_epoch, result)) if erased_epoch >= epoch => {
+                    state.finished_erasure = result.is_ok().then_some((erased_epoch, Ok(())));
                     return Some((partition, result));
                 }
                 _ if matches!(state.operation, Some(Operation::Erase(..))) => {}
-                _ => state.requested_erasure = Some(epoch),
+                _ => state.requested_erasure = state.requested_erasure.max(Some(epoch)),
             }
             None
         };

@@ -46,7 +46,7 @@ pub struct Groups<S: StateMachine> {
     /// The rate of all appends to learners.
     pub(super) copy_rate: CopyRate,
     pub(super) copy_budget: (Arc<CopyBudget>, CopyStream),
-    /// The last `request_id` of [`Groups::erase_pruned_entries`], and its progress.
+    /// The highest `request_id` of [`Groups::erase_pruned_entries`], and its progress.
     pub(super) erasure: Option<(u64, ErasurePhase)>,
 }
 

@@ -19,9 +19,10 @@ pub(super) enum ErasurePhase {
 
 impl<S: StateMachine> Groups<S> {
     /// Returns whether no file holds an entry that was [pruned](Self::prune) before the first call with
-    /// this `request_id`. That call starts the erasure, which may wait for another entry of each group.
+    /// this `request_id` or a higher one. That call starts the erasure, which may wait for another entry of
+    /// each group.
     pub fn erase_pruned_entries(&mut self, request_id: u64) -> bool {
-        self.erasure.take_if(|erasure| erasure.0 != request_id);
+        self.erasure.take_if(|erasure| erasure.0 < request_id);
         let (_, phase) = (self.erasure).get_or_insert((request_id, ErasurePhase::Isolating));
         *phase == ErasurePhase::Finished
     }

@@ -76,6 +76,9 @@ pub struct Deployments {
 pub struct DeploymentProgress {
     /// Counts the requests from 1.
     pub number: u64,
+    /// Whether the cluster has started it to erase deleted accounts. Any requested deployment replaces it.
+    #[serde(default)]
+    pub is_automatic: bool,
     /// How far it has got.
     pub phase: DeploymentPhase,
     /// The last epoch of the snapshot from which its workers have started, if they run and have one.
@@ -105,6 +108,9 @@ pub enum DeploymentPhase {
 impl std::fmt::Display for DeploymentProgress {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "deployment {} ", self.number)?;
+        if self.is_automatic {
+            write!(formatter, "(automatic, for an erasure) ")?;
+        }
         match (self.phase, self.replayed_epoch) {
             (DeploymentPhase::Snapshotting, _) => {
                 write!(formatter, "is writing a snapshot of the input")

@@ -66,6 +66,10 @@ pub struct Retention {
     pub pins: Vec<Epoch>,
     /// The input of earlier epochs has been replaced by a snapshot.
     pub first_log_epoch: Epoch,
+    /// The accounts that were deleted before this epoch are erased. It is absent if all whose deletion
+    /// precedes `first_log_epoch` are.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_unerased_epoch: Option<Epoch>,
 }
 
 /// How far the cluster has got in freeing the input of pruned epochs.
@@ -102,4 +106,17 @@ pub struct ErasureProgress {
     pub before_epoch: Epoch,
     /// Why some files may still hold those accounts afterwards.
     pub exceptions: Vec<String>,
+    /// Set if an earlier snapshot in retained epochs may still hold those accounts.
+    pub earlier_snapshot: Option<EarlierSnapshot>,
+}
+
+/// A snapshot that a later one has replaced, and that is stored in retained epochs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EarlierSnapshot {
+    /// The last of those epochs.
+    pub last_part_epoch: Epoch,
+    /// The `before_epoch` of the prune, the forced snapshot and the erasure that remove it.
+    pub retry_epoch: Epoch,
+    /// Whether the epochs before `retry_epoch` are pruned, or will be by `max_age`.
+    pub will_expire: bool,
 }

@@ -32,6 +32,8 @@ pub struct Status {
     pub capacity_issues: Vec<String>,
     /// Why the last snapshot has failed, so that pruning frees no input from the disks.
     pub snapshot_failure: Option<String>,
+    /// Why the erasure of deleted accounts is overdue.
+    pub erasure_issue: Option<String>,
     /// Changes that the operator should make, although nothing has failed.
     #[serde(default)]
     pub recommendations: Vec<String>,

@@ -119,6 +119,12 @@ impl<'a> EventBatch<'a> {
         self.may_have_deletions
     }
 
+    /// Returns whether an event is a [`GraphEvent::DeleteAccount`].
+    pub fn has_deletions(&self) -> bool {
+        self.may_have_deletions
+            && (self.graph_events()).any(|event| matches!(event, GraphEvent::DeleteAccount { .. }))
+    }
+
     /// Returns whether [`encode_sorted_batch`](crate::encode_sorted_batch) has written the batch.
     pub fn is_sorted(&self) -> bool {
         self.sorted_decoder.is_some()

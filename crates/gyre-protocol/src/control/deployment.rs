@@ -42,6 +42,9 @@ pub struct Deployments {
     /// The resident bytes of each node just before the pending candidate started, if the active
     /// deployment then left enough memory for a failover.
     pub memory_baseline: Option<BTreeMap<NodeId, u64>>,
+    /// The pruned deletions that are not erased yet. Their erasure needs a deployment.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub erasure: Option<super::PendingErasure>,
     /// Whether `current` is not the active deployment.
     #[serde(skip)]
     pub is_projection: bool,

@@ -235,6 +235,8 @@ pub enum AdminCommand {
         /// The last job version whose window the sender knows. With a later one, nothing changes.
         last_job_version: usize,
     },
+    /// Advances the erasure of deleted accounts.
+    Erasure(super::ErasureCommand),
 }
 
 /// The outcome of a [`ControlRequest`].

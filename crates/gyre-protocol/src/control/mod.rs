@@ -3,6 +3,7 @@
 mod checkpoint_schedule;
 mod cluster_settings;
 mod deployment;
+mod erasure;
 mod error;
 mod job_builds;
 mod key_sketch;
@@ -33,6 +34,10 @@ pub use cluster_settings::{
     ClusterSettings, FirstJob, OptionSet, SettingValues, SettingsProposal, SettingsSource,
 };
 pub use deployment::{Computation, Deployment, DeploymentRole, Deployments, JobVersion};
+pub use erasure::{
+    DeletionEpochs, ErasureAttempt, ErasureCommand, PendingErasure, RetainedSnapshot,
+    compute_erasure_bound,
+};
 pub use error::ControlError;
 pub use job_builds::{BuildDeclaration, find_binary};
 pub use key_sketch::KeySketch;

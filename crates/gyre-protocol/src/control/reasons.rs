@@ -62,6 +62,9 @@ pub enum AbortCause {
     CrashLoop,
     /// Its job has failed, or would refuse input.
     JobFailed,
+    /// It was [automatic](super::Rollout::is_automatic), and an operator's deployment or the active one
+    /// needs its resources.
+    Preempted,
     /// An earlier release has stored a message that has no known form.
     Unknown,
 }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{ClusterView, ControlError, DeploymentRole, count_epochs, get_window_start};
+use super::{
+    ClusterView, ControlError, DeletionEpochs, DeploymentRole, count_epochs, get_window_start,
+};
 use crate::{ClusterId, Epoch};
 
 /// The most epochs by which a stored summary follows a different one that it needs. Pruning keeps that one.
@@ -37,6 +39,8 @@ pub struct InputSnapshot {
     pub part_count: u32,
     /// The total size of the parts.
     pub byte_count: u64,
+    /// The deletions of accounts in the input that it replaces, besides that of the previous snapshot.
+    pub deletion_epochs: Option<DeletionEpochs>,
 }
 
 impl InputSnapshot {
@@ -57,7 +61,9 @@ impl InputSnapshot {
     /// Combines two disjoint sets of parts of one snapshot.
     #[must_use]
     pub fn merge_parts(self, other: Self) -> Self {
-        match (self.part_count, other.part_count) {
+        let deletion_epochs =
+            DeletionEpochs::merge_ranges([self.deletion_epochs, other.deletion_epochs]);
+        let parts = match (self.part_count, other.part_count) {
             (0, _) => other,
             (_, 0) => self,
             _ => Self {
@@ -67,6 +73,10 @@ impl InputSnapshot {
                 byte_count: self.byte_count + other.byte_count,
                 ..self
             },
+        };
+        Self {
+            deletion_epochs,
+            ..parts
         }
     }
 
@@ -299,6 +309,7 @@ impl ClusterView {
             self.check_snapshot_job(&snapshot)
                 .map_err(ControlError::Postponed)?;
             self.input_snapshot = Some(snapshot);
+            self.record_deletions(snapshot.deletion_epochs);
         }
         Ok(())
     }

@@ -175,6 +175,10 @@ impl InputMerging for GraphFolding {
         keys.into_iter().map(encode_shard).collect()
     }
 
+    fn has_deletions(&self, payload: &[u8]) -> bool {
+        open_batch(payload).has_deletions()
+    }
+
     fn create_merger(&self, buffer_bytes: usize) -> Box<dyn InputMerger> {
         Box::new(GraphMerger::new(buffer_bytes))
     }

@@ -94,6 +94,12 @@ fn format_status(status: &Status) -> String {
             "The disks keep the pruned input, because its snapshot has failed: {reason}"
         ));
     }
+    if let Some(reason) = &status.erasure_issue {
+        let reason = escape_text(reason);
+        sections.push(format!(
+            "The erasure of deleted accounts is overdue: {reason}"
+        ));
+    }
     if !status.has_quorum {
         sections.push(format!(
             "Node {} cannot reach a quorum; this status may be stale.",

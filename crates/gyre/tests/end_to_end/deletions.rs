@@ -13,12 +13,10 @@ use serde_json::json;
 
 use crate::support::*;
 
-const DELETED_ACCOUNT: AccountId = 0x9e37_79b9_7f4a_7c15;
-const DELETED_TOPIC: &str = "Zq7-deleted-Kx93";
-const KEPT_ACCOUNT: AccountId = 0xbf58_476d_1ce4_e5b9;
-const KEPT_TOPIC: &str = "Wm2-retained-Pv58";
-
-const JOB: &str = "[epochs]\ninterval_ms = 0\n[trending]\nwindow_epochs = 3\n";
+pub const DELETED_ACCOUNT: AccountId = 0x9e37_79b9_7f4a_7c15;
+pub const DELETED_TOPIC: &str = "Zq7-deleted-Kx93";
+pub const KEPT_ACCOUNT: AccountId = 0xbf58_476d_1ce4_e5b9;
+pub const KEPT_TOPIC: &str = "Wm2-retained-Pv58";
 
 /// Returns `bytes`, and the decompressed content of each of their frames that has any.
 fn decompress_frames(bytes: &[u8]) -> Vec<Vec<u8>> {
@@ -82,7 +80,7 @@ fn has_account(bytes: &[u8], account: AccountId, topic: &str) -> bool {
 }
 
 /// Returns the entries of the nodes' data directories, such as `log`, that hold `account` or `topic`.
-fn find_stored_account(directory: &Path, account: AccountId, topic: &str) -> BTreeSet<String> {
+pub fn find_stored_account(directory: &Path, account: AccountId, topic: &str) -> BTreeSet<String> {
     let paths = list_files(&directory.join("data"))
         .into_iter()
         .filter(|path| {
@@ -120,10 +118,25 @@ fn run_prune(cluster: &Cluster, options: &str) -> Result<String, String> {
     })
 }
 
+/// Prunes the epochs before `epoch`, and waits until a snapshot has replaced their input.
+pub fn commit_snapshot(cluster: &Cluster, epoch: u64) {
+    let api = cluster.get_api(0);
+    run_prune(cluster, &format!("--before-epoch {epoch}")).unwrap();
+    wait_until("a snapshot", || {
+        api.complete_epoch();
+        api.get_with_retries("/v1/pins").expect_json()["first_log_epoch"] == epoch - 2
+    });
+}
+
 fn start_cluster(options: &str) -> Cluster {
+    start_cluster_with_interval(0, options)
+}
+
+pub fn start_cluster_with_interval(interval_ms: u64, options: &str) -> Cluster {
+    let job = format!("[epochs]\ninterval_ms = {interval_ms}\n[trending]\nwindow_epochs = 3\n");
     let edges = (1..=60).map(|id| format!("{id} {DELETED_ACCOUNT}\n{KEPT_ACCOUNT} {id}\n"));
     let files = [
-        ("job.toml", JOB),
+        ("job.toml", job.as_str()),
         ("edges", &String::from_iter(edges)),
         ("seeds", &format!("{DELETED_ACCOUNT}\n{KEPT_ACCOUNT}\n")),
         (
@@ -152,11 +165,7 @@ fn erased_account_is_in_no_stored_file() {
         |cluster: &Cluster| find_stored_account(cluster.path(), DELETED_ACCOUNT, DELETED_TOPIC);
     // The pruned input is then smaller than a snapshot, which therefore has to be forced.
     let epoch = api.complete_epochs(5);
-    run_prune(&cluster, &format!("--before-epoch {epoch}")).unwrap();
-    wait_until("a snapshot", || {
-        api.complete_epoch();
-        api.get_with_retries("/v1/pins").expect_json()["first_log_epoch"] == epoch - 2
-    });
+    commit_snapshot(&cluster, epoch);
 
     cluster.run_client(1, "send deletion.jsonl");
     let summary = api.complete_epoch();
@@ -196,18 +205,68 @@ fn erased_account_is_in_no_stored_file() {
     );
 }
 
-#[test]
-fn erasure_fails_while_the_log_holds_an_earlier_snapshot() {
-    let mut cluster = start_cluster("");
+/// Returns a cluster whose snapshot holds the deleted account, and an epoch that precedes its parts and
+/// follows the deletion by more than the window and 128.
+fn start_cluster_with_late_snapshot() -> (Cluster, u64) {
+    let cluster = start_cluster("");
     let api = cluster.get_api(0);
     let early_epoch = api.complete_epochs(5);
     cluster.run_client(1, "send deletion.jsonl");
     let epoch = api.complete_epochs(140);
-    run_prune(&cluster, &format!("--before-epoch {early_epoch}")).unwrap();
-    wait_until("a snapshot", || {
-        api.complete_epoch();
-        api.get_with_retries("/v1/pins").expect_json()["first_log_epoch"] == early_epoch - 2
+    commit_snapshot(&cluster, early_epoch);
+    (cluster, epoch)
+}
+
+#[test]
+#[should_panic(expected = "the log holds an earlier snapshot in epoch")]
+fn erasure_removes_an_earlier_snapshot_from_retained_epochs() {
+    let (mut cluster, epoch) = start_cluster_with_late_snapshot();
+    run_prune(&cluster, &format!("--before-epoch {epoch} --erase")).unwrap();
+    cluster.stop();
+    let entries = find_stored_account(cluster.path(), DELETED_ACCOUNT, DELETED_TOPIC);
+    assert_eq!(entries, BTreeSet::new());
+}
+
+#[test]
+fn erasure_waits_until_max_age_has_pruned_an_earlier_snapshot() {
+    let (mut cluster, epoch) = start_cluster_with_late_snapshot();
+    cluster.run_client(0, "settings set retention.max_age 1h");
+    let api = cluster.get_api(0);
+    let arguments = format!("prune --before-epoch {epoch} --erase --url {}", api.url);
+    let mut command = Process::spawn(cluster.path(), &arguments);
+    let wait_for_output = |text: &str| {
+        wait_until(text, || {
+            api.complete_epoch();
+            command.get_output().contains(text)
+        })
+    };
+    wait_for_output("Waiting for max_age");
+    assert!(!command.get_output().contains("are erased"));
+    cluster.run_client(0, "settings set retention.max_age 1s");
+    wait_for_output(&format!(
+        "deleted before epoch {} are erased",
+        epoch - 2 - 128
+    ));
+    assert!(command.wait_for_exit().0.success());
+    wait_until("the record of the erasure", || {
+        api.get_with_retries("/v1/pins").expect_json()["first_unerased_epoch"].is_null()
     });
+    cluster.stop();
+    let entries = find_stored_account(cluster.path(), DELETED_ACCOUNT, DELETED_TOPIC);
+    assert_eq!(entries, BTreeSet::new());
+}
+
+#[test]
+fn earlier_snapshot_does_not_fail_an_erasure_that_covers_no_deletion() {
+    let (cluster, epoch) = start_cluster_with_late_snapshot();
+    let output = run_prune(&cluster, &format!("--before-epoch {} --erase", epoch - 20)).unwrap();
+    assert!(output.contains("are erased"), "{output}");
+}
+
+#[test]
+fn erasure_fails_while_the_log_holds_an_earlier_snapshot() {
+    let (mut cluster, epoch) = start_cluster_with_late_snapshot();
+    let api = cluster.get_api(0);
     let error = run_prune(&cluster, &format!("--before-epoch {epoch} --erase")).unwrap_err();
     assert!(
         error.contains("the log holds an earlier snapshot in epoch"),

@@ -3,6 +3,7 @@
 mod access;
 mod activation;
 mod archive;
+mod automatic_erasure;
 mod backups;
 mod bot_ring_guide;
 mod certificates;

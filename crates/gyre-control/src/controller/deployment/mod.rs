@@ -1,5 +1,6 @@
 //! Plans the lifecycle of running job versions: checkpoints, rollouts and rebuilds.
 
+pub(super) mod automatic_rollouts;
 pub(super) mod catch_up;
 pub(super) mod checkpoint_schedule;
 pub(super) mod checkpoints;

@@ -201,6 +201,7 @@ fn start_rollout_snapshot() -> (Model, u64) {
     model.has_job_failed = true;
     set_epoch_interval(&mut model, 100);
     Arc::make_mut(&mut model.view.deployments).rollout = Some(Rollout {
+        is_automatic: false,
         request: DeploymentRequest {
             number: 1,
             layout: Grid::for_worker_count(3).into(),

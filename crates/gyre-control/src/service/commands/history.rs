@@ -36,6 +36,7 @@ fn get_subject(command: &AdminCommand) -> Option<Subject> {
         AdminCommand::Deploy(..) | AdminCommand::CancelDeployment(_) => Subject::Deployment,
         AdminCommand::Unfenced(command) => return get_subject(command),
         AdminCommand::CommitSnapshot(_)
+        | AdminCommand::Erasure(_)
         | AdminCommand::PruneSummaries { .. }
         | AdminCommand::Rebuild { .. } => return None,
     })

@@ -15,7 +15,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_dataflow::{InputMerger, InputMerging, MergeStep};
-use gyre_protocol::control::{ClusterView, InputSnapshot, RebuildError, RebuildReport};
+use gyre_protocol::control::{
+    ClusterView, DeletionEpochs, InputSnapshot, RebuildError, RebuildReport,
+};
 use gyre_protocol::execution::MergeMessage;
 use gyre_protocol::input::LogReply;
 use gyre_protocol::memory::MemoryLimit;
@@ -62,6 +64,8 @@ pub(super) struct SnapshotMerge {
     last_step: MergeStep,
     step_count: u64,
     digest: u64,
+    /// The deletions that this worker has read.
+    pub deletion_epochs: Option<DeletionEpochs>,
 }
 
 impl SnapshotMerge {
@@ -95,6 +99,7 @@ impl SnapshotMerge {
             last_step: MergeStep::NeedsInput,
             step_count: 0,
             digest: 0,
+            deletion_epochs: None,
             plan,
         })
     }
@@ -114,6 +119,10 @@ impl SnapshotMerge {
         let shards = pass * worker_count..(pass + 1) * worker_count;
         let shard_count = self.plan.pass_count * worker_count;
         for (position, payload) in self.reader.handle_reply(now, reply)? {
+            if self.plan.merging.has_deletions(&payload) {
+                let epochs = self.reader.get_epoch(position).map(DeletionEpochs::new);
+                self.deletion_epochs = DeletionEpochs::merge_ranges([self.deletion_epochs, epochs]);
+            }
             let payloads = (self.plan.merging).shard_payload(&payload, shards.clone(), shard_count);
             for (receiver, payload) in payloads.into_iter().enumerate() {
                 if let Some(payload) = payload {

@@ -94,6 +94,11 @@ impl LogReader {
         self.scans.iter().map(|scan| scan.position).min()
     }
 
+    /// Returns the epoch of the batch at `position`, unless that is a part of the snapshot.
+    pub fn get_epoch(&self, position: u64) -> Option<Epoch> {
+        Some(position.checked_sub(1)? / self.partition_count as u64)
+    }
+
     pub fn is_awaiting(&self, request_id: RequestId) -> bool {
         self.active_index.is_some() && request_id == self.request_id
     }

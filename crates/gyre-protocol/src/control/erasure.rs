@@ -1,0 +1,261 @@
+//! The pruned deletions of accounts that some file may still hold, and the progress of their erasure.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    ClusterView, ControlError, DeploymentRequest, MAX_DELTA_BASE_AGE, RequiredHistory,
+    get_window_start,
+};
+use crate::Epoch;
+
+/// The epochs of the first and the last of some deletions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DeletionEpochs {
+    /// No deletion precedes this epoch.
+    pub first: Epoch,
+    /// No deletion follows this epoch.
+    pub last: Epoch,
+}
+
+impl DeletionEpochs {
+    /// Describes a deletion in `epoch`.
+    pub fn new(epoch: Epoch) -> Self {
+        Self {
+            first: epoch,
+            last: epoch,
+        }
+    }
+
+    /// Returns the epochs that include all of `ranges`, unless there are none.
+    pub fn merge_ranges(ranges: impl IntoIterator<Item = Option<Self>>) -> Option<Self> {
+        ranges.into_iter().flatten().reduce(|left, right| Self {
+            first: left.first.min(right.first),
+            last: left.last.max(right.last),
+        })
+    }
+}
+
+/// Exists while a deletion in the pruned input is not erased.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PendingErasure {
+    /// The epochs of those deletions.
+    pub deletion_epochs: DeletionEpochs,
+    /// When the last attempt has started, or else when the first became due, in Unix milliseconds.
+    pub timer_start: Option<u64>,
+    /// The last attempt since an erasure has made progress.
+    pub attempt: Option<ErasureAttempt>,
+    /// Set if only an earlier snapshot in the log still holds the first of the accounts.
+    pub retained_snapshot: Option<RetainedSnapshot>,
+}
+
+/// A snapshot, a deployment and an erasure of the files, which the pruner has started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ErasureAttempt {
+    /// Counts the attempts from 1.
+    pub number: u32,
+    /// The first stored epoch at its start. Later prunes do not prolong it.
+    pub first_stored_epoch: Epoch,
+    /// Whether it has started its only deployment.
+    pub has_deployed: bool,
+}
+
+/// The earlier snapshots whose parts lie in retained epochs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RetainedSnapshot {
+    /// Nothing else holds the accounts that were deleted before this epoch.
+    pub before_epoch: Epoch,
+    /// The epoch of their last part.
+    pub last_part_epoch: Epoch,
+}
+
+/// A change of the [`PendingErasure`]. A repeated or delayed one is harmless.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ErasureCommand {
+    /// Adds deletions in pruned input that no snapshot has replaced yet.
+    RecordDeletions(DeletionEpochs),
+    /// Sets `timer_start`, unless it is set.
+    StartTimer(u64),
+    /// Starts an attempt.
+    StartAttempt {
+        /// The `timer_start` that has expired. With another one, nothing changes.
+        timer_start: u64,
+        /// The next `timer_start`.
+        time: u64,
+    },
+    /// Starts the attempt's [automatic](super::Rollout::is_automatic) deployment.
+    Deploy(DeploymentRequest),
+    /// Reports that all members and the archive have erased their pruned entries.
+    RecordErasure {
+        /// The first epoch whose input they have kept.
+        first_log_epoch: Epoch,
+        /// The erasure covers the deletions before this epoch.
+        before_epoch: Epoch,
+        /// The last retained epoch with a part of an earlier snapshot.
+        part_epoch: Option<Epoch>,
+    },
+}
+
+/// Returns the epoch before which deletions can be erased once the epochs before `first_stored_epoch`
+/// are pruned. Their messages must have left the window, and the summary that is the base of a delta.
+pub fn compute_erasure_bound(first_stored_epoch: Epoch, window_epochs: Epoch) -> Epoch {
+    get_window_start(first_stored_epoch, window_epochs).saturating_sub(MAX_DELTA_BASE_AGE)
+}
+
+impl ClusterView {
+    /// Returns the epochs of the pruned deletions that are not erased.
+    pub fn get_unerased_epochs(&self) -> Option<DeletionEpochs> {
+        Some(self.deployments.erasure?.deletion_epochs)
+    }
+
+    /// Returns the first epoch whose events the active workers have seen. Their checkpoints may keep
+    /// any account that existed since.
+    pub fn get_first_seen_epoch(&self) -> Epoch {
+        let start = (self.deployments.current.as_ref()).and_then(|deployment| deployment.start);
+        start.map_or(0, |start| start.snapshot.next_epoch)
+    }
+
+    /// Returns whether `max_age` will raise the first stored epoch to `epoch`.
+    pub fn will_prune_before(&self, epoch: Epoch) -> bool {
+        (self.settings.as_ref()).is_some_and(|settings| settings.get_max_age().is_some())
+            && self.pins.first().is_none_or(|&pin| pin >= epoch)
+    }
+
+    /// Adds the deletions of `epochs` to the pending erasure.
+    pub fn record_deletions(&mut self, epochs: Option<DeletionEpochs>) {
+        let ranges = [self.get_unerased_epochs(), epochs];
+        let erasure = DeletionEpochs::merge_ranges(ranges).map(|deletion_epochs| {
+            let former = self.deployments.erasure;
+            PendingErasure {
+                deletion_epochs,
+                ..former.unwrap_or(PendingErasure::new(deletion_epochs))
+            }
+        });
+        self.set_erasure(erasure);
+    }
+
+    fn set_erasure(&mut self, erasure: Option<PendingErasure>) {
+        if self.deployments.erasure != erasure {
+            Arc::make_mut(&mut self.deployments).erasure = erasure;
+        }
+    }
+
+    /// Applies `command`. The caller checks that the nodes have the capacity for a deployment.
+    pub fn apply_erasure_command(
+        &mut self,
+        command: &ErasureCommand,
+        complete_epoch: Option<Epoch>,
+    ) -> Result<(), ControlError> {
+        if let &ErasureCommand::RecordDeletions(epochs) = command {
+            // The commit of a snapshot has recorded the earlier ones, which may be erased by now.
+            let first = epochs.first.max(self.get_first_log_epoch());
+            self.record_deletions(
+                (first <= epochs.last).then_some(DeletionEpochs { first, ..epochs }),
+            );
+        }
+        let Some(mut erasure) = self.deployments.erasure else {
+            return Ok(());
+        };
+        match *command {
+            ErasureCommand::RecordDeletions(_) => {}
+            ErasureCommand::StartTimer(time) => _ = erasure.timer_start.get_or_insert(time),
+            ErasureCommand::StartAttempt { timer_start, time } => {
+                if erasure.timer_start == Some(timer_start) {
+                    erasure.timer_start = Some(time);
+                    erasure.attempt = Some(ErasureAttempt {
+                        number: erasure.attempt.map_or(1, |attempt| attempt.number + 1),
+                        first_stored_epoch: self.get_first_stored_epoch(),
+                        has_deployed: false,
+                    });
+                }
+            }
+            ErasureCommand::Deploy(ref request) => {
+                if let Some(attempt) = &mut erasure.attempt
+                    && !std::mem::replace(&mut attempt.has_deployed, true)
+                {
+                    self.start_automatic_rollout(request, complete_epoch)?;
+                }
+            }
+            ErasureCommand::RecordErasure {
+                first_log_epoch,
+                before_epoch,
+                part_epoch,
+            } => {
+                self.set_erasure(erasure.find_remainder(first_log_epoch, before_epoch, part_epoch));
+                return Ok(());
+            }
+        }
+        self.set_erasure(Some(erasure));
+        Ok(())
+    }
+
+    fn start_automatic_rollout(
+        &mut self,
+        request: &DeploymentRequest,
+        complete_epoch: Option<Epoch>,
+    ) -> Result<(), ControlError> {
+        let rollout = self.deployments.rollout.as_ref();
+        if request.number != rollout.map_or(1, |rollout| rollout.request.number + 1)
+            || rollout.is_some_and(|rollout| rollout.is_pending() || rollout.other.is_some())
+        {
+            let message = "another deployment has started".to_owned();
+            return Err(ControlError::Postponed(message));
+        }
+        if request.job.is_some() {
+            let message = "a deployment would change the version of the job".to_owned();
+            return Err(ControlError::Invalid(message));
+        }
+        self.start_rollout(request, RequiredHistory::None, complete_epoch)?;
+        self.get_rollout_mut().is_automatic = true;
+        Ok(())
+    }
+}
+
+impl PendingErasure {
+    fn new(deletion_epochs: DeletionEpochs) -> Self {
+        Self {
+            deletion_epochs,
+            timer_start: None,
+            attempt: None,
+            retained_snapshot: None,
+        }
+    }
+
+    /// Returns what is pending after an [`ErasureCommand::RecordErasure`] with these fields.
+    fn find_remainder(
+        self,
+        first_log_epoch: Epoch,
+        before_epoch: Epoch,
+        part_epoch: Option<Epoch>,
+    ) -> Option<Self> {
+        let (mut epochs, mut retained_snapshot) = (self.deletion_epochs, self.retained_snapshot);
+        if let Some(snapshot) =
+            retained_snapshot.take_if(|snapshot| snapshot.last_part_epoch < first_log_epoch)
+        {
+            epochs.first = epochs.first.max(snapshot.before_epoch);
+        }
+        match part_epoch {
+            _ if before_epoch <= epochs.first => {}
+            None => (epochs.first, retained_snapshot) = (before_epoch, None),
+            // The recorded one stays. With `max_age`, a later snapshot is always retained.
+            Some(last_part_epoch) => {
+                retained_snapshot.get_or_insert(RetainedSnapshot {
+                    before_epoch,
+                    last_part_epoch,
+                });
+            }
+        }
+        if (epochs, retained_snapshot) == (self.deletion_epochs, self.retained_snapshot) {
+            return Some(self);
+        }
+        (epochs.first <= epochs.last).then_some(Self {
+            retained_snapshot,
+            ..Self::new(epochs)
+        })
+    }
+}
