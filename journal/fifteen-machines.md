@@ -235,3 +235,8 @@ Cells cover all four clients, from second 10 to 50 for a scenario. The window wa
 
 The standard load alone takes nearly the whole second, so only `chain` meets it. `celebrity` is slow only in the 10 s in which the top account gains its million followers. `merge-split` was already at 1.4 s before its scenario began, soon after the load.
 I profiled none of them. From `gyre view apply` until `gyre query view` answered took 802 to 1,120 ms for five views; three of those overflowed, and two had no group.
+
+## Concurrent saves on four cores
+
+Question: a node now encodes the checkpoints of its four workers at once, and a log leader's handover has changed. Do those threads delay the rounds or the log's syncs where they share four cores with the workers and the tunnel?
+A machine with 32 cores has idle ones, so it cannot tell. The ten minutes on 15 machines are repeated with a new seed.
