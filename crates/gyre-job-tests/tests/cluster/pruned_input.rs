@@ -1,10 +1,10 @@
 //! Pruning together with upgrades and with readers of the changes.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use gyre_testing::{
-    Cluster, EXPIRY_EPOCH_COUNT, MANUAL_SEAL_JOB, Process, run_program, wait_for, wait_until,
+    Api, Cluster, EXPIRY_EPOCH_COUNT, MANUAL_SEAL_JOB, Process, run_program, wait_for, wait_until,
 };
 use serde_json::json;
 
@@ -140,23 +140,26 @@ fn changes_are_exact_or_refused_while_the_previous_epoch_is_pruned() {
     for &epoch in &epochs[1..] {
         api.get_after_rebuild(&format_path(epoch + 1)).expect_text();
         let expected_lines = api.get_after_rebuild(&format_path(epoch)).expect_text();
-        let is_pruned = AtomicBool::new(false);
+        let (directory, url) = (cluster.path(), &api.url);
         std::thread::scope(|scope| {
-            for api in apis.iter().cycle().take(12) {
-                scope.spawn(|| {
-                    while !is_pruned.load(Ordering::Relaxed) {
-                        let reply = api.get(&format_path(epoch));
-                        if reply.status == 200 {
-                            assert_eq!(reply.expect_text(), expected_lines);
-                        }
+            let prune = scope.spawn(|| {
+                std::thread::sleep(Duration::from_millis(100));
+                let arguments = format!("prune --before-epoch {epoch} --url {url}");
+                run_program(BUILT_IN_JOB.as_ref(), directory, &arguments).unwrap();
+            });
+            let read_changes = |api: &Api| {
+                while !prune.is_finished() {
+                    let reply = api.get(&format_path(epoch));
+                    if reply.status == 200 {
+                        assert_eq!(reply.expect_text(), expected_lines);
                     }
-                });
-            }
-            std::thread::sleep(Duration::from_millis(100));
-            let arguments = format!("prune --before-epoch {epoch} --url {}", api.url);
-            let result = run_program(BUILT_IN_JOB.as_ref(), cluster.path(), &arguments);
-            is_pruned.store(true, Ordering::Relaxed);
-            result.unwrap();
+                }
+            };
+            std::thread::scope(|scope| {
+                for api in apis.iter().cycle().take(12) {
+                    scope.spawn(|| read_changes(api));
+                }
+            });
         });
     }
 }
