@@ -182,6 +182,7 @@ Bugs have [their own index](bugs/README.md).
 - [Checking worker groups](checking-worker-groups.md)
 - [Fuzzing](fuzzing.md)
 - [Spawning processes in tests](test-process-forks.md)
+- [Tests that fail only under load](tests-under-load.md)
 - [Independent audits of the promises](audit.md)
 - [Reading the code against Raft, the file system and server-sent events](audit-protocols.md)
 - [Audit on real machines](audit-machines.md)
