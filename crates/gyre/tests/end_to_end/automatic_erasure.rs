@@ -6,8 +6,8 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use crate::deletions::{
-    DELETED_ACCOUNT, DELETED_TOPIC, KEPT_ACCOUNT, KEPT_TOPIC, commit_snapshot, find_stored_account,
-    start_cluster_with_interval,
+    DELETED_ACCOUNT, DELETED_TOPIC, KEPT_ACCOUNT, KEPT_TOPIC, commit_snapshot,
+    complete_epoch_and_pause, find_stored_account, start_cluster_with_interval,
 };
 use crate::support::*;
 
@@ -123,7 +123,7 @@ fn erasure_is_overdue_until_an_earlier_snapshot_is_pruned() {
     // That input is not worth a snapshot, so the pruner finds the deletion while it counts the input.
     prune_epochs(late_epoch);
     let retry_epoch = wait_for("erasure_issue", || {
-        api.complete_epoch();
+        complete_epoch_and_pause(&api);
         let status = get_status(&cluster.get_api(2));
         let prefix = "the log holds an earlier snapshot; prune and unpin the epochs before ";
         status["erasure_issue"]
@@ -144,7 +144,7 @@ fn erasure_is_overdue_until_an_earlier_snapshot_is_pruned() {
     api.complete_epochs(5);
     prune_epochs(retry_epoch);
     wait_until("the erasure", || {
-        api.complete_epoch();
+        complete_epoch_and_pause(&api);
         is_erased(&api, epoch)
     });
     wait_until("the metric", || {

@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use gyre_dataflow::codec::{decode, encode};
 use gyre_fs::frame::split_frame;
@@ -101,20 +100,24 @@ pub fn find_stored_account(directory: &Path, account: AccountId, topic: &str) ->
     paths.map(|path| get_entry(&path)).collect()
 }
 
+/// Completes an epoch, and then pauses for longer than that took. Without a seal timer, the cluster cannot
+/// lengthen epochs for a candidate, which on a loaded machine computes them no faster than the active workers.
+pub fn complete_epoch_and_pause(api: &Api) {
+    let start_time = Instant::now();
+    api.complete_epoch();
+    std::thread::sleep(Duration::from_millis(50) + 3 * start_time.elapsed());
+}
+
 /// Runs `gyre prune` with `options` while epochs complete.
 fn run_prune(cluster: &Cluster, options: &str) -> Result<String, String> {
-    let (api, is_finished) = (cluster.get_api(0), AtomicBool::new(false));
+    let (api, directory) = (cluster.get_api(0), cluster.path());
     let arguments = format!("prune {options} --url {}", api.url);
     std::thread::scope(|scope| {
-        scope.spawn(|| {
-            while !is_finished.load(Relaxed) {
-                api.complete_epoch();
-                std::thread::sleep(Duration::from_millis(50));
-            }
-        });
-        let result = run_gyre(cluster.path(), &arguments);
-        is_finished.store(true, Relaxed);
-        result
+        let command = scope.spawn(|| run_gyre(directory, &arguments));
+        while !command.is_finished() {
+            complete_epoch_and_pause(&api);
+        }
+        command.join().unwrap()
     })
 }
 
@@ -236,7 +239,7 @@ fn erasure_waits_until_max_age_has_pruned_an_earlier_snapshot() {
     let mut command = Process::spawn(cluster.path(), &arguments);
     let wait_for_output = |text: &str| {
         wait_until(text, || {
-            api.complete_epoch();
+            complete_epoch_and_pause(&api);
             command.get_output().contains(text)
         })
     };
