@@ -221,7 +221,7 @@ Question: what are the five scenarios' freshness and a new view's first result a
 that dominate here. The smallest cluster is again 15 machines and four clients.
 
 The build was `a759cf8c`, with default settings and the seeds 47713 and 58207. The working machines lost 5% to 15% of their time, and none was replaced. Each run began 15 s after the previous one.
-Cells cover all four clients, from second 10 to 50 for a scenario. The window was 10% to 100% full. Nothing was refused, and no query failed.
+Cells cover all four clients, from second 10 to 50 for a scenario. The window was 10% to 100% full. Nothing was refused, no query failed, and the last epoch of each cluster equals the reference. The loads took 187 and 204 s.
 
 | Run | Freshness p50 / p99 / greatest, ms | Longest gap, ms |
 |---|---|---|
@@ -240,3 +240,16 @@ I profiled none of them. From `gyre view apply` until `gyre query view` answered
 
 Question: a node now encodes the checkpoints of its four workers at once, and a log leader's handover has changed. Do those threads delay the rounds or the log's syncs where they share four cores with the workers and the tunnel?
 A machine with 32 cores has idle ones, so it cannot tell. The ten minutes on 15 machines are repeated with a new seed.
+
+That run was much worse than the earlier ones, so I loaded the same machines again with the same seed and the build from before the change. Both runs began before the first checkpoint.
+
+| Build | Upload; epoch 0 | Seconds | Freshness p50 / p99 / greatest, ms | Acknowledgement p99, ms | Stolen time |
+|---|---|---|---|---|---|
+| `266bdc32` | 68 s; 197 s | 0 to 300 | 819 / 2,146 / 4,145 | 201 | 6% to 15% over both halves |
+| The same run | | 300 to 600 | 811 / 1,384 / 2,293 | 194 | |
+| `a759cf8c`, with one store thread | 54 s; 183 s | 0 to 300 | 1,003 / 2,310 / 3,588 | 218 | 6% to 19% |
+
+One run of each shows no regression, and is too noisy to show a gain. `a759cf8c` had 643 / 942 ms on the scenarios' machines an hour earlier, so **the choice of machines changes p99 by a factor of two,** and the 0.90 s is a good draw.
+The load was 12% slower with the new build, which one pair cannot tell from noise either.
+
+In the longer run, one node briefly could not reach another, and then lost all its log replicas to other nodes, whose disks thus peaked at 16.6 GB. I did not examine whether that move was needed.
