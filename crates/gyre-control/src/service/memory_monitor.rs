@@ -40,7 +40,6 @@ impl MemoryMonitor {
         }
     }
 
-    /// Returns the resident bytes of the last sample.
     /// Returns the node's usage if a sample is due.
     pub fn sample_usage(
         &mut self,
