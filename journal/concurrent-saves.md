@@ -40,3 +40,25 @@ I did not measure the two changes separately.
 | New | 185; 3,194 | 157; 296 | 1,000 | 0 | 13.9 |
 | Old | 1,638; 6,029 | 1,212; 3,096 | 4,979 | 5 | 15.3 |
 | New | 176; 1,310 | 158; 299 | 587 | 0 | 13.8 |
+
+2 billion edges for 150 s, with seed 70621 and 77 GB of free disk. The old build is `c9703b49`. The new one is `a6603a3b`, and its runs equal the reference. "Wait" is the time that the cores waited for the host's.
+
+| Build | Load, s | p50; p99 in seconds 0 to 60, s | In seconds 60 to 150, s | Commits then | Refused, million | Peak resident GB | Wait, s |
+|---|---|---|---|---|---|---|---|
+| Old | 320 | 23.2; 42.2 | 4.9; 17.3 | 15 | 24.5 | 58.7 | 93 |
+| New | 214 | 7.1; 23.1 | 0.26; 0.68 | 31 | 0 | 53.4 | 60 |
+| Old | 208 | 23.7; 43.5 | 6.4; 16.9 | 13 | 26.3 | 59.0 | 3 |
+| New | 204 | 6.0; 24.0 | 0.23; 0.86 | 30 | 0 | 53.1 | 9 |
+| Old | 218 | 26.3; 43.5 | 5.2; 24.8 | 16 | 26.4 | 58.6 | 3 |
+| New | 218 | 13.2; 29.4 | 0.54; 1.71 | 31 | 5.2 | 53.0 | 16 |
+
+The old build never caught up. No sample of the new one waited for saves. The disk carried up to 1 GB/s after the load, and later the store used 0.3 cores for 180 MB/s of deltas and 40 MB/s of merges.
+
+## What remains
+
+- **Input stalls from about second 9 until the first commit.** Epochs then complete on time but nearly empty, and the backlog takes another 30 s. The load's batches still fill 36 GB of disk and about 22 GB of memory,
+  and the load's 56 GB and the checkpoint's 16 GB nearly fill the disk. A refusal for disk space is therefore the likely cause, but I did not record the error, and the benchmark counts only status 429 as refused.
+  A larger disk would decide it. Discarding the load's batches would remove it.
+- **The workers are 70% to 90% busy** afterwards, so 16 of them leave little slack, and half of the cores are idle. I did not try 24.
+- **With 600 million edges, epochs took 1 to 3 s** for a few seconds before the first commit, while sealing was slow and no worker waited for saves. The log's syncs may queue behind the checkpoints'.
+- The sparse load and the gaps on four-core machines were not measured again. A rank worker copies its due blocks at two bytes per mass on its own thread, which may cause those gaps.

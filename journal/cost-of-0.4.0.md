@@ -23,7 +23,21 @@ gyre verify --receipts run.receipts
 | `9c3d5207` | 10.39 | 56.5 | 121; 244 | 195 | 22 | 0 | 1 |
 
 The ratio of CPU is 0.70 for the medians and 0.69 for the undisturbed last pair; the target was 0.5. It is 6.5 times the floor for two copies. The window of 0.3.0 was 90% to 100% full.
-Two healthy copies allow incomplete checkpoints, which is the probable reason that none was committed. A run that spans several commits is still needed, and so is one at an equal `units_per_seed`.
+Two healthy copies allow incomplete checkpoints, which is the probable reason that none was committed.
+
+The second comparison also set `rank.units_per_seed = 8388608`, the default of 0.3.0, and used seed 28657. It sampled `bca21887` for 135 s, which is one period of its commits, and 0.3.0 for 40 s.
+
+| Commit | µs per event | Resident bytes per edge | Disk; network bytes per event | p99, ms | Load, s | Committed checkpoints | Wait, s |
+|---|---|---|---|---|---|---|---|
+| 0.3.0 | 14.91 | 119.7 | 641; 338 | 241 | 40 | 14 | 1 |
+| `bca21887` | 10.57 | 63.4 | 146; 222 | 217 | 22 | 1 | 11 |
+| 0.3.0 | 17.30 | 121.4 | 620; 345 | 330 | 32 | 14 | 5 |
+| `bca21887` | 10.77 | 63.9 | 146; 243 | 201 | 24 | 1 | 2 |
+| 0.3.0 | 17.02 | 121.4 | 611; 337 | 360 | 33 | 14 | 3 |
+| `bca21887` | 11.55 | 64.0 | 145; 243 | 202 | 26 | 1 | 2 |
+
+The ratio is 0.63 for the medians, and 0.62 to 0.71 for the pairs, so the difference from the first comparison is within the noise. Disk bytes rose by a fifth with the commit.
+Memory rose by 13%; the graph had 5 million more edges at the end, and I did not examine the rest. The default scale was not run over a commit.
 
 ## One node
 
@@ -46,7 +60,7 @@ gyre verify --receipts run.receipts
 The node used about 7 cores. Memory peaked at 52 GB in the load and 59 GB afterwards, and ended at 35 GB; the load left 56 GB on disk. The steady state was not measured.
 
 A profile with 600 million edges at the same rate showed the single `store` thread up to 93% busy in `ChangeSums`, `ChangeEncoder` and `MassBlock::encode`, before the first commit.
-The workers were 20% to 40% busy, and idle for gaps of up to 8 s. That they wait for this thread is an inference.
+The workers were 20% to 40% busy, and idle for gaps of up to 8 s. They [did wait for it](concurrent-saves.md).
 
 The sparse run used `--shape sparse`, 260 million edges, seed 52807 and 50,000 events/s for 95 s, on a build from before the version was raised. It refused nothing and ended at 147 bytes per account.
 
