@@ -383,8 +383,12 @@ impl Checker {
             && report.retired_epoch.is_some()
         {
             let nodes = (self.started_copies.entry((view.generation, report.worker))).or_default();
-            if !nodes.contains(&address.node) {
-                *nodes = view.workers[report.worker].instances().collect();
+            let instances = Vec::from_iter(view.workers[report.worker].instances());
+            // The end of a move leaves two of three instances.
+            let is_move_finished =
+                instances.len() > 1 && instances.iter().all(|node| nodes.contains(node));
+            if is_move_finished || !nodes.contains(&address.node) {
+                *nodes = instances;
             }
         }
         let is_primary = |view: &Arc<ClusterView>| {
