@@ -249,7 +249,7 @@ That run was much worse than the earlier ones, so I loaded the same machines aga
 | The same run | | 300 to 600 | 811 / 1,384 / 2,293 | 194 | |
 | `a759cf8c`, with one store thread | 54 s; 183 s | 0 to 300 | 1,003 / 2,310 / 3,588 | 218 | 6% to 19% |
 
-One run of each shows no regression, and is too noisy to show a gain. `a759cf8c` had 643 / 942 ms on the scenarios' machines an hour earlier, so **the choice of machines changes p99 by a factor of two,** and the 0.90 s is a good draw.
+Both equal the reference. One run of each shows no regression, and is too noisy to show a gain. `a759cf8c` had 643 / 942 ms on the scenarios' machines an hour earlier, so **the choice of machines changes p99 by a factor of two,** and the 0.90 s is a good draw.
 The load was 12% slower with the new build, which one pair cannot tell from noise either.
 
 In the longer run, one node briefly could not reach another, and then lost all its log replicas to other nodes, whose disks thus peaked at 16.6 GB. I did not examine whether that move was needed.

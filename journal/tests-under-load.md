@@ -18,3 +18,10 @@ At a load average of 250, with 40% of the processor time stolen, five other test
 
 The builds and lints ran beside the tests at a niceness of 10. That is also the niceness of a node's checkpoint and rebuild threads, so dozens of compiler threads competed with them as equals.
 The workspace's tests now run alone. A lower priority for the other steps would have starved the tests among them instead.
+
+On a machine that also ran simulator seeds and a history check, `.ci/run` then passed in 25 minutes at `bca21887`.
+
+## Two cores
+
+At `bca21887`, all 1,866 tests of the workspace passed in 132 groups, each confined to two cores with two test threads. Eleven groups ran at once, and their times add up to 69 minutes.
+That omits the documentation tests and the build, and is not one run of `cargo test` on a machine with two cores.
