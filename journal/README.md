@@ -15,6 +15,7 @@ Bugs have [their own index](bugs/README.md).
 - [Scenarios at the full size: a faster forest, and frequent authors](worst-day-scenarios.md)
 - [Performance of release 0.1.0](performance-0.1.0.md)
 - [The independent test of release 0.4.0](independent-test-0.4.0.md)
+- [The reproductions and new simulator seeds for 0.4.0](reproductions-0.4.0.md)
 - [Release 0.2.0 on one-core machines](performance-0.2.0.md)
 - [Measuring freshness, and verifying without the log](bench-and-verification.md)
 - [A stateless generator of distinct edges](workload-generator.md)

@@ -67,7 +67,7 @@ It removed a trigger of the lasting refusal, and not its cause, which `122b5002`
 
 ## Reproductions
 
-They ran on `d4a79aee`, apart from the adapted ones, and not on later commits.
+They ran on `d4a79aee`, apart from the adapted ones. [A later run](reproductions-0.4.0.md) also compared the replacing tests.
 
 | Scripts | Passed unchanged | The others |
 |---|---|---|
