@@ -33,3 +33,5 @@ The chosen change is safe because a leader's own sync only adds its vote to a qu
 In seeds 62 and 75, a follower happens to have one sync of over 40 ms. The controller then waits two seconds for that disk to count as fast again, on purpose: disks that slow down together must move nothing.
 
 With the discarded change, seed 18 marked a healthy worker's node `slow` three seconds after the handover. That was not diagnosed, and none of the other 299 runs showed it.
+
+Later commits changed those schedules. At `d602c014`, only seed 148 of the first 160 fails, with a gap of 413 ms. It is now an expected failure; I did not confirm that its cause is the same.

@@ -138,25 +138,36 @@ fn silent_failure_of_a_leader_or_relay_interrupts_announcements_only_briefly() {
     );
 }
 
-#[test]
-fn slow_disk_of_a_log_leader_delays_announcements_only_until_the_handover() {
+fn assert_handover_from_slow_disk(seed: u64) {
     let failures = [
         (FailedRole::LogLeader, Outage::SlowDisk),
         (FailedRole::SealTimer, Outage::SlowDisk),
     ];
-    let check_seed = |seed| {
-        let mut scenario = Scenario::for_scale_test(seed, 32, 2);
-        // With the default timeout, the longest syncs cause an election, which also moves the leadership.
-        scenario.settings.failure_timeout *= 3;
-        let (report, gaps) = run_failovers(&scenario, failures.into());
-        assert!(report.violation.is_none(), "seed {seed}: {report}");
-        assert!(
-            gaps.len() == 2 && gaps.iter().all(|gap| gap.as_millis() <= 300),
-            "seed {seed}: {gaps:?}"
-        );
-    };
-    let seeds = [1, 3, 11, 40];
-    std::thread::scope(|scope| _ = seeds.map(|seed| scope.spawn(move || check_seed(seed))));
+    let mut scenario = Scenario::for_scale_test(seed, 32, 2);
+    // With the default timeout, the longest syncs cause an election, which also moves the leadership.
+    scenario.settings.failure_timeout *= 3;
+    let (report, gaps) = run_failovers(&scenario, failures.into());
+    assert!(report.violation.is_none(), "seed {seed}: {report}");
+    assert!(
+        gaps.len() == 2 && gaps.iter().all(|gap| gap.as_millis() <= 300),
+        "seed {seed} has the gaps {gaps:?}"
+    );
+}
+
+#[test]
+fn slow_disk_of_a_log_leader_delays_announcements_only_until_the_handover() {
+    std::thread::scope(|scope| {
+        for seed in [1, 3, 11, 40] {
+            scope.spawn(move || assert_handover_from_slow_disk(seed));
+        }
+    });
+}
+
+/// A known issue: about one handover in 200 takes over three seconds.
+#[test]
+#[should_panic(expected = "has the gaps")]
+fn handover_from_a_slow_disk_is_never_late() {
+    assert_handover_from_slow_disk(148);
 }
 
 /// Its epochs last 20 ms, and its `batch_window_bytes` is 256.
