@@ -15,7 +15,7 @@
 use bytes::{Buf, BufMut, BytesMut};
 
 /// The version of the framing and of every message's encoding.
-pub const WIRE_VERSION: u32 = 9;
+pub const WIRE_VERSION: u32 = 10;
 
 /// The limit on one record. It bounds the memory that a peer can make a decoder hold.
 pub const MAX_RECORD_BYTES: usize = 320 << 20;
