@@ -238,14 +238,19 @@ mod tests {
         scenario.settings.min_skipped_delta_bytes = 1;
     }
 
-    /// Waits until no instance could start from the committed checkpoint, and crashes `copy_count`
+    /// Waits until checkpoints are skipped, and crashes `copy_count`
     /// copies of worker 0. Returns whether all workers were rolled back.
     async fn crash_copies_between_checkpoints(
         handle: &WorldHandle,
         copy_count: usize,
     ) -> Result<bool, Violation> {
         crate::operator::wait_until(handle, "skipped checkpoints", async || {
-            Ok((!handle.expect_view().can_replay_from_checkpoint()).then_some(()))
+            let epochs = handle
+                .expect_view()
+                .get_checkpoint_schedule()
+                .skippable_epochs;
+            let announced_epoch = handle.world().checker.announced_epoch;
+            Ok(announced_epoch.filter(|&epoch| epochs.contains(&epoch.saturating_sub(60))))
         })
         .await?;
         for node in handle.expect_view().workers[0].instances().take(copy_count) {
@@ -262,7 +267,7 @@ mod tests {
     }
 
     #[test]
-    fn copy_that_fails_between_rare_checkpoints_restores_a_new_one() {
+    fn copy_that_fails_between_rare_checkpoints_is_restored_alone() {
         assert_recovery(2, enable_skipping, async |handle| {
             assert!(!crash_copies_between_checkpoints(handle, 1).await?);
             Ok(())
@@ -270,9 +275,9 @@ mod tests {
     }
 
     #[test]
-    fn loss_of_both_copies_between_rare_checkpoints_rolls_all_workers_back() {
+    fn loss_of_both_copies_between_rare_checkpoints_rolls_no_other_worker_back() {
         assert_recovery(2, enable_skipping, async |handle| {
-            assert!(crash_copies_between_checkpoints(handle, 2).await?);
+            assert!(!crash_copies_between_checkpoints(handle, 2).await?);
             Ok(())
         });
     }

@@ -7,7 +7,6 @@ use gyre_protocol::control::{CheckpointSchedule, InstanceReport, StoredCheckpoin
 use gyre_protocol::{Epoch, Instant, NodeId};
 
 use crate::controller::draft::Draft;
-use crate::controller::health::twin_delays::TwinDelays;
 
 /// Deltas below the state's size divided by this cost less than rewriting the skipped state.
 const MAX_STATE_BYTES_PER_DELTA_BYTE: u64 = 1024;
@@ -29,7 +28,7 @@ pub(crate) struct CheckpointScheduler {
 
 impl CheckpointScheduler {
     /// Updates the schedule of the active deployment.
-    pub fn plan_schedule(&mut self, draft: &mut Draft, delays: &TwinDelays) {
+    pub fn plan_schedule(&mut self, draft: &mut Draft) {
         if self.needs_rollback(draft) {
             tracing::warn!(
                 epoch = draft.view.checkpoint_epoch(),
@@ -52,14 +51,6 @@ impl CheckpointScheduler {
                 {
                     *epochs = notice_epoch..end_epoch;
                 }
-                // A job that skips nothing keeps its batches until each commit.
-                let incomplete_epochs =
-                    iterate_stored(draft).filter_map(|stored| stored.incomplete_epoch);
-                let unneeded_epoch = find_unneeded_epoch(draft, delays);
-                let released_epoch = incomplete_epochs
-                    .filter(|&epoch| epochs.contains(&epoch) && Some(epoch) <= unneeded_epoch)
-                    .max();
-                schedule.released_epoch = schedule.released_epoch.max(released_epoch);
             }
         }
         if schedule != draft.view.get_checkpoint_schedule() {
@@ -169,26 +160,6 @@ fn has_finished_transfer(draft: &Draft, node: NodeId, worker: usize) -> bool {
         view.can_replay_from_checkpoint()
             || Some(epoch + max_lag) >= get_newest_epoch(view.workers[worker].primary)
     })
-}
-
-/// Returns the last complete epoch whose batches no instance needs that is running, starting or awaited.
-fn find_unneeded_epoch(draft: &Draft, delays: &TwinDelays) -> Option<Epoch> {
-    let view = &draft.view;
-    let mut unneeded_epoch = draft.state.complete_epoch?;
-    for (worker, placement) in view.workers.iter().enumerate() {
-        for node in placement.instances() {
-            if !view.is_live(node) || draft.get_instance(node, worker).is_none() {
-                if delays.is_node_awaited(draft, node) {
-                    return None;
-                }
-            } else if let Some(epoch) = get_resumable_epoch(draft, node, worker) {
-                unneeded_epoch = unneeded_epoch.min(epoch);
-            } else if view.can_replay_from_checkpoint() {
-                return None;
-            }
-        }
-    }
-    Some(unneeded_epoch)
 }
 
 /// Returns the epochs in `duration`, or 0 if they are sealed on request.

@@ -50,7 +50,7 @@ impl CheckpointPlanner {
             place_holders(draft, worker);
         }
         if draft.view.get_role() == DeploymentRole::Active {
-            self.scheduler.plan_schedule(draft, &self.delays);
+            self.scheduler.plan_schedule(draft);
         }
     }
 

@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use gyre_protocol::Instant;
 use gyre_protocol::control::{CHECKPOINT_COPY_COUNT, DeploymentRole, StoredCheckpoints};
-use gyre_protocol::{Instant, NodeId};
 
 use crate::controller::draft::Draft;
 
@@ -21,8 +21,6 @@ pub(crate) struct TwinDelays {
     /// Since when only one live node has had the newest run of each worker, or the last commit if
     /// that is later.
     unreplicated_since: BTreeMap<usize, Instant>,
-    /// Since when each node with an instance has had no current report.
-    silent_since: BTreeMap<NodeId, Instant>,
     /// Whether some retained batches fit on no disk, which ends all delays.
     is_space_short: bool,
 }
@@ -45,18 +43,8 @@ impl TwinDelays {
                 let since = previous.unreplicated_since.get(&worker).unwrap_or(&now);
                 self.unreplicated_since.insert(worker, *since);
             }
-            for node in placement.instances() {
-                match draft
-                    .get_instance(node, worker)
-                    .filter(|_| view.is_live(node))
-                {
-                    Some(instance) => self.is_space_short |= instance.unspilled_batch_bytes > 0,
-                    None => {
-                        let since = previous.silent_since.get(&node).unwrap_or(&now);
-                        self.silent_since.insert(node, *since);
-                    }
-                }
-            }
+            self.is_space_short |= (draft.iterate_instances(worker))
+                .any(|(_, instance)| instance.unspilled_batch_bytes > 0);
         }
     }
 
@@ -68,11 +56,6 @@ impl TwinDelays {
     /// Returns whether a commit has to wait for a second holder of the checkpoint of `worker`.
     pub fn is_holder_awaited(&self, draft: &Draft, worker: usize) -> bool {
         self.is_recent(draft, self.unreplicated_since.get(&worker))
-    }
-
-    /// Returns whether the instances on the silent `node` may still continue where they stopped.
-    pub fn is_node_awaited(&self, draft: &Draft, node: NodeId) -> bool {
-        self.is_recent(draft, self.silent_since.get(&node))
     }
 
     fn is_recent(&self, draft: &Draft, since: Option<&Instant>) -> bool {

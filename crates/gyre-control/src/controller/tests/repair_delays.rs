@@ -138,7 +138,7 @@ fn commits_wait_for_a_missing_copy_for_max_repair_delay() {
     assert!(model.view.checkpoint_epoch().unwrap() + 40 >= model.complete_epoch.unwrap());
 }
 
-/// Returns a cluster that has just started to release the batches of skipped checkpoints.
+/// Returns a cluster that has just started to skip checkpoints.
 fn start_skipping_model() -> Model {
     let mut model = start_large_model(2);
     model.view.settings = Some(Arc::new(ClusterSettings {
@@ -146,47 +146,9 @@ fn start_skipping_model() -> Model {
         ..ClusterSettings::default()
     }));
     model.delta_bytes = 16 << 20;
-    model.run_until(|model| !model.view.can_replay_from_checkpoint());
+    model.run_until(|model| model.view.checkpoint_epoch().map(|it| it + 90) < model.complete_epoch);
+    assert!(model.view.can_replay_from_checkpoint());
     model
-}
-
-#[test]
-fn senders_keep_the_batches_of_a_silent_copy_for_max_repair_delay() {
-    let mut model = start_skipping_model();
-    let (schedule, retired_epoch) = (model.view.get_checkpoint_schedule(), model.complete_epoch);
-    model.stopped_nodes.insert(NODE);
-    let elapsed = model.run_until(|model| model.view.get_released_batch_epoch() > retired_epoch);
-    assert!((30..=33).contains(&elapsed.as_secs()), "{elapsed:?}");
-    let skippable_epochs = model.view.get_checkpoint_schedule().skippable_epochs;
-    assert_eq!(skippable_epochs, schedule.skippable_epochs);
-}
-
-#[test]
-fn skipping_ends_only_when_the_successors_have_finished_their_transfers() {
-    let mut model = start_skipping_model();
-    let checkpoint_epoch = model.view.checkpoint_epoch();
-    model.stopped_nodes.insert(NODE);
-    let elapsed = model.run_until(|model| model.view.checkpoint_epoch() > checkpoint_epoch);
-    assert!((50..=57).contains(&elapsed.as_secs()), "{elapsed:?}");
-    let elapsed = model.run_until(is_redundancy_full);
-    assert!(elapsed.as_secs() < 5, "{elapsed:?}");
-    assert_eq!(model.view.get_checkpoint_schedule().rollback_version, 0);
-    model.run_until(|model| !model.view.can_replay_from_checkpoint());
-}
-
-#[test]
-fn skipping_continues_beside_a_lagging_copy() {
-    let mut model = start_skipping_model();
-    let (schedule, epoch) = (model.view.get_checkpoint_schedule(), model.complete_epoch);
-    model.lagging_nodes.insert(NODE, epoch.unwrap());
-    model.run_for_seconds(25);
-    assert!(model.view.is_up(NODE), "the copy is about to be replaced");
-    assert!(model.view.get_released_batch_epoch() <= epoch);
-    model.lagging_nodes.clear();
-    model.run_for_seconds(4);
-    assert!(model.view.get_released_batch_epoch() > epoch);
-    let skippable_epochs = model.view.get_checkpoint_schedule().skippable_epochs;
-    assert_eq!(skippable_epochs, schedule.skippable_epochs);
 }
 
 #[test]
