@@ -11,10 +11,6 @@ use super::merge_policy::get_run_limit;
 /// The number of runs beyond the limit from which merges are not paced.
 const BACKLOG_RUN_COUNT: usize = 64;
 
-/// The number of deltas of which [`StoredCheckpoints::min_delta_bytes`] is the shortest. It exceeds
-/// the number that rewrite skipped state.
-const RECENT_DELTA_COUNT: usize = 6;
-
 /// A directed acyclic graph with checkpoints as vertices and runs as edges.
 ///
 /// A checkpoint can be restored if a path leads to it from the empty state, and the runs lack none
@@ -141,19 +137,18 @@ impl Catalog {
         let checkpoints = self.iterate_checkpoints(first_epoch.unwrap_or(0));
         let mut epochs = Vec::from_iter(checkpoints.map(|id| id.epoch));
         epochs.dedup();
-        let mut recent_runs =
-            (self.path_ends.values().rev().map(|end| end.last_run)).take(RECENT_DELTA_COUNT);
-        let recent_deltas = (recent_runs.clone()).filter(|run| run.id.parent.is_some());
+        let newest_run = self
+            .path_ends
+            .values()
+            .next_back()
+            .map(|end| end.last_run.id);
         (!epochs.is_empty()).then(|| StoredCheckpoints {
             worker,
             generation,
             epochs,
             byte_count: self.count_bytes(),
-            min_delta_bytes: recent_deltas.map(|run| run.byte_count).min().unwrap_or(0),
-            incomplete_epoch: (recent_runs
-                .next()
-                .filter(|run| run.id.kind == RunKind::Incomplete))
-            .map(|run| run.id.checkpoint.epoch),
+            incomplete_epoch: (newest_run.filter(|run| run.kind == RunKind::Incomplete))
+                .map(|run| run.checkpoint.epoch),
         })
     }
 

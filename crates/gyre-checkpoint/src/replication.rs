@@ -3,8 +3,7 @@
 //! There is one transfer mechanism: a store offers the runs of a checkpoint, and the receiver
 //! reads those after the last checkpoint that the two have in common. The primary's store offers
 //! each new checkpoint to the other holders. A store that lacks the committed checkpoint, because
-//! it is new or has found corruption, requests an offer. So does one whose instance waits for a later
-//! checkpoint.
+//! it is new or has found corruption, requests an offer.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -236,12 +235,11 @@ impl Replicator {
         retry_times.min()
     }
 
-    /// Asks the next live holder for the checkpoint of `epoch`, or the primary for its newest one if
-    /// that is `None`. Returns when to retry.
+    /// Asks the next live holder for the checkpoint of `epoch`. Returns when to retry.
     pub fn request_checkpoint(
         &mut self,
         now: Instant,
-        epoch: Option<Epoch>,
+        epoch: Epoch,
         view: &ClusterView,
         outbox: &mut Outbox,
     ) -> Option<Instant> {
@@ -249,10 +247,7 @@ impl Replicator {
             return None;
         }
         let placement = &view.workers[self.sender.worker];
-        let mut sources = match epoch {
-            Some(_) => view.committed_holders(self.sender.worker).to_vec(),
-            None => vec![placement.primary],
-        };
+        let mut sources = view.committed_holders(self.sender.worker).to_vec();
         sources.retain(|&node| node != self.node && view.is_live(node));
         // A node that only holds the checkpoint has more capacity than one that runs the worker.
         // But if the worker has a twin, the primary's later deltas apply only to the primary's runs.

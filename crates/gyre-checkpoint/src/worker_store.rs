@@ -35,7 +35,7 @@ pub struct WorkerStore {
     has_twin: bool,
     directory: RunDirectory,
     catalog: Catalog,
-    /// A session that opens once the committed checkpoint is here, and senders have the batches after it.
+    /// A session that opens once the committed checkpoint is here.
     pending_session: Option<u64>,
     session: Option<Session>,
     /// Whether the newest runs came from another node, and the instance has not overtaken them.
@@ -155,10 +155,7 @@ impl WorkerStore {
                 Ok(())
             }
             StoreBody::Peer(StorePeerMessage::Request { epoch }) => {
-                let checkpoint = match epoch {
-                    Some(epoch) => self.catalog.find_checkpoint(epoch),
-                    None => self.get_intact_head(),
-                };
+                let checkpoint = self.catalog.find_checkpoint(epoch);
                 if let Some(checkpoint) = checkpoint.filter(|_| !self.is_loading()) {
                     (self.replicator).send_offer(from, self.catalog.find_path(checkpoint), outbox);
                 }
@@ -421,13 +418,8 @@ impl WorkerStore {
             // A new copy shares its runs with its twin, so it can be the second holder at little cost.
             let is_needed = self.is_following && view.committed_holders(self.worker).len() == 1;
             if self.is_assigned(view) && (!is_lagging || is_needed) {
-                request_deadline =
-                    self.replicator
-                        .request_checkpoint(now, Some(epoch), view, outbox);
+                request_deadline = self.replicator.request_checkpoint(now, epoch, view, outbox);
             }
-        } else if self.is_restoring() && !view.can_replay_from_checkpoint() {
-            // The instance has to start from a later checkpoint, whose commit waits for this holder.
-            request_deadline = (self.replicator).request_checkpoint(now, None, view, outbox);
         } else if let Some(session) = self.pending_session.take() {
             let runs = committed
                 .map(|id| self.catalog.find_path(id))

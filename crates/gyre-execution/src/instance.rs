@@ -42,7 +42,7 @@ const MAX_STEP_COUNT: usize = 4096;
 const MAX_UNSAVED_CHECKPOINTS: usize = 2;
 
 /// That limit while the node uses less than half of its memory. It covers the large checkpoints
-/// after a load or after skipped ones, which arrive faster than a disk writes them.
+/// after a load, which arrive faster than a disk writes them.
 const MAX_BUFFERED_CHECKPOINTS: usize = 16;
 
 /// How long spilling stops after the store has run out of space. It covers several of its retries.
@@ -244,7 +244,7 @@ impl Instance {
     pub fn adopt_view(&mut self, view: &ClusterView) -> Result<(), Fatal> {
         self.worker
             .set_checkpoint_policy(view.get_checkpoint_policy());
-        if let Some(epoch) = view.get_released_batch_epoch() {
+        if let Some(epoch) = view.get_released_epoch() {
             self.publisher.release_through(epoch)?;
             self.received_digests.release_through(epoch);
         }

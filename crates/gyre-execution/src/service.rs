@@ -244,7 +244,7 @@ impl WorkerService {
     ) -> Result<(), Fatal> {
         let was_hosted = self.is_hosted();
         let stop_epoch = self.view.get_stop_epoch();
-        let (version, checkpoint_epoch) = (self.view.version, self.view.checkpoint_epoch());
+        let checkpoint_epoch = self.view.checkpoint_epoch();
         // After a restart with another binary, the view may still place workers here.
         let build = self.context.settings.get_job_build();
         self.view = (view.project(self.generation))
@@ -265,9 +265,7 @@ impl WorkerService {
         {
             // The second pass has started. It needs another variant of the job.
             self.discard_instance(outbox);
-        } else if self.view.checkpoint_epoch() < checkpoint_epoch
-            || self.view.get_checkpoint_schedule().rollback_version > version
-        {
+        } else if self.view.checkpoint_epoch() < checkpoint_epoch {
             // The neighbors need batches that the instance has released.
             self.discard_instance(outbox);
         }
@@ -275,9 +273,7 @@ impl WorkerService {
         let end_epoch = self.get_end_epoch();
         match &mut self.instance {
             // The neighbors have released the batches that the instance still needs.
-            Some(instance)
-                if instance.get_retired_epoch() < self.view.get_released_batch_epoch() =>
-            {
+            Some(instance) if instance.get_retired_epoch() < self.view.get_released_epoch() => {
                 self.discard_instance(outbox);
             }
             Some(instance) => {
@@ -370,7 +366,7 @@ impl WorkerService {
         outbox: &mut Outbox,
     ) -> Result<Option<Box<Instance>>, Fatal> {
         let epoch = runs.last().map(|run| run.id.checkpoint.epoch);
-        if epoch < (self.view.checkpoint_epoch()).max(self.view.get_released_batch_epoch()) {
+        if epoch < self.view.checkpoint_epoch() {
             return Ok(None);
         }
         let start_time = self.context.clock.now();

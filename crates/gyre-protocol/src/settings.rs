@@ -22,11 +22,6 @@ pub struct Settings {
     pub epoch_interval: Duration,
     /// The time between checkpoints.
     pub checkpoint_interval: Duration,
-    /// For how long checkpoints may omit quickly changing state while every worker has two running
-    /// copies. All workers replay up to this time if one loses both.
-    pub max_checkpoint_interval: Duration,
-    /// That happens only while some worker saves this many bytes per checkpoint.
-    pub min_skipped_delta_bytes: u64,
     /// The number of epochs that a worker processes concurrently.
     pub max_epochs_in_flight: usize,
     /// The rounds after which an epoch is abandoned because its loop does not converge. An iteration
@@ -141,8 +136,6 @@ impl Default for Settings {
             descriptor: None,
             epoch_interval: Duration::from_millis(100),
             checkpoint_interval: Duration::from_secs(3),
-            max_checkpoint_interval: Duration::from_secs(120),
-            min_skipped_delta_bytes: 512 << 10,
             max_epochs_in_flight: 16,
             max_rounds_per_epoch: 1_000_000,
             stop_on_job_failure: false,

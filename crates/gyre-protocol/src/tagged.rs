@@ -9,8 +9,18 @@
 use std::borrow::Cow;
 use std::io;
 
-use serde::de::{DeserializeOwned, Error};
-use serde::{Deserializer, Serialize, Serializer};
+use serde::de::{DeserializeOwned, Error, IgnoredAny};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// The type of a field that only earlier releases have written. It accepts and drops any value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct IgnoredField;
+
+impl<'de> Deserialize<'de> for IgnoredField {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        IgnoredAny::deserialize(deserializer).map(|_| Self)
+    }
+}
 
 /// Returns `header` followed by the encoding of `value`.
 pub fn encode_with_header(header: &[u8], value: &impl Serialize) -> Vec<u8> {
@@ -75,5 +85,13 @@ mod tests {
         let bytes = encode(&delta);
         assert!(bytes.len() < 100, "the delta has {} bytes", bytes.len());
         assert_eq!(decode::<ViewDelta>(&bytes).unwrap(), delta);
+    }
+
+    #[test]
+    fn checkpoint_schedule_of_release_0_4_is_ignored() {
+        let schedule = BTreeMap::from([("generation", 3), ("released_epoch", 70)]);
+        let bytes = encode(&BTreeMap::from([("checkpoint_schedule", schedule)]));
+        assert_eq!(decode::<ClusterView>(&bytes).unwrap(), Default::default());
+        assert_eq!(decode::<ViewDelta>(&bytes).unwrap(), Default::default());
     }
 }

@@ -203,7 +203,6 @@ mod tests {
         for seed in 0..4 {
             let mut scenario = Scenario::for_scale_test(seed, 4, 4);
             scenario.copy_count = copy_count;
-            scenario.settings.min_skipped_delta_bytes = u64::MAX;
             scenario.settings.max_resident_batch_bytes = 1 << 10;
             scenario.settings.checkpoint_scrub_interval = Duration::from_secs(5);
             configure(&mut scenario);
@@ -234,25 +233,9 @@ mod tests {
         assert_confined_recovery(1, run_restart_with_unscrubbed_corruption);
     }
 
-    fn enable_skipping(scenario: &mut Scenario) {
-        scenario.settings.min_skipped_delta_bytes = 1;
-    }
-
-    /// Waits until checkpoints are skipped, and crashes `copy_count`
-    /// copies of worker 0. Returns whether all workers were rolled back.
-    async fn crash_copies_between_checkpoints(
-        handle: &WorldHandle,
-        copy_count: usize,
-    ) -> Result<bool, Violation> {
-        crate::operator::wait_until(handle, "skipped checkpoints", async || {
-            let epochs = handle
-                .expect_view()
-                .get_checkpoint_schedule()
-                .skippable_epochs;
-            let announced_epoch = handle.world().checker.announced_epoch;
-            Ok(announced_epoch.filter(|&epoch| epochs.contains(&epoch.saturating_sub(60))))
-        })
-        .await?;
+    /// Crashes `copy_count` copies of worker 0 between two checkpoints.
+    async fn crash_copies(handle: &WorldHandle, copy_count: usize) -> Result<(), Violation> {
+        handle.sleep(Duration::from_secs(20)).await;
         for node in handle.expect_view().workers[0].instances().take(copy_count) {
             let machine = node.0 as MachineIndex;
             mark_faulty(handle, machine);
@@ -260,26 +243,17 @@ mod tests {
             handle.world().start_process(machine);
         }
         handle.sleep(Duration::from_secs(3)).await;
-        wait_for_health(handle).await?;
-        let view = handle.expect_view();
-        assert_eq!(view.generation, 0);
-        Ok(view.get_checkpoint_schedule().rollback_version > 0)
+        wait_for_health(handle).await
     }
 
     #[test]
-    fn copy_that_fails_between_rare_checkpoints_is_restored_alone() {
-        assert_recovery(2, enable_skipping, async |handle| {
-            assert!(!crash_copies_between_checkpoints(handle, 1).await?);
-            Ok(())
-        });
+    fn loss_of_one_copy_rolls_no_other_worker_back() {
+        assert_confined_recovery(2, async |handle| crash_copies(handle, 1).await);
     }
 
     #[test]
-    fn loss_of_both_copies_between_rare_checkpoints_rolls_no_other_worker_back() {
-        assert_recovery(2, enable_skipping, async |handle| {
-            assert!(!crash_copies_between_checkpoints(handle, 2).await?);
-            Ok(())
-        });
+    fn loss_of_both_copies_rolls_no_other_worker_back() {
+        assert_confined_recovery(2, async |handle| crash_copies(handle, 2).await);
     }
 
     /// Corrupts the checkpoints of one copy of worker 0, and stops the other copy for `downtime`.

@@ -213,9 +213,6 @@ impl Scenario {
         settings.batch_window_bytes = choose(random, &[256, 4 << 10, settings.batch_window_bytes]);
         // The draw keeps the rest of each seed's scenario unchanged.
         choose(random, &[0, 1]);
-        settings.min_skipped_delta_bytes = 1;
-        settings.max_checkpoint_interval =
-            Duration::from_secs([0, 5, 15, 40][(self.seed / 7 % 4) as usize]);
     }
 
     /// Returns a cluster with default settings in which `worker_count` of `node_count` nodes run

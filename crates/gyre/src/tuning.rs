@@ -10,13 +10,17 @@ use serde_json::{Map, Value};
 /// The fields of [`Settings`] that come from the job file and from `gyre init`.
 const RESERVED_KEYS: [&str; 2] = ["epoch_interval", "allow_plaintext_peers"];
 
+/// The keys of release 0.4.0 that have no effect any more. Supervisors may still pass them.
+const IGNORED_KEYS: [&str; 2] = ["max_checkpoint_interval", "min_skipped_delta_bytes"];
+
 /// One validated `KEY=VALUE` argument of `--set`.
 #[derive(Clone, Debug)]
 pub struct Override {
     /// The argument as given.
     pub text: String,
     key: String,
-    value: Value,
+    /// `None` for one of [`IGNORED_KEYS`].
+    value: Option<Value>,
 }
 
 impl FromStr for Override {
@@ -24,6 +28,14 @@ impl FromStr for Override {
 
     fn from_str(text: &str) -> Result<Self> {
         let (key, value_text) = text.split_once('=').context("expected KEY=VALUE")?;
+        let mut setting = Self {
+            text: text.to_owned(),
+            key: key.to_owned(),
+            value: None,
+        };
+        if IGNORED_KEYS.contains(&key) {
+            return Ok(setting);
+        }
         let Value::Object(mut defaults) = serde_json::to_value(Settings::default())? else {
             unreachable!("Settings is a struct");
         };
@@ -43,11 +55,7 @@ impl FromStr for Override {
         } else {
             serde_json::from_str(value_text).unwrap_or_else(|_| value_text.into())
         };
-        let setting = Self {
-            text: text.to_owned(),
-            key: key.to_owned(),
-            value,
-        };
+        setting.value = Some(value);
         apply_overrides(std::slice::from_ref(&setting))?;
         Ok(setting)
     }
@@ -57,11 +65,18 @@ impl FromStr for Override {
 pub fn apply_overrides(overrides: &[Override]) -> Result<Settings> {
     let fields: Map<_, _> = overrides
         .iter()
-        .map(|setting| (setting.key.clone(), setting.value.clone()))
+        .filter_map(|setting| Some((setting.key.clone(), setting.value.clone()?)))
         .collect();
     let settings = serde_json::from_value(fields.into())?;
     check_ranges(&settings)?;
     Ok(settings)
+}
+
+/// Logs each of `overrides` that has no effect.
+pub fn log_ignored_overrides(overrides: &[Override]) {
+    for Override { text, .. } in overrides.iter().filter(|setting| setting.value.is_none()) {
+        tracing::warn!("--set {text} is ignored, because checkpoints are never skipped; remove it");
+    }
 }
 
 /// Fails if a value of `settings` would make every worker fail.
@@ -90,6 +105,8 @@ mod tests {
             "failure_timeout=2s",
             "stop_on_job_failure=true",
             "max_pending_bytes=1000",
+            "max_checkpoint_interval=0s",
+            "min_skipped_delta_bytes=1",
         ];
         let expected = Settings {
             failure_timeout: Duration::from_secs(2),

@@ -14,7 +14,6 @@
 //! | [`placement::roles`] | which workers move, so that each zone has its storage nodes again |
 //! | [`placement::speeds`] | which machines compute, before epoch 0 |
 //! | [`deployment::checkpoints`] | checkpoint holders, the committed checkpoint, restart from the log |
-//! | [`deployment::checkpoint_schedule`] | which checkpoints may be skipped, and whether all workers roll back |
 //! | [`placement::replicas`] | the members and leaders of the Raft groups |
 //! | [`admission::memory`] | whether input must stop for lack of memory |
 //! | [`admission::failover_reserve`] | whether a failover fits in memory, and input must stop so that it does |

@@ -77,14 +77,14 @@ impl TableDelta {
         self.epoch
     }
 
-    /// Returns whether a large write may be spread over the next few checkpoints.
-    pub fn may_spread(&self) -> bool {
-        self.mode >= CheckpointMode::Gradual
-    }
-
-    /// Returns whether changes may be left to a later checkpoint, for up to a few minutes.
-    pub fn may_skip(&self) -> bool {
-        self.mode == CheckpointMode::Skippable
+    /// Returns whether a write that is spread over `checkpoint_count` checkpoints may be left
+    /// unfinished in this one.
+    ///
+    /// They count from the committed checkpoint, not from the start of the write. All tables of all
+    /// workers therefore become complete together, even if new writes keep starting.
+    pub fn may_spread(&self, checkpoint_count: usize) -> bool {
+        matches!(self.mode, CheckpointMode::Gradual { uncommitted_count }
+            if uncommitted_count + 1 < checkpoint_count)
     }
 
     /// Declares that the table lacks changes. The checkpoint is then never restored, and the
@@ -92,10 +92,13 @@ impl TableDelta {
     ///
     /// # Panics
     ///
-    /// Panics unless [`Self::may_spread`] or [`Self::may_skip`] returns `true`.
+    /// Panics unless [`Self::may_spread`] can return `true`.
     pub fn mark_incomplete(&mut self) {
         let epoch = self.epoch;
-        assert!(self.may_spread(), "checkpoint {epoch} must be complete");
+        assert!(
+            self.mode != CheckpointMode::Complete,
+            "checkpoint {epoch} must be complete"
+        );
         self.is_complete = false;
     }
 

@@ -1,38 +1,25 @@
 //! Which checkpoints have to hold the whole state.
 
-use std::ops::Range;
-
 use crate::Epoch;
 
 /// What a checkpoint may omit. One that omits anything cannot be restored.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum CheckpointMode {
     /// Nothing.
     #[default]
     Complete,
     /// Part of a large write, which the next few checkpoints must finish.
-    Gradual,
-    /// Also all changes to state that is soon overwritten.
-    Skippable,
+    Gradual {
+        /// The number of checkpoints between the committed one and this one.
+        uncommitted_count: usize,
+    },
 }
 
-/// Selects the [`CheckpointMode`] by epoch. By default, every checkpoint is complete.
-#[derive(Clone, Debug, Default)]
+/// Selects the [`CheckpointMode`]. By default, every checkpoint is complete.
+#[derive(Clone, Copy, Debug, Default)]
 pub struct CheckpointPolicy {
-    /// The epochs of [`CheckpointMode::Gradual`], unless they are in `skippable_epochs`.
-    pub gradual_epochs: Range<Epoch>,
-    /// The epochs of [`CheckpointMode::Skippable`].
-    pub skippable_epochs: Range<Epoch>,
-}
-
-impl CheckpointPolicy {
-    pub(crate) fn select_mode(&self, epoch: Epoch) -> CheckpointMode {
-        if self.skippable_epochs.contains(&epoch) {
-            CheckpointMode::Skippable
-        } else if self.gradual_epochs.contains(&epoch) {
-            CheckpointMode::Gradual
-        } else {
-            CheckpointMode::Complete
-        }
-    }
+    /// Whether checkpoints are [`CheckpointMode::Gradual`].
+    pub allows_spreading: bool,
+    /// The epoch of the checkpoint from which a recovery would start.
+    pub committed_epoch: Option<Epoch>,
 }

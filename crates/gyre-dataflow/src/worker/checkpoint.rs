@@ -4,7 +4,7 @@
 //! last run at or before epoch C and its first run after C, its state is exactly as of C. All
 //! iterations of a serial operator form one stage.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 
 use super::{JobPhase, WorkerError, catch_panic};
@@ -39,7 +39,9 @@ pub(super) struct Stages {
     newest_checkpoint: Option<Epoch>,
     /// The first epoch whose checkpoint is not opened.
     pub(super) end_epoch: Epoch,
-    pub(super) policy: CheckpointPolicy,
+    policy: CheckpointPolicy,
+    /// The epochs of the checkpoints after the committed one, while `policy` allows spreading.
+    uncommitted_epochs: BTreeSet<Epoch>,
 }
 
 impl Stages {
@@ -51,6 +53,23 @@ impl Stages {
             newest_checkpoint: None,
             end_epoch: Epoch::MAX,
             policy: CheckpointPolicy::default(),
+            uncommitted_epochs: BTreeSet::new(),
+        }
+    }
+
+    pub(super) fn set_policy(&mut self, policy: CheckpointPolicy) {
+        self.policy = policy;
+        (self.uncommitted_epochs).retain(|&epoch| Some(epoch) > policy.committed_epoch);
+    }
+
+    fn select_mode(&mut self, epoch: Epoch) -> CheckpointMode {
+        // A copy that lags must be able to hold the committed checkpoint once it has reached it.
+        if !self.policy.allows_spreading || Some(epoch) <= self.policy.committed_epoch {
+            return CheckpointMode::Complete;
+        }
+        self.uncommitted_epochs.insert(epoch);
+        CheckpointMode::Gradual {
+            uncommitted_count: self.uncommitted_epochs.range(..epoch).count(),
         }
     }
 
@@ -68,7 +87,7 @@ impl Stages {
             previous_epoch: None,
             tables: Vec::new(),
         };
-        let mode = self.policy.select_mode(epoch);
+        let mode = self.select_mode(epoch);
         (self.open_checkpoints).insert(index, OpenCheckpoint { delta, mode });
     }
 

@@ -282,7 +282,7 @@ impl Worker {
 
     /// Applies `policy` to the checkpoints that have not started. The batches stay the same.
     pub fn set_checkpoint_policy(&mut self, policy: crate::CheckpointPolicy) {
-        self.stages.policy = policy;
+        self.stages.set_policy(policy);
     }
 
     /// Returns the oldest epoch that takes part in the group's rounds now, and does not wait for a link.

@@ -108,8 +108,8 @@ pub enum StoreEvent {
 pub enum StorePeerMessage {
     /// Asks for an [`StorePeerMessage::Offer`] of the checkpoint of `epoch`.
     Request {
-        /// The checkpoint's epoch, or `None` for the last one that the receiver's instance has saved.
-        epoch: Option<Epoch>,
+        /// The checkpoint's epoch.
+        epoch: Epoch,
     },
     /// Lists the runs of a checkpoint, oldest first. The receiver reads those that it lacks.
     Offer {

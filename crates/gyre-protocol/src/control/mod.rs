@@ -1,6 +1,5 @@
 //! The cluster view, and the messages and reports of the Control service.
 
-mod checkpoint_schedule;
 mod cluster_settings;
 mod deployment;
 mod erasure;
@@ -29,7 +28,6 @@ mod view;
 mod view_delta;
 mod witness_record;
 
-pub use checkpoint_schedule::CheckpointSchedule;
 pub use cluster_settings::{
     ClusterSettings, FirstJob, OptionSet, SettingValues, SettingsProposal, SettingsSource,
 };

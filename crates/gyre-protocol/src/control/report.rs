@@ -133,8 +133,6 @@ pub struct StoredCheckpoints {
     pub epochs: Vec<Epoch>,
     /// The approximate number of bytes that another node would have to fetch.
     pub byte_count: u64,
-    /// The length of the shortest recent delta.
-    pub min_delta_bytes: u64,
     /// The epoch of the newest delta, if that has left its checkpoint incomplete.
     pub incomplete_epoch: Option<Epoch>,
 }

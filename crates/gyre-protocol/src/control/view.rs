@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
+use gyre_dataflow::CheckpointPolicy;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CheckpointSchedule, ClusterSettings, Deployments, InputSnapshot, PastCommands, Rebuild,
+    ClusterSettings, DeploymentRole, Deployments, InputSnapshot, PastCommands, Rebuild,
     RefusalReason, WitnessRecord,
 };
 use crate::input::PartitionAssignment;
+use crate::tagged::IgnoredField;
 use crate::{Epoch, NodeId, Zone};
 
 /// Which nodes exist and what each of them runs and stores.
@@ -58,8 +60,9 @@ pub struct ClusterView {
     pub committed_checkpoint: Option<CommittedCheckpoint>,
     /// The first epoch that a copy still needs, if that is not after the committed checkpoint.
     pub replay_epoch: Option<Epoch>,
-    /// Read it with [`Self::get_checkpoint_schedule`], because it may be of another generation.
-    pub checkpoint_schedule: CheckpointSchedule,
+    /// Views of release 0.4.0 have this field.
+    #[serde(skip_serializing)]
+    pub checkpoint_schedule: IgnoredField,
     /// The nodes that have failed under a worker since the last completion.
     pub host_failures: Option<HostFailures>,
     /// While this is set, every partition refuses new input.
@@ -207,6 +210,19 @@ impl ClusterView {
         match self.replay_epoch {
             Some(epoch) => epoch.checked_sub(1),
             None => self.checkpoint_epoch(),
+        }
+    }
+
+    /// Returns what the workers' checkpoints may omit.
+    ///
+    /// A checkpoint is spread only if later ones are certain to follow, and no deployment or
+    /// recomputation waits for that of a particular epoch.
+    pub fn get_checkpoint_policy(&self) -> CheckpointPolicy {
+        CheckpointPolicy {
+            allows_spreading: self.has_seal_timer()
+                && self.get_role() == DeploymentRole::Active
+                && self.get_resume_epoch().is_none(),
+            committed_epoch: self.checkpoint_epoch(),
         }
     }
 

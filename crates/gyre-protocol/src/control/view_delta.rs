@@ -6,11 +6,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CheckpointSchedule, ClusterSettings, ClusterView, CommittedCheckpoint, Deployments,
-    HostFailures, InputSnapshot, MemoryShortage, NodeInfo, PartitionPlacement, PastCommands,
-    Rebuild, RefusalReason, WitnessRecord, WorkerPlacement,
+    ClusterSettings, ClusterView, CommittedCheckpoint, Deployments, HostFailures, InputSnapshot,
+    MemoryShortage, NodeInfo, PartitionPlacement, PastCommands, Rebuild, RefusalReason,
+    WitnessRecord, WorkerPlacement,
 };
-use crate::tagged::is_default;
+use crate::tagged::{IgnoredField, is_default};
 use crate::{Epoch, NodeId};
 
 /// Turns the view with `base_version` into the next one.
@@ -69,8 +69,9 @@ pub struct ViewDelta {
     pub checkpoint_epoch: Option<Epoch>,
     #[serde(skip_serializing_if = "is_default")]
     pub replay_epoch: Option<Epoch>,
-    #[serde(skip_serializing_if = "is_default")]
-    pub checkpoint_schedule: CheckpointSchedule,
+    /// Deltas of release 0.4.0 have this field.
+    #[serde(skip_serializing)]
+    pub checkpoint_schedule: IgnoredField,
     #[serde(skip_serializing_if = "is_default")]
     pub committed_holders: Vec<(usize, Vec<NodeId>)>,
 }
@@ -123,7 +124,7 @@ impl ViewDelta {
             host_failures: next.host_failures.clone(),
             checkpoint_epoch: next.checkpoint_epoch(),
             replay_epoch: next.replay_epoch,
-            checkpoint_schedule: next.checkpoint_schedule.clone(),
+            checkpoint_schedule: IgnoredField,
             committed_holders: list_changed_elements(&base_holders, &next_holders),
         }
     }
@@ -177,7 +178,6 @@ impl ViewDelta {
         view.max_pending_bytes = self.max_pending_bytes;
         view.host_failures.clone_from(&self.host_failures);
         view.replay_epoch = self.replay_epoch;
-        view.checkpoint_schedule = self.checkpoint_schedule.clone();
         let previous_checkpoint = view.committed_checkpoint.take();
         view.committed_checkpoint = self.checkpoint_epoch.map(|epoch| {
             let mut holders = previous_checkpoint.map_or_else(Vec::new, |it| it.holders);

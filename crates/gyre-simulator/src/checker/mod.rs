@@ -72,8 +72,6 @@ pub struct Checker {
     snapshot_deliveries: BTreeSet<(Address, u64, Epoch)>,
     /// The last epoch that each worker instance has reported as retired.
     pub retired_epochs: BTreeMap<Address, Epoch>,
-    /// By generation and worker, the nodes of its copies when one of them last started to run.
-    started_copies: BTreeMap<(u64, usize), Vec<NodeId>>,
     worker_reports: BTreeMap<Address, WorkerReport>,
     /// The job version of each generation that has been active.
     job_versions: BTreeMap<u64, usize>,
@@ -100,7 +98,6 @@ impl Checker {
             partial_batches: BTreeMap::new(),
             snapshot_deliveries: BTreeSet::new(),
             retired_epochs: BTreeMap::new(),
-            started_copies: BTreeMap::new(),
             worker_reports: BTreeMap::new(),
             job_versions: BTreeMap::new(),
         }
@@ -260,13 +257,6 @@ impl Checker {
                 "view {version} restarts all workers"
             )));
         }
-        if let Some(previous) = &self.view
-            && view.get_checkpoint_schedule().rollback_version > previous.version
-            && self.has_lost_both_copies(previous)
-        {
-            // Senders have released their batches, so only all workers together can replay.
-            self.faulty_nodes.extend(view.nodes.keys());
-        }
         if view.oldest_epoch > self.get_oldest_epoch() {
             self.times.check_pruning(now, view.oldest_epoch)?;
         }
@@ -292,18 +282,6 @@ impl Checker {
         }
         self.view = Some(Arc::clone(view));
         Ok(())
-    }
-
-    /// Returns whether some worker of `view` has two copies, and the node of each has a fault.
-    /// A replacement that has not started to run yet does not count in place of its predecessor.
-    fn has_lost_both_copies(&self, view: &ClusterView) -> bool {
-        let are_lost = |nodes: &Vec<NodeId>| {
-            nodes.len() > 1 && nodes.iter().all(|node| self.faulty_nodes.contains(node))
-        };
-        view.workers.iter().enumerate().any(|(worker, placement)| {
-            are_lost(&placement.instances().collect())
-                || (self.started_copies.get(&(view.generation, worker))).is_some_and(are_lost)
-        })
     }
 
     /// Checks that two nodes store a checkpoint of `worker`, as a status of `full` claims.
@@ -378,19 +356,6 @@ impl Checker {
         report: &WorkerReport,
     ) -> Result<(), Violation> {
         (self.retired_epochs).extend(report.retired_epoch.map(|epoch| (address, epoch)));
-        if let Some(view) = &self.view
-            && view.generation == report.generation
-            && report.retired_epoch.is_some()
-        {
-            let nodes = (self.started_copies.entry((view.generation, report.worker))).or_default();
-            let instances = Vec::from_iter(view.workers[report.worker].instances());
-            // The end of a move leaves two of three instances.
-            let is_move_finished =
-                instances.len() > 1 && instances.iter().all(|node| nodes.contains(node));
-            if is_move_finished || !nodes.contains(&address.node) {
-                *nodes = instances;
-            }
-        }
         let is_primary = |view: &Arc<ClusterView>| {
             view.generation == report.generation
                 && view.workers[report.worker].primary == address.node
@@ -436,12 +401,11 @@ pub fn describe_view(view: &ClusterView) -> String {
         .iter()
         .map(|partition| list_ids(&partition.replicas));
     format!(
-        "view {} generation {} checkpoint {:?} skips {:?} released {:?} nodes {} metadata {:?} workers {} partitions {:?} {:?} {:?}",
+        "view {} generation {} checkpoint {:?} released {:?} nodes {} metadata {:?} workers {} partitions {:?} {:?} {:?}",
         view.version,
         view.generation,
         view.checkpoint_epoch(),
-        view.get_checkpoint_schedule().skippable_epochs,
-        view.get_released_batch_epoch(),
+        view.get_released_epoch(),
         nodes.collect::<Vec<_>>().join(" "),
         list_ids(&view.metadata_replicas),
         workers.collect::<Vec<_>>().join(" "),

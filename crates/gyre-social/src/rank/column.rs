@@ -45,7 +45,7 @@ impl<C: Cell> Default for Column<C> {
             values: NarrowArray::default(),
             prepared_count: 0,
             log: Vec::new(),
-            snapshot: RollingSnapshot::new(1).allow_skipping(),
+            snapshot: RollingSnapshot::new(1).with_short_rewrites(),
             cleared_snapshot: None,
         }
     }

@@ -257,9 +257,6 @@ impl RankResults {
     pub(super) fn checkpoint(&mut self, writer: &mut StateWriter) {
         self.shadows.write(writer, FIRST_SHADOW_TABLE);
         let (epoch, table) = (writer.epoch(), writer.table(BLOCKS_TABLE));
-        if table.may_skip() {
-            return table.mark_incomplete();
-        }
         self.snapshot.write(table, epoch, &self.finished.ranks);
         self.history.remove_expired(epoch);
         self.history.write(writer.table(HISTORY_TABLE));

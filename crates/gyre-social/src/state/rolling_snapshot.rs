@@ -11,7 +11,7 @@ const BLOCK: u8 = 1;
 const LOG: u8 = 2;
 
 /// How a rewrite of all blocks is spread over several checkpoints.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 struct RewritePace {
     checkpoint_count: usize,
     min_bytes_per_checkpoint: i64,
@@ -23,8 +23,8 @@ const LOAD_PACE: RewritePace = RewritePace {
     min_bytes_per_checkpoint: 2 << 20,
 };
 
-/// The pace of an array that skips checkpoints. Its log is expensive, and is needed until the end.
-const SKIPPING_PACE: RewritePace = RewritePace {
+/// The pace of an array whose log is expensive, and is needed until the end.
+const SHORT_PACE: RewritePace = RewritePace {
     checkpoint_count: 3,
     min_bytes_per_checkpoint: 512 << 10,
 };
@@ -118,9 +118,7 @@ pub struct RollingSnapshot {
     log: Vec<u8>,
     change_count: usize,
     is_log_abandoned: bool,
-    allows_skipping: bool,
-    /// Whether the previous checkpoint was skipped.
-    has_skipped: bool,
+    pace: RewritePace,
 }
 
 impl RollingSnapshot {
@@ -134,15 +132,13 @@ impl RollingSnapshot {
             log: Vec::new(),
             change_count: 0,
             is_log_abandoned: false,
-            allows_skipping: false,
-            has_skipped: false,
+            pace: LOAD_PACE,
         }
     }
 
-    /// Writes nothing while a checkpoint [may be skipped](TableDelta::may_skip), and all blocks
-    /// afterwards. That is cheaper if the logs of a minute are as large as the array.
-    pub fn allow_skipping(mut self) -> Self {
-        self.allows_skipping = true;
+    /// Spreads the first write of all blocks over fewer checkpoints, for an array that changes quickly.
+    pub fn with_short_rewrites(mut self) -> Self {
+        self.pace = SHORT_PACE;
         self
     }
 
@@ -219,16 +215,13 @@ impl RollingSnapshot {
         if self.change_count == 0 && self.progress.full_rewrite_epoch.is_none() {
             return;
         }
-        if self.allows_skipping && table.may_skip() {
-            (self.has_skipped, self.is_log_abandoned) = (true, true);
-            return table.mark_incomplete();
-        }
         let has_changes = std::mem::take(&mut self.change_count) > 0;
         let progress = &mut self.progress;
-        let mut may_spread = table.may_spread();
+        let pace = self.pace;
+        let mut may_spread = table.may_spread(pace.checkpoint_count);
         if std::mem::take(&mut self.is_log_abandoned) {
             // An array that abandons every log would otherwise never be complete.
-            may_spread &= std::mem::take(&mut self.has_skipped) || progress.cursor.cycle == 0;
+            may_spread &= progress.cursor.cycle == 0;
             progress.cursor.start_cycle();
             progress.full_rewrite_epoch = Some(table.epoch());
         } else if has_changes {
@@ -245,10 +238,6 @@ impl RollingSnapshot {
         let Progress { cursor, credit, .. } = progress;
         let mut min_end_block = 0;
         if progress.full_rewrite_epoch.is_some() {
-            let pace = match self.allows_skipping {
-                true => SKIPPING_PACE,
-                false => LOAD_PACE,
-            };
             let checkpoint_count = if may_spread { pace.checkpoint_count } else { 1 };
             min_end_block = cursor.next_block + block_count.div_ceil(checkpoint_count);
             *credit = pace.min_bytes_per_checkpoint;
@@ -354,14 +343,14 @@ mod tests {
             Ok(())
         };
         checkpoint.read_table(id, &mut restore_record).unwrap();
-        (snapshot.allow_skipping(), counters)
+        (snapshot.with_short_rewrites(), counters)
     }
 
     proptest! {
         #[test]
-        fn checkpoints_become_complete_soon_after_skipping_and_restore_the_array(
+        fn checkpoints_become_complete_soon_and_restore_the_array(
             steps in prop::collection::vec(
-                (prop::collection::vec(0..BLOCK_COUNT as u8, 0..8), 0..8, any::<bool>()),
+                (prop::collection::vec(0..BLOCK_COUNT as u8, 0..8), 0..8_usize, any::<bool>()),
                 1..80,
             ),
         ) {
@@ -372,8 +361,7 @@ mod tests {
             for (epoch, (log, mode, restores)) in (0..).zip(steps) {
                 let mode = match mode {
                     0 => CheckpointMode::Complete,
-                    1 => CheckpointMode::Skippable,
-                    _ => CheckpointMode::Gradual,
+                    _ => CheckpointMode::Gradual { uncommitted_count: mode % 3 },
                 };
                 log.iter().for_each(|&block| counters[usize::from(block)] += 1);
                 snapshot.count_changes(log.len(), BLOCK_COUNT);
@@ -388,10 +376,10 @@ mod tests {
                     |table, key| put_record(table, &key, &log),
                     |table, key, block| put_record(table, &key, &codec::encode(&counters[block])),
                 );
-                let (is_complete, is_skipped) = (table.is_complete(), table.may_skip());
-                prop_assert!(!is_skipped || table.is_empty());
-                spread_count = if is_complete || is_skipped { 0 } else { spread_count + 1 };
-                prop_assert!(spread_count < SKIPPING_PACE.checkpoint_count);
+                let is_complete = table.is_complete();
+                prop_assert!(is_complete || table.may_spread(SHORT_PACE.checkpoint_count));
+                spread_count = if is_complete { 0 } else { spread_count + 1 };
+                prop_assert!(spread_count < SHORT_PACE.checkpoint_count);
                 let previous_epoch = checkpoint.epoch();
                 checkpoint.apply(&StateDelta { epoch, previous_epoch, tables: vec![table] });
                 if is_complete {

@@ -32,7 +32,7 @@ use crate::job_build::{JobBuild, configure_node_job};
 use crate::logging::{LogFormat, start_logging};
 use crate::options::RuntimeOptions;
 use crate::process;
-use crate::tuning::apply_overrides;
+use crate::tuning::{apply_overrides, log_ignored_overrides};
 use crate::up::{find_cluster_directory, has_outdated_node};
 
 /// The most threads that serve HTTP. The workers need the remaining cores.
@@ -210,6 +210,7 @@ impl NodeCommand {
             && has_one_initial_member
             && stored_view.settings.is_some()
             && find_cluster_directory(&self.data_dir).is_some_and(|path| !has_outdated_node(&path));
+        log_ignored_overrides(&self.runtime.overrides);
         let mut settings = Settings {
             proposal: Some(Arc::new(proposal)),
             // No timer seals an epoch before the node has the cluster's settings.

@@ -9,7 +9,6 @@ use gyre_protocol::control::{
 };
 use gyre_protocol::{Epoch, Instant, NodeId};
 
-use super::checkpoint_schedule::{CheckpointScheduler, roll_back_workers};
 use crate::controller::draft::Draft;
 use crate::controller::health::twin_delays::TwinDelays;
 use crate::controller::placement::copies::choose_successor;
@@ -23,7 +22,6 @@ pub(crate) struct CheckpointPlanner {
     /// Since when some worker's committed checkpoint has had no live holder with a working disk.
     unavailable_since: Option<Instant>,
     delays: TwinDelays,
-    scheduler: CheckpointScheduler,
 }
 
 impl CheckpointPlanner {
@@ -48,9 +46,6 @@ impl CheckpointPlanner {
         draft.view.replay_epoch = find_replay_epoch(draft);
         for worker in 0..draft.view.workers.len() {
             place_holders(draft, worker);
-        }
-        if draft.view.get_role() == DeploymentRole::Active {
-            self.scheduler.plan_schedule(draft);
         }
     }
 
@@ -247,8 +242,6 @@ fn resume_former_generation(draft: &mut Draft) {
     tracing::info!(epoch, "a lost checkpoint is available again; restoring it");
     draft.view.generation = generation;
     draft.view.committed_checkpoint = Some(CommittedCheckpoint { epoch, holders });
-    // A node that has missed the views in between may still run this generation.
-    roll_back_workers(draft);
 }
 
 /// Returns the first epoch whose batches senders must keep for a copy that is behind the checkpoint.

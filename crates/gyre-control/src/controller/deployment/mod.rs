@@ -2,7 +2,6 @@
 
 pub(super) mod automatic_rollouts;
 pub(super) mod catch_up;
-pub(super) mod checkpoint_schedule;
 pub(super) mod checkpoints;
 pub(super) mod rebuilds;
 pub(super) mod rollouts;

@@ -55,10 +55,7 @@ impl TwinDelays {
 
     /// Returns whether a commit has to wait for a second holder of the checkpoint of `worker`.
     pub fn is_holder_awaited(&self, draft: &Draft, worker: usize) -> bool {
-        self.is_recent(draft, self.unreplicated_since.get(&worker))
-    }
-
-    fn is_recent(&self, draft: &Draft, since: Option<&Instant>) -> bool {
+        let since = self.unreplicated_since.get(&worker);
         let now = draft.state.now;
         let delay = match draft.view.get_role() {
             DeploymentRole::Candidate => MAX_CANDIDATE_DELAY.min(draft.settings.max_repair_delay),

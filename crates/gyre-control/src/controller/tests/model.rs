@@ -107,10 +107,6 @@ pub struct Model {
     pub awaits_load: bool,
     /// The checkpoint epochs by node and worker.
     pub stored: StoredEpochs,
-    /// The length of every delta. From `min_skipped_delta_bytes` on, workers skip checkpoints.
-    pub delta_bytes: u64,
-    /// The epoch of the last checkpoint, if it was skipped.
-    skipped_epoch: Option<Epoch>,
     /// The same as `stored` for each generation but the current one.
     pub former_stored: BTreeMap<u64, StoredEpochs>,
     /// Every instance that was started after the first view.
@@ -181,8 +177,6 @@ impl Model {
             retired_epoch_lag: 0,
             stuck_threads: BTreeSet::new(),
             checkpoint_bytes: 1 << 20,
-            delta_bytes: 0,
-            skipped_epoch: None,
             region_checkpoint_bytes: None,
             backlog_epoch_count: 4,
             resident_bytes: BTreeMap::new(),
@@ -489,11 +483,6 @@ impl Model {
         let new_checkpoint = self
             .complete_epoch
             .filter(|epoch| has_advanced && epoch % EPOCHS_PER_CHECKPOINT == 0);
-        if let Some(epoch) = new_checkpoint {
-            let skippable_epochs = view.get_checkpoint_schedule().skippable_epochs;
-            self.skipped_epoch = skippable_epochs.contains(&epoch).then_some(epoch);
-        }
-        let new_checkpoint = new_checkpoint.filter(|_| self.skipped_epoch.is_none());
         for (worker, placement) in view.workers.iter().enumerate() {
             let holders: Vec<_> = placement
                 .checkpoint_holders
@@ -512,8 +501,7 @@ impl Model {
                 .collect();
             let can_restore = view
                 .checkpoint_epoch()
-                .is_none_or(|epoch| epochs.contains(&epoch))
-                && view.can_replay_from_checkpoint();
+                .is_none_or(|epoch| epochs.contains(&epoch));
             let writers = holders.into_iter().filter(|&node| {
                 let stored_from = self.stored_from.entry((node, worker));
                 *stored_from.or_insert(self.now + self.transfer_time) <= self.now
@@ -556,14 +544,12 @@ impl Model {
         let generations = (self.former_stored.iter()).chain([(&view.generation, &self.stored)]);
         let checkpoints = generations.flat_map(|(&generation, stored)| {
             let entries = stored.range((node, 0)..=(node, usize::MAX));
-            let (min_delta_bytes, incomplete_epoch) = (self.delta_bytes, self.skipped_epoch);
             entries.map(move |(&(_, worker), epochs)| StoredCheckpoints {
                 worker,
                 generation,
                 epochs: epochs.iter().copied().collect(),
                 byte_count: get_byte_count(worker),
-                min_delta_bytes,
-                incomplete_epoch,
+                incomplete_epoch: None,
             })
         });
         let led_partitions = view

@@ -1,11 +1,10 @@
 //! When the copying of gigabytes starts, and what it costs in redundancy.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_protocol::NodeId;
-use gyre_protocol::control::{AdminCommand, ClusterSettings, NodeState, Redundancy};
+use gyre_protocol::control::{AdminCommand, NodeState, Redundancy};
 
 use super::model::Model;
 use super::zones::{list_zone_nodes, start_model};
@@ -136,31 +135,6 @@ fn commits_wait_for_a_missing_copy_for_max_repair_delay() {
     model.unspilled_batch_bytes = 1;
     model.run_for_seconds(4);
     assert!(model.view.checkpoint_epoch().unwrap() + 40 >= model.complete_epoch.unwrap());
-}
-
-/// Returns a cluster that has just started to skip checkpoints.
-fn start_skipping_model() -> Model {
-    let mut model = start_large_model(2);
-    model.view.settings = Some(Arc::new(ClusterSettings {
-        is_final: true,
-        ..ClusterSettings::default()
-    }));
-    model.delta_bytes = 16 << 20;
-    model.run_until(|model| model.view.checkpoint_epoch().map(|it| it + 90) < model.complete_epoch);
-    assert!(model.view.can_replay_from_checkpoint());
-    model
-}
-
-#[test]
-fn skipping_ends_after_max_checkpoint_interval_even_if_few_epochs_complete() {
-    let mut model = start_skipping_model();
-    model.has_job_failed = true;
-    model.run_for_seconds(121);
-    let end_epoch = model.view.get_checkpoint_schedule().skippable_epochs.end;
-    assert!(
-        end_epoch < model.complete_epoch.unwrap() + 10,
-        "{end_epoch}"
-    );
 }
 
 #[test]
