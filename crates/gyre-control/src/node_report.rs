@@ -405,6 +405,7 @@ mod tests {
                 members: vec![NodeId(0)],
                 quorum_size: 1,
                 healthy_voters: [(NodeId(0), 0)].into(),
+                damaged_voters: Vec::new(),
                 has_lost_records: false,
             }],
             ..LogReport::default()

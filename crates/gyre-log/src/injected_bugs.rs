@@ -17,6 +17,8 @@ pub enum InjectedBug {
     TrustLocalClock,
     /// The metadata leader prunes by the `max_age` in its own files.
     TrustLocalSettings,
+    /// A replica does not compare the terms of the entries that it reads from its segments.
+    TrustSegments,
 }
 
 thread_local! {
@@ -32,6 +34,7 @@ fn read_environment() -> Option<InjectedBug> {
         "CompleteEarly" => InjectedBug::CompleteEarly,
         "TrustLocalClock" => InjectedBug::TrustLocalClock,
         "TrustLocalSettings" => InjectedBug::TrustLocalSettings,
+        "TrustSegments" => InjectedBug::TrustSegments,
         name => panic!("GYRE_INJECTED_BUG is {name:?}, which is not a variant of InjectedBug"),
     })
 }

@@ -295,6 +295,8 @@ impl Controller {
         let healthy_count = self.iterate_log_holders(state, report).count();
         if report.has_lost_records {
             Some("has lost saved input on all of its replicas".to_owned())
+        } else if let Some(node) = report.damaged_voters.first() {
+            Some(format!("is repairing a damaged replica on node {node}"))
         } else if healthy_count < REPLICA_COUNT {
             Some(format!(
                 "has {healthy_count} of {REPLICA_COUNT} healthy replicas"

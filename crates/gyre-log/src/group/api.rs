@@ -143,13 +143,9 @@ impl<S: StateMachine> Groups<S> {
             return None;
         }
         let entries = log.read_entries(indexes.start, indexes.end, u64::MAX)?;
-        Some(
-            entries
-                .into_iter()
-                .filter(Entry::is_command)
-                .map(|entry| entry.data)
-                .collect(),
-        )
+        let is_complete = entries.len() == indexes.count();
+        let commands = entries.into_iter().filter(Entry::is_command);
+        is_complete.then(|| commands.map(|entry| entry.data).collect())
     }
 
     /// Returns the commands that follow the applied ones, up to the first unreadable entry. They may be

@@ -7,8 +7,8 @@ use super::replica::Replica;
 use super::{Groups, StateMachine};
 use crate::GroupId;
 
-/// The ticks between two reads that verify the checksums of some blocks.
-const SCRUB_TICKS: usize = 20;
+/// The ticks for which one replica deletes its pruned segments.
+const DELETION_TICKS: usize = 20;
 
 impl<S: StateMachine> Groups<S> {
     pub(super) fn is_checkpoint_due(&self, now: Duration) -> bool {
@@ -51,18 +51,22 @@ impl<S: StateMachine> Groups<S> {
         Ok(())
     }
 
-    /// Deletes and scrubs a little of one replica; the replicas take turns.
+    /// Deletes a little of one replica and scrubs a little of one; the replicas take turns.
     pub(super) fn tick_storage(&mut self) -> io::Result<()> {
         let replica_count = self.replicas.len().max(1);
         if let Some(replica) = self
             .replicas
             .values_mut()
-            .nth(self.tick_count / SCRUB_TICKS % replica_count)
+            .nth(self.tick_count / DELETION_TICKS % replica_count)
         {
             replica.log_mut().remove_pruned_segment()?;
-            if self.tick_count.is_multiple_of(SCRUB_TICKS) {
-                replica.log_mut().scrub_blocks();
-            }
+        }
+        let due_logs = self.replicas.values_mut().filter_map(|replica| {
+            let log = replica.log_mut();
+            Some((log.advance_scrub_timer(replica_count)?, log))
+        });
+        if let Some((_, log)) = due_logs.max_by_key(|&(priority, _)| priority) {
+            log.scrub_blocks();
         }
         // The durable records may still refer to a directory that the staged ones replace.
         if self.shared.wal.needs_sync() {

@@ -125,6 +125,8 @@ pub(super) struct FollowerState {
     pub incarnation: u64,
     /// The rate of a copy to the node, or 0 if it states none.
     pub copy_bytes_per_second: u64,
+    /// See [`GroupStatus::is_damaged`](super::GroupStatus::is_damaged).
+    pub is_damaged: bool,
 }
 
 impl RaftMessage {

@@ -135,12 +135,16 @@ pub struct GroupStatus {
     pub leader: Option<NodeId>,
     /// The members as of the last applied entry.
     pub membership: Membership,
-    /// On the leader, the voters that are responsive and caught up, each with the incarnation that
-    /// responded. Otherwise empty.
+    /// On the leader, the voters that are responsive, caught up and undamaged, each with the incarnation
+    /// that responded. Otherwise empty.
     pub healthy_voters: BTreeMap<NodeId, u64>,
+    /// On the leader, the voters that have last reported [`Self::is_damaged`], ascending. Otherwise empty.
+    pub damaged_voters: Vec<NodeId>,
+    /// Whether the replica has found an unreadable entry, and has yet to repair and verify all its segments.
+    pub is_damaged: bool,
     /// Whether the replica has started and cannot yet prove that it is up to date.
     pub is_rejoining: bool,
-    /// Whether the replica is known to hold every entry that it has acknowledged.
+    /// Whether the replica's log is known to reach every entry that it has acknowledged.
     pub is_current: bool,
     /// The members whose answers a rejoining replica still needs.
     pub awaited_members: Vec<NodeId>,

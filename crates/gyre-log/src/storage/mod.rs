@@ -10,10 +10,11 @@ mod membership;
 mod migration;
 mod owner;
 mod recovery;
-mod repair;
 mod replica_log;
 mod segment;
+mod segment_copy;
 mod segment_store;
+mod terms;
 mod wal;
 
 use std::io;
@@ -27,11 +28,12 @@ pub use membership::Membership;
 pub use owner::LogOwner;
 pub(crate) use owner::SegmentOwner;
 pub(crate) use recovery::{LogUpdate, RecoveredReplica, replay_records};
-pub(crate) use replica_log::{LogImage, RecoveredLog, ReplicaLog};
+pub(crate) use replica_log::{LogImage, RecoveredLog, ReplicaLog, ScrubState};
 pub use wal::DiskActivity;
 pub(crate) use wal::Wal;
 
 use self::segment_store::SegmentExtent;
+use self::terms::TermIndex;
 use crate::GroupId;
 
 /// Returns the group and the number in the name of a replica's directory.
@@ -133,8 +135,17 @@ pub(crate) enum WalRecord {
     Remove { group: GroupId },
     /// A copy of the partly filled sector at the end of a replica's segments, as of its `Open`.
     LastSector { group: GroupId, bytes: Bytes },
-    /// Replaces a replica's entries from `range.first_index` on with those that its segments hold.
-    AppendStored { group: GroupId, range: StoredRange },
+    /// An `AppendStored` of release 0.4.0, which recorded only the term of the last entry.
+    LegacyAppendStored { group: GroupId, range: StoredRange },
+    /// Replaces a replica's entries from `range.first_index` on with those that its segments hold, which
+    /// must have `terms`.
+    AppendStored {
+        group: GroupId,
+        range: StoredRange,
+        terms: TermIndex,
+    },
+    /// The progress of a replica's scrub, as of its `Open`.
+    Scrub { group: GroupId, state: ScrubState },
 }
 
 /// Entries that were written to segments instead of the write-ahead log.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use super::{Entry, HardState, LogImage, Snapshot, StoredRange, WalRecord};
+use super::{Entry, HardState, LogImage, Snapshot, StoredRange, TermIndex, WalRecord};
 use crate::GroupId;
 
 /// A replica as the write-ahead log describes it.
@@ -22,7 +22,7 @@ pub(crate) enum LogUpdate {
         first_index: u64,
         entries: Vec<Entry>,
     },
-    AppendStored(StoredRange),
+    AppendStored(StoredRange, Option<TermIndex>),
 }
 
 pub(crate) fn replay_records(
@@ -58,9 +58,20 @@ pub(crate) fn replay_records(
                 };
                 find_replica(&mut replicas, group)?.updates.push(update);
             }
-            WalRecord::AppendStored { group, range } => {
-                let update = LogUpdate::AppendStored(range);
+            WalRecord::LegacyAppendStored { group, range } => {
+                let update = LogUpdate::AppendStored(range, None);
                 find_replica(&mut replicas, group)?.updates.push(update);
+            }
+            WalRecord::AppendStored {
+                group,
+                range,
+                terms,
+            } => {
+                let update = LogUpdate::AppendStored(range, Some(terms));
+                find_replica(&mut replicas, group)?.updates.push(update);
+            }
+            WalRecord::Scrub { group, state } => {
+                find_replica(&mut replicas, group)?.log.scrub = state;
             }
             WalRecord::LastSector { group, bytes } => {
                 if let Some(replica) = replicas.get_mut(&group) {

@@ -1,8 +1,9 @@
 //! The Raft log of one replica: segments on disk, followed by recent entries in memory.
 
 mod erasure;
+mod integrity;
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io;
 use std::path::Path;
@@ -12,9 +13,11 @@ use bytes::Bytes;
 use gyre_fs::FileSystem;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::integrity::ScrubState;
 use super::recovery::LogUpdate;
 use super::segment::{BLOCK_BYTES, BLOCK_ENTRIES, Block, find_block_length};
 use super::segment_store::{SegmentExtent, SegmentManifest, SegmentStore};
+use super::terms::TermIndex;
 use super::{
     Entry, EntryId, HardState, SegmentOwner, Snapshot, StoredRange, Wal, WalRecord,
     tolerate_full_disk,
@@ -26,36 +29,32 @@ use crate::GroupId;
 const MIN_DIRECT_BYTES: usize = 24 << 10;
 /// The bytes that are moved from the write-ahead log to the segments together.
 const FLUSH_BYTES: usize = 512 << 10;
-/// The bytes that one call of [`ReplicaLog::scrub_blocks`] verifies.
-const SCRUB_BYTES: usize = 512 << 10;
 
 /// What a checkpoint records about a log, apart from its unflushed entries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LogImage {
     /// The name of the segments' directory.
     pub directory_name: String,
-    /// The entry before the first retained one.
-    base: EntryId,
-    /// The first entry of each term after `base`.
-    term_starts: Vec<EntryId>,
+    terms: TermIndex,
     pub(super) store: SegmentManifest,
     /// See [`WalRecord::LastSector`], which stores it.
     #[serde(skip)]
     pub(super) last_sector: Bytes,
+    /// See [`WalRecord::Scrub`], which stores it.
+    #[serde(skip)]
+    pub(super) scrub: ScrubState,
 }
 
 pub(crate) struct ReplicaLog {
     directory_name: String,
-    base: EntryId,
-    term_starts: Vec<EntryId>,
+    terms: TermIndex,
     /// The first index whose segment a restart from the last checkpoint would expect.
     checkpointed_first_index: u64,
     /// The greatest argument of [`Self::prune`].
     prunable_index: u64,
     /// The index before which [`Self::trim_segments`] removes all entries.
     trim_index: Option<u64>,
-    /// The next entry that [`Self::scrub_blocks`] verifies.
-    scrub_index: u64,
+    scrub: ScrubState,
     store: SegmentStore,
     /// The entries after the applied blocks. The write-ahead log holds them or refers to them.
     tail: VecDeque<Entry>,
@@ -65,10 +64,11 @@ pub(crate) struct ReplicaLog {
     cache_bytes: usize,
     /// The first index that has been appended since the last [`Self::stage_changes`].
     unstaged_index: Option<u64>,
-    /// Whether the write-ahead log refers to discarded blocks, which must stay until the next checkpoint.
+    /// Whether the write-ahead log describes the segments wrongly: it refers to discarded blocks, or a repair
+    /// has started or changed the extent. No segment may be written until the next checkpoint.
     has_stale_references: bool,
     /// The index and error of a failed read of a segment, which Raft's interface cannot report.
-    read_error: Cell<Option<(u64, io::Error)>>,
+    read_error: RefCell<Option<(u64, io::Error)>>,
 }
 
 /// The result of [`ReplicaLog::recover`].
@@ -91,19 +91,18 @@ impl ReplicaLog {
         Self {
             store: SegmentStore::new(file_system, parent.join(&directory_name), owner, base.index),
             directory_name,
-            base,
-            term_starts: Vec::new(),
+            terms: TermIndex::new(base),
             checkpointed_first_index: base.index + 1,
             prunable_index: 0,
             trim_index: None,
-            scrub_index: 0,
+            scrub: ScrubState::default(),
             tail: VecDeque::new(),
             tail_bytes: 0,
             cache: VecDeque::new(),
             cache_bytes: 0,
             unstaged_index: None,
             has_stale_references: false,
-            read_error: Cell::new(None),
+            read_error: RefCell::new(None),
         }
     }
 
@@ -115,18 +114,19 @@ impl ReplicaLog {
         image: LogImage,
         updates: Vec<LogUpdate>,
     ) -> io::Result<RecoveredLog> {
-        let mut log = Self::new(file_system, parent, owner, image.directory_name, image.base);
-        log.term_starts = image.term_starts;
+        let base = image.terms.base();
+        let mut log = Self::new(file_system, parent, owner, image.directory_name, base);
+        (log.terms, log.scrub) = (image.terms, image.scrub);
         let applied_extent = SegmentExtent {
             manifest: image.store,
             last_sector: image.last_sector,
         };
         let pending_extent = updates.iter().rev().find_map(|update| match update {
-            LogUpdate::AppendStored(range) => Some(range.end.clone()),
+            LogUpdate::AppendStored(range, _) => Some(range.end.clone()),
             LogUpdate::Append { .. } => None,
         });
         let damage = (log.store).recover(applied_extent, pending_extent, log.first_index())?;
-        log.read_error.set(damage);
+        log.read_error.replace(damage);
         log.complete_checkpoint();
 
         let (mut last_hard_state, mut rollback_error) = (HardState::default(), None);
@@ -140,9 +140,9 @@ impl ReplicaLog {
                     log.replace_tail(first_index, entries)?;
                     last_hard_state = hard_state;
                 }
-                LogUpdate::AppendStored(range) => {
+                LogUpdate::AppendStored(range, terms) => {
                     log.check_continuation(range.first_index)?;
-                    match log.read_stored_range(&range) {
+                    match log.read_stored_range(&range, terms.as_ref()) {
                         Ok(entries) => log.replace_tail(range.first_index, entries)?,
                         Err(error) => {
                             log.discard_pending_blocks();
@@ -173,11 +173,18 @@ impl ReplicaLog {
         Err(io::Error::new(io::ErrorKind::InvalidData, message))
     }
 
-    fn read_stored_range(&self, range: &StoredRange) -> io::Result<Vec<Entry>> {
+    fn read_stored_range(
+        &self,
+        range: &StoredRange,
+        terms: Option<&TermIndex>,
+    ) -> io::Result<Vec<Entry>> {
         let (mut entries, mut index) = (Vec::new(), range.first_index);
         let last_index = range.end.manifest.last_index;
         while index <= last_index {
-            let block = self.store.read_block(index)?;
+            let block = match terms {
+                Some(terms) => self.store.read_block(index, terms)?,
+                None => self.store.read_unverified_block(index)?,
+            };
             entries.extend_from_slice(block.get_entries_from(index).unwrap_or_default());
             index = range.first_index + entries.len() as u64;
         }
@@ -192,10 +199,10 @@ impl ReplicaLog {
     pub fn capture_image(&self) -> LogImage {
         LogImage {
             directory_name: self.directory_name.clone(),
-            base: self.base,
-            term_starts: self.term_starts.clone(),
+            terms: self.terms.clone(),
             store: self.store.applied_extent().manifest,
             last_sector: self.store.applied_extent().last_sector.clone(),
+            scrub: self.scrub.clone(),
         }
     }
 
@@ -206,12 +213,12 @@ impl ReplicaLog {
         hard_state: HardState,
         applied_index: u64,
         snapshot: Snapshot,
-    ) -> [WalRecord; 3] {
+    ) -> [WalRecord; 4] {
         [
             WalRecord::Open {
                 group,
                 log: self.capture_image(),
-                applied_index: applied_index.max(self.base.index),
+                applied_index: applied_index.max(self.base().index),
                 snapshot,
             },
             WalRecord::Append {
@@ -224,6 +231,10 @@ impl ReplicaLog {
                 group,
                 bytes: self.store.applied_extent().last_sector.clone(),
             },
+            WalRecord::Scrub {
+                group,
+                state: self.scrub.clone(),
+            },
         ]
     }
 
@@ -232,11 +243,11 @@ impl ReplicaLog {
     }
 
     pub fn base(&self) -> EntryId {
-        self.base
+        self.terms.base()
     }
 
     pub fn first_index(&self) -> u64 {
-        self.base.index + 1
+        self.base().index + 1
     }
 
     pub fn first_tail_index(&self) -> u64 {
@@ -249,10 +260,7 @@ impl ReplicaLog {
 
     /// Returns the term of the entry at `index`, which must be in `base.index..=last_index`.
     pub fn get_term(&self, index: u64) -> u64 {
-        let count = self
-            .term_starts
-            .partition_point(|start| start.index <= index);
-        self.term_starts[..count].last().unwrap_or(&self.base).term
+        self.terms.get_term(index)
     }
 
     /// Replaces the entries from `first_index` on with `entries`.
@@ -275,13 +283,10 @@ impl ReplicaLog {
         let kept_count = (first_index - self.first_tail_index()) as usize;
         let removed = self.tail.drain(kept_count..);
         self.tail_bytes -= removed.map(|entry| entry.data.len()).sum::<usize>();
-        let count = (self.term_starts).partition_point(|start| start.index < first_index);
-        self.term_starts.truncate(count);
+        self.terms.truncate(first_index);
         for (index, entry) in (first_index..).zip(entries) {
             let term = entry.term;
-            if self.term_starts.last().unwrap_or(&self.base).term != term {
-                self.term_starts.push(EntryId { term, index });
-            }
+            self.terms.push(EntryId { term, index });
             self.tail_bytes += entry.data.len();
             self.tail.push_back(entry);
         }
@@ -289,9 +294,9 @@ impl ReplicaLog {
     }
 
     /// Returns a prefix of the retained entries `first_index..end_index`, which stops before the
-    /// entry that would exceed `max_bytes` but is not empty unless the range is.
+    /// entry that would exceed `max_bytes` or is unreadable, but is not empty unless the range is.
     ///
-    /// Returns `None` if a segment cannot be read; [`Self::take_read_error`] has the cause.
+    /// Returns `None` if the first entry is unreadable; [`Self::take_read_error`] has the cause.
     pub fn read_entries(
         &self,
         first_index: u64,
@@ -306,10 +311,13 @@ impl ReplicaLog {
             let available = match self.find_resident_entry(index) {
                 Some(entry) => std::slice::from_ref(entry),
                 None => {
-                    let result = self.store.read_block(index);
-                    block = result
-                        .map_err(|error| self.read_error.set(Some((index, error))))
-                        .ok()?;
+                    block = match self.store.read_block(index, &self.terms) {
+                        Ok(block) => block,
+                        Err(error) => {
+                            self.read_error.replace(Some((index, error)));
+                            return Some(entries).filter(|entries| !entries.is_empty());
+                        }
+                    };
                     block.get_entries_from(index)?
                 }
             };
@@ -328,32 +336,6 @@ impl ReplicaLog {
     fn find_resident_entry(&self, index: u64) -> Option<&Entry> {
         let offset = index.checked_sub(self.first_tail_index() - self.cache.len() as u64)? as usize;
         (self.cache.get(offset)).or_else(|| self.tail.get(offset - self.cache.len()))
-    }
-
-    pub fn take_read_error(&self) -> Option<(u64, io::Error)> {
-        self.read_error.take()
-    }
-
-    /// Starts rewriting the segment that holds `index`, unless that entry has been pruned.
-    pub fn start_repair(&mut self, index: u64) -> io::Result<()> {
-        if index < self.first_index() {
-            return Ok(());
-        }
-        self.discard_pending_blocks();
-        self.store.start_repair(index, self.first_index())
-    }
-
-    /// Returns the index of the entry that the current repair needs next.
-    pub fn get_needed_index(&self) -> Option<u64> {
-        self.store.get_needed_index()
-    }
-
-    /// Continues the repair with `entries`, which start at [`Self::get_needed_index`].
-    pub fn continue_repair(&mut self, entries: Vec<Entry>) -> io::Result<()> {
-        self.store.continue_repair(entries)?;
-        // Reads that failed before this may succeed now.
-        self.read_error.set(None);
-        Ok(())
     }
 
     fn discard_pending_blocks(&mut self) {
@@ -421,7 +403,7 @@ impl ReplicaLog {
             return Ok(());
         };
         let last_index = self.last_index();
-        if self.get_needed_index().is_none()
+        if !self.is_repairing()
             && self.count_tail_bytes(first_index, last_index) >= MIN_DIRECT_BYTES
             && let Some((_, block_end)) = self.iterate_complete_blocks(last_index).last()
             && let byte_count @ MIN_DIRECT_BYTES.. = self.count_tail_bytes(first_index, block_end)
@@ -436,7 +418,12 @@ impl ReplicaLog {
                     end,
                     last_term,
                 };
-                wal.stage(&WalRecord::AppendStored { group, range });
+                let terms = self.terms.copy_suffix(first_index);
+                wal.stage(&WalRecord::AppendStored {
+                    group,
+                    range,
+                    terms,
+                });
                 wal.record_referenced_bytes(byte_count as u64);
                 first_index = self.get_first_unwritten_index();
             }
@@ -500,17 +487,9 @@ impl ReplicaLog {
     pub fn prune(&mut self, index: u64) {
         self.prunable_index = self.prunable_index.max(index);
         let index = index.min(self.first_tail_index()).saturating_sub(1);
-        if index > self.base.index {
-            let term = self.get_term(index);
-            self.base = EntryId { term, index };
-            self.term_starts.retain(|start| start.index > index);
-            // The other members prune too, so the repair has to start over after the new base.
-            if self
-                .get_needed_index()
-                .is_some_and(|needed_index| needed_index <= index)
-            {
-                self.store.cancel_repair();
-            }
+        if index > self.base().index {
+            self.terms.advance_base(index);
+            self.cancel_pruned_repair();
         }
     }
 
@@ -534,21 +513,6 @@ impl ReplicaLog {
             self.store.remove_first_segment()?;
         }
         Ok(())
-    }
-
-    /// Verifies the next blocks, so that corruption is found while other copies exist.
-    /// A failure goes to [`Self::take_read_error`].
-    pub fn scrub_blocks(&mut self) {
-        let flushed_range = self.first_index()..self.first_tail_index();
-        if !flushed_range.contains(&self.scrub_index) {
-            self.scrub_index = flushed_range.start;
-        }
-        if !flushed_range.is_empty() {
-            match self.store.verify_blocks(self.scrub_index, SCRUB_BYTES) {
-                Ok(next_index) => self.scrub_index = next_index,
-                Err(failure) => self.read_error.set(Some(failure)),
-            }
-        }
     }
 }
 

@@ -9,12 +9,13 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use bytes::Bytes;
 use gyre_fs::frame::{HEADER_LENGTH, append_frame, append_frame_with, read_frame};
 use gyre_fs::owner_label::parse_label;
 use gyre_fs::{File, FileFormat, FileSystem, corruption_error};
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, SegmentOwner};
+use super::{Entry, SECTOR_BYTES, SegmentOwner};
 use crate::codec::{decode, encode, encode_into};
 
 const FORMAT: FileFormat = FileFormat {
@@ -25,8 +26,6 @@ const FORMAT: FileFormat = FileFormat {
 /// A block ends at the entry that reaches one of these limits. Only entries in complete blocks can
 /// bypass the write-ahead log, and smaller blocks would need more descriptors and files.
 pub(super) const BLOCK_BYTES: usize = 32 << 10;
-/// The value of [`BLOCK_BYTES`] up to version 3.
-const LEGACY_BLOCK_BYTES: usize = 512 << 10;
 pub(super) const BLOCK_ENTRIES: usize = 1024;
 
 /// Blocks whose entries are larger than this on average hold bulk input, which compresses too
@@ -109,29 +108,12 @@ pub(super) fn encode_segment_header(buffer: &mut Vec<u8>, owner: &SegmentOwner) 
     });
 }
 
-/// Returns the header with which to rewrite `file`, and empties the file if it names another `owner`.
-///
-/// A segment without an owner keeps its shorter header, so that its blocks stay at their offsets.
-pub(super) fn prepare_rewrite(file: &dyn File, owner: &SegmentOwner) -> io::Result<Vec<u8>> {
-    let (path, mut buffer) = (Path::new(""), Vec::new());
-    if let Ok(header) = read_frame(file, path, 0, file.get_length()?) {
-        if check_header(path, &header, owner).is_ok() {
-            append_frame(&mut buffer, &header);
-            return Ok(buffer);
-        }
-        file.set_length(0)?;
-        file.sync()?;
-    }
-    encode_segment_header(&mut buffer, owner);
-    Ok(buffer)
-}
-
-/// Returns the bytes at which the blocks end in a segment that starts with `header_frame`.
-pub(super) fn get_block_bytes(header_frame: &[u8]) -> usize {
-    let header = &header_frame[HEADER_LENGTH..];
-    match FORMAT.strip_compatible_header(4, Path::new(""), header) {
-        Ok(_) => BLOCK_BYTES,
-        Err(_) => LEGACY_BLOCK_BYTES,
+/// Returns the partly filled sector at the end of a file once `appended` follows its `last_sector`.
+pub(super) fn extend_last_sector(last_sector: &[u8], appended: &[u8]) -> Bytes {
+    let length = (last_sector.len() + appended.len()) % SECTOR_BYTES;
+    match appended.len().checked_sub(length) {
+        Some(start) => Bytes::copy_from_slice(&appended[start..]),
+        None => [last_sector, appended].concat().into(),
     }
 }
 
@@ -192,21 +174,38 @@ impl SegmentReader {
         &self.path
     }
 
-    /// Returns the block that holds `index`. Bytes from `end_offset` on are left from a failed write.
-    pub fn read_block(&mut self, index: u64, end_offset: u64) -> io::Result<Block> {
-        let length = self.file.get_length()?.min(end_offset);
-        let is_before = |(descriptor, _): &(BlockDescriptor, u64)| descriptor.first_index <= index;
-        while self.scanned_length < length && self.blocks.last().is_none_or(is_before) {
+    /// Reads descriptors before `length` until one starts after `index`.
+    fn scan_descriptors(&mut self, index: u64, length: u64) -> io::Result<()> {
+        while let previous_index = (self.blocks.last()).map(|(block, _)| block.first_index)
+            && previous_index <= Some(index)
+            && self.scanned_length < length
+        {
             let frame = read_frame(&*self.file, &self.path, self.scanned_length, length)?;
             let descriptor: BlockDescriptor = decode(&frame)?;
+            if Some(descriptor.first_index) <= previous_index {
+                let reason = format!("first_index {} does not ascend", descriptor.first_index);
+                return Err(corruption_error(&self.path, reason));
+            }
             let body_offset = self.scanned_length + DESCRIPTOR_FRAME_LENGTH;
             self.blocks.push((descriptor, body_offset));
             self.scanned_length = body_offset + u64::from(descriptor.body_length);
         }
-        let create_error =
-            || corruption_error(&self.path, format_args!("entry {index} is missing"));
-        let preceding_blocks = &self.blocks[..self.blocks.partition_point(is_before)];
-        let &(descriptor, body_offset) = preceding_blocks.last().ok_or_else(create_error)?;
+        Ok(())
+    }
+
+    /// Returns the block that holds `index`. Bytes from `end_offset` on are left from a failed write.
+    pub fn read_block(&mut self, index: u64, end_offset: u64) -> io::Result<Block> {
+        let length = self.file.get_length()?.min(end_offset);
+        // The block before a damaged descriptor is still readable.
+        let mut scan_error = self.scan_descriptors(index, length).err();
+        let mut create_error = || {
+            scan_error.take().unwrap_or_else(|| {
+                corruption_error(&self.path, format_args!("entry {index} is missing"))
+            })
+        };
+        let count = (self.blocks).partition_point(|(block, _)| block.first_index <= index);
+        let &(descriptor, body_offset) =
+            self.blocks[..count].last().ok_or_else(&mut create_error)?;
         let mut body = read_frame(&*self.file, &self.path, body_offset, length)?;
         if descriptor.is_compressed {
             body = lz4_flex::block::decompress_size_prepended(&body)

@@ -2,11 +2,12 @@
 //!
 //! A block is *pending* until its entries are applied. Only pending blocks are ever replaced.
 
-mod trimming;
+mod replacement;
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -15,13 +16,15 @@ use bytes::Bytes;
 use gyre_fs::{File, FileSystem, corruption_error};
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::trimming::TrimProgress;
-use super::repair::SegmentRepair;
+use self::replacement::SegmentRepair;
+pub(super) use self::replacement::TrimProgress;
 use super::segment::{
     BLOCK_BYTES, Block, SegmentReader, build_segment_path, encode_segment_header,
-    parse_segment_name,
+    extend_last_sector, parse_segment_name,
 };
-use super::{Entry, SECTOR_BYTES, SegmentOwner, open_or_create_file};
+use super::segment_copy::SegmentCopy;
+use super::terms::TermIndex;
+use super::{SECTOR_BYTES, SegmentOwner, open_or_create_file};
 
 /// Pruning deletes whole segments, so a short history has short ones: the length at which a segment
 /// is closed grows by this step with each segment that the store has, up to the maximum.
@@ -31,7 +34,7 @@ const MAX_SEGMENT_BYTES: u64 = 64 << 20;
 const MAX_SEGMENT_BLOCKS: u32 = 256;
 
 /// The synced extent of a store. Files or bytes beyond it are left over from a crash.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SegmentManifest {
     pub last_index: u64,
     last_segment: Option<LastSegment>,
@@ -52,7 +55,7 @@ impl SegmentManifest {
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct LastSegment {
     first_index: u64,
     length: u64,
@@ -60,7 +63,7 @@ struct LastSegment {
 }
 
 /// Where the segments end after a write.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct SegmentExtent {
     pub manifest: SegmentManifest,
     /// The synced bytes that the next append rewrites. A power loss during it can destroy them.
@@ -77,6 +80,10 @@ pub(super) struct SegmentStore {
     /// Whether the files may hold discarded blocks, or those of a failed write.
     has_stale_blocks: bool,
     written_bytes: u64,
+    /// The bytes that have been appended since [`Self::take_unscrubbed_bytes`].
+    unscrubbed_bytes: u64,
+    /// The length of the segment that has been scrubbed last.
+    sampled_length: u64,
     /// The first index of each segment, ascending.
     segments: Vec<u64>,
     /// The segment and the block that were used last. Reads are mostly sequential.
@@ -87,7 +94,7 @@ pub(super) struct SegmentStore {
     /// Whether the next block starts a segment.
     is_last_segment_closed: bool,
     /// The unfinished copy of the first segment without its pruned entries.
-    trimmed_copy: Option<SegmentRepair>,
+    trimmed_copy: Option<SegmentCopy>,
     /// No file has an entry before this index.
     trimmed_index: u64,
 }
@@ -111,6 +118,8 @@ impl SegmentStore {
             pending_extents: VecDeque::new(),
             has_stale_blocks: false,
             written_bytes: 0,
+            unscrubbed_bytes: 0,
+            sampled_length: 0,
             segments: Vec::new(),
             reader: RefCell::default(),
             cached_block: RefCell::default(),
@@ -154,17 +163,14 @@ impl SegmentStore {
             missing_index = (length < segment.length).then_some(manifest.last_index);
         }
         self.remove_stale_blocks()?;
-        if !extent.last_sector.is_empty()
-            && self.read_last_sector(last_segment) != extent.last_sector
+        self.discard_copy()?;
+        let file = self.open_or_create_segment(last_segment.first_index)?;
+        let offset = (last_segment.length).saturating_sub(extent.last_sector.len() as u64);
+        if !(file.read_range(offset, extent.last_sector.len()))
+            .is_ok_and(|bytes| bytes == extent.last_sector)
         {
-            let file = self.open_or_create_segment(last_segment.first_index)?;
-            let offset = (last_segment.length).saturating_sub(extent.last_sector.len() as u64);
             file.write_all_at(&extent.last_sector, offset)?;
             file.sync()?;
-        }
-        // Releases up to 0.2.0 did not store the sector.
-        if self.pending_extents.is_empty() && extent.last_sector.is_empty() {
-            self.applied_extent.last_sector = self.read_last_sector(last_segment);
         }
         self.segments = self.list_segments()?;
         if first_index < self.segments[0] {
@@ -231,17 +237,6 @@ impl SegmentStore {
         Ok(file)
     }
 
-    /// Reads the partly filled sector at the end of `segment`. If that fails, so does the next read of
-    /// its block, which starts a repair.
-    fn read_last_sector(&self, segment: LastSegment) -> Bytes {
-        let path = build_segment_path(&self.directory, segment.first_index);
-        let length = segment.length % SECTOR_BYTES as u64;
-        (self.file_system.open_file(&path))
-            .and_then(|file| file.read_range(segment.length - length, length as usize))
-            .unwrap_or_default()
-            .into()
-    }
-
     pub fn applied_extent(&self) -> &SegmentExtent {
         &self.applied_extent
     }
@@ -277,8 +272,12 @@ impl SegmentStore {
             let max_length = MAX_SEGMENT_BYTES.min(SEGMENT_STEP_BYTES * segment_count as u64);
             segment.length < max_length && segment.block_count < MAX_SEGMENT_BLOCKS
         };
+        // A segment whose last sector has no copy, as in releases up to 0.2.0, is never written again.
+        let last_sector = self.get_written_extent().last_sector.clone();
         let open_segment = (manifest.last_segment).filter(|segment| {
-            !self.is_last_segment_closed && has_space(segment, self.segments.len())
+            !self.is_last_segment_closed
+                && segment.length as usize % SECTOR_BYTES == last_sector.len()
+                && has_space(segment, self.segments.len())
         });
         let segment_count = self.segments.len() + usize::from(open_segment.is_none());
         let mut segment = open_segment.unwrap_or(LastSegment {
@@ -310,21 +309,30 @@ impl SegmentStore {
 
         (self.segments).extend(open_segment.is_none().then_some(segment.first_index));
         (manifest.last_segment, self.is_last_segment_closed) = (Some(segment), false);
-        let last_sector = match (buffer.len()).checked_sub(segment.length as usize % SECTOR_BYTES) {
-            Some(start) => Bytes::copy_from_slice(&buffer[start..]),
-            None => self.read_last_sector(segment),
-        };
+        let last_sector =
+            extend_last_sector(&last_sector[..offset as usize % SECTOR_BYTES], &buffer);
         self.pending_extents.push_back(SegmentExtent {
             manifest,
             last_sector,
         });
         self.written_bytes += buffer.len() as u64;
+        self.unscrubbed_bytes += buffer.len() as u64;
         Ok(blocks)
     }
 
     /// Returns the bytes that have been appended since the last call.
     pub fn take_written_bytes(&mut self) -> u64 {
         std::mem::take(&mut self.written_bytes)
+    }
+
+    /// Like [`Self::take_written_bytes`], for the scrub.
+    pub fn take_unscrubbed_bytes(&mut self) -> u64 {
+        std::mem::take(&mut self.unscrubbed_bytes)
+    }
+
+    /// Returns the length of all segments if they are like the one that has been scrubbed last.
+    pub fn estimate_length(&self) -> u64 {
+        self.sampled_length * self.segments.len() as u64
     }
 
     /// Makes the writes permanent that end by `applied_index`.
@@ -343,14 +351,30 @@ impl SegmentStore {
         let last_index = self.applied_extent.manifest.last_index;
         self.segments
             .retain(|&first_index| first_index <= last_index);
-        (*self.reader.get_mut(), self.scrub_reader) = (None, None);
-        *self.cached_block.get_mut() = None;
+        self.close_readers();
         self.has_stale_blocks = true;
         true
     }
 
-    /// Returns the block that holds `index`, which must be retained and flushed.
-    pub fn read_block(&self, index: u64) -> io::Result<Rc<Block>> {
+    fn close_readers(&mut self) {
+        (*self.reader.get_mut(), self.scrub_reader) = (None, None);
+        *self.cached_block.get_mut() = None;
+    }
+
+    /// Returns the block that holds `index`, which must be retained and flushed, if its entries have `terms`.
+    pub fn read_block(&self, index: u64, terms: &TermIndex) -> io::Result<Rc<Block>> {
+        let block = self.read_unverified_block(index)?;
+        self.verify_terms(&block, terms)?;
+        Ok(block)
+    }
+
+    fn verify_terms(&self, block: &Block, terms: &TermIndex) -> io::Result<()> {
+        (terms.verify_entries(block.first_index, &block.entries))
+            .map_err(|mismatch| corruption_error(&self.directory, mismatch))
+    }
+
+    /// Like [`Self::read_block`], for entries whose terms release 0.4.0 has not recorded.
+    pub fn read_unverified_block(&self, index: u64) -> io::Result<Rc<Block>> {
         let mut cached_block = self.cached_block.borrow_mut();
         if let Some(block) = &*cached_block
             && block.get_entries_from(index).is_some()
@@ -388,7 +412,7 @@ impl SegmentStore {
     }
 
     pub fn remove_first_segment(&mut self) -> io::Result<()> {
-        (*self.reader.get_mut(), self.scrub_reader) = (None, None);
+        self.close_readers();
         let path = build_segment_path(&self.directory, self.segments.remove(0));
         match self.file_system.remove_file(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
@@ -396,74 +420,28 @@ impl SegmentStore {
         }
     }
 
-    /// Starts rewriting the segment that holds `index`, without the entries before `first_index`.
-    /// No block may be pending during a repair.
-    pub fn start_repair(&mut self, index: u64, first_index: u64) -> io::Result<()> {
-        let segment_index = self.find_segment(index);
-        let file = self.open_or_create_segment(segment_index)?;
-        self.repair = Some(SegmentRepair::start(
-            segment_index,
-            file,
-            first_index.max(segment_index),
-            &self.owner,
-        )?);
-        Ok(())
-    }
-
-    pub fn get_needed_index(&self) -> Option<u64> {
-        self.repair.as_ref().map(SegmentRepair::next_index)
-    }
-
-    pub fn continue_repair(&mut self, entries: Vec<Entry>) -> io::Result<()> {
-        // After an error the repair is dropped, and the next failed read starts another.
-        let Some(mut repair) = self.repair.take() else {
-            return Ok(());
-        };
-        (*self.reader.get_mut(), self.scrub_reader) = (None, None);
-        let next_segment = self
-            .segments
-            .iter()
-            .find(|&&first| first > repair.segment_index);
-        let end_index = next_segment
-            .copied()
-            .unwrap_or(self.applied_extent.manifest.last_index + 1);
-        if repair.write_entries(entries, end_index)? {
-            tracing::info!(directory = %self.directory.display(), segment = repair.segment_index, "repaired a segment");
-            if let (None, Some(segment)) =
-                (next_segment, &mut self.applied_extent.manifest.last_segment)
-            {
-                (segment.length, segment.block_count) = (repair.length, repair.block_count);
-                let segment = *segment;
-                self.applied_extent.last_sector = self.read_last_sector(segment);
-            }
-        } else {
-            self.repair = Some(repair);
-        }
-        Ok(())
-    }
-
-    pub fn cancel_repair(&mut self) {
-        self.repair = None;
-    }
-
-    /// Reads applied blocks from their files, from the one that holds `index` until about `max_bytes`,
-    /// and returns the index that follows them.
+    /// Reads applied blocks from their files, from the one that holds the first of `indexes` until about
+    /// `max_bytes`, and returns the index that follows them.
     pub fn verify_blocks(
         &mut self,
-        mut index: u64,
-        max_bytes: usize,
+        indexes: Range<u64>,
+        max_bytes: u64,
+        terms: &TermIndex,
     ) -> Result<u64, (u64, io::Error)> {
+        let mut index = indexes.start;
         // An open file outlasts its deletion.
         let path = build_segment_path(&self.directory, self.find_segment(index));
-        (self.file_system.open_file(&path)).map_err(|error| (index, error))?;
+        let length = (self.file_system.open_file(&path)).and_then(|file| file.get_length());
+        self.sampled_length = length.map_err(|error| (index, error))?;
         let (mut reader, mut byte_count) = (self.scrub_reader.take(), 0);
-        while index <= self.applied_extent.manifest.last_index {
+        while index < indexes.end {
             if byte_count >= max_bytes {
                 self.scrub_reader = reader;
                 break;
             }
             let block = (self.load_block(&mut reader, index)).map_err(|error| (index, error))?;
-            byte_count += block.count_data_bytes().max(BLOCK_BYTES);
+            (self.verify_terms(&block, terms)).map_err(|error| (index, error))?;
+            byte_count += block.count_data_bytes().max(BLOCK_BYTES) as u64;
             index = block.first_index + block.entries.len() as u64;
         }
         Ok(index)

@@ -112,3 +112,79 @@ fn first_member_without_a_write_ahead_log_starts_only_if_its_group_has_grown() {
         assert_eq!(network.get_status(0).is_rejoining, !has_grown);
     }
 }
+
+/// Returns a group whose write-ahead logs refer to none of its `command_count` blocks.
+fn start_with_blocks(command_count: usize, length: usize) -> Network {
+    let mut network = Network::start(&[0, 1, 2]);
+    network.commit_commands(command_count, length);
+    network.run_ticks(GENERATION_TICKS);
+    network
+}
+
+fn list_healthy_voters(network: &Network) -> Vec<u32> {
+    network.get_status(0).healthy_voters.into_keys().collect()
+}
+
+#[test]
+fn replicas_with_different_damage_in_one_segment_repair_each_other() {
+    let mut network = start_with_blocks(20, 40_000);
+    let first_index = network.get_status(0).first_index + 3;
+    let read_commands =
+        |network: &Network, node| network.nodes[&node].read_entries(GROUP, first_index, u64::MAX);
+    let expected_commands = read_commands(&network, 0);
+    for node in 0..3 {
+        // A repair omits the pruned entries, which moves the others.
+        network.get_groups(node).prune(GROUP, first_index);
+        // Each of three blocks is intact on one node only.
+        for block_index in [5, 10, 15]
+            .into_iter()
+            .filter(|it| it / 5 - 1 != u64::from(node))
+        {
+            let path = network.list_segments(node).remove(0);
+            (network.get_disk(node)).corrupt_file(&path, block_index * 40_000 + 20_000);
+        }
+    }
+    network.run_ticks(200);
+    for node in 0..3 {
+        network.restart_node(node).unwrap();
+        network.wait_until_converged();
+        assert!(read_commands(&network, node) == expected_commands);
+    }
+}
+
+#[test]
+fn damaged_replica_is_not_healthy_until_all_its_segments_are_intact() {
+    for (node, is_restarted) in [(0, false), (1, false), (1, true)] {
+        let mut network = start_with_blocks(40, BLOCK_BYTES);
+        let paths = network.list_segments(node);
+        let read_segments = |network: &Network| {
+            Vec::from_iter(
+                (paths.iter()).map(|path| network.get_disk(node).read_file(path).unwrap()),
+            )
+        };
+        let expected_segments = read_segments(&network);
+        for path in &paths {
+            network.get_disk(node).corrupt_file(path, 1000);
+        }
+        network.wait_until(|network| network.get_status(0).damaged_voters == [node]);
+        if is_restarted {
+            network.run_ticks(1);
+            network.restart_node(node).unwrap();
+            assert!(network.get_status(node).is_damaged);
+        }
+        assert!(!list_healthy_voters(&network).contains(&node));
+        network.wait_until(|network| list_healthy_voters(network) == [0, 1, 2]);
+        assert!(read_segments(&network) == expected_segments);
+    }
+}
+
+#[test]
+fn scrub_returns_to_the_first_segment_of_a_growing_log() {
+    let mut network = Network::start(&[0, 1, 2]);
+    network.commit_commands(100, 100_000);
+    let path = network.list_segments(1).remove(0);
+    let expected_bytes = network.get_disk(1).read_file(&path).unwrap();
+    network.get_disk(1).corrupt_file(&path, 1000);
+    network.commit_commands(150, 100_000);
+    assert!(network.get_disk(1).read_file(&path).unwrap() == expected_bytes);
+}

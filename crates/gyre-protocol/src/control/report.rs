@@ -219,9 +219,11 @@ pub struct PartitionReport {
     pub members: Vec<NodeId>,
     /// The number of voters that form a majority.
     pub quorum_size: usize,
-    /// The nodes of the voters that are reachable and caught up, each with the incarnation for which
-    /// that holds. It says nothing about a later one, whose disk may be empty.
+    /// The nodes of the voters that are reachable, caught up and undamaged, each with the incarnation for
+    /// which that holds. It says nothing about a later one, whose disk may be empty.
     pub healthy_voters: BTreeMap<NodeId, u64>,
+    /// See [`GroupStatus::damaged_voters`].
+    pub damaged_voters: Vec<NodeId>,
     /// Whether the log lacks a complete epoch, and therefore refuses every request.
     pub has_lost_records: bool,
 }
@@ -239,6 +241,7 @@ impl PartitionReport {
             healthy_voters: (status.healthy_voters.iter())
                 .map(|(&node, &incarnation)| (NodeId(node), incarnation))
                 .collect(),
+            damaged_voters: Vec::from_iter(status.damaged_voters.iter().copied().map(NodeId)),
             has_lost_records: false,
         }
     }
@@ -253,6 +256,8 @@ pub struct ReplicaReport {
     pub voters: Vec<NodeId>,
     /// See [`GroupStatus::is_current`].
     pub is_current: bool,
+    /// See [`GroupStatus::is_damaged`].
+    pub is_damaged: bool,
     /// See [`GroupStatus::is_awaiting_placement`].
     pub is_awaiting_placement: bool,
 }
@@ -264,6 +269,7 @@ impl ReplicaReport {
             partition,
             voters: Vec::from_iter(status.membership.voters.iter().copied().map(NodeId)),
             is_current: status.is_current,
+            is_damaged: status.is_damaged,
             is_awaiting_placement: status.is_awaiting_placement,
         }
     }

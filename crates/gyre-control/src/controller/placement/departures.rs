@@ -144,7 +144,9 @@ impl Controller {
                 holders.filter(|&holder| holder != node).count() >= required_count
             }
             None => group.leaderless_replicas.iter().any(|&(host, replica)| {
-                replica.is_current && replica.voters == [host.min(node), host.max(node)]
+                replica.is_current
+                    && !replica.is_damaged
+                    && replica.voters == [host.min(node), host.max(node)]
             }),
         }
     }

@@ -46,6 +46,7 @@ fn report_leaderless_partition(model: &mut Model, unverified_nodes: &[NodeId]) {
                 partition: 0,
                 voters: voters.clone(),
                 is_current: !unverified_nodes.contains(&report.node),
+                is_damaged: false,
                 is_awaiting_placement: false,
             });
         }
@@ -127,6 +128,20 @@ fn removal_of_a_stopped_node_waits_for_a_lagging_replica() {
 }
 
 #[test]
+fn status_names_a_damaged_replica() {
+    let mut model = Model::start(3, 0, 3);
+    deliver_reports(&mut model, |report| {
+        for partition in &mut report.led_partitions {
+            partition.healthy_voters.remove(&NodeId(1));
+            partition.damaged_voters.push(NodeId(1));
+        }
+    });
+    let issues = model.get_status().redundancy_issues;
+    let is_named = |issue: &String| issue.ends_with("a damaged replica on node 1");
+    assert!(issues.iter().any(is_named), "{issues:?}");
+}
+
+#[test]
 fn removal_during_a_replica_move_is_only_postponed() {
     let mut model = Model::start(4, 0, 4);
     let voters = model.view.partitions[0].replicas.clone();
@@ -140,6 +155,7 @@ fn removal_during_a_replica_move_is_only_postponed() {
                 partition: 0,
                 voters: Vec::new(),
                 is_current: false,
+                is_damaged: false,
                 is_awaiting_placement: false,
             });
         }
@@ -242,6 +258,7 @@ fn status_names_the_replicas_that_wait_for_their_placement() {
             partition: 0,
             voters: Vec::new(),
             is_current: false,
+            is_damaged: false,
             is_awaiting_placement: report.node == NodeId(1),
         });
     });

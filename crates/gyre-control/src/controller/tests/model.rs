@@ -423,6 +423,7 @@ impl Model {
             members: replicas.to_vec(),
             quorum_size: replicas.len() / 2 + 1,
             healthy_voters,
+            damaged_voters: Vec::new(),
             has_lost_records: false,
         }
     }

@@ -288,6 +288,7 @@ impl Cluster {
             members: vec![node],
             quorum_size: 1,
             healthy_voters: [(node, incarnation)].into(),
+            damaged_voters: Vec::new(),
             has_lost_records: false,
         };
         let message = ControlMessage::LogReport(LogReport {

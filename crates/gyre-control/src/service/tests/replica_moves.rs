@@ -333,6 +333,7 @@ fn status_without_a_quorum_names_a_log_replica_that_waits_for_its_placement() {
         partition,
         voters: Vec::new(),
         is_current: false,
+        is_damaged: false,
         is_awaiting_placement: partition == 1,
     };
     let service = &mut cluster.processes.get_mut(&node).unwrap().host.service;

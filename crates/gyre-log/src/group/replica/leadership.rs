@@ -57,6 +57,8 @@ struct Follower {
     last_caught_up_tick: Option<usize>,
     /// The nonce of the last restart that has been accounted for.
     nonce: Option<u64>,
+    /// Whether the last response reported a damaged log.
+    is_damaged: bool,
 }
 
 impl Follower {
@@ -187,6 +189,7 @@ impl<S: StateMachine> Replica<S> {
             let follower = leadership.followers.entry(node).or_default();
             follower.last_response_tick = leadership.tick_count;
             follower.incarnation = Some(state.incarnation);
+            follower.is_damaged = state.is_damaged;
             if message.msg_type == MessageType::MsgAppendResponse {
                 follower.last_append_response_tick = Some(leadership.tick_count);
             }
@@ -264,8 +267,23 @@ impl<S: StateMachine> Replica<S> {
             let incarnation = leadership.followers.get(&node)?.incarnation;
             incarnation.filter(|_| leadership.was_caught_up(node, shared.election_ticks))
         };
+        let damaged_voters = self.list_damaged_voters();
         (self.membership.voters.iter())
+            .filter(|node| !damaged_voters.contains(node))
             .filter_map(|&node| Some((node, get_incarnation(node)?)))
+            .collect()
+    }
+
+    pub(super) fn list_damaged_voters(&self) -> Vec<NodeId> {
+        let Some(leadership) = &self.leadership else {
+            return Vec::new();
+        };
+        let is_damaged = |node: &NodeId| match leadership.followers.get(node) {
+            Some(follower) => follower.is_damaged,
+            None => *node == self.node && self.log().is_damaged(),
+        };
+        (self.membership.voters.iter().copied())
+            .filter(is_damaged)
             .collect()
     }
 
@@ -360,8 +378,12 @@ impl<S: StateMachine> Replica<S> {
             let is_copying = (leadership.paced_appends.get(&node)).is_some_and(|it| !it.is_empty());
             let max_lag_ticks = if is_copying { 0 } else { shared.election_ticks };
             let follower = leadership.followers.get(&node);
-            follower.is_some_and(|it| it.is_responsive(leadership.tick_count))
-                && leadership.was_caught_up(node, max_lag_ticks)
+            // A damaged learner must not replace a voter.
+            let is_learner = self.membership.learners.contains(&node);
+            follower.is_some_and(|follower| {
+                follower.is_responsive(leadership.tick_count)
+                    && !(is_learner && follower.is_damaged)
+            }) && leadership.was_caught_up(node, max_lag_ticks)
         };
         match choose_step(
             self.node,

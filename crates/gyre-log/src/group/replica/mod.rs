@@ -216,6 +216,8 @@ impl<S: StateMachine> Replica<S> {
             leader: self.get_leader(),
             membership: self.membership.clone(),
             healthy_voters: self.list_healthy_voters(shared),
+            damaged_voters: self.list_damaged_voters(),
+            is_damaged: self.log().is_damaged(),
             is_rejoining: self.is_rejoining(),
             is_current: !self.is_rejoining(),
             awaited_members: self.list_awaited_members(shared),
@@ -337,7 +339,7 @@ impl<S: StateMachine> Replica<S> {
     }
 
     /// Returns the records that describe the replica as of the last processed `Ready`.
-    pub fn build_checkpoint(&self) -> [WalRecord; 3] {
+    pub fn build_checkpoint(&self) -> [WalRecord; 4] {
         let snapshot = self.capture_snapshot();
         (self.log()).build_checkpoint(self.group, self.hard_state, self.applied_index(), snapshot)
     }

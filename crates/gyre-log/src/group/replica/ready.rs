@@ -224,6 +224,7 @@ impl<S: StateMachine> Replica<S> {
                 let follower = FollowerState {
                     incarnation: shared.incarnation,
                     copy_bytes_per_second: shared.copy_bytes_per_second,
+                    is_damaged: self.log().is_damaged(),
                 };
                 Body::Raft(RaftMessage::from_raft(message, follower))
             }

@@ -1,7 +1,7 @@
 //! Repairs a damaged segment with entries from the other members.
 //!
-//! The replica stays a full member meanwhile. Discarding it instead would also drop its recent
-//! entries, and turn one flipped bit into the loss of a whole copy.
+//! The replica keeps voting meanwhile, but does not count as healthy. Discarding it instead would also
+//! drop its recent entries, and turn one flipped bit into the loss of a whole copy.
 
 use std::io;
 
@@ -24,11 +24,14 @@ impl<S: StateMachine> Replica<S> {
             && self.is_rejoining()
             && shared.directories.owner().has_peers;
         if !may_have_grown
+            && !self.log().is_repairing()
             && let Some((index, error)) = self.log().take_read_error()
-            && self.log().get_needed_index().is_none()
         {
             tolerate_damage(self.group, &self.membership, error)?;
             tolerate_full_disk(self.log_mut().start_repair(index))?;
+        }
+        if self.log().get_needed_index().is_none() {
+            tolerate_full_disk(self.log_mut().continue_repair(Vec::new()))?;
         }
         if self.tick_count.is_multiple_of(HEARTBEAT_TICKS) {
             let peers = || {
@@ -92,7 +95,9 @@ impl<S: StateMachine> Replica<S> {
             && self.log().get_needed_index() == Some(first_index)
         {
             self.log_mut().continue_repair(entries)?;
-            self.fetch_entries(peer, shared);
+            if self.log().get_needed_index() != Some(first_index) {
+                self.fetch_entries(peer, shared);
+            }
         }
         Ok(())
     }

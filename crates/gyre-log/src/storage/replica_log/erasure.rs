@@ -11,7 +11,7 @@ impl ReplicaLog {
     /// Moves the pruned entries from the tail to the store, and closes the segment that has any.
     /// Returns `false` if that has to wait for a repair, a checkpoint or another applied entry.
     pub fn isolate_pruned_entries(&mut self, applied_index: u64) -> io::Result<bool> {
-        if self.has_stale_references || self.get_needed_index().is_some() {
+        if self.has_stale_references || self.is_repairing() {
             return Ok(false);
         }
         let index = (self.prunable_index.min(applied_index)).max(self.first_index());
@@ -52,11 +52,11 @@ impl ReplicaLog {
         let Some(index) = self.trim_index else {
             return Ok(true);
         };
-        match self.store.trim_before(index)? {
+        match self.store.trim_before(index, &self.terms)? {
             TrimProgress::Unfinished => {}
             TrimProgress::Finished => self.trim_index = None,
             TrimProgress::Unreadable(index, error) if index >= self.first_index() => {
-                self.read_error.set(Some((index, error)));
+                self.read_error.replace(Some((index, error)));
             }
             // No repair restores an entry that has been pruned meanwhile.
             TrimProgress::Unreadable(..) => self.start_trimming(),

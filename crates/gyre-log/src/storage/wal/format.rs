@@ -20,7 +20,7 @@ use crate::storage::owner::WalOwner;
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYRE_WAL",
-    version: 5,
+    version: 6,
 };
 
 /// Returns the owner and the records in the first `payload` of the file at `path`.

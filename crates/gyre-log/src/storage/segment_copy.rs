@@ -1,16 +1,18 @@
-//! Rewrites a damaged segment from entries that another replica supplies.
+//! Writes a new file that replaces a segment once it is complete.
 //!
-//! Block boundaries and encoding depend only on the entries, so the rewrite normally reproduces the
-//! segment byte for byte. It is done in place, and a crash leaves the segment no worse than before.
+//! The segment stays readable meanwhile. Even a damaged one can hold the only intact copy of an entry.
 
 use std::io;
 
+use bytes::Bytes;
 use gyre_fs::File;
 
-use super::segment::{Block, find_block_length, get_block_bytes, prepare_rewrite};
+use super::segment::{
+    BLOCK_BYTES, Block, encode_segment_header, extend_last_sector, find_block_length,
+};
 use super::{Entry, SegmentOwner};
 
-pub(super) struct SegmentRepair {
+pub(super) struct SegmentCopy {
     /// The index that names the segment.
     pub segment_index: u64,
     /// The index of the first entry that is written.
@@ -18,22 +20,21 @@ pub(super) struct SegmentRepair {
     file: Box<dyn File>,
     /// The entries that do not fill a block yet.
     pending: Block,
-    block_bytes: usize,
     pub length: u64,
     pub block_count: u32,
+    /// The written bytes of the partly filled sector.
+    pub last_sector: Bytes,
 }
 
-impl SegmentRepair {
-    /// Starts rewriting `file` with the entries from `first_index` on.
+impl SegmentCopy {
+    /// Starts to fill the empty `file` with the entries from `first_index` on.
     pub fn start(
         segment_index: u64,
         file: Box<dyn File>,
         first_index: u64,
         owner: &SegmentOwner,
     ) -> io::Result<Self> {
-        let header = prepare_rewrite(&*file, owner)?;
-        file.write_all_at(&header, 0)?;
-        Ok(Self {
+        let mut copy = Self {
             segment_index,
             first_index,
             file,
@@ -41,10 +42,14 @@ impl SegmentRepair {
                 first_index,
                 entries: Vec::new(),
             },
-            block_bytes: get_block_bytes(&header),
-            length: header.len() as u64,
+            length: 0,
             block_count: 0,
-        })
+            last_sector: Bytes::new(),
+        };
+        let mut header = Vec::new();
+        encode_segment_header(&mut header, owner);
+        copy.append_bytes(&header)?;
+        Ok(copy)
     }
 
     /// Returns the index of the entry that is needed next.
@@ -52,13 +57,13 @@ impl SegmentRepair {
         self.pending.first_index + self.pending.entries.len() as u64
     }
 
-    /// Adds `entries`, which start at [`Self::next_index`], and returns whether the segment is now
+    /// Adds `entries`, which start at [`Self::next_index`], and returns whether the file is now
     /// durably complete. The segment ends before `end_index`.
     pub fn write_entries(&mut self, mut entries: Vec<Entry>, end_index: u64) -> io::Result<bool> {
         entries.truncate((end_index - self.next_index()) as usize);
         self.pending.entries.extend(entries);
         let is_complete = self.next_index() == end_index;
-        while let Some(length) = find_block_length(&self.pending.entries, self.block_bytes)
+        while let Some(length) = find_block_length(&self.pending.entries, BLOCK_BYTES)
             .or(Some(self.pending.entries.len()).filter(|&length| is_complete && length > 0))
         {
             let block = Block {
@@ -67,15 +72,18 @@ impl SegmentRepair {
             };
             let mut buffer = Vec::new();
             block.encode_into(&mut buffer);
-            self.file.write_all_at(&buffer, self.length)?;
+            self.append_bytes(&buffer)?;
             self.pending.first_index += length as u64;
-            self.length += buffer.len() as u64;
             self.block_count += 1;
-        }
-        if is_complete {
-            self.file.set_length(self.length)?;
         }
         self.file.sync()?;
         Ok(is_complete)
+    }
+
+    fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, self.length)?;
+        self.length += bytes.len() as u64;
+        self.last_sector = extend_last_sector(&self.last_sector, bytes);
+        Ok(())
     }
 }
