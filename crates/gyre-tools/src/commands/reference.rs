@@ -56,16 +56,15 @@ impl ReferenceArgs {
 
         let settings = read_job_settings(self.job.as_deref())?;
         let mut reference = Reference::new(&settings);
-        for path in &self.edges {
-            visit_parts(path, Table::open_edges, &self.edge_list, |table| {
-                apply_table(&mut reference, table)
-            })?;
-        }
-        if let Some(path) = &self.seeds {
-            visit_parts(path, Table::open_seeds, &self.edge_list, |table| {
-                apply_table(&mut reference, table)
-            })?;
-        }
+        visit_parts(&self.edges, Table::open_edges, &self.edge_list, |table| {
+            apply_table(&mut reference, table)
+        })?;
+        visit_parts(
+            self.seeds.as_slice(),
+            Table::open_seeds,
+            &self.edge_list,
+            |table| apply_table(&mut reference, table),
+        )?;
         self.finish_epoch(&mut reference)?;
         for path in &self.epoch_files[..last_epoch as usize] {
             for writer in read_event_batches(path)? {

@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use anyhow::{Context, Result, bail, ensure};
 use gyre_model::MAX_BATCH_BYTES;
 
-use super::delimited::split_rows;
+use super::delimited::{Syntax, split_rows};
 use super::source::{InputSource, is_binary};
 
 /// Small enough that a block's events fit in one batch, even as two directions of `1 2`.
@@ -25,7 +25,7 @@ pub(super) enum Framing {
     /// After a line, as soon as one has arrived.
     LiveLines,
     /// As `Lines`, but not inside a quoted field. A carriage return also ends a line.
-    Rows { has_quoted_newlines: bool },
+    Rows(Syntax),
 }
 
 pub(super) struct BlockReader {
@@ -60,9 +60,7 @@ impl BlockReader {
                 self.check_file_type()?;
             }
             let end = match self.framing {
-                Framing::Rows {
-                    has_quoted_newlines,
-                } => self.find_row_end(has_quoted_newlines, is_at_end),
+                Framing::Rows(syntax) => self.find_row_end(syntax, is_at_end),
                 _ if is_at_end => Some(self.buffer.len()),
                 _ => {
                     // A block of lines is the body of one request.
@@ -125,7 +123,7 @@ impl BlockReader {
     /// Returns the end of a block of whole rows, unless the buffer is too short to tell.
     ///
     /// The blocks identify a load, so moving their ends makes a later release load a file again.
-    fn find_row_end(&self, has_quoted_newlines: bool, is_at_end: bool) -> Option<usize> {
+    fn find_row_end(&self, syntax: Syntax, is_at_end: bool) -> Option<usize> {
         let text = &self.buffer;
         // The buffer is longer only after a search for a closing quote.
         if text.len() <= 2 * BLOCK_BYTES {
@@ -141,7 +139,7 @@ impl BlockReader {
         // A quote that stays open for the longest possible row is literal.
         let may_continue = !is_at_end && text.len() <= MAX_BATCH_BYTES;
         let mut end = 0;
-        for row in split_rows(text, has_quoted_newlines) {
+        for row in split_rows(text, syntax) {
             end = row.offset;
             if end >= BLOCK_BYTES && text.len() > 2 * BLOCK_BYTES {
                 return Some(end);

@@ -1,7 +1,8 @@
 //! The rule that selects the id columns of a table in any file format.
 //!
 //! Options select them, else the format, else the header. Otherwise they are the first columns, and
-//! the table is refused if another could hold ids. Values never select a column.
+//! the table is refused if another could hold ids, or if a header does not name accounts there. Values
+//! never select a column.
 
 use std::str::FromStr;
 
@@ -25,6 +26,18 @@ const KEY_NAMES: &[&str] = &["id", "index", "idx", "key", "pk", "row", "unnamed0
 /// One of each may follow a known name, as in `from_user_id`.
 const NOUN_SUFFIXES: [&str; 6] = ["", "node", "vertex", "user", "account", "person"];
 const ID_SUFFIXES: [&str; 6] = ["", "id", "uid", "nid", "idx", "index"];
+/// Further nouns for an account, which give it no role.
+const ACCOUNT_NOUNS: [&str; 9] = [
+    "member",
+    "friend",
+    "neighbor",
+    "neighbour",
+    "contact",
+    "profile",
+    "peer",
+    "who",
+    "whom",
+];
 
 /// The number of rows that show whether a column could hold ids.
 pub(super) const SAMPLE_ROW_COUNT: usize = 1000;
@@ -45,6 +58,8 @@ pub(super) struct Schema {
     pub could_hold_ids: Vec<bool>,
     /// Whether the format defines the first columns as the ids.
     pub has_declared_columns: bool,
+    /// The columns that the writer has moved from the start of the table to its end.
+    pub moved_indexes: Vec<usize>,
 }
 
 impl Schema {
@@ -74,6 +89,19 @@ fn is_name_suffix(text: &str) -> bool {
     (NOUN_SUFFIXES.iter())
         .filter_map(|noun| text.strip_prefix(noun))
         .any(|suffix| ID_SUFFIXES.contains(&suffix))
+}
+
+/// Returns whether `name` is a noun for an account, an id, or both, as `friend_id` is.
+fn is_account_name(name: &str) -> bool {
+    let id_suffix = (NOUN_SUFFIXES.iter().chain(&ACCOUNT_NOUNS))
+        .filter_map(|noun| name.strip_prefix(noun))
+        .find(|suffix| ID_SUFFIXES.contains(suffix));
+    id_suffix.is_some() && !name.is_empty() && (name == "id" || !KEY_NAMES.contains(&name))
+}
+
+/// Returns `name` without the digits that number it, as in `node1` or `_c0`.
+fn strip_digits(name: &str) -> String {
+    name.replace(char::is_numeric, "")
 }
 
 /// A column as the user names it: by header, or by index counted from 1.
@@ -226,29 +254,63 @@ impl<const N: usize> Columns<N> {
                 schema.describe_column(index)
             ));
         }
-        // `followed_by` reverses the direction, `follower_count` is no id, and a row index has no name.
-        let is_misleading = |column: &Column, name: &str| {
-            let other_column = self.0.iter().find(|other| other.role != column.role);
-            name.is_empty()
-                || other_column.is_some_and(|other| {
-                    KEY_NAMES.contains(&name)
-                        || name.contains("follow")
-                        || other.is_mentioned_in(name)
-                })
-        };
         for (column, index) in self.0.iter().zip(indexes) {
-            if let (None, Some(name)) = (&column.selector, schema.names.get(index))
-                && !column.has_name(name)
-                && is_misleading(column, name)
+            if column.has_selector() {
+                continue;
+            }
+            let (description, role) = (schema.describe_column(index), column.role);
+            if N > 1 && schema.moved_indexes.contains(&index) && !schema.moved_indexes.contains(&0)
             {
-                let description = schema.describe_column(index);
                 return Err(format!(
-                    "by its name, {description} may not be the {}",
-                    column.role
+                    "{description} is a pandas index, which is stored last, so it may not be the {role}"
                 ));
+            } else if !schema.names.is_empty()
+                && !self.is_name_plausible(column, schema, indexes, index)
+            {
+                return Err(format!("by its name, {description} may not be the {role}"));
             }
         }
         Ok(())
+    }
+
+    /// Returns whether the name at `index` allows that it is `column`: it names an account or
+    /// nothing, and no other role.
+    fn is_name_plausible(
+        &self,
+        column: &Column,
+        schema: &Schema,
+        indexes: [usize; N],
+        index: usize,
+    ) -> bool {
+        let name = &schema.names[index];
+        let stem = strip_digits(name);
+        // As in `node_a`, `user_b`, `u` and `0`.
+        let is_neutral = stem.len() <= 1
+            || is_account_name(&stem)
+            || stem
+                .strip_suffix(['a', 'b', 'u', 'v', 'i', 'j'])
+                .is_some_and(is_account_name);
+        let Some(other_column) = self.0.iter().find(|other| other.role != column.role) else {
+            let is_only_column = schema.names.len() == 1;
+            return !name.is_empty()
+                && (is_only_column
+                    || is_neutral
+                    || column.is_mentioned_in(name) && name.ends_with("id")
+                    || column.has_name(name));
+        };
+        // `followed_by` reverses the direction, `follower_count` is no id, and a row index has no name.
+        let is_misleading = name.is_empty()
+            || KEY_NAMES.contains(&name.as_str())
+            || name.contains("follow")
+            || other_column.is_mentioned_in(name);
+        // As in `user_from` and `_start`.
+        let has_role = column.known_names.iter().any(|known_name| {
+            name.strip_suffix(known_name).is_some_and(is_account_name)
+                || known_name.strip_suffix("id") == Some(name)
+        });
+        let have_equal_stems =
+            (indexes.iter()).all(|&index| strip_digits(&schema.names[index]) == stem);
+        column.has_name(name) || !is_misleading && (is_neutral || has_role || have_equal_stems)
     }
 
     /// Returns the indexes that apply unless `names` identify all columns.
@@ -259,9 +321,11 @@ impl<const N: usize> Columns<N> {
         })
     }
 
-    /// `id` is only the default for a seed, because it may be a primary key.
+    /// `id` and `member` are only the default for a seed, because either may be another key.
     fn find_id_name(names: &[String]) -> Option<usize> {
-        names.iter().position(|name| N == 1 && name == "id")
+        let id_index = names.iter().position(|name| name == "id");
+        (id_index.or_else(|| names.iter().position(|name| is_account_name(name))))
+            .filter(|_| N == 1)
     }
 
     /// Returns whether `names` include one for some column, and for each without a selected index.
@@ -296,16 +360,12 @@ impl<const N: usize> Columns<N> {
                 .any(|(left, right)| second.has_name(left) && first.has_name(right))
     }
 
-    /// Refuses a file if the partition column `key`, whose integer is in a directory's name, may hold
+    /// Returns whether the integer column `key`, which is not stored among a file's columns, may hold
     /// the ids. `selection` has the file's own schema and id columns, if it has any.
-    pub fn check_partition_key(
-        &self,
-        key: &str,
-        selection: Option<(&Schema, [usize; N])>,
-    ) -> Result<(), String> {
+    pub fn may_have_ids_in(&self, key: &str, selection: Option<(&Schema, [usize; N])>) -> bool {
         let name = normalize_name(key.as_bytes());
-        let may_hold_ids = match selection {
-            Some((schema, _)) if schema.names.contains(&name) => false,
+        match selection {
+            Some((schema, _)) if !name.is_empty() && schema.names.contains(&name) => false,
             Some((schema, indexes)) => {
                 let mut schema = schema.clone();
                 schema.could_hold_ids.push(true);
@@ -315,15 +375,7 @@ impl<const N: usize> Columns<N> {
                 self.select_indexes(&schema) != Ok(indexes)
             }
             None => self.0.iter().any(|column| column.has_name(&name)),
-        };
-        if may_hold_ids {
-            return Err(format!(
-                "the partition column {} could hold ids, which are not read from directory names; \
-                 if it does, write it into the files",
-                quote_excerpt(key.as_bytes())
-            ));
         }
-        Ok(())
     }
 
     /// Describes the id columns at `indexes`, and the direction or the edge type at `type_index`.

@@ -1,84 +1,208 @@
-//! Finding the part files of a table in a directory tree.
+//! Finding the part files of a table, and what the directories around them say about it.
 
+use std::collections::HashSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::delimited::parse_id;
-use crate::output::print_diagnostic;
+use super::source::{can_read_twice, is_directory};
+
+/// The entries of a directory that mark a table whose files are not all current, and its format.
+const TABLE_MARKERS: [(&str, &str); 4] = [
+    ("_delta_log", "Delta Lake"),
+    (".hoodie", "Hudi"),
+    ("snapshot/EARLIEST", "Paimon"),
+    ("_spark_metadata", "Spark Structured Streaming"),
+];
+
+/// The starts of the names that writers put beside their parts, and that never hold rows.
+const METADATA_PREFIXES: [&str; 7] = [
+    "_SUCCESS",
+    "_metadata",
+    "_common_metadata",
+    "_started_",
+    "_committed_",
+    "._",
+    ".DS_Store",
+];
+
+/// A column with one value in all rows of a part, which the name of a directory holds.
+#[derive(Clone)]
+pub(super) struct PartitionColumn {
+    /// Empty unless the directory's name has the form `KEY=VALUE`.
+    pub key: String,
+    pub value: String,
+}
 
 /// A file of a table.
 pub(super) struct PartPath {
     pub path: PathBuf,
-    /// The `KEY` of each enclosing partition directory `KEY=VALUE` whose value could be an id.
-    pub partition_keys: Vec<String>,
+    pub partition_columns: Vec<PartitionColumn>,
 }
 
-/// Returns the files below `directory` in the order of their paths, without names that start with `_` or `.`.
-pub(super) fn list_parts(directory: &Path) -> Result<Vec<PartPath>> {
-    let mut parts = Vec::new();
-    append_parts(directory, &[], &mut parts)?;
-    ensure!(
-        !parts.is_empty(),
-        "{}: the directory has no part files; names that start with _ or . are skipped",
-        directory.display()
-    );
-    Ok(parts)
+/// The files of a table.
+#[derive(Default)]
+pub(super) struct Listing {
+    pub parts: Vec<PartPath>,
+    /// The hidden entries that may hold rows.
+    pub skipped_paths: Vec<PathBuf>,
+    checked_directories: HashSet<PathBuf>,
 }
 
-fn append_parts(
-    directory: &Path,
-    partition_keys: &[String],
-    parts: &mut Vec<PartPath>,
-) -> Result<()> {
-    let describe_failure = |path: &Path| format!("cannot read {}", path.display());
-    let mut entries: Vec<_> = (fs::read_dir(directory).and_then(Iterator::collect))
-        .with_context(|| describe_failure(directory))?;
-    entries.sort_by_cached_key(fs::DirEntry::file_name);
-    for entry in entries {
-        let (path, name) = (entry.path(), entry.file_name());
-        let name = name.to_string_lossy();
-        if name.starts_with(['_', '.']) {
-            check_skipped_name(directory, &name)?;
-            continue;
-        }
-        let metadata = fs::metadata(&path).with_context(|| describe_failure(&path))?;
-        let mut partition_keys = partition_keys.to_vec();
-        if metadata.is_dir() {
-            if let Some((key, value)) = name.split_once('=')
-                && parse_id(value.as_bytes()).is_some()
-            {
-                partition_keys.push(key.to_owned());
+impl Listing {
+    /// Lists the files at and below `paths`, without names that start with `_` or `.`.
+    ///
+    /// A part has the same partition columns and table format whether `paths` name the table's
+    /// root or, as after a shell's expansion, its subdirectories or files.
+    pub fn new(paths: &[PathBuf]) -> Result<Self> {
+        let directories =
+            (paths.iter().map(|path| resolve_directory(path))).collect::<Result<Vec<_>>>()?;
+        let is_common = |ancestor: &Path| {
+            (directories.iter().flatten()).all(|directory| directory.starts_with(ancestor))
+        };
+        let mut listing = Self::default();
+        let root = (directories.iter().flatten().next())
+            .and_then(|directory| directory.ancestors().find(|ancestor| is_common(ancestor)));
+        for (path, directory) in paths.iter().zip(&directories) {
+            let mut columns = Vec::new();
+            for ancestor in directory.iter().flat_map(|directory| directory.ancestors()) {
+                // From the root upwards, a name without a key is only the location of the table.
+                let is_below_root = root.is_some_and(|root| !root.starts_with(ancestor));
+                let column = parse_partition(ancestor);
+                columns.extend(column.filter(|it| is_below_root || !it.key.is_empty()));
             }
-            append_parts(&path, &partition_keys, parts)?;
-        } else {
-            ensure!(
-                metadata.is_file(),
-                "{}: a part must be a regular file",
-                path.display()
-            );
-            parts.push(PartPath {
-                path,
-                partition_keys,
-            });
+            if directory.is_some() {
+                listing.check_ancestors(path)?;
+            }
+            if is_directory(path) {
+                let part_count = listing.parts.len();
+                listing.append_parts(path, &columns)?;
+                ensure!(
+                    listing.parts.len() > part_count,
+                    "{}: the directory has no part files; names that start with _ or . are skipped",
+                    path.display()
+                );
+            } else {
+                listing.parts.push(PartPath {
+                    path: path.clone(),
+                    partition_columns: columns,
+                });
+            }
         }
+        Ok(listing)
     }
-    Ok(())
+
+    fn append_parts(&mut self, directory: &Path, columns: &[PartitionColumn]) -> Result<()> {
+        let mut entries: Vec<_> = (fs::read_dir(directory).and_then(Iterator::collect))
+            .with_context(|| describe_failure(directory))?;
+        entries.sort_by_cached_key(fs::DirEntry::file_name);
+        for entry in entries {
+            let (path, name) = (entry.path(), entry.file_name());
+            let name = name.to_string_lossy();
+            // Spark partitions by a column without a name into directories such as `_c0=1`.
+            let is_partition = name.contains('=') && path.is_dir();
+            if name.starts_with('.') || name.starts_with('_') && !is_partition {
+                self.skip_entry(path, &name)?;
+                continue;
+            }
+            let metadata = fs::metadata(&path).with_context(|| describe_failure(&path))?;
+            self.check_ancestors(&path)?;
+            let mut partition_columns = columns.to_vec();
+            if metadata.is_dir() {
+                partition_columns.extend(parse_partition(&path));
+                self.append_parts(&path, &partition_columns)?;
+            } else {
+                ensure!(
+                    metadata.is_file(),
+                    "{}: a part must be a regular file",
+                    path.display()
+                );
+                self.parts.push(PartPath {
+                    path,
+                    partition_columns,
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn skip_entry(&mut self, path: PathBuf, name: &str) -> Result<()> {
+        ensure!(
+            name != "_temporary" || !has_files(&path),
+            "{}: the job that writes this table has not committed these files; wait for it, or \
+             delete the directory if the table is complete",
+            path.display()
+        );
+        let is_metadata = name.ends_with(".crc")
+            || (METADATA_PREFIXES.iter()).any(|prefix| name.starts_with(prefix));
+        if !is_metadata && has_files(&path) {
+            self.skipped_paths.push(path);
+        }
+        Ok(())
+    }
+
+    /// Refuses `path` if it, or its target, lies in a table whose log decides which files are current.
+    fn check_ancestors(&mut self, path: &Path) -> Result<()> {
+        // The target of a descriptor's path may have been deleted.
+        let resolved_path = path.canonicalize().unwrap_or_default();
+        for directory in resolved_path.ancestors().skip(usize::from(!path.is_dir())) {
+            if directory.as_os_str().is_empty()
+                || !self.checked_directories.insert(directory.to_owned())
+            {
+                break;
+            } else if let Some(format) = find_table_format(directory) {
+                bail!(
+                    "{}: {} is a table of {format}, whose files include deleted or uncommitted rows; \
+                     export its current version as plain Parquet to another directory",
+                    path.display(),
+                    directory.display()
+                );
+            }
+        }
+        Ok(())
+    }
 }
 
-/// Reports an entry `name` which shows that the files in `directory` are not the table's rows.
-fn check_skipped_name(directory: &Path, name: &str) -> Result<()> {
-    let directory = directory.display();
-    match name {
-        "_delta_log" | ".hoodie" => bail!(
-            "{directory}: {name} marks a Delta Lake or Hudi table, whose files include deleted rows; \
-             export its current version as plain Parquet"
-        ),
-        "_temporary" => print_diagnostic(format_args!(
-            "warning: {directory}: skipped {name}; the job that writes this table may not have finished"
-        )),
-        _ => {}
+fn describe_failure(path: &Path) -> String {
+    format!("cannot read {}", path.display())
+}
+
+/// Returns the canonical directory that `path` is or lies in, unless it is a pipe or is missing.
+fn resolve_directory(path: &Path) -> Result<Option<PathBuf>> {
+    let mut directory = path.to_owned();
+    if can_read_twice(path) {
+        directory.set_file_name(".");
+    } else if !is_directory(path) {
+        return Ok(None);
     }
-    Ok(())
+    let directory = (directory.canonicalize()).with_context(|| describe_failure(path))?;
+    // The directory of a descriptor's path has the process id in its name.
+    Ok(Some(directory).filter(|it| !it.starts_with("/proc") && it != Path::new("/dev")))
+}
+
+fn parse_partition(directory: &Path) -> Option<PartitionColumn> {
+    let name = directory.file_name()?.to_string_lossy();
+    let (key, value) = name.split_once('=').unwrap_or(("", &name));
+    Some(PartitionColumn {
+        key: key.to_owned(),
+        value: value.to_owned(),
+    })
+}
+
+fn find_table_format(directory: &Path) -> Option<&'static str> {
+    let is_iceberg_metadata =
+        |entry: fs::DirEntry| (entry.file_name().to_string_lossy()).contains(".metadata.json");
+    let is_iceberg = fs::read_dir(directory.join("metadata"))
+        .is_ok_and(|entries| entries.flatten().any(is_iceberg_metadata));
+    let marker = (TABLE_MARKERS.iter()).find(|(name, _)| directory.join(name).exists());
+    (marker.map(|&(_, format)| format)).or(is_iceberg.then_some("Iceberg"))
+}
+
+/// Returns whether `path` is, or may contain, anything but empty directories.
+fn has_files(path: &Path) -> bool {
+    path.is_symlink()
+        || fs::read_dir(path).map_or(true, |mut entries| {
+            entries.any(|entry| entry.map_or(true, |entry| has_files(&entry.path())))
+        })
 }

@@ -24,7 +24,13 @@ pub struct EdgeListArgs {
     /// Whether a quoted field can span lines [default: yes, but refuse if they look like rows]
     #[arg(long, value_name = "BOOL")]
     pub(crate) quoted_newlines: Option<bool>,
-    /// Accept long ids that all end in zeros after 15 digits, as a spreadsheet's rounded ones do
+    /// Whether a line that starts with # or % is a comment [default: yes, but refuse if it looks like a row]
+    #[arg(long, value_name = "BOOL")]
+    pub(crate) comments: Option<bool>,
+    /// Whether an edge list starts with column numbers or a size line [default: no, but refuse if it looks like one]
+    #[arg(long, value_name = "BOOL")]
+    pub(crate) header: Option<bool>,
+    /// Accept long ids that all look rounded by a spreadsheet or by a floating-point type
     #[arg(long)]
     pub(crate) accept_round_ids: bool,
 }

@@ -1,4 +1,7 @@
 //! Readers of edge lists, seeds files and event files. They parse in parallel, in bounded memory.
+//!
+//! Every byte, part and column is loaded, is skipped under a rule that cannot hide an edge, or causes
+//! an error that names it.
 
 mod blocks;
 mod columns;
@@ -8,6 +11,7 @@ mod directory;
 mod edge_list_args;
 mod edge_type;
 mod events;
+mod first_row;
 mod parquet;
 mod parts;
 mod position;

@@ -1,14 +1,16 @@
 //! A table that consists of several files, each with its own format and header.
 
+use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{Read, Seek};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 
 use super::columns::normalize_name;
-use super::directory::{PartPath, list_parts};
+use super::directory::{Listing, PartPath};
+use super::edge_type::describe_second_relation;
 use super::source::{InputSource, can_read_twice, is_directory};
 use super::{EdgeListArgs, Table};
 use crate::output::print_diagnostic;
@@ -70,8 +72,8 @@ impl<const N: usize> Part<N> {
                     source.name
                 );
                 source
-                    .partition_keys
-                    .clone_from(&self.location.partition_keys);
+                    .partition_columns
+                    .clone_from(&self.location.partition_columns);
                 Ok(source)
             }
             Content::Copy { name, file } => {
@@ -136,29 +138,29 @@ struct PartGroup<const N: usize> {
 pub(crate) struct PartList<const N: usize> {
     pub parts: Vec<Part<N>>,
     groups: Vec<PartGroup<N>>,
+    /// The relations of the first part that has any, which all others must share.
+    relations: Vec<Vec<u8>>,
     pub(super) warnings: Vec<String>,
 }
 
 impl<const N: usize> PartList<N> {
     /// Finds the files and directories at `paths`, and checks the start of each file.
     pub fn open(paths: &[PathBuf], open_table: OpenTable<N>, args: &EdgeListArgs) -> Result<Self> {
-        let mut locations = Vec::new();
-        for path in paths {
-            if is_directory(path) {
-                locations.extend(list_parts(path)?);
-            } else {
-                locations.push(PartPath {
-                    path: path.clone(),
-                    partition_keys: Vec::new(),
-                });
-            }
-        }
+        let listing = Listing::new(paths)?;
         let mut list = Self::default();
-        let mut unknown_lines = Vec::new();
-        for location in locations {
+        // Of the parts without rows: all names, and the first without a header.
+        let (mut empty_names, mut blank_name) = (Vec::new(), None);
+        let (mut unknown_lines, mut has_headers) = (Vec::new(), false);
+        for location in listing.parts {
             let part = Part::new(location, open_table, args)?;
             match part.open() {
                 Ok(table) => {
+                    has_headers |= table.has_header();
+                    if table.get_selection().is_none() {
+                        empty_names.push(table.name.clone());
+                        blank_name =
+                            blank_name.or((!table.has_header()).then(|| table.name.clone()));
+                    }
                     list.add_layout(&table)?;
                     list.parts.push(part);
                 }
@@ -178,8 +180,22 @@ impl<const N: usize> PartList<N> {
                 return Err(error);
             }
         }
-        if let ([], [part, ..]) = (&list.groups[..], &list.parts[..]) {
-            list.warnings = part.open()?.list_warnings();
+        if let Some(name) = blank_name.filter(|_| has_headers) {
+            bail!(
+                "{name}: the part has no rows, and unlike other parts no header, so it may be \
+                 truncated; restore or delete it"
+            );
+        }
+        if let Some(name) = empty_names.first() {
+            let name = name_first_of(name, empty_names.len());
+            list.warnings
+                .push(format!("{name}: no row of ids was found"));
+        }
+        if let Some(path) = listing.skipped_paths.first() {
+            let name = name_first_of(path.display(), listing.skipped_paths.len());
+            list.warnings.push(format!(
+                "{name}: skipped, as is every name that starts with _ or ."
+            ));
         }
         Ok(list)
     }
@@ -188,6 +204,18 @@ impl<const N: usize> PartList<N> {
         let Some((schema, indexes)) = table.get_selection() else {
             return Ok(());
         };
+        if self.relations.is_empty() {
+            self.relations.clone_from(&table.relations);
+        }
+        for (found, expected) in table.relations.iter().zip(&self.relations) {
+            let describe = || describe_second_relation(found, expected);
+            ensure!(
+                found.eq_ignore_ascii_case(expected),
+                "{}: {}",
+                table.name,
+                describe()
+            );
+        }
         let warnings = table.list_warnings();
         let layout = PartLayout {
             names: schema.names.clone(),
@@ -229,17 +257,21 @@ impl<const N: usize> PartList<N> {
             part_count,
         } in &self.groups
         {
-            let others = match part_count - 1 {
-                0 => String::new(),
-                other_count => format!(" and {other_count} more"),
-            };
-            print_diagnostic(format_args!("{first_name}{others}: {}", layout.description));
+            let name = name_first_of(first_name, *part_count);
+            print_diagnostic(format_args!("{name}: {}", layout.description));
         }
     }
 
-    /// Reports the skipped rows of the first part with each layout, and a lack of data in all parts.
+    /// Reports the skipped rows of the first part with each layout, and the files without loaded rows.
     pub fn print_warnings(&self) {
         print_warnings(&self.warnings);
+    }
+}
+
+fn name_first_of(first_name: impl Display, count: usize) -> String {
+    match count - 1 {
+        0 => first_name.to_string(),
+        other_count => format!("{first_name} and {other_count} more"),
     }
 }
 
@@ -249,20 +281,22 @@ fn print_warnings(warnings: &[String]) {
     }
 }
 
-/// Calls `visit` with each file of the table at `path`, without copying text from a pipe.
+/// Calls `visit` with each file of the table at `paths`. If that is one pipe, its text is not copied.
 pub(crate) fn visit_parts<const N: usize>(
-    path: &Path,
+    paths: &[PathBuf],
     open_table: OpenTable<N>,
     args: &EdgeListArgs,
     mut visit: impl FnMut(Table<N>) -> Result<()>,
 ) -> Result<()> {
-    if is_directory(path) {
-        let list = PartList::open(&[path.to_owned()], open_table, args)?;
-        list.print_warnings();
-        list.parts.iter().try_for_each(|part| visit(part.open()?))
-    } else {
+    if let [path] = paths
+        && !is_directory(path)
+        && !can_read_twice(path)
+    {
         let table = open_table(InputSource::open(path)?, args)?;
         print_warnings(&table.list_warnings());
-        visit(table)
+        return visit(table);
     }
+    let list = PartList::open(paths, open_table, args)?;
+    list.print_warnings();
+    list.parts.iter().try_for_each(|part| visit(part.open()?))
 }

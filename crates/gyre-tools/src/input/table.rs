@@ -4,14 +4,17 @@
 //! numbered blocks of [`IdRow`]s. Nothing else here depends on the format.
 
 use anyhow::{Result, anyhow};
-use gyre_model::GraphEvent;
+use gyre_model::{AccountId, GraphEvent};
 
-use super::EdgeListArgs;
-use super::columns::{Columns, IdRow, Schema};
-use super::delimited::DelimitedFile;
+use super::columns::{Columns, IdRow, Schema, normalize_name};
+use super::delimited::{DelimitedFile, parse_id};
+use super::directory::PartitionColumn;
+use super::edge_type::{TypeColumns, is_type_name, is_type_value};
+use super::first_row::HEADER_REMEDY;
 use super::parquet::ParquetFile;
 use super::rounding::check_rounding;
 use super::source::InputSource;
+use super::{EdgeListArgs, quote_excerpt};
 
 /// Appends the events of a row.
 type AppendEvents<const N: usize> = fn(IdRow<N>, &mut Vec<GraphEvent>);
@@ -26,6 +29,8 @@ pub(crate) struct Table<const N: usize> {
     pub(super) name: String,
     pub(super) columns: Columns<N>,
     file: TableFile<N>,
+    /// The relations in the type columns of the first rows and of the directories.
+    pub(super) relations: Vec<Vec<u8>>,
     append_events: AppendEvents<N>,
     accepts_round_ids: bool,
 }
@@ -34,6 +39,8 @@ pub(crate) struct Table<const N: usize> {
 pub(crate) struct ParsedBlock {
     pub index: u64,
     row_count: u64,
+    /// The largest id, apart from those of the file's first row.
+    max_id: AccountId,
     pub events: Vec<GraphEvent>,
 }
 
@@ -71,7 +78,13 @@ impl<const N: usize> Table<N> {
         args: &EdgeListArgs,
         append_events: AppendEvents<N>,
     ) -> Result<Self> {
-        let (name, partition_keys) = (source.name.clone(), source.partition_keys.clone());
+        let name = source.name.clone();
+        let partition_columns = std::mem::take(&mut source.partition_columns);
+        let (args, mut relations) = (&mut args.clone(), Vec::new());
+        for column in &partition_columns {
+            apply_partition_type::<N>(column, args, &mut relations)
+                .map_err(|reason| anyhow!("{name}: in its directories' names, {reason}"))?;
+        }
         let file = if source.is_parquet()? {
             ParquetFile::open(source, columns.clone(), args)
                 .map(|file| TableFile::Parquet(file.into()))
@@ -82,20 +95,45 @@ impl<const N: usize> Table<N> {
         let table = file.map(|file| Self {
             name: name.clone(),
             columns: columns.clone(),
+            relations: [
+                relations,
+                match &file {
+                    TableFile::Delimited(file) => file.list_relations(),
+                    TableFile::Parquet(file) => file.list_relations(),
+                },
+            ]
+            .concat(),
             file,
             append_events,
             accepts_round_ids: args.accept_round_ids,
         });
         let selection = table.as_ref().ok().and_then(Self::get_selection);
         let has_rows = selection.is_some();
-        let partition_check =
-            (partition_keys.iter()).try_for_each(|key| columns.check_partition_key(key, selection));
-        match (table, partition_check) {
-            (Ok(_), Err(reason)) if has_rows => {
+        let id_column = partition_columns.iter().find(|column| {
+            parse_id(column.value.as_bytes()).is_some()
+                && columns.may_have_ids_in(&column.key, selection)
+        });
+        let reason = id_column.map(|PartitionColumn { key, value }| {
+            format!(
+                "the partition column {} with the value {value} could hold ids, which are not read \
+                 from directory names; if it does, write it into the files",
+                quote_excerpt(key.as_bytes())
+            )
+        });
+        match (table, reason) {
+            (Ok(_), Some(reason)) if has_rows => {
                 Err(anyhow!("{name}: {}", columns.suggest_options(&reason)))
             }
-            (Err(error), Err(reason)) => Err(anyhow!("{error:#}; {reason}")),
+            (Err(error), Some(reason)) => Err(anyhow!("{error:#}; {reason}")),
             (table, _) => table,
+        }
+    }
+
+    /// Returns whether the file names its columns, as it would even without rows.
+    pub(super) fn has_header(&self) -> bool {
+        match &self.file {
+            TableFile::Delimited(file) => file.has_header(),
+            TableFile::Parquet(_) => true,
         }
     }
 
@@ -128,27 +166,37 @@ impl<const N: usize> Table<N> {
     }
 
     /// Returns the events of all rows, in order, a block at a time, and last an error if the file
-    /// declares another number of rows.
+    /// declares another number of rows, or if its first row may declare that number.
     pub fn read_events(self) -> impl Iterator<Item = Result<Vec<GraphEvent>>> + Send {
         let name = self.name.clone();
-        let mut declaration = match &self.file {
-            TableFile::Delimited(file) => file.get_declared_row_count(),
-            TableFile::Parquet(_) => None,
+        let (mut declaration, mut count_line) = match &self.file {
+            TableFile::Delimited(file) => (file.get_declared_row_count(), file.get_count_line()),
+            TableFile::Parquet(_) => (None, None),
         };
         let mut blocks = self.read_selected_blocks(|_| true).fuse();
-        let mut row_count = 0;
-        std::iter::from_fn(move || match blocks.next() {
-            Some(block) => Some(block.map(|block| {
-                row_count += block.row_count;
-                block.events
-            })),
-            None => {
-                let (declared_count, line_number) = declaration.take()?;
-                (declared_count != row_count).then(|| Err(anyhow!(
-                    "{name}:{line_number}: the size line declares {declared_count} entries, but the \
-                     file has {row_count}; restore the whole file, or correct the size line"
-                )))
+        let (mut row_count, mut max_id) = (0, 0);
+        std::iter::from_fn(move || {
+            if let Some(block) = blocks.next() {
+                return Some(block.map(|block| {
+                    row_count += block.row_count;
+                    max_id = max_id.max(block.max_id);
+                    block.events
+                }));
             }
+            if let Some((counts, line_number)) = count_line.take()
+                && counts.describes(row_count.saturating_sub(1), max_id)
+            {
+                return Some(Err(anyhow!(
+                    "{name}:{line_number}: the first row ends with the number of the other rows, {}, \
+                     so it may be a size line; {HEADER_REMEDY}",
+                    row_count - 1
+                )));
+            }
+            let (declared_count, line_number) = declaration.take()?;
+            (declared_count != row_count).then(|| Err(anyhow!(
+                "{name}:{line_number}: the size line declares {declared_count} entries, but the \
+                 file has {row_count}; restore the whole file, or correct the size line"
+            )))
         })
     }
 
@@ -165,8 +213,10 @@ impl<const N: usize> Table<N> {
             for &row in rows {
                 (self.append_events)(row, &mut events);
             }
+            let other_rows = rows.iter().skip(usize::from(index == 0));
             Ok(ParsedBlock {
                 index,
+                max_id: other_rows.flat_map(|row| row.ids).max().unwrap_or(0),
                 row_count: rows.len() as u64,
                 events,
             })
@@ -176,4 +226,27 @@ impl<const N: usize> Table<N> {
             TableFile::Parquet(file) => Box::new(file.map_blocks(is_selected, convert_rows)),
         }
     }
+}
+
+/// Reads a partition `column` as a type column of the file would be read. It adds its direction to
+/// `args`, and its relation to `relations`.
+fn apply_partition_type<const N: usize>(
+    column: &PartitionColumn,
+    args: &mut EdgeListArgs,
+    relations: &mut Vec<Vec<u8>>,
+) -> Result<(), String> {
+    let value = column.value.as_bytes();
+    let mut type_columns = TypeColumns::<N>::new(args);
+    if is_type_name(&normalize_name(column.key.as_bytes())) {
+        type_columns.add_column(0, std::iter::once(value));
+        args.undirected |= type_columns.read_direction(&[value])? == Some(true);
+        relations.extend(type_columns.list_relations());
+    } else if type_columns.reads_directions && is_type_value(value) {
+        return Err(format!(
+            "{} may be an edge type; name the directory type={}, or pass --directed or --undirected",
+            quote_excerpt(value),
+            column.value
+        ));
+    }
+    Ok(())
 }

@@ -90,7 +90,7 @@ impl Declarations {
         Ok(())
     }
 
-    fn add_row_count(&mut self, row: Row, row_count: u64) -> Result<(), RowError> {
+    pub fn add_row_count(&mut self, row: Row, row_count: u64) -> Result<(), RowError> {
         if self.row_count.get_or_insert((row_count, row.offset)).0 != row_count {
             return Err(row.reject(CONFLICT));
         }
@@ -103,6 +103,10 @@ impl Declarations {
 
     pub fn lacks_size_line(&self) -> bool {
         self.format == Some(Format::MatrixMarket) && self.dimensions.is_none()
+    }
+
+    pub fn is_size_line(&self, row: Row) -> bool {
+        (self.row_count).is_some_and(|(_, offset)| offset == row.offset)
     }
 
     pub fn add_size_line(&mut self, row: Row) -> Result<(), RowError> {

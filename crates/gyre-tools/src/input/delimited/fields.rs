@@ -2,7 +2,7 @@
 
 use gyre_model::AccountId;
 
-use crate::input::quote_excerpt;
+use crate::input::{EdgeListArgs, quote_excerpt};
 
 /// Error values of spreadsheets, without their `#`. They stand for an id, not for a comment.
 const SPREADSHEET_ERRORS: [&[u8]; 8] = [
@@ -71,9 +71,36 @@ fn measure_quoted_field(text: &[u8]) -> Option<usize> {
     (length > 0).then_some(length)
 }
 
-/// The block boundaries depend on this set, so it lacks `|`, whose rows cannot span lines.
 fn is_any_separator(byte: u8) -> bool {
-    matches!(byte, b' ' | b'\t' | b',' | b';')
+    matches!(byte, b' ' | b'\t' | b',' | b';' | b'|')
+}
+
+/// How text divides into rows and comments. It does not depend on the file, so any block can be split alone.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::input) struct Syntax {
+    /// The value of `--quoted-newlines`.
+    quoted_newlines: Option<bool>,
+    has_comments: bool,
+}
+
+impl Syntax {
+    /// Each line is a row or a comment.
+    pub const LINES: Self = Self {
+        quoted_newlines: Some(false),
+        has_comments: true,
+    };
+
+    pub fn new(args: &EdgeListArgs) -> Self {
+        Self {
+            quoted_newlines: args.quoted_newlines,
+            has_comments: args.comments != Some(false),
+        }
+    }
+
+    /// Returns whether a quoted field can span lines in a row that starts with `first_byte`.
+    fn has_quoted_newlines(self, first_byte: u8) -> bool {
+        (self.quoted_newlines).unwrap_or(!self.has_comments || !matches!(first_byte, b'#' | b'%'))
+    }
 }
 
 /// One row of a block. It spans several lines if a quoted field holds a line break.
@@ -83,6 +110,7 @@ pub(in crate::input) struct Row<'a> {
     /// The position of the row in its block.
     pub offset: usize,
     pub has_line_break: bool,
+    pub is_comment: bool,
     /// Whether a field starts with a quote that the text does not close, but further text could.
     pub has_open_quote: bool,
 }
@@ -103,10 +131,20 @@ impl<'a> Row<'a> {
 
     /// Returns whether the row is neither a comment nor blank.
     pub fn has_content(self) -> bool {
-        self.get_comment().is_none() && !self.is_blank()
+        !self.is_comment && !self.is_blank()
     }
 
-    /// Returns the text after the marker if the row is a comment, which a spreadsheet may quote.
+    /// Returns whether quotes show that the row has fields, whatever its first character: digits follow
+    /// a quoted first field, or a later field spans lines.
+    fn has_quoted_fields(self) -> bool {
+        let text = self.text.trim_ascii_start();
+        match measure_quoted_field(text) {
+            Some(length) => text[length..].iter().any(u8::is_ascii_digit),
+            None => self.has_line_break,
+        }
+    }
+
+    /// Returns the text after the marker if the row starts as a comment, which a spreadsheet may quote.
     pub fn get_comment(self) -> Option<&'a [u8]> {
         match self.text.trim_ascii_start() {
             [b'#' | b'%', comment @ ..] | [b'"', b'#' | b'%', comment @ ..]
@@ -125,15 +163,12 @@ impl<'a> Row<'a> {
         // 0x1A is the end-of-file mark of old Windows programs.
         self.text
             .iter()
-            .all(|&byte| is_any_separator(byte) || matches!(byte, b'|' | b'"' | 0x1A))
+            .all(|&byte| is_any_separator(byte) || matches!(byte, b'"' | 0x1A))
     }
 }
 
-/// Splits `text` into rows at LF, CRLF and CR, except inside quotes if `has_quoted_newlines`.
-pub(in crate::input) fn split_rows(
-    text: &[u8],
-    has_quoted_newlines: bool,
-) -> impl Iterator<Item = Row<'_>> {
+/// Splits `text` into rows at LF, CRLF and CR, except inside quotes where `syntax` allows line breaks.
+pub(in crate::input) fn split_rows(text: &[u8], syntax: Syntax) -> impl Iterator<Item = Row<'_>> {
     let mut offset = 0;
     std::iter::from_fn(move || {
         let remainder = text
@@ -146,7 +181,7 @@ pub(in crate::input) fn split_rows(
             if remainder.get(end) != Some(&b'"') {
                 break;
             }
-            // A quote is literal unless it encloses a whole field outside a comment.
+            // A quote is literal unless it encloses a whole field.
             let is_field_start = end == 0 || is_any_separator(remainder[end - 1]);
             let is_field_end = |length: &usize| {
                 remainder
@@ -154,18 +189,20 @@ pub(in crate::input) fn split_rows(
                     .is_none_or(|&byte| is_any_separator(byte) || byte.is_ascii_whitespace())
             };
             has_quote = true;
-            let quoted_length =
-                (has_quoted_newlines && is_field_start && !matches!(remainder[0], b'#' | b'%'))
-                    .then(|| measure_quoted_field(&remainder[end..]));
+            let quoted_length = (is_field_start && syntax.has_quoted_newlines(remainder[0]))
+                .then(|| measure_quoted_field(&remainder[end..]));
             has_open_quote |= quoted_length == Some(None);
             end += quoted_length.flatten().filter(is_field_end).unwrap_or(1);
         }
-        let row = Row {
+        let mut row = Row {
+            is_comment: false,
             text: &remainder[..end],
             offset,
             has_open_quote,
             has_line_break: has_quote && memchr::memchr2(b'\n', b'\r', &remainder[..end]).is_some(),
         };
+        row.is_comment =
+            row.get_comment().is_some() && syntax.has_comments && !row.has_quoted_fields();
         offset += end
             + if remainder[end..].starts_with(b"\r\n") {
                 2
@@ -194,6 +231,14 @@ pub(in crate::input) fn parse_id(field: &[u8]) -> Option<AccountId> {
     }
 }
 
+/// Returns the values of `fields`, or none unless all are unsigned integers.
+pub(super) fn parse_integers<'a>(fields: impl Iterator<Item = &'a [u8]>) -> Vec<u64> {
+    fields
+        .map(parse_id)
+        .collect::<Option<_>>()
+        .unwrap_or_default()
+}
+
 /// Parses a number, which may have a sign, a decimal point or comma, and an exponent.
 pub(in crate::input) fn parse_number(field: &[u8]) -> Option<f64> {
     field.last().filter(|byte| byte.is_ascii_digit())?;
@@ -201,7 +246,7 @@ pub(in crate::input) fn parse_number(field: &[u8]) -> Option<f64> {
 }
 
 /// Returns whether `field` is an integer such as `1,234,567`, `12,34,567` or `1 234,00`.
-fn has_grouped_digits(field: &[u8]) -> bool {
+pub(super) fn has_grouped_digits(field: &[u8]) -> bool {
     let integer = (field.strip_suffix(b".00")).or(field.strip_suffix(b",00"));
     let text = String::from_utf8_lossy(integer.unwrap_or(field));
     let groups = Vec::from_iter(text.split([',', '.', ' ', '\'', '\u{a0}', '\u{202f}']));

@@ -1,29 +1,40 @@
 //! The layout that the start of a file fixes, and the check of every line against it.
 
+use std::ops::Range;
+
 use super::declaration::{Declarations, Format};
 use super::fields::{
-    Row, RowError, Separator, describe_invalid_id, is_number, parse_id, parse_number, split_rows,
+    Row, RowError, Separator, Syntax, describe_invalid_id, is_number, parse_id, parse_integers,
+    parse_number, split_rows,
 };
 use super::preamble::{Preamble, split_names};
+use super::spacing::{check_digit_groups, locate_field, may_be_shifted};
 use crate::input::columns::{Columns, IdRow, SAMPLE_ROW_COUNT, Schema, could_be_ids};
-use crate::input::edge_type::TypeColumns;
+use crate::input::edge_type::{TypeColumns, is_type_name};
+use crate::input::first_row::{CountLine, HEADER_REMEDY, is_numbering};
 use crate::input::{EdgeListArgs, quote_excerpt};
 
 /// Where the `N` ids of each row are.
 pub(super) struct Layout<const N: usize> {
-    columns: Columns<N>,
-    args: EdgeListArgs,
+    pub columns: Columns<N>,
+    pub args: EdgeListArgs,
     pub declarations: Declarations,
     /// The position of the first data row in the first block.
     pub data_offset: usize,
     /// The positions of the rows that were taken for titles or for a header with unknown names.
     pub skipped_offsets: Vec<usize>,
-    separator: Separator,
+    /// Whether a line that is no comment names the columns.
+    pub has_header: bool,
+    /// The first row, if only the number of rows can show whether it is a size line.
+    pub count_line: Option<CountLine>,
+    pub separator: Separator,
     pub schema: Schema,
     pub indexes: [usize; N],
-    type_columns: TypeColumns,
+    pub type_columns: TypeColumns<N>,
     /// The columns that must hold numbers, because text with spaces could make up for a missing id.
     number_indexes: Vec<usize>,
+    /// The characters of the first row's ids in such a file.
+    id_positions: Vec<Range<usize>>,
 }
 
 impl<const N: usize> Layout<N> {
@@ -33,8 +44,9 @@ impl<const N: usize> Layout<N> {
         columns: Columns<N>,
         args: &EdgeListArgs,
     ) -> Result<Self, RowError> {
-        let has_quoted_newlines = args.quoted_newlines != Some(false);
-        let preamble = Preamble::parse(text, &columns, has_quoted_newlines)?;
+        let preamble = Preamble::parse(text, &columns, args)?;
+        let list_rows = |text| split_rows(text, Syntax::new(args));
+        let is_numbered_header = |row: &Row| preamble.numbered_header_offset == Some(row.offset);
         let mut layout = Self {
             indexes: columns.get_default_indexes(&[]),
             columns,
@@ -44,16 +56,21 @@ impl<const N: usize> Layout<N> {
             skipped_offsets: Vec::new(),
             separator: Separator::Whitespace,
             schema: Schema::default(),
-            type_columns: TypeColumns::default(),
+            has_header: !preamble.titles.is_empty(),
+            count_line: None,
+            type_columns: TypeColumns::new(args),
+            id_positions: Vec::new(),
             number_indexes: Vec::new(),
         };
         let Some((first_row, separator)) = preamble.first_row else {
-            return preamble.check_empty_table(&layout.columns).map(|()| layout);
+            preamble.check_empty_table(&layout.columns)?;
+            (list_rows(text).filter(|row| !is_numbered_header(row)))
+                .try_for_each(|row| layout.check_row_of_empty_table(row))?;
+            return Ok(layout);
         };
         layout.data_offset = first_row.offset;
         let field_count = layout.fix_separator(first_row, separator);
         layout.check_quoted_lines(first_row, 1)?;
-        let list_rows = |text| split_rows(text, has_quoted_newlines);
         let list_leading_rows = || list_rows(text).take_while(|row| row.offset < first_row.offset);
 
         // The header is the last title with the rows' field count, preferably one with known names.
@@ -61,9 +78,14 @@ impl<const N: usize> Layout<N> {
             .map(|row| (split_names(separator, row.text), row.offset))
             .filter(|(names, _)| names.len() == field_count && !is_padded_title(names))
             .max_by_key(|(names, _)| layout.columns.are_named_in(names));
+        layout.has_header = header.is_some();
         let (mut names, header_offset) = header.unwrap_or((Vec::new(), first_row.offset));
         let is_known_header = layout.columns.are_named_in(&names);
-        let offsets = preamble.titles.iter().map(|row| row.offset);
+        let titles = preamble
+            .titles
+            .iter()
+            .filter(|row| !is_numbered_header(row));
+        let offsets = titles.map(|row| row.offset);
         layout.skipped_offsets =
             Vec::from_iter(offsets.filter(|&offset| !is_known_header || offset > header_offset));
         if names.is_empty() {
@@ -79,13 +101,16 @@ impl<const N: usize> Layout<N> {
             .map(|row| Vec::from_iter(layout.separator.split_fields(row.text)))
             .filter(|fields| fields.len() == field_count),
         );
-        layout.type_columns = TypeColumns::new(&names, &sample);
+        for index in (0..names.len()).filter(|&index| is_type_name(&names[index])) {
+            (layout.type_columns).add_column(index, sample.iter().map(|fields| fields[index]));
+        }
         layout.schema = Schema {
             names,
             could_hold_ids: Vec::from_iter(
                 (0..field_count).map(|index| could_hold_ids(&sample, index)),
             ),
             has_declared_columns: N > 1 && layout.declarations.defines_columns(),
+            moved_indexes: Vec::new(),
         };
         let refuse = |offset, cause: String| RowError {
             offset,
@@ -94,13 +119,54 @@ impl<const N: usize> Layout<N> {
         layout.indexes = (layout.columns.select_indexes(&layout.schema))
             .map_err(|cause| refuse(header_offset, cause))?;
         (layout.parse_ids(&sample[0])).map_err(|cause| refuse(first_row.offset, cause))?;
-        for row in list_leading_rows() {
-            layout.check_skipped_row(row)?;
+        if !layout.number_indexes.is_empty() {
+            let locate_id = |index: usize| locate_field(first_row.text, sample[0][index]);
+            layout.id_positions = layout.indexes.map(locate_id).into();
+        }
+        for row in list_leading_rows().filter(|row| !is_numbered_header(row)) {
+            if !preamble.declarations.is_size_line(row) {
+                layout.check_skipped_row(row, row.offset > header_offset)?;
+            }
+            layout.check_inline_comment(row, first_row)?;
             if !is_known_header {
                 layout.check_column_order(row)?;
             }
         }
+        if layout.schema.names.is_empty() && !layout.declarations.defines_columns() {
+            check_digit_groups(layout.separator, first_row)?;
+        }
+        let is_described = layout.has_header || layout.declarations != Declarations::default();
+        if N > 1 && !is_described && args.header.is_none() {
+            layout.check_first_row(first_row, &sample[0])?;
+        }
         Ok(layout)
+    }
+
+    /// Refuses the first `row` of a file without a header if its `fields` may be one.
+    fn check_first_row(&mut self, row: Row, fields: &[&[u8]]) -> Result<(), RowError> {
+        let values = parse_integers(fields.iter().copied());
+        self.count_line = CountLine::new(&values);
+        // The published edge lists that start with the edge `0 1` have spaces, or comments above it.
+        if is_numbering(&values) && row.offset == 0 && !self.separator.matches(b' ') {
+            return Err(row.reject(format!(
+                "the first row may be the column numbers that pandas writes as a header; {HEADER_REMEDY}"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Refuses the comment at the end of `first_row` if `header` names columns that reach into it.
+    fn check_inline_comment(&self, header: Row, first_row: Row) -> Result<(), RowError> {
+        let names = split_names(self.separator, header.get_comment().unwrap_or(header.text));
+        let mut words = first_row.text.split(u8::is_ascii_whitespace);
+        let has_comment = self.separator == Separator::Whitespace && words.any(|word| word == b"#");
+        let mut other_names = names.iter().skip(self.schema.could_hold_ids.len());
+        if has_comment && other_names.any(|name| is_type_name(name)) {
+            return Err(first_row.reject(
+                "the text after # may be an edge type or a comment; quote the #, or use commas or tabs",
+            ));
+        }
+        Ok(())
     }
 
     /// Fixes the file's separator, given that of `first_row`, and returns the field count.
@@ -161,12 +227,12 @@ impl<const N: usize> Layout<N> {
     ) -> Result<Vec<IdRow<N>>, RowError> {
         let data_offset = if is_first_block { self.data_offset } else { 0 };
         let (mut id_rows, mut fields) = (Vec::new(), Vec::new());
-        for row in split_rows(text, self.args.quoted_newlines != Some(false)) {
+        for row in split_rows(text, Syntax::new(&self.args)) {
             if row.offset < data_offset || row.is_blank() {
                 continue;
-            } else if row.get_comment().is_some() {
+            } else if row.is_comment {
                 self.declarations.check_later_comment(row)?;
-                self.check_skipped_row(row)?;
+                self.check_skipped_row(row, true)?;
                 self.check_column_order(row)?;
                 continue;
             }
@@ -174,6 +240,15 @@ impl<const N: usize> Layout<N> {
             fields.clear();
             fields.extend(self.separator.split_fields(row.text));
             id_rows.push(self.parse_row(&fields).map_err(|cause| row.reject(cause))?);
+            for (&index, position) in self.indexes.iter().zip(&self.id_positions) {
+                if may_be_shifted(row.text, fields[index], position) {
+                    return Err(row.reject(format!(
+                        "{} is not aligned with the first row, so the spaces may hide a missing id; \
+                         use commas or tabs",
+                        self.schema.describe_column(index)
+                    )));
+                }
+            }
         }
         Ok(id_rows)
     }
@@ -189,8 +264,8 @@ impl<const N: usize> Layout<N> {
             ));
         }
         let mut is_undirected = self.args.undirected;
-        if N > 1 && !self.args.undirected && !self.args.directed {
-            let direction = self.type_columns.read_direction(fields)?;
+        let direction = self.type_columns.read_direction(fields)?;
+        if self.type_columns.reads_directions {
             is_undirected = direction.unwrap_or(self.declarations.is_undirected);
             if self.declarations.format.is_some()
                 && is_undirected != self.declarations.is_undirected
@@ -203,7 +278,7 @@ impl<const N: usize> Layout<N> {
         Ok(IdRow { ids, is_undirected })
     }
 
-    fn parse_ids(&self, fields: &[&[u8]]) -> Result<[u64; N], String> {
+    pub fn parse_ids(&self, fields: &[&[u8]]) -> Result<[u64; N], String> {
         let (field_count, expected_count) = (fields.len(), self.schema.could_hold_ids.len());
         // KONECT defines the weight and the time as optional in each row.
         if field_count != expected_count
@@ -232,56 +307,6 @@ impl<const N: usize> Layout<N> {
                 quote_excerpt(fields[index])
             )),
             None => Ok(ids),
-        }
-    }
-
-    /// Refuses a comment or a title that also reads as data, as `#rust,3,4` can.
-    fn check_skipped_row(&self, row: Row) -> Result<(), RowError> {
-        let fields = Vec::from_iter(self.separator.split_fields(row.text));
-        if row.get_comment().is_some() && self.parse_ids(&fields).is_ok() {
-            return Err(row.reject(
-                "the line may be a comment or a row; delete it, or the # or % at its start",
-            ));
-        }
-        self.check_quoted_lines(row, 0)
-    }
-
-    fn check_column_order(&self, row: Row) -> Result<(), RowError> {
-        let may_be_prose = self.separator.matches(b' ');
-        let names = split_names(
-            self.separator,
-            row.get_comment().map_or(row.text, <[u8]>::trim_ascii),
-        );
-        if self.columns.are_reversed_in(row.text, self.indexes)
-            || !may_be_prose && self.columns.are_elsewhere_in(&names, self.indexes)
-        {
-            let cause = "this line may be a header with another order of columns";
-            return Err(row.reject(self.columns.suggest_options(cause)));
-        }
-        Ok(())
-    }
-
-    /// Refuses a `row` of which more than `max_row_count` lines have ids by themselves. Two stray
-    /// quotes in an unused column join all lines between them.
-    fn check_quoted_lines(&self, row: Row, max_row_count: usize) -> Result<(), RowError> {
-        if !row.has_line_break || self.args.quoted_newlines.is_some() {
-            return Ok(());
-        }
-        let has_ids = |line: &Row| {
-            let find_id = |&index| {
-                self.separator
-                    .split_fields(line.text)
-                    .nth(index)
-                    .and_then(parse_id)
-            };
-            self.indexes.iter().all(|index| find_id(index).is_some())
-        };
-        match split_rows(row.text, false).filter(has_ids).count() {
-            row_count if row_count > max_row_count => Err(row.reject(format!(
-                "quotes join several lines here, of which {row_count} are valid rows by themselves; \
-                 pass --quoted-newlines false if each line is a row, or true if they are one field"
-            ))),
-            _ => Ok(()),
         }
     }
 }

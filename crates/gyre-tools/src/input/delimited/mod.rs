@@ -4,17 +4,20 @@ mod declaration;
 mod fields;
 mod layout;
 mod preamble;
+mod skipped;
+mod spacing;
 
 use std::iter::Peekable;
 
 use anyhow::{Result, anyhow};
 
 use self::fields::RowError;
-pub(super) use self::fields::{describe_invalid_id, parse_id, parse_number, split_rows};
+pub(super) use self::fields::{Syntax, describe_invalid_id, parse_id, parse_number, split_rows};
 use self::layout::Layout;
 use self::preamble::Preamble;
 use super::blocks::{Block, BlockReader, Framing};
 use super::columns::{Columns, IdRow, Schema};
+use super::first_row::CountLine;
 use super::{EdgeListArgs, InputSource, quote_excerpt};
 use crate::parallel::map_in_parallel;
 
@@ -31,13 +34,9 @@ pub(super) struct DelimitedFile<const N: usize> {
 
 impl<const N: usize> DelimitedFile<N> {
     pub fn open(source: InputSource, columns: Columns<N>, args: &EdgeListArgs) -> Result<Self> {
-        let has_quoted_newlines = args.quoted_newlines != Some(false);
-        let framing = Framing::Rows {
-            has_quoted_newlines,
-        };
-        let mut blocks = BlockReader::open(source, framing)?;
+        let mut blocks = BlockReader::open(source, Framing::Rows(Syntax::new(args)))?;
         let first_block = blocks.read_first_block(|text| {
-            let preamble = Preamble::parse(text, &columns, has_quoted_newlines);
+            let preamble = Preamble::parse(text, &columns, args);
             preamble.map_or(true, |preamble| preamble.first_row.is_some())
         })?;
         let context = ErrorContext::new(blocks.name.clone(), &first_block);
@@ -82,6 +81,20 @@ impl<const N: usize> DelimitedFile<N> {
         Some((row_count, find_line_number(&self.first_block, offset)))
     }
 
+    /// Returns the first row and the number of its line, if it has the form of a size line.
+    pub fn get_count_line(&self) -> Option<(CountLine, usize)> {
+        let line_number = find_line_number(&self.first_block, self.layout.data_offset);
+        Some((self.layout.count_line?, line_number))
+    }
+
+    pub fn has_header(&self) -> bool {
+        self.layout.has_header
+    }
+
+    pub fn list_relations(&self) -> Vec<Vec<u8>> {
+        self.layout.type_columns.list_relations()
+    }
+
     /// Calls `map` in parallel with the index and the rows of each block that `is_selected`.
     pub fn map_blocks<T: Send>(
         self,
@@ -108,7 +121,7 @@ struct ErrorContext {
 
 impl ErrorContext {
     fn new(file_name: String, first_block: &Block) -> Self {
-        let rows = split_rows(&first_block.text, false).filter(|row| row.has_content());
+        let rows = split_rows(&first_block.text, Syntax::LINES).filter(|row| row.has_content());
         let excerpts = (rows.take(PREVIEW_ROW_COUNT)).map(|row| quote_excerpt(row.text));
         let preview = Vec::from_iter(excerpts).join(", ");
         Self { file_name, preview }

@@ -1,9 +1,13 @@
 //! The lines before the data, and the first data row, which fixes the separator.
 
 use super::declaration::Declarations;
-use super::fields::{Row, RowError, Separator, is_number, parse_id, split_rows};
+use super::fields::{
+    Row, RowError, Separator, Syntax, is_number, parse_id, parse_integers, split_rows,
+};
+use super::skipped::check_text;
 use crate::input::columns::{Columns, normalize_name};
-use crate::input::quote_excerpt;
+use crate::input::first_row::is_numbering;
+use crate::input::{EdgeListArgs, quote_excerpt};
 
 /// Ten titles and a header.
 const MAX_TITLE_COUNT: usize = 11;
@@ -13,6 +17,8 @@ pub(super) struct Preamble<'a> {
     pub declarations: Declarations,
     /// The titles and the header.
     pub titles: Vec<Row<'a>>,
+    /// The position of the title that has integers for names.
+    pub numbered_header_offset: Option<usize>,
     /// The first data row and its separator.
     pub first_row: Option<(Row<'a>, Separator)>,
 }
@@ -22,16 +28,16 @@ impl<'a> Preamble<'a> {
     pub fn parse<const N: usize>(
         text: &'a [u8],
         columns: &Columns<N>,
-        has_quoted_newlines: bool,
+        args: &EdgeListArgs,
     ) -> Result<Self, RowError> {
         let mut preamble = Self::default();
         // A row such as `Export 2024` is a title only above a header. Otherwise it is invalid data.
         let mut first_numeric_row = None;
-        for row in split_rows(text, has_quoted_newlines) {
+        for row in split_rows(text, Syntax::new(args)) {
             if row.get_comment().is_some() {
                 preamble.declarations.add_comment(row)?;
-                continue;
-            } else if row.is_blank() || is_underline(row) {
+            }
+            if row.is_comment || row.is_blank() || is_underline(row) {
                 continue;
             } else if preamble.declarations.lacks_size_line() {
                 preamble.declarations.add_size_line(row)?;
@@ -46,8 +52,26 @@ impl<'a> Preamble<'a> {
             }
             check_file_format(row)?;
             let (separator, number_count) = find_separator(row, columns);
-            let is_data =
-                (number_count > 0 || has_only_numbers(row)) && !is_numbered_header(text, row);
+            let mut is_data = number_count > 0 || has_only_numbers(row);
+            let is_first_line =
+                preamble.titles.is_empty() && preamble.declarations.row_count.is_none();
+            if is_data && is_first_line && N > 1 && args.header == Some(true) {
+                // The option applies to all parts, so the line must also prove that it is no edge.
+                let values = parse_integers(
+                    separator
+                        .split_fields(row.text)
+                        .skip_while(|it| it.is_empty()),
+                );
+                if !is_numbering(&values) {
+                    let reason = "--header true expects column numbers from 0, or a size line that ends with the number of rows";
+                    let &row_count = values.last().ok_or_else(|| row.reject(reason))?;
+                    preamble.declarations.add_row_count(row, row_count)?;
+                    continue;
+                }
+                (preamble.numbered_header_offset, is_data) = (Some(row.offset), false);
+            } else if is_data && args.header != Some(false) && is_numbered_header(text, row) {
+                (preamble.numbered_header_offset, is_data) = (Some(row.offset), false);
+            }
             if is_data {
                 first_numeric_row.get_or_insert((row, separator));
             }
@@ -78,14 +102,28 @@ impl<'a> Preamble<'a> {
             (Separator::ALL.iter())
                 .any(|&separator| columns.are_named_in(&split_names(separator, row.text)))
         };
-        let are_selected = columns.0.iter().all(|column| column.has_selector());
-        match self.titles.last().is_none_or(is_header) || are_selected && self.titles.len() == 1 {
+        let has_selected_columns = |row: &Row| {
+            let indexes = columns.get_default_indexes(&[]);
+            let has_columns = |separator: Separator| {
+                let field_count = separator.split_fields(row.text).count();
+                indexes.iter().all(|&index| index < field_count)
+            };
+            columns.0.iter().all(|column| column.has_selector())
+                && str::from_utf8(row.text).is_ok()
+                && Separator::ALL.into_iter().any(has_columns)
+        };
+        match self.titles.last().is_none_or(is_header)
+            || matches!(&self.titles[..], [row] if has_selected_columns(row))
+        {
             true => Ok(()),
             false => Err(self.reject_titles(columns)),
         }
     }
 
     fn reject_titles<const N: usize>(&self, columns: &Columns<N>) -> RowError {
+        if let Err(error) = self.titles.iter().try_for_each(|&row| check_text(row)) {
+            return error;
+        }
         let row = self.titles[1.min(self.titles.len() - 1)];
         row.reject(columns.suggest_options(&format!(
             "no row of ids was found: expected unsigned integers, separated by spaces, tabs, commas, \
@@ -163,7 +201,7 @@ fn is_numbered_header(text: &[u8], row: Row) -> bool {
     let [byte @ (b',' | b';' | b'|' | b'\t'), names @ ..] = row.text else {
         return false;
     };
-    let mut rows = split_rows(&text[row.offset..], false).filter(|row| row.has_content());
+    let mut rows = split_rows(&text[row.offset..], Syntax::LINES).filter(|row| row.has_content());
     (Separator::Byte(*byte).split_fields(names).zip(0..))
         .all(|(name, number)| parse_id(name) == Some(number))
         && rows.nth(1).is_none_or(|next_row| next_row.text[0] != *byte)

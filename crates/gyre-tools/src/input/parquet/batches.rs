@@ -52,9 +52,12 @@ impl RowCursor {
                 continue;
             }
             let row_count = (end - self.read_row_count).min(self.remaining_group_row_count);
+            let group = file.metadata().row_group(self.next_group_index - 1);
             let columns = (self.column_readers.iter_mut().zip(&self.column_indexes))
                 .map(|(reader, &index)| {
-                    ColumnValues::read(reader, &schema.column(index), row_count)
+                    let values = ColumnValues::read(reader, &schema.column(index), row_count)?;
+                    values.check_bounds(group.column(index).statistics())?;
+                    Ok(values)
                 })
                 .collect::<Result<_>>()?;
             batches.push(RowBatch {

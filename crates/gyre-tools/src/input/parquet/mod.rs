@@ -1,16 +1,19 @@
 //! Tables as Parquet files.
 
 mod batches;
+mod footer;
 mod values;
 
 use std::fs::File;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::schema::types::ColumnDescPtr;
+use serde_json::Value as JsonValue;
 
 use self::batches::{RowBatch, RowCursor};
+use self::footer::{PandasIndex, list_pandas_indexes, open_reader};
 use self::values::{ColumnValues, Value, ValueType, describe_type};
 use super::columns::{Columns, IdRow, SAMPLE_ROW_COUNT, Schema, could_be_ids, normalize_name};
 use super::edge_type::{TypeColumns, is_type_name};
@@ -31,7 +34,7 @@ pub(super) struct ParquetFile<const N: usize> {
     columns: Columns<N>,
     schema: Schema,
     indexes: [usize; N],
-    type_columns: TypeColumns,
+    type_columns: TypeColumns<N>,
     is_undirected: bool,
 }
 
@@ -39,7 +42,7 @@ impl<const N: usize> ParquetFile<N> {
     pub fn open(source: InputSource, columns: Columns<N>, args: &EdgeListArgs) -> Result<Self> {
         let name = source.name.clone();
         let reader = open_reader(source.into_seekable_file()?).with_context(|| {
-            format!("{name}: the Parquet file is truncated, corrupt or encrypted")
+            format!("{name}: the Parquet file is truncated, concatenated, corrupt or encrypted")
         })?;
         let mut file = Self {
             name,
@@ -47,14 +50,12 @@ impl<const N: usize> ParquetFile<N> {
             indexes: columns.get_default_indexes(&[]),
             columns,
             schema: Schema::default(),
-            type_columns: TypeColumns::default(),
+            type_columns: TypeColumns::new(args),
             is_undirected: args.undirected,
         };
         if file.has_rows() {
             file.select_id_columns()?;
-            if N > 1 && !args.undirected && !args.directed {
-                file.select_type_columns()?;
-            }
+            file.select_type_columns()?;
             // A column of long text is refused before many blocks of it are in memory.
             file.parse_block(&file.read_rows(&mut file.create_cursor(), 1)?)?;
         }
@@ -85,6 +86,27 @@ impl<const N: usize> ParquetFile<N> {
                 true => String::new(),
                 false => normalize_name(paths[index].as_bytes()),
             }));
+        let pandas_indexes = list_pandas_indexes(self.reader.metadata())
+            .with_context(|| format!("cannot read {}", self.name))?;
+        let mut range_names = Vec::new();
+        for index in pandas_indexes {
+            match index {
+                PandasIndex::Column(path) => {
+                    (self.schema.moved_indexes).extend(paths.iter().position(|it| *it == path));
+                }
+                PandasIndex::Range {
+                    name: JsonValue::String(name),
+                    ..
+                } => range_names.push(name),
+                // Without a name, these are row numbers.
+                PandasIndex::Range {
+                    name: JsonValue::Null,
+                    start,
+                    step,
+                } if N > 1 || (start, step) == (0, 1) => {}
+                PandasIndex::Range { .. } => range_names.push(String::new()),
+            }
+        }
         // The other columns are decoded only if the result depends on their values.
         self.schema.could_hold_ids = vec![true; paths.len()];
         if self.columns.select_indexes(&self.schema).is_err() {
@@ -104,7 +126,22 @@ impl<const N: usize> ParquetFile<N> {
             );
             anyhow!("{}: {reason}; the columns are [{preview}]", self.name)
         };
-        self.indexes = self.columns.select_indexes(&self.schema).map_err(refuse)?;
+        let indexes = self.columns.select_indexes(&self.schema);
+        let selection = indexes
+            .as_ref()
+            .ok()
+            .map(|&indexes| (&self.schema, indexes));
+        if let Some(name) = range_names
+            .iter()
+            .find(|name| self.columns.may_have_ids_in(name, selection))
+        {
+            return Err(refuse(format!(
+                "the pandas index {} could hold ids, but is stored in no column; if it does, write \
+                 the file after reset_index()",
+                quote_excerpt(name.as_bytes())
+            )));
+        }
+        self.indexes = indexes.map_err(refuse)?;
         for (column, index) in self.columns.0.iter().zip(self.indexes) {
             let descriptor = &self.get_descriptors()[index];
             if ValueType::from_column(descriptor).is_none() {
@@ -122,11 +159,13 @@ impl<const N: usize> ParquetFile<N> {
     fn select_type_columns(&mut self) -> Result<()> {
         for (index, name) in self.schema.names.iter().enumerate() {
             if is_type_name(name)
-                && ValueType::from_column(&self.get_descriptors()[index]) == Some(ValueType::Text)
+                && ValueType::from_column(&self.get_descriptors()[index]).is_some()
             {
                 let sample = self.read_sample(index)?;
                 let values = sample.iter().flat_map(ColumnValues::iter);
-                self.type_columns.add_column(index, values.map(get_text));
+                let texts = Vec::from_iter(values.map(Value::to_text));
+                self.type_columns
+                    .add_column(index, texts.iter().map(AsRef::as_ref));
             }
         }
         Ok(())
@@ -159,8 +198,13 @@ impl<const N: usize> ParquetFile<N> {
         self.has_rows().then_some((&self.schema, self.indexes))
     }
 
+    pub fn list_relations(&self) -> Vec<Vec<u8>> {
+        self.type_columns.list_relations()
+    }
+
     pub fn describe_columns(&self) -> String {
         let type_index = self.type_columns.indexes.first().copied();
+        let type_index = type_index.filter(|_| self.type_columns.reads_directions);
         (self.columns).describe_selection(
             &self.schema,
             self.indexes,
@@ -224,34 +268,16 @@ impl<const N: usize> ParquetFile<N> {
         if type_columns.is_empty() {
             return Ok(());
         }
-        let mut type_values = Vec::from_iter(type_columns.iter().map(ColumnValues::iter));
+        let list_texts = |values| Vec::from_iter(ColumnValues::iter(values).map(Value::to_text));
+        let type_texts = Vec::from_iter(type_columns.iter().map(list_texts));
         let mut fields = vec![&[][..]; self.schema.names.len()];
         for (offset, row) in rows.iter_mut().enumerate() {
-            for (values, &index) in type_values.iter_mut().zip(&self.type_columns.indexes) {
-                fields[index] = values.next().map(get_text).unwrap_or_default();
+            for (texts, &index) in type_texts.iter().zip(&self.type_columns.indexes) {
+                fields[index] = &texts[offset];
             }
             let direction = self.type_columns.read_direction(&fields);
-            row.is_undirected = direction.map_err(|reason| (offset, reason))? == Some(true);
+            row.is_undirected |= direction.map_err(|reason| (offset, reason))? == Some(true);
         }
         Ok(())
-    }
-}
-
-fn open_reader(file: File) -> Result<SerializedFileReader<File>> {
-    let reader = SerializedFileReader::new(file)?;
-    let declared_count = reader.metadata().file_metadata().num_rows();
-    let groups = reader.metadata().row_groups().iter();
-    let row_count: i128 = groups.map(|group| i128::from(group.num_rows())).sum();
-    ensure!(
-        row_count == i128::from(declared_count),
-        "it declares {declared_count} rows, but its row groups have {row_count}"
-    );
-    Ok(reader)
-}
-
-fn get_text(value: Value<'_>) -> &[u8] {
-    match value {
-        Value::Text(text) => text,
-        _ => &[],
     }
 }

@@ -1,10 +1,14 @@
 //! The values of one Parquet column, and their conversion to account ids.
 
+use std::borrow::Cow;
+use std::ops::BitXor;
+
 use anyhow::{Result, bail, ensure};
 use gyre_model::AccountId;
 use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::{ByteArray, DataType};
+use parquet::file::statistics::{Statistics, ValueStatistics};
 use parquet::schema::types::ColumnDescriptor;
 
 use crate::input::delimited::{describe_invalid_id, parse_id, parse_number};
@@ -76,7 +80,7 @@ pub(super) enum Value<'a> {
     Text(&'a [u8]),
 }
 
-impl Value<'_> {
+impl<'a> Value<'a> {
     /// Decodes a decimal from big-endian two's complement `bytes`.
     fn decode_decimal(bytes: &[u8], scale: u32) -> Self {
         let Some((&first_byte, other_bytes)) = bytes.split_first() else {
@@ -121,6 +125,15 @@ impl Value<'_> {
             }),
             Self::Float { number, .. } => Some(number).filter(|number| !number.is_nan()),
             Self::Text(text) => parse_number(text),
+        }
+    }
+
+    /// Returns the value as a field of a text file.
+    pub fn to_text(self) -> Cow<'a, [u8]> {
+        match self {
+            Self::Text(text) => text.into(),
+            _ => (self.to_number())
+                .map_or_else(Cow::default, |it| it.to_string().into_bytes().into()),
         }
     }
 
@@ -199,6 +212,29 @@ impl ColumnValues {
         })
     }
 
+    /// Fails if an integer lies outside the bounds in `statistics`. Most writers store no checksums,
+    /// so only this can reveal a changed value.
+    pub fn check_bounds(&self, statistics: Option<&Statistics>) -> Result<()> {
+        let is_unsigned = self.value_type == ValueType::Unsigned;
+        // Writers of the deprecated bounds disagree on their order.
+        let statistics = statistics.filter(|it| !it.is_min_max_deprecated());
+        // Flipping the sign bit gives unsigned values the order of signed ones.
+        let is_within_bounds = match (&self.values, statistics) {
+            (PhysicalValues::Int32(values), Some(Statistics::Int32(bounds))) => {
+                are_within_bounds(values, bounds, if is_unsigned { i32::MIN } else { 0 })
+            }
+            (PhysicalValues::Int64(values), Some(Statistics::Int64(bounds))) => {
+                are_within_bounds(values, bounds, if is_unsigned { i64::MIN } else { 0 })
+            }
+            _ => true,
+        };
+        ensure!(
+            is_within_bounds,
+            "a value lies outside the bounds of its column's statistics, so the file is corrupt"
+        );
+        Ok(())
+    }
+
     /// Returns the value of each row.
     pub fn iter(&self) -> impl Iterator<Item = Value<'_>> {
         let mut value_count = 0;
@@ -232,6 +268,19 @@ impl ColumnValues {
             (Bytes(values), _) => Value::Text(values.get(index)?.data().trim_ascii()),
         })
     }
+}
+
+fn are_within_bounds<T: Copy + Ord + BitXor<Output = T>>(
+    values: &[T],
+    bounds: &ValueStatistics<T>,
+    sign_mask: T,
+) -> bool {
+    (bounds.min_opt().zip(bounds.max_opt())).is_none_or(|(&min, &max)| {
+        let range = min ^ sign_mask..=max ^ sign_mask;
+        values
+            .iter()
+            .all(|&value| range.contains(&(value ^ sign_mask)))
+    })
 }
 
 fn read_values<T: DataType>(

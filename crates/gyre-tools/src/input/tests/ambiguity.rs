@@ -28,7 +28,10 @@ fn certain_columns_are_read_without_options() {
         "# FromNodeId\tToNodeId\tSign\n70\t80\t1\n90\t60\t-1\n",
         "user_id,friend_id\n70,80\n90,60\n",
         "user_from,user_to\n70,80\n90,60\n",
-        "actor,movie\n70,80\n90,60\n",
+        "numeric_id_1,numeric_id_2\n70,80\n90,60\n",
+        "node_a,node_b\n70,80\n90,60\n",
+        "_c0,_c1\n70,80\n90,60\n",
+        "_start,_end\n70,80\n90,60\n",
         "user_id,following_id\n70,80\n90,60\n",
         "Source Id Target Id\n70 80\n90 60\n",
         "source,target\n70,80,0.5\n90,60,1\n",
@@ -51,6 +54,9 @@ fn uncertain_columns_are_refused_until_options_select_them() {
         (",fan,idol\n0,70,80\n1,90,60\n", "row index", "fan", "idol"),
         ("pk;fan;idol\n8;70;80\n3;90;60\n", "primary key", "2", "3"),
         ("link,fan,idol\n8,70,80\n3,90,60\n", "ids too", "2", "3"),
+        ("user,age\n70,80\n90,60\n", "by its name", "1", "2"),
+        ("actor,movie\n70,80\n90,60\n", "by its name", "1", "2"),
+        ("Edge list\n=====\n70 80\n90 60\n", "by its name", "1", "2"),
         ("user,follower\n80,70\n60,90\n", "by its name", "2", "1"),
         (
             "source,from,to\n1,70,80\n1,90,60\n",
@@ -182,6 +188,8 @@ fn index_or_key_is_never_read_as_the_seed() {
         "id,name\n70,Ada\n90,Bo\n",
         "name,id\nAda,70\nBo,90\n",
         "User Id\n70\n90\n",
+        "name,uid\nAda,70\nBo,90\n",
+        "score,member\n0.5,70\n0.25,90\n",
     ] {
         assert_eq!(read_seeds(text, None), Ok(vec![70, 90]), "{text:?}");
     }
@@ -192,6 +200,7 @@ fn index_or_key_is_never_read_as_the_seed() {
         " seed\n0 70\n1 90\n",
         "seed\n0,70\n1,90\n",
         "4,70\n8,90\n",
+        "name,followers\nAda,70\nBo,90\n",
     ] {
         assert_refused(read_seeds(text, None), &["--seed-column"]);
         assert_eq!(read_seeds(text, Some("2")), Ok(vec![70, 90]), "{text:?}");

@@ -349,7 +349,18 @@ fn comments_and_notes_add_no_edges() {
 fn relation_named_directed_is_not_an_edge_type() {
     for header in [":START_ID,:END_ID,:TYPE\n", "source,target,type\n", ""] {
         let rows = "1,2,DIRECTED\n".repeat(2000) + "3,4,ACTED_IN\n5,6,REDIRECTED\n7,8,BOTHERS\n";
-        let edges = read_edges(&format!("{header}{rows}"), &EdgeListArgs::default()).unwrap();
+        let mut args = EdgeListArgs::default();
+        let one_relation = format!("{header}1,2,DIRECTED\n");
+        assert_eq!(read_edges(&one_relation, &args), Ok(vec![(1, 2)]));
+        if !header.is_empty() {
+            assert_error(
+                &format!("{header}{rows}"),
+                &args,
+                "\"DIRECTED\" and \"ACTED_IN\"",
+            );
+            args.directed = true;
+        }
+        let edges = read_edges(&format!("{header}{rows}"), &args).unwrap();
         assert_eq!(edges[1999..], [(1, 2), (3, 4), (5, 6), (7, 8)]);
     }
 }
@@ -363,8 +374,12 @@ fn edge_type_in_a_row_with_another_separator_is_refused() {
 #[test]
 fn relation_names_and_labels_are_not_edge_types() {
     for text in [
-        "source,target,type\n1,2,FOLLOWS\n3,4,indirect\n",
-        "source,target,type\n1,2,direct\n3,4,redirect\n",
+        "source,target,type\n1,2,FOLLOWS\n3,4,follows\n",
+        "source,target,type\n1,2,indirect\n3,4,\n",
+        "source,target,type\n1,2,direct\n3,4,direct\n",
+        "source,target,type\n1,2,\n3,4,redirect\n",
+        "source,target,type\n1,2,REDIRECTED\n3,4,\n",
+        "source,target,type\n1,2,BOTHERS\n3,4,\n",
         "source,target,label,type\n1,2,undirected,Directed\n3,4,undirected,Directed\n",
     ] {
         let edges = read_edges(text, &EdgeListArgs::default());
@@ -471,7 +486,7 @@ fn titles_and_prose_select_no_columns() {
         "Source\u{a0}ID Target\u{a0}ID weight\n1 2 0.5\n",
         "Follows from 2020 to 2024\n------- ---- ---- -- ----\nsource,target\n1,2\n",
         "# source\t->\ttarget\n1 2\n",
-        "Edge list\n=====\n1 2\n",
+        "My edge list\n=====\n1 2\n",
         "Social graph\n-----\n1 2 0.5\n",
         "# Format: source target\n1 2 0.5 a\n",
     ] {
@@ -561,5 +576,120 @@ fn edge_type_in_a_comment_or_an_unknown_column_is_refused() {
         for args in [EdgeListArgs::default(), select_columns("1", "2")] {
             assert_edge_type_is_refused(text, &args);
         }
+    }
+}
+
+#[test]
+fn rows_of_other_events_are_not_follows() {
+    let later_block = "add,1,2\n".repeat(100_000) + "remove,3,4\n";
+    let after_empty_values = ",1,2\n".repeat(2000) + &later_block;
+    for (name, rows, expected_cause) in [
+        (
+            "type",
+            "follow,1,2\nunfollow,1,2\n",
+            ":3: \"unfollow\" in column 1 is another event",
+        ),
+        ("event_type", "Unfollow,1,2\n", "another event"),
+        ("type", "message,1,2\n", "another event"),
+        ("kind", "follow,1,2\nunfollow,1,2\n", "may be an edge type"),
+        ("op", &later_block, "\"add\" and \"remove\""),
+        ("op", &after_empty_values, "cannot both be known as follows"),
+        ("direction", "in,1,2\nout,1,3\n", "\"in\" and \"out\""),
+    ] {
+        let text = format!("{name},source,target\n{rows}");
+        assert_error(&text, &EdgeListArgs::default(), expected_cause);
+    }
+    let args = EdgeListArgs {
+        directed: true,
+        ..EdgeListArgs::default()
+    };
+    assert_error("type,source,target\nunfollow,1,2\n", &args, "another event");
+    assert_eq!(
+        read_edges("tag,source,target\nunfollow,1,2\n", &args),
+        Ok(vec![(1, 2)])
+    );
+    let error = super::read_seeds("type,seed\nadd_seed,1\nremove_seed,1\n", None).unwrap_err();
+    assert!(error.contains(":3: \"remove_seed\""), "{error}");
+}
+
+#[test]
+fn grouped_digits_are_not_selected_columns() {
+    for text in [
+        "1,234,567, 2,345,678\n",
+        "1 234 567  7 654 321\n",
+        "5, 2,345\n",
+    ] {
+        assert_error(text, &select_columns("1", "2"), "digit grouping");
+    }
+    for text in [
+        "1, 234, 567\n",
+        "1,234,567\n",
+        "  1  234  567\n",
+        "a,b,c\n1,234, 567\n",
+    ] {
+        assert_eq!(
+            read_edges(text, &select_columns("1", "2")),
+            Ok(vec![(1, 234)])
+        );
+    }
+}
+
+#[test]
+fn ids_that_a_float_has_rounded_are_refused() {
+    let ids = (1..20_u64).map(|index| index.wrapping_mul(0x9E37_79B9_7F4A_7C15));
+    let rounded_text = String::from_iter(ids.clone().map(|id| format!("7,{:.0}\n", id as f64)));
+    assert_error(&rounded_text, &EdgeListArgs::default(), "floating-point");
+    let exact_ids = [
+        Vec::from_iter(ids),
+        Vec::from_iter((54..64).map(|bit| 1 << bit)),
+    ];
+    for ids in exact_ids {
+        let text = String::from_iter(ids.iter().map(|id| format!("7,{id}\n")));
+        assert_eq!(
+            read_edges(&text, &EdgeListArgs::default()).unwrap().len(),
+            ids.len()
+        );
+    }
+}
+
+#[test]
+fn second_word_does_not_make_up_for_a_missing_id() {
+    let args = EdgeListArgs::default();
+    let header = "source  target  note\n1       2       a\n";
+    assert_error(
+        &format!("{header}5               7 days\n"),
+        &args,
+        "missing id",
+    );
+    for text in [
+        &format!("{header}1234567 4       b\n"),
+        "name  source target\nAda        1      2\nZoë  1234567      4\n",
+        "1  2  a\n1234567  4  b\n",
+    ] {
+        assert_eq!(
+            read_edges(text, &args),
+            Ok(vec![(1, 2), (1_234_567, 4)]),
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn edge_type_after_the_label_hash_is_refused() {
+    let text = "Source Target Label Type\n1 2 # Undirected\n3 4 # Undirected\n";
+    assert_edge_type_is_refused(text, &EdgeListArgs::default());
+}
+
+#[test]
+fn quoted_text_spans_lines_with_every_separator() {
+    let args = EdgeListArgs {
+        quoted_newlines: Some(true),
+        ..EdgeListArgs::default()
+    };
+    for separator in [",", ";", "|", "\t"] {
+        let text =
+            "source,target,note\n1,2,\"hi\n7,8,9\"\n2,3,\"hi\nthere\"\n".replace(',', separator);
+        assert_eq!(read_edges(&text, &args), Ok(vec![(1, 2), (2, 3)]), "{text}");
+        assert_error(&text, &EdgeListArgs::default(), "--quoted-newlines");
     }
 }

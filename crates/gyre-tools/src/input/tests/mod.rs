@@ -3,6 +3,8 @@ mod declarations;
 mod misreadings;
 mod parquet_files;
 mod part_files;
+mod partitions;
+mod skipped_text;
 
 use std::io::Write;
 
@@ -194,7 +196,7 @@ fn errors_name_the_line_and_the_cause() {
 
 #[test]
 fn rows_and_line_numbers_survive_block_boundaries() {
-    let expected_edges: Vec<_> = (0..100_000).map(|source| (source, source + 1)).collect();
+    let expected_edges: Vec<_> = (1..=100_000).map(|source| (source, source + 1)).collect();
     for (suffix, lines_per_row) in [
         ("\n", 1),
         ("\r\n", 1),

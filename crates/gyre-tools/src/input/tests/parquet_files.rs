@@ -1,15 +1,19 @@
 //! Parquet files.
 
+use std::io::Write;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
 use parquet::basic::Compression;
 use parquet::column::writer::{ColumnWriter, ColumnWriterImpl};
 use parquet::data_type::DataType;
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 
-use super::{EdgeListArgs, read_bytes, select_columns};
+use super::ambiguity::assert_refused;
+use super::{EdgeListArgs, InputSource, Table, create_file, read_bytes, select_columns};
 
 const INTEGER_FIELDS: &str = "optional int64 source; optional int64 target;";
 const DECIMAL_FIELD: &str = "fixed_len_byte_array(16) target (DECIMAL(38,2))";
@@ -33,12 +37,13 @@ fn write_column<T: DataType>(
 }
 
 /// Encodes `row_groups`, in which whitespace separates rows and commas separate values.
-fn encode_compressed(fields: &str, row_groups: &[&str], compression: Compression) -> Vec<u8> {
+fn encode_with_properties(
+    fields: &str,
+    row_groups: &[&str],
+    properties: WriterProperties,
+) -> Vec<u8> {
     use ColumnWriter::*;
     let schema = Arc::new(parse_message_type(&format!("message table {{ {fields} }}")).unwrap());
-    let properties = WriterProperties::builder()
-        .set_compression(compression)
-        .build();
     let mut file = SerializedFileWriter::new(Vec::new(), schema, properties.into()).unwrap();
     for rows in row_groups {
         let mut rows = Vec::from_iter(rows.split_whitespace().map(|row| row.split(',')));
@@ -72,7 +77,7 @@ fn encode_compressed(fields: &str, row_groups: &[&str], compression: Compression
 }
 
 pub(super) fn encode_parquet(fields: &str, row_groups: &[&str]) -> Vec<u8> {
-    encode_compressed(fields, row_groups, Compression::UNCOMPRESSED)
+    encode_with_properties(fields, row_groups, WriterProperties::default())
 }
 
 fn read_parquet(fields: &str, row_groups: &[&str]) -> Result<Vec<(u64, u64)>, String> {
@@ -192,7 +197,10 @@ fn rows_and_their_numbers_survive_row_groups_and_codecs() {
         Compression::GZIP(Default::default()),
         Compression::ZSTD(Default::default()),
     ] {
-        let content = encode_compressed(INTEGER_FIELDS, &[&first, "", &second], compression);
+        let properties = WriterProperties::builder()
+            .set_compression(compression)
+            .build();
+        let content = encode_with_properties(INTEGER_FIELDS, &[&first, "", &second], properties);
         assert!(read_bytes(&content, &EdgeListArgs::default()).unwrap() == expected_edges);
     }
     let error = read_parquet(INTEGER_FIELDS, &[&first, &second, "1,2 null,3 4,5"]).unwrap_err();
@@ -208,4 +216,123 @@ fn truncated_file_is_refused() {
             "{length}"
         );
     }
+}
+
+/// Encodes the row `1,2` under the integer columns `names`, with pandas' description of an `index`.
+fn encode_frame(names: &[&str], index: &str) -> Vec<u8> {
+    let entry = KeyValue::new("pandas".into(), format!(r#"{{"index_columns":[{index}]}}"#));
+    let properties = WriterProperties::builder().set_key_value_metadata(Some(vec![entry]));
+    let fields = String::from_iter(names.iter().map(|name| format!("optional int64 {name};")));
+    encode_with_properties(&fields, &["1,2"], properties.build())
+}
+
+#[test]
+fn pandas_index_is_a_column() {
+    let format_range = |name, start| {
+        format!(r#"{{"kind":"range","name":{name},"start":{start},"stop":9,"step":1}}"#)
+    };
+    let args = EdgeListArgs::default();
+    let read_frame = |names: &[&str], index: &str| read_bytes(&encode_frame(names, index), &args);
+    assert_refused(
+        read_frame(&["friend_id", "user_id"], "\"user_id\""),
+        &["pandas index"],
+    );
+    assert_refused(
+        read_frame(&["a", "b"], &format_range("\"user_id\"", 1)),
+        &["reset_index"],
+    );
+    assert_eq!(
+        read_frame(&["target", "source"], "\"source\""),
+        Ok(vec![(2, 1)])
+    );
+    assert_eq!(read_frame(&["a", "b"], "\"a\",\"b\""), Ok(vec![(1, 2)]));
+    assert_eq!(
+        read_frame(&["a", "b"], &format_range("null", 5)),
+        Ok(vec![(1, 2)])
+    );
+    for (names, index, is_accepted) in [
+        (
+            &["followers", "__index_level_0__"][..],
+            "\"__index_level_0__\"",
+            false,
+        ),
+        (&["followers"], &format_range("null", 5), false),
+        (&["followers"], &format_range("null", 0), true),
+        (&["uid", "__index_level_0__"], "\"__index_level_0__\"", true),
+    ] {
+        let file = create_file(encode_frame(names, index));
+        let table = Table::open_seeds(InputSource::open(file.path()).unwrap(), &args);
+        assert_eq!(table.is_ok(), is_accepted, "{names:?} {index}");
+    }
+}
+
+#[test]
+fn type_column_of_other_events_is_refused() {
+    for (field, rows, expected_cause) in [
+        (
+            "binary type (STRING)",
+            "1,2,follow 3,4,unfollow",
+            "row 2: \"unfollow\"",
+        ),
+        ("int32 op", "1,2,1 3,4,-1", "\"1\" and \"-1\""),
+    ] {
+        let fields = format!("{INTEGER_FIELDS} optional {field};");
+        assert_refused(read_parquet(&fields, &[rows]), &[expected_cause]);
+    }
+}
+
+#[test]
+fn concatenated_files_are_refused() {
+    let fields = format!("{INTEGER_FIELDS} optional binary note (STRING);");
+    let first = encode_parquet(&fields, &["1,2,a"]);
+    let long_row = format!("1,2,{}", "a".repeat(10_000));
+    for row_groups in [&["1,2,b"][..], &[&long_row], &[]] {
+        for first in [&first[..], &first[..first.len() - 20]] {
+            let content = [first, &encode_parquet(&fields, row_groups)].concat();
+            let file = create_file(content);
+            let source = InputSource::open(file.path()).unwrap();
+            let error = Table::open_edges(source, &EdgeListArgs::default())
+                .map(drop)
+                .unwrap_err();
+            let expected_cause = format!("another file starts at byte {}", first.len());
+            assert!(format!("{error:#}").contains(&expected_cause), "{error:#}");
+        }
+    }
+}
+
+#[test]
+fn signature_is_awaited_in_a_pipe() {
+    let content = encode_parquet(INTEGER_FIELDS, &["1,2"]);
+    // Each read of this socket returns one message, as a read of a slow pipe returns one write.
+    let (reader, writer) = std::os::unix::net::UnixDatagram::pair().unwrap();
+    let mut writer = std::fs::File::from(OwnedFd::from(writer));
+    for chunk in [&content[..2], &content[2..4], &content[4..]] {
+        writer.write_all(chunk).unwrap();
+    }
+    assert_eq!(writer.write(&[]).unwrap(), 0);
+    let mut source = InputSource::new("pipe".to_owned(), OwnedFd::from(reader).into());
+    assert!(source.is_parquet().unwrap());
+}
+
+/// Returns the result of reading a file in which the target `0x5150` has become `changed_id`.
+fn read_changed_id(changed_id: u64) -> Result<Vec<(u64, u64)>, String> {
+    let mut content = encode_parquet(INTEGER_FIELDS, &["1,20000 2,20816 3,30000"]);
+    let offset = memchr::memmem::find(&content, &0x5150_u64.to_le_bytes()).unwrap();
+    content[offset..offset + 8].copy_from_slice(&changed_id.to_le_bytes());
+    read_bytes(&content, &EdgeListArgs::default())
+}
+
+#[test]
+fn changed_id_outside_the_statistics_is_refused() {
+    assert_refused(read_changed_id(0x1_5150), &["cannot read"]);
+}
+
+/// A known issue: without page checksums, the changed file is a valid one.
+#[test]
+#[should_panic(expected = "the changed id was loaded")]
+fn changed_id_within_the_statistics_is_refused() {
+    assert!(
+        read_changed_id(0x5151).is_err(),
+        "the changed id was loaded"
+    );
 }

@@ -9,7 +9,7 @@ use super::parquet_files::encode_parquet;
 use super::{EdgeListArgs, Table, read_bytes};
 use crate::input::PartList;
 
-fn create_directory(files: &[(&str, &[u8])]) -> TempDir {
+pub(super) fn create_directory(files: &[(&str, &[u8])]) -> TempDir {
     let directory = TempDir::new().unwrap();
     for (name, content) in files {
         let path = directory.path().join(name);
@@ -44,7 +44,6 @@ fn each_part_has_its_own_format_and_header() {
             &encode_parquet(fields, &["6,5"]),
         ),
         ("day=2/hour=0/part-1.parquet", &encode_parquet(fields, &[])),
-        ("day=3/part-0.csv", b""),
         ("day=3/part-1.csv", b"source,target\n"),
         ("source=7/part-0.csv", b"source,target\n7,8\n"),
     ]);
@@ -61,7 +60,14 @@ fn each_part_has_its_own_format_and_header() {
         Vec::from_iter(blocks.flat_map(Result::unwrap)),
         expected_events
     );
-    assert!(list.warnings.is_empty(), "{:?}", list.warnings);
+    let expected_suffixes = [
+        "part-1.parquet and 1 more: no row of ids was found",
+        "_logs: skipped, as is every name that starts with _ or .",
+    ];
+    assert_eq!(list.warnings.len(), expected_suffixes.len());
+    for (warning, suffix) in list.warnings.iter().zip(expected_suffixes) {
+        assert!(warning.ends_with(suffix), "{warning}");
+    }
 }
 
 #[test]
@@ -95,7 +101,7 @@ fn directory_with_a_second_reading_is_refused() {
         &[("source=1/0", b"target\n2\n")],
         "partition column \"source\"",
     );
-    assert_refused(&[("a=1/0", b"b,weight\n2,3\n")], "partition column \"a\"");
+    assert_refused(&[("a=1/0", b"b,c\n2,3\n")], "partition column \"a\"");
     assert_refused(
         &[("src=1/0", b"2,1082040961\n")],
         "partition column \"src\"",

@@ -1,0 +1,124 @@
+//! The check of every line that yields no edge: it must not hide one, or change what the rows mean.
+
+use super::fields::{Row, RowError, Separator, Syntax, parse_id, split_rows};
+use super::layout::Layout;
+use super::preamble::split_names;
+
+const COMMENT_OR_ROW: &str = "the line may be a comment or a row; pass --comments true to skip such \
+                              lines, or --comments false to load them";
+
+/// Refuses a skipped `row` with control characters. It may be the compressed or binary form of rows.
+pub(super) fn check_text(row: Row) -> Result<(), RowError> {
+    let is_control = |byte: &u8| byte.is_ascii_control() && !byte.is_ascii_whitespace();
+    if row.text.iter().any(is_control) && !row.is_blank() {
+        return Err(row.reject(
+            "the file is binary, or UTF-16 without a byte order mark; export it as Parquet or as \
+             text, which may be compressed with gzip or zstd",
+        ));
+    }
+    Ok(())
+}
+
+impl<const N: usize> Layout<N> {
+    /// Refuses the skipped `row` of a file in which no data row was found, if it could be one.
+    pub fn check_row_of_empty_table(&self, row: Row) -> Result<(), RowError> {
+        check_text(row)?;
+        let is_settled =
+            self.declarations.row_count.is_some() || row.is_comment && self.args.comments.is_some();
+        let has_ids = |separator| count_ids(separator, row) >= N;
+        match !is_settled && Separator::ALL.into_iter().any(has_ids) {
+            true => Err(reject_skipped_row(row)),
+            false => Ok(()),
+        }
+    }
+
+    /// Refuses a comment or a title that also reads as data, as `#rust,3,4` can.
+    ///
+    /// A marker or a word in an id column shows that a line is no row. In another column it does not,
+    /// so there a comment `is_among_rows` must not have enough integers for an edge in any fields.
+    pub fn check_skipped_row(&self, row: Row, is_among_rows: bool) -> Result<(), RowError> {
+        check_text(row)?;
+        self.check_quoted_lines(row, 0)?;
+        if row.has_line_break || row.is_comment && self.args.comments.is_some() {
+            return Ok(());
+        }
+        let fields = Vec::from_iter(self.separator.split_fields(row.text));
+        let is_row = match (row.is_comment, is_among_rows && !self.indexes.contains(&0)) {
+            (true, true) => count_ids(self.separator, row) >= N,
+            (true, false) => self.parse_ids(&fields).is_ok(),
+            (false, _) => self.has_ids(row),
+        };
+        if is_row {
+            return Err(reject_skipped_row(row));
+        }
+        let is_one_id = |comment: &[u8]| parse_id(comment.trim_ascii()).is_some();
+        if N > 1
+            && !self.has_header
+            && self.declarations.format.is_none()
+            && self.separator == Separator::Whitespace
+            && row.text.starts_with(b"#")
+            && row.get_comment().is_some_and(is_one_id)
+        {
+            return Err(row.reject(
+                "the line may be a comment, or the source of the next rows as in the LGL format; convert \
+                 the file to an edge list, or pass --comments true to skip such lines",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Returns whether `line` has an id in each id column.
+    fn has_ids(&self, line: Row) -> bool {
+        let find_id = |index| {
+            self.separator
+                .split_fields(line.text)
+                .nth(index)
+                .and_then(parse_id)
+        };
+        self.indexes.iter().all(|&index| find_id(index).is_some())
+    }
+
+    pub fn check_column_order(&self, row: Row) -> Result<(), RowError> {
+        let may_be_prose = self.separator.matches(b' ');
+        let names = split_names(
+            self.separator,
+            row.get_comment().map_or(row.text, <[u8]>::trim_ascii),
+        );
+        if self.columns.are_reversed_in(row.text, self.indexes)
+            || !may_be_prose && self.columns.are_elsewhere_in(&names, self.indexes)
+        {
+            let cause = "this line may be a header with another order of columns";
+            return Err(row.reject(self.columns.suggest_options(cause)));
+        }
+        Ok(())
+    }
+
+    /// Refuses a `row` of which more than `max_row_count` lines have ids by themselves. Two stray
+    /// quotes in an unused column join all lines between them.
+    pub fn check_quoted_lines(&self, row: Row, max_row_count: usize) -> Result<(), RowError> {
+        if !row.has_line_break || self.args.quoted_newlines.is_some() {
+            return Ok(());
+        }
+        match split_rows(row.text, Syntax::LINES).filter(|&line| self.has_ids(line)).count() {
+            row_count if row_count > max_row_count => Err(row.reject(format!(
+                "quotes join several lines here, of which {row_count} are valid rows by themselves; \
+                 pass --quoted-newlines false if each line is a row, or true if they are one field"
+            ))),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn count_ids(separator: Separator, row: Row) -> usize {
+    separator
+        .split_fields(row.text)
+        .filter_map(parse_id)
+        .count()
+}
+
+fn reject_skipped_row(row: Row) -> RowError {
+    row.reject(match row.is_comment {
+        true => COMMENT_OR_ROW,
+        false => "the line may be a title or a row; delete it, or move it below the header",
+    })
+}
