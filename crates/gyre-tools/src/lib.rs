@@ -16,7 +16,9 @@ mod kafka;
 mod output;
 mod parallel;
 mod receipts;
+mod replacement;
 mod shard;
+mod terminal;
 mod upload;
 mod workload_args;
 
@@ -26,5 +28,6 @@ pub use commands::{ExtensionFactory, ExtensionReplay, JobCommand, SocialCommand}
 pub use connection::ConnectionArgs;
 pub use demo::{load_demo_graph, run_demo_load};
 pub use input::{EdgeListArgs, read_job_settings, read_text};
-pub use output::{print_diagnostic, print_outcome};
+pub use output::{print_diagnostic, print_line, print_outcome};
+pub use terminal::escape_controls;
 pub use workload_args::parse_count;

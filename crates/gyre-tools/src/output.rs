@@ -10,6 +10,8 @@ use gyre_model::{Summary, TopicCount};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use serde_json::value::RawValue;
 
+use crate::terminal::escape_controls;
+
 /// Writes a line about what a command did to standard output. A closed pipe is not an error, so that
 /// the command finishes its work and keeps its exit code.
 ///
@@ -22,7 +24,7 @@ pub fn print_outcome(text: impl Display) -> io::Result<()> {
 
 /// Writes a line to standard error. Unlike `eprintln!`, it does not panic if that fails.
 pub fn print_diagnostic(text: impl Display) {
-    _ = writeln!(io::stderr(), "{text}");
+    _ = writeln!(io::stderr(), "{}", escape_controls(&text.to_string()));
 }
 
 pub(crate) fn ignore_closed_pipe(error: io::Error) -> io::Result<()> {
@@ -33,9 +35,13 @@ pub(crate) fn ignore_closed_pipe(error: io::Error) -> io::Result<()> {
 }
 
 /// Writes a line to standard output. The error of a closed pipe ends the command with success, so
-/// a command with work left uses [`print_outcome`] or [`ignore_closed_pipe`].
-pub(crate) fn print_line(text: impl Display) -> io::Result<()> {
-    writeln!(io::stdout(), "{text}")
+/// a command with work left uses [`print_outcome`] or `ignore_closed_pipe`.
+///
+/// # Errors
+///
+/// Returns the error of the write.
+pub fn print_line(text: impl Display) -> io::Result<()> {
+    writeln!(io::stdout(), "{}", escape_controls(&text.to_string()))
 }
 
 pub(crate) fn print_json(value: &impl serde::Serialize) -> io::Result<()> {
@@ -55,22 +61,14 @@ pub(crate) fn print_report(
     }
 }
 
-/// Escapes control characters, so that untrusted `text` cannot drive the terminal.
+/// Escapes line breaks, tabs and invisible characters too, so that untrusted `text` stays in its cell.
 pub(crate) fn escape_text(text: &str) -> String {
     text.escape_debug().to_string()
 }
 
 /// Returns equivalent JSON without the control characters that JSON allows in a string.
 pub(crate) fn escape_json(json: &RawValue) -> String {
-    let mut text = String::new();
-    for character in json.get().chars() {
-        if character.is_control() {
-            text += &format!("\\u{:04x}", u32::from(character));
-        } else {
-            text.push(character);
-        }
-    }
-    text
+    escape_controls(json.get()).into_owned()
 }
 
 pub(crate) fn format_result_summaries(results: &BTreeMap<String, ResultSummary>) -> String {

@@ -4,12 +4,13 @@
 //! are dropped while its queue is full.
 
 use std::backtrace::{Backtrace, BacktraceStatus};
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, Write};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
+use gyre_tools::escape_controls;
 use tracing::Level;
 use tracing_subscriber::EnvFilter;
 
@@ -60,10 +61,8 @@ pub fn start_logging(format: LogFormat, default_level: Level) -> io::Result<()> 
         .with_env_filter(filter)
         .with_writer(|| RecordWriter);
     match format {
-        LogFormat::Text => builder
-            .with_ansi(io::stderr().is_terminal())
-            .with_target(false)
-            .init(),
+        // Colors would be escaped with the control characters of users' text.
+        LogFormat::Text => builder.with_ansi(false).with_target(false).init(),
         LogFormat::Json => builder
             .json()
             .flatten_event(true)
@@ -83,7 +82,7 @@ fn translate_module_paths(directives: String) -> String {
 
 /// Prints `line` to standard error. After [`start_logging`] it does not block.
 pub fn print_line(line: String) {
-    submit_record((line + "\n").into_bytes());
+    submit_record(&(line + "\n"));
 }
 
 /// Waits until the queued records are written, for at most [`FLUSH_TIMEOUT`].
@@ -94,7 +93,8 @@ pub fn flush_records() {
     }
 }
 
-fn submit_record(record: Vec<u8>) {
+fn submit_record(text: &str) {
+    let record = escape_controls(text).into_owned().into_bytes();
     let Some(queue) = QUEUE.get() else {
         _ = io::stderr().write_all(&record);
         return;
@@ -127,7 +127,7 @@ struct RecordWriter;
 
 impl Write for RecordWriter {
     fn write(&mut self, record: &[u8]) -> io::Result<usize> {
-        submit_record(record.to_vec());
+        submit_record(&String::from_utf8_lossy(record));
         Ok(record.len())
     }
 

@@ -1,13 +1,11 @@
 //! `gyre settings` and `gyre token`.
 
-use std::io::{Write, stdout};
-
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use gyre_client::{Method, encode_path};
 use gyre_http::{TOKEN_ID_LENGTH, TokenScope, generate_token, hash_token};
 use gyre_model::api::{SettingList, TokenList};
-use gyre_tools::ConnectionArgs;
+use gyre_tools::{ConnectionArgs, print_line};
 
 /// Show or change the settings of all nodes
 #[derive(clap::Args)]
@@ -67,7 +65,7 @@ impl SettingsCommand {
             return print_json(&list);
         }
         for (key, value) in &list.settings {
-            writeln!(stdout(), "{key:20}{}", value.as_deref().unwrap_or("-"))?;
+            print_line(format_args!("{key:20}{}", value.as_deref().unwrap_or("-")))?;
         }
         Ok(())
     }
@@ -123,7 +121,7 @@ impl TokenCommand {
                     return print_json(&list);
                 }
                 for token in list.tokens {
-                    writeln!(stdout(), "{}  {}", token.id, token.scope)?;
+                    print_line(format_args!("{}  {}", token.id, token.scope))?;
                 }
             }
             TokenAction::Create { scope } => {
@@ -137,7 +135,7 @@ impl TokenCommand {
                     .with_command_fences()
                     .request::<TokenList>(Method::POST, &path)
                     .await?;
-                writeln!(stdout(), "{token}")?;
+                print_line(token)?;
             }
             TokenAction::Revoke { mut id } => {
                 if id.len() != TOKEN_ID_LENGTH {
@@ -148,7 +146,7 @@ impl TokenCommand {
                     .with_command_fences()
                     .request::<TokenList>(Method::DELETE, &path)
                     .await?;
-                writeln!(stdout(), "Token {id} is revoked.")?;
+                print_line(format_args!("Token {id} is revoked."))?;
             }
         }
         Ok(())
@@ -156,5 +154,5 @@ impl TokenCommand {
 }
 
 fn print_json(reply: &impl serde::Serialize) -> Result<()> {
-    Ok(writeln!(stdout(), "{}", serde_json::to_string(reply)?)?)
+    Ok(print_line(serde_json::to_string(reply)?)?)
 }

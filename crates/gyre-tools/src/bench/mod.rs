@@ -100,7 +100,7 @@ impl BenchArgs {
             BenchReport::merge_files(&self.merge)?
         };
         if let Some(path) = &self.report {
-            serde_json::to_writer(std::io::BufWriter::new(create_file(path)?), &report)?;
+            std::io::Write::write_all(&mut create_file(path)?, &serde_json::to_vec(&report)?)?;
         }
         print_report(self.json, &report, &report).or_else(ignore_closed_pipe)?;
         report.check_outcome()

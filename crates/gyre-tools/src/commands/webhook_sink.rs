@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::changes::SelectionArgs;
 use crate::connection::ConnectionArgs;
 use crate::output::print_diagnostic;
+use crate::replacement::Replacement;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -90,11 +91,9 @@ impl Position {
 
     fn write_file(&self, path: &Path) -> Result<()> {
         let write_atomically = || {
-            let path = std::path::absolute(path)?;
-            let directory = path.parent().unwrap_or(&path);
-            let mut file = tempfile::NamedTempFile::new_in(directory)?;
-            file.write_all(&serde_json::to_vec(self)?)?;
-            super::export::persist_durably(file, directory, &path)
+            let mut replacement = Replacement::new(path)?;
+            replacement.file.write_all(&serde_json::to_vec(self)?)?;
+            replacement.persist()
         };
         write_atomically()
             .with_context(|| format!("cannot write --position-file {}", path.display()))

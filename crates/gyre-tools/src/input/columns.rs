@@ -26,18 +26,10 @@ const KEY_NAMES: &[&str] = &["id", "index", "idx", "key", "pk", "row", "unnamed0
 /// One of each may follow a known name, as in `from_user_id`.
 const NOUN_SUFFIXES: [&str; 6] = ["", "node", "vertex", "user", "account", "person"];
 const ID_SUFFIXES: [&str; 6] = ["", "id", "uid", "nid", "idx", "index"];
-/// Further nouns for an account, which give it no role.
-const ACCOUNT_NOUNS: [&str; 9] = [
-    "member",
-    "friend",
-    "neighbor",
-    "neighbour",
-    "contact",
-    "profile",
-    "peer",
-    "who",
-    "whom",
-];
+/// Further nouns for an account.
+const ACCOUNT_NOUNS: [&str; 3] = ["member", "profile", "who"];
+/// Nouns for the account that another one has chosen, which is not the source.
+const RELATIVE_NOUNS: [&str; 6] = ["friend", "neighbor", "neighbour", "contact", "peer", "whom"];
 
 /// The number of rows that show whether a column could hold ids.
 pub(super) const SAMPLE_ROW_COUNT: usize = 1000;
@@ -47,6 +39,8 @@ pub(super) const SAMPLE_ROW_COUNT: usize = 1000;
 pub(super) struct IdRow<const N: usize> {
     pub ids: [AccountId; N],
     pub is_undirected: bool,
+    /// Whether the row starts as a spreadsheet's row of sums does.
+    pub has_total_label: bool,
 }
 
 /// What a file says about its columns.
@@ -93,15 +87,25 @@ fn is_name_suffix(text: &str) -> bool {
 
 /// Returns whether `name` is a noun for an account, an id, or both, as `friend_id` is.
 fn is_account_name(name: &str) -> bool {
-    let id_suffix = (NOUN_SUFFIXES.iter().chain(&ACCOUNT_NOUNS))
-        .filter_map(|noun| name.strip_prefix(noun))
-        .find(|suffix| ID_SUFFIXES.contains(suffix));
+    let id_suffix = (NOUN_SUFFIXES
+        .iter()
+        .chain(&ACCOUNT_NOUNS)
+        .chain(&RELATIVE_NOUNS))
+    .filter_map(|noun| name.strip_prefix(noun))
+    .find(|suffix| ID_SUFFIXES.contains(suffix));
     id_suffix.is_some() && !name.is_empty() && (name == "id" || !KEY_NAMES.contains(&name))
 }
 
 /// Returns `name` without the digits that number it, as in `node1` or `_c0`.
 fn strip_digits(name: &str) -> String {
     name.replace(char::is_numeric, "")
+}
+
+/// Returns whether two names differ in one character that does not count upwards, as in `node2,node1`.
+fn is_descending(first: &str, second: &str) -> bool {
+    let differences = Vec::from_iter(first.bytes().zip(second.bytes()).filter(|(a, b)| a != b));
+    first.len() == second.len()
+        && matches!(differences[..], [(a, b)] if b.checked_sub(a) != Some(1))
 }
 
 /// A column as the user names it: by header, or by index counted from 1.
@@ -310,7 +314,12 @@ impl<const N: usize> Columns<N> {
         });
         let have_equal_stems =
             (indexes.iter()).all(|&index| strip_digits(&schema.names[index]) == stem);
-        column.has_name(name) || !is_misleading && (is_neutral || has_role || have_equal_stems)
+        let is_reversed = is_descending(&schema.names[indexes[0]], &schema.names[indexes[N - 1]])
+            || index == indexes[0]
+                && !have_equal_stems
+                && RELATIVE_NOUNS.iter().any(|noun| name.starts_with(noun));
+        column.has_name(name)
+            || !is_misleading && !is_reversed && (is_neutral || has_role || have_equal_stems)
     }
 
     /// Returns the indexes that apply unless `names` identify all columns.

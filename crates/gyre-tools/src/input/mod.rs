@@ -11,12 +11,12 @@ mod directory;
 mod edge_list_args;
 mod edge_type;
 mod events;
-mod first_row;
 mod parquet;
 mod parts;
 mod position;
 mod rounding;
 mod source;
+mod summary_rows;
 mod table;
 #[cfg(test)]
 mod tests;

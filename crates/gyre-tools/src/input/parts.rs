@@ -148,18 +148,16 @@ impl<const N: usize> PartList<N> {
     pub fn open(paths: &[PathBuf], open_table: OpenTable<N>, args: &EdgeListArgs) -> Result<Self> {
         let listing = Listing::new(paths)?;
         let mut list = Self::default();
-        // Of the parts without rows: all names, and the first without a header.
-        let (mut empty_names, mut blank_name) = (Vec::new(), None);
+        // The parts with neither rows nor a header.
+        let mut blank_names = Vec::new();
         let (mut unknown_lines, mut has_headers) = (Vec::new(), false);
         for location in listing.parts {
             let part = Part::new(location, open_table, args)?;
             match part.open() {
                 Ok(table) => {
                     has_headers |= table.has_header();
-                    if table.get_selection().is_none() {
-                        empty_names.push(table.name.clone());
-                        blank_name =
-                            blank_name.or((!table.has_header()).then(|| table.name.clone()));
+                    if table.get_selection().is_none() && !table.has_header() {
+                        blank_names.push(table.name.clone());
                     }
                     list.add_layout(&table)?;
                     list.parts.push(part);
@@ -180,14 +178,16 @@ impl<const N: usize> PartList<N> {
                 return Err(error);
             }
         }
-        if let Some(name) = blank_name.filter(|_| has_headers) {
+        if let Some(name) = blank_names.first().filter(|_| has_headers) {
             bail!(
                 "{name}: the part has no rows, and unlike other parts no header, so it may be \
                  truncated; restore or delete it"
             );
         }
-        if let Some(name) = empty_names.first() {
-            let name = name_first_of(name, empty_names.len());
+        if let ([], [part, ..]) = (&list.groups[..], &list.parts[..]) {
+            list.warnings = part.open()?.list_warnings();
+        } else if let Some(name) = blank_names.first() {
+            let name = name_first_of(name, blank_names.len());
             list.warnings
                 .push(format!("{name}: no row of ids was found"));
         }

@@ -4,16 +4,16 @@
 //! numbered blocks of [`IdRow`]s. Nothing else here depends on the format.
 
 use anyhow::{Result, anyhow};
-use gyre_model::{AccountId, GraphEvent};
+use gyre_model::GraphEvent;
 
 use super::columns::{Columns, IdRow, Schema, normalize_name};
 use super::delimited::{DelimitedFile, parse_id};
 use super::directory::PartitionColumn;
 use super::edge_type::{TypeColumns, is_type_name, is_type_value};
-use super::first_row::HEADER_REMEDY;
 use super::parquet::ParquetFile;
 use super::rounding::check_rounding;
 use super::source::InputSource;
+use super::summary_rows::{HEADER_REMEDY, RowTotals};
 use super::{EdgeListArgs, quote_excerpt};
 
 /// Appends the events of a row.
@@ -36,11 +36,9 @@ pub(crate) struct Table<const N: usize> {
 }
 
 /// The events of one block of a table.
-pub(crate) struct ParsedBlock {
+pub(crate) struct ParsedBlock<const N: usize> {
     pub index: u64,
-    row_count: u64,
-    /// The largest id, apart from those of the file's first row.
-    max_id: AccountId,
+    totals: RowTotals<N>,
     pub events: Vec<GraphEvent>,
 }
 
@@ -166,7 +164,7 @@ impl<const N: usize> Table<N> {
     }
 
     /// Returns the events of all rows, in order, a block at a time, and last an error if the file
-    /// declares another number of rows, or if its first row may declare that number.
+    /// declares another number of rows, or if its first or last row describes the others.
     pub fn read_events(self) -> impl Iterator<Item = Result<Vec<GraphEvent>>> + Send {
         let name = self.name.clone();
         let (mut declaration, mut count_line) = match &self.file {
@@ -174,17 +172,22 @@ impl<const N: usize> Table<N> {
             TableFile::Parquet(_) => (None, None),
         };
         let mut blocks = self.read_selected_blocks(|_| true).fuse();
-        let (mut row_count, mut max_id) = (0, 0);
+        let mut totals = RowTotals::default();
         std::iter::from_fn(move || {
             if let Some(block) = blocks.next() {
                 return Some(block.map(|block| {
-                    row_count += block.row_count;
-                    max_id = max_id.max(block.max_id);
+                    totals.append(block.totals);
                     block.events
                 }));
             }
-            if let Some((counts, line_number)) = count_line.take()
-                && counts.describes(row_count.saturating_sub(1), max_id)
+            let totals = std::mem::take(&mut totals);
+            let row_count = totals.row_count;
+            if totals.ends_with_sums() {
+                return Some(Err(anyhow!(
+                    "{name}: the last row has the sums of the other rows' ids; delete it"
+                )));
+            } else if let Some((counts, line_number)) = count_line.take()
+                && counts.describes(&totals)
             {
                 return Some(Err(anyhow!(
                     "{name}:{line_number}: the first row ends with the number of the other rows, {}, \
@@ -204,7 +207,7 @@ impl<const N: usize> Table<N> {
     pub fn read_selected_blocks(
         self,
         is_selected: impl Fn(u64) -> bool + Send + 'static,
-    ) -> Box<dyn Iterator<Item = Result<ParsedBlock>> + Send> {
+    ) -> Box<dyn Iterator<Item = Result<ParsedBlock<N>>> + Send> {
         let convert_rows = move |index, rows: &[IdRow<N>]| {
             if !self.accepts_round_ids {
                 check_rounding(&self.name, index, rows)?;
@@ -213,11 +216,9 @@ impl<const N: usize> Table<N> {
             for &row in rows {
                 (self.append_events)(row, &mut events);
             }
-            let other_rows = rows.iter().skip(usize::from(index == 0));
             Ok(ParsedBlock {
                 index,
-                max_id: other_rows.flat_map(|row| row.ids).max().unwrap_or(0),
-                row_count: rows.len() as u64,
+                totals: RowTotals::new(rows, index == 0),
                 events,
             })
         };

@@ -1,15 +1,16 @@
 //! The bridge's messages on standard error.
 
 use std::fmt::Display;
-use std::io::Write;
 
 use rdkafka::ClientContext;
 use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::error::KafkaError;
 
+use crate::output::print_diagnostic;
+
 /// Writes a line with the time to standard error. Unlike `eprintln!`, it survives a closed pipe.
 pub(super) fn print_message(message: impl Display) {
-    _ = writeln!(std::io::stderr(), "{:.0} {message}", jiff::Timestamp::now());
+    print_diagnostic(format_args!("{:.0} {message}", jiff::Timestamp::now()));
 }
 
 pub(super) fn print_warning(message: impl Display) {

@@ -6,7 +6,6 @@ mod processes;
 mod upgrade;
 
 use std::cell::Cell;
-use std::io::Write;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
@@ -40,7 +39,7 @@ const DEMO_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Prints a line. Unlike `println!` it ignores a closed pipe, which must not stop the cluster.
 macro_rules! report {
-    ($($argument:tt)*) => { _ = writeln!(std::io::stdout(), $($argument)*) };
+    ($($argument:tt)*) => { _ = gyre_tools::print_line(format_args!($($argument)*)) };
 }
 
 /// Start or restart a cluster of node processes on this machine

@@ -15,6 +15,7 @@ mod delayed_commands;
 mod deletions;
 mod deploy;
 mod environment;
+mod export_destinations;
 mod exports;
 mod formats;
 mod full_disks;

@@ -10,12 +10,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use gyre_client::{Client, EpochSelector, ExportFormat};
-use tempfile::NamedTempFile;
 use tokio::io::AsyncBufReadExt;
 
 use self::table::Table;
 use self::writer::{CsvWriter, ParquetWriter, extract_io_error};
 use crate::connection::ConnectionArgs;
+use crate::output::print_diagnostic;
+use crate::replacement::Replacement;
+use crate::terminal::DataWriter;
 
 /// How often an export to a file starts before its truncation is an error.
 const MAX_ATTEMPT_COUNT: u32 = 3;
@@ -149,36 +151,29 @@ impl DownloadArgs {
     async fn export_content(&self, content: Content<'_>) -> Result<()> {
         let client = self.connect()?;
         let Some(path) = &self.output else {
-            let is_binary = matches!(content, Content::Table(_, Some(TableFormat::Parquet)));
-            if is_binary && io::stdout().is_terminal() {
-                bail!("cannot write Parquet to a terminal; pass --output");
-            }
-            return self.write_export(&client, content, &mut io::stdout()).await;
+            return self.write_export(&client, content, io::stdout()).await;
         };
         let describe_failure = || format!("cannot write {}", path.display());
         if path.exists() && (!path.is_file() || is_descriptor(path)) {
-            let mut file = File::options()
+            let file = File::options()
                 .append(true)
                 .open(path)
                 .with_context(describe_failure)?;
-            return self.write_export(&client, content, &mut file).await;
+            return self.write_export(&client, content, file).await;
         }
-        let path = resolve_links(path).with_context(describe_failure)?;
-        let directory = path.parent().with_context(describe_failure)?;
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
-            let mut file = tempfile::Builder::new()
-                .make_in(directory, |path| File::create_new(path))
-                .with_context(describe_failure)?;
-            match self.write_export(&client, content, &mut file).await {
-                Ok(()) => {
-                    return persist_durably(file, directory, &path).with_context(describe_failure);
-                }
+            let replacement = Replacement::new(path).with_context(describe_failure)?;
+            match self
+                .write_export(&client, content, replacement.file.try_clone()?)
+                .await
+            {
+                Ok(()) => return replacement.persist().with_context(describe_failure),
                 Err(error)
                     if error.is::<TruncationError>() && attempt_count < MAX_ATTEMPT_COUNT =>
                 {
-                    _ = writeln!(io::stderr(), "{error}; starting it again");
+                    print_diagnostic(format_args!("{error}; starting it again"));
                 }
                 Err(error) => return Err(error),
             }
@@ -196,13 +191,17 @@ impl DownloadArgs {
         &self,
         client: &Client,
         content: Content<'_>,
-        output: &mut (impl Write + Send),
+        output: impl Write + IsTerminal + Send,
     ) -> Result<()> {
+        let output = &mut DataWriter::new(output);
         let (table, format) = match content {
             Content::Lines(format) => return self.copy_lines(client, format, output).await,
             Content::Table(table, format) => (table, format),
         };
         match format.unwrap_or_else(|| self.infer_table_format()) {
+            TableFormat::Parquet if output.is_terminal => {
+                bail!("cannot write Parquet to a terminal; pass --output with a file")
+            }
             TableFormat::Parquet => {
                 let writer = ParquetWriter::new(output, table.get_schema())?;
                 (table.download_rows(client, self.epoch, writer).await).map_err(extract_io_error)
@@ -238,26 +237,4 @@ fn is_descriptor(path: &Path) -> bool {
     let directory = path.parent().and_then(|it| it.canonicalize().ok());
     directory.is_some_and(|directory| directory.starts_with("/proc"))
         || (path.read_link()).is_ok_and(|target| is_descriptor(&path.with_file_name(target)))
-}
-
-/// Returns the absolute path that opening `path` would write, even if no such file exists.
-fn resolve_links(path: &Path) -> io::Result<PathBuf> {
-    match path.canonicalize() {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => match path.read_link() {
-            Ok(target) => resolve_links(&path.with_file_name(target)),
-            Err(_) => std::path::absolute(path),
-        },
-        result => result,
-    }
-}
-
-/// Renames `file` to `path` in `directory`, so that a power loss cannot leave a part of it there.
-pub(super) fn persist_durably(
-    file: NamedTempFile,
-    directory: &Path,
-    path: &Path,
-) -> io::Result<()> {
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    File::open(directory)?.sync_all()
 }

@@ -30,7 +30,7 @@ pub(super) enum Cell<'a> {
     Integer(u64),
     /// Untrusted text.
     Text(&'a str),
-    /// JSON in a text column. No JSON value is a spreadsheet formula.
+    /// Compact JSON in a text column. No JSON value is a spreadsheet formula.
     Json(&'a str),
 }
 
@@ -61,6 +61,26 @@ fn needs_apostrophe(text: &str) -> bool {
         || (["true", "false"].iter()).any(|literal| text.trim().eq_ignore_ascii_case(literal))
 }
 
+/// Returns `text` with an apostrophe wherever a spreadsheet may start a cell that is not text.
+///
+/// One that separates cells by semicolons or tabs ignores the quotes around `text`, so for it each
+/// such character and each line break starts a cell. Removing one apostrophe from each start restores `text`.
+fn insert_apostrophes(text: &str) -> String {
+    let mut cell = String::from(if needs_apostrophe(text) { "'" } else { "" });
+    let mut pieces = text.split_inclusive([';', '\t', '\r', '\n']);
+    cell.extend(pieces.next());
+    for piece in pieces {
+        if piece
+            .trim_start()
+            .starts_with(|character: char| !character.is_alphanumeric())
+        {
+            cell.push('\'');
+        }
+        cell.push_str(piece);
+    }
+    cell
+}
+
 impl<W: Write> TableWriter for CsvWriter<W> {
     fn write_row(&mut self, row: &[Cell]) -> Result<()> {
         let output = &mut self.0;
@@ -68,15 +88,15 @@ impl<W: Write> TableWriter for CsvWriter<W> {
             if index > 0 {
                 output.write_all(b",")?;
             }
-            let (prefix, text) = match *cell {
+            let text = match *cell {
                 Cell::Integer(value) => {
                     output.write_all(itoa::Buffer::new().format(value).as_bytes())?;
                     continue;
                 }
-                Cell::Text(text) if needs_apostrophe(text) => ("'", text),
-                Cell::Text(text) | Cell::Json(text) => ("", text),
+                Cell::Text(text) => insert_apostrophes(text),
+                Cell::Json(json) => json.replace(';', "\\u003b"),
             };
-            write!(output, "\"{prefix}{}\"", text.replace('"', "\"\""))?;
+            write!(output, "\"{}\"", text.replace('"', "\"\""))?;
         }
         Ok(output.write_all(b"\n")?)
     }
@@ -200,12 +220,16 @@ mod tests {
             (Cell::Text("café"), "café"),
             (Cell::Text("a,\"b\"\n"), "a,\"\"b\"\"\n"),
             (Cell::Text("=A"), "'=A"),
-            (Cell::Text("\t@A"), "'\t@A"),
+            (Cell::Text("\t@A"), "'\t'@A"),
             (Cell::Text("'a"), "''a"),
             (Cell::Text("007"), "'007"),
             (Cell::Text("mar1"), "'mar1"),
             (Cell::Text("True"), "'True"),
             (Cell::Json("-1"), "-1"),
+            (Cell::Text("a;b; c\r\nd;"), "a;b; c\r\nd;"),
+            (Cell::Text("a;=A;\t @B\n+C\r-D"), "a;'=A;\t' @B\n'+C\r'-D"),
+            (Cell::Text("a;\"=A\";'b"), "a;'\"\"=A\"\";''b"),
+            (Cell::Json("\"a;=A\""), "\"\"a\\u003b=A\"\""),
         ] {
             let mut output = Vec::new();
             let mut writer = CsvWriter::new(&mut output, SCHEMA).unwrap();

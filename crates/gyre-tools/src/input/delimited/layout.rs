@@ -11,7 +11,7 @@ use super::preamble::{Preamble, split_names};
 use super::spacing::{check_digit_groups, locate_field, may_be_shifted};
 use crate::input::columns::{Columns, IdRow, SAMPLE_ROW_COUNT, Schema, could_be_ids};
 use crate::input::edge_type::{TypeColumns, is_type_name};
-use crate::input::first_row::{CountLine, HEADER_REMEDY, is_numbering};
+use crate::input::summary_rows::{CountLine, HEADER_REMEDY, is_numbering, is_total_label};
 use crate::input::{EdgeListArgs, quote_excerpt};
 
 /// Where the `N` ids of each row are.
@@ -275,7 +275,11 @@ impl<const N: usize> Layout<N> {
                 );
             }
         }
-        Ok(IdRow { ids, is_undirected })
+        Ok(IdRow {
+            ids,
+            is_undirected,
+            has_total_label: is_total_label(fields[0]),
+        })
     }
 
     pub fn parse_ids(&self, fields: &[&[u8]]) -> Result<[u64; N], String> {

@@ -17,7 +17,7 @@ use self::layout::Layout;
 use self::preamble::Preamble;
 use super::blocks::{Block, BlockReader, Framing};
 use super::columns::{Columns, IdRow, Schema};
-use super::first_row::CountLine;
+use super::summary_rows::CountLine;
 use super::{EdgeListArgs, InputSource, quote_excerpt};
 use crate::parallel::map_in_parallel;
 

@@ -6,7 +6,7 @@ use super::fields::{
 };
 use super::skipped::check_text;
 use crate::input::columns::{Columns, normalize_name};
-use crate::input::first_row::is_numbering;
+use crate::input::summary_rows::is_numbering;
 use crate::input::{EdgeListArgs, quote_excerpt};
 
 /// Ten titles and a header.

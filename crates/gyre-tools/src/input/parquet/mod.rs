@@ -237,6 +237,7 @@ impl<const N: usize> ParquetFile<N> {
     fn parse_block(&self, batches: &[RowBatch]) -> Result<Vec<IdRow<N>>> {
         let empty_row = IdRow {
             ids: [0; N],
+            has_total_label: false,
             is_undirected: self.is_undirected,
         };
         let mut rows = Vec::new();

@@ -54,6 +54,8 @@ fn uncertain_columns_are_refused_until_options_select_them() {
         (",fan,idol\n0,70,80\n1,90,60\n", "row index", "fan", "idol"),
         ("pk;fan;idol\n8;70;80\n3;90;60\n", "primary key", "2", "3"),
         ("link,fan,idol\n8,70,80\n3,90,60\n", "ids too", "2", "3"),
+        ("friend_id,user_id\n80,70\n60,90\n", "by its name", "2", "1"),
+        ("node2,node1\n80,70\n60,90\n", "by its name", "2", "1"),
         ("user,age\n70,80\n90,60\n", "by its name", "1", "2"),
         ("actor,movie\n70,80\n90,60\n", "by its name", "1", "2"),
         ("Edge list\n=====\n70 80\n90 60\n", "by its name", "1", "2"),

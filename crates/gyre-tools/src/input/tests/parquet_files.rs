@@ -234,7 +234,7 @@ fn pandas_index_is_a_column() {
     let args = EdgeListArgs::default();
     let read_frame = |names: &[&str], index: &str| read_bytes(&encode_frame(names, index), &args);
     assert_refused(
-        read_frame(&["friend_id", "user_id"], "\"user_id\""),
+        read_frame(&["member", "user_id"], "\"user_id\""),
         &["pandas index"],
     );
     assert_refused(
@@ -303,15 +303,20 @@ fn concatenated_files_are_refused() {
 #[test]
 fn signature_is_awaited_in_a_pipe() {
     let content = encode_parquet(INTEGER_FIELDS, &["1,2"]);
-    // Each read of this socket returns one message, as a read of a slow pipe returns one write.
-    let (reader, writer) = std::os::unix::net::UnixDatagram::pair().unwrap();
-    let mut writer = std::fs::File::from(OwnedFd::from(writer));
-    for chunk in [&content[..2], &content[2..4], &content[4..]] {
-        writer.write_all(chunk).unwrap();
-    }
-    assert_eq!(writer.write(&[]).unwrap(), 0);
-    let mut source = InputSource::new("pipe".to_owned(), OwnedFd::from(reader).into());
-    assert!(source.is_parquet().unwrap());
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    let write_chunks = std::thread::spawn(move || {
+        for chunk in [&content[..2], &content[2..4], &content[4..]] {
+            // Each read must return one chunk.
+            while rustix::io::ioctl_fionread(&writer).unwrap() > 0 {
+                std::thread::sleep(std::time::Duration::from_millis(1));
+            }
+            writer.write_all(chunk).unwrap();
+        }
+    });
+    let source = InputSource::new("pipe".to_owned(), OwnedFd::from(reader).into());
+    let table = Table::open_edges(source, &EdgeListArgs::default()).unwrap();
+    assert_eq!(table.read_events().flat_map(Result::unwrap).count(), 1);
+    write_chunks.join().unwrap();
 }
 
 /// Returns the result of reading a file in which the target `0x5150` has become `changed_id`.

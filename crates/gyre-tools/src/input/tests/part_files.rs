@@ -60,14 +60,12 @@ fn each_part_has_its_own_format_and_header() {
         Vec::from_iter(blocks.flat_map(Result::unwrap)),
         expected_events
     );
-    let expected_suffixes = [
-        "part-1.parquet and 1 more: no row of ids was found",
-        "_logs: skipped, as is every name that starts with _ or .",
-    ];
-    assert_eq!(list.warnings.len(), expected_suffixes.len());
-    for (warning, suffix) in list.warnings.iter().zip(expected_suffixes) {
-        assert!(warning.ends_with(suffix), "{warning}");
-    }
+    let is_expected = |warning: &String| warning.contains("_logs: skipped");
+    assert!(
+        matches!(&list.warnings[..], [warning] if is_expected(warning)),
+        "{:?}",
+        list.warnings
+    );
 }
 
 #[test]
@@ -96,7 +94,10 @@ fn directory_with_a_second_reading_is_refused() {
         &[("xaa", b"target,source\n1,2\n"), ("xab", b"3,4\n")],
         "separately",
     );
-    assert_refused(&[("0", b"a,b\n1,2\n"), ("1", b"b,a\n3,4\n")], "separately");
+    assert_refused(
+        &[("0", b"user,member\n1,2\n"), ("1", b"member,user\n3,4\n")],
+        "separately",
+    );
     assert_refused(
         &[("source=1/0", b"target\n2\n")],
         "partition column \"source\"",

@@ -142,3 +142,18 @@ fn binary_file_is_neither_a_title_nor_a_header() {
         }
     }
 }
+
+#[test]
+fn row_of_sums_is_not_an_edge() {
+    let rows = "Ada,1,2\n".repeat(100_000);
+    let read_with = |last_row| {
+        read_edges(
+            &format!("name,src,dst\n{rows}{last_row}\n"),
+            &EdgeListArgs::default(),
+        )
+    };
+    assert_refused(read_with("Total,100000,200000").map(drop), &["sums"]);
+    for last_row in ["Total,5,6", "Bo,100000,200000"] {
+        assert_eq!(read_with(last_row).unwrap().len(), 100_001);
+    }
+}
