@@ -130,6 +130,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn link_stays_and_its_target_is_written() {
+        let directory = tempfile::tempdir().unwrap();
+        let link = directory.path().join("link");
+        std::os::unix::fs::symlink("target", &link).unwrap();
+        Replacement::new(&link).unwrap().persist().unwrap();
+        assert!(link.is_symlink() && directory.path().join("target").is_file());
+    }
+
+    #[test]
     fn content_has_no_name_until_it_replaces_a_file_and_keeps_its_mode() {
         for (mode, can_link) in [(0o600, true), (0o664, true), (0o640, false)] {
             let directory = tempfile::tempdir().unwrap();

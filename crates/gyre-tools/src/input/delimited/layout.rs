@@ -136,7 +136,7 @@ impl<const N: usize> Layout<N> {
             check_digit_groups(layout.separator, first_row)?;
         }
         let is_described = layout.has_header || layout.declarations != Declarations::default();
-        if N > 1 && !is_described && args.header.is_none() {
+        if N > 1 && !is_described && args.header != Some(false) {
             layout.check_first_row(first_row, &sample[0])?;
         }
         Ok(layout)

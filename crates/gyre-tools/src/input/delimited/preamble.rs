@@ -53,8 +53,10 @@ impl<'a> Preamble<'a> {
             check_file_format(row)?;
             let (separator, number_count) = find_separator(row, columns);
             let mut is_data = number_count > 0 || has_only_numbers(row);
-            let is_first_line =
-                preamble.titles.is_empty() && preamble.declarations.row_count.is_none();
+            let count_fields = |row: &Row| separator.split_fields(row.text).count();
+            let is_first_line = preamble.declarations.row_count.is_none()
+                && first_numeric_row.is_none()
+                && (preamble.titles.iter()).all(|title| count_fields(title) != count_fields(&row));
             if is_data && is_first_line && N > 1 && args.header == Some(true) {
                 // The option applies to all parts, so the line must also prove that it is no edge.
                 let values = parse_integers(

@@ -124,6 +124,10 @@ fn header_option_skips_no_edge() {
         ..EdgeListArgs::default()
     };
     assert_eq!(read_edges("a,b\n1,2\n", &args), Ok(vec![(1, 2)]));
+    assert_eq!(
+        read_edges("Follows\n3,2\n1,2\n2,3\n", &args),
+        Ok(vec![(1, 2), (2, 3)])
+    );
     assert_refused(read_edges("5,6\n1,2\n", &args), &["declares 6 entries"]);
 }
 
