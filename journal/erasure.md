@@ -24,7 +24,7 @@ After a deletion and a prune, the account's id was still in `log/`, `metadata/` 
 - **Summaries** refer to different content at most 128 epochs back. The bound of an erasure is that much earlier than the window alone would give.
 - **Archived objects: overwrite under the same name.** The name has the directory's hash, and successors name it, so a new object would need a second chain. The pruned pages become zeros, and the retained
   commands of the last one follow the object as a frame. Storing them in that page's own range was rejected, because a suffix can compress worse than the whole. Cached directories stay valid.
-  The leader also discards the records that it has collected for the next object. This overwrites the only copy, so plain pruning does not do it.
+  The leader also discards the records that it has collected for the next object. This overwrote the only copy, [lost input](bugs/erasure-destroys-archived-input.md), and was [replaced](archive-replacements.md).
 - **Nodes keep no state about it,** so its driver polls, and a restart repeats a node's part. A request joins a running one with a later epoch, because two drivers would otherwise restart each other.
 
 With 20 million edges on three nodes, a window of 100 epochs and 15,000 events/s, the command took 44 s on an overloaded machine, about half of it for the snapshot. No event was refused.

@@ -35,9 +35,12 @@ pub enum ArchiveError {
     Shared(String),
     /// An object with pruned records is not in this cluster's chain, so the cluster does not change it.
     #[error(
-        "object {0} holds pruned epochs, but is an abandoned upload or belongs to a copy of the cluster; delete it unless a copy needs it"
+        "object {0} holds pruned epochs, but may belong to a copy of the cluster; delete it unless a copy needs it"
     )]
     Unowned(String),
+    /// One of this cluster's objects has pruned records after an erasure.
+    #[error("object {0} still holds pruned epochs; repeat the erasure")]
+    Unerased(String),
     /// A task timed out or could not run, or an object has an unknown format version.
     #[error(transparent)]
     Io(#[from] std::io::Error),

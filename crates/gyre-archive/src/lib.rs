@@ -6,10 +6,15 @@
 //!
 //! The archive has the only copy of its records. So a node changes only the store that has the
 //! cluster's [`ArchiveId`], and deletes only objects of its own chains that no copy of the cluster needs.
+//! No object is ever overwritten: each name is sent in one request, and an erasure writes a replacement.
 //!
 //! No method blocks: each starts a [`Task`] that a sans-I/O service can poll.
 
 mod error;
+#[cfg(feature = "injected-bugs")]
+pub mod faulty_store;
+#[cfg(feature = "injected-bugs")]
+mod in_place_erasure;
 mod listing;
 mod location;
 mod markers;
@@ -17,7 +22,7 @@ mod object;
 mod partition;
 mod s3;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,11 +30,12 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use gyre_log::Epoch;
-use gyre_log::partition::{ArchivePage, ObjectId, RecordPage, RecordRange};
+use gyre_log::partition::{ArchiveChain, ArchivePage, ObjectId, RecordPage, RecordRange};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 
 pub use self::error::ArchiveError;
@@ -38,7 +44,7 @@ pub use self::location::Location;
 pub use self::markers::DirectoryMarker;
 use self::markers::Markers;
 pub use self::object::MAX_OBJECT_BYTES;
-use self::partition::{PartitionArchive, is_pruned};
+use self::partition::PartitionArchive;
 
 /// The time after which a task fails, so that tasks cannot pile up during an outage.
 const TASK_TIMEOUT: Duration = Duration::from_secs(120);
@@ -47,8 +53,44 @@ const TASK_TIMEOUT: Duration = Duration::from_secs(120);
 const PARTITION_PREFIX: &str = "partition-";
 
 /// Identifies the store that has the archive of one history. The store has an object of this name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchiveId(pub u64);
+
+/// Orders the updates of one partition. When an update starts, every object with an earlier token is
+/// committed or never will be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FencingToken {
+    /// The term of the partition's leader.
+    pub term: u64,
+    /// The leader's monotonic clock.
+    pub started_at: Duration,
+}
+
+/// What a partition's leader knows when it starts an update of the archive.
+#[derive(Clone, Copy, Debug)]
+pub struct UpdateScope {
+    /// The update fails if the store lacks this id.
+    pub archive_id: ArchiveId,
+    /// The partition.
+    pub partition: usize,
+    /// The committed objects. No proposal may be about to change them.
+    pub chain: Option<ArchiveChain>,
+    /// The epochs before this one are pruned.
+    pub first_epoch: Epoch,
+    /// Differs in every update.
+    pub token: FencingToken,
+}
+
+/// An object that a leader has just written, so that only the leader's store can have it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FreshObject {
+    /// The next head of the chain.
+    Head(ObjectId),
+    /// The chain's next replacement.
+    Replacement(ObjectId),
+    /// Holds only the token of an erasure that needs no replacement.
+    Probe(FencingToken),
+}
 
 /// An operation in progress. Dropping it does not cancel the operation.
 pub struct Task<T>(BoxFuture<'static, Result<T, ArchiveError>>);
@@ -63,6 +105,8 @@ impl<T> Task<T> {
 /// The archived objects of one cluster.
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
+    /// The same store, without retries or bulk requests.
+    plain_store: Arc<dyn ObjectStore>,
     /// The same store.
     pages: Arc<dyn PageSource>,
     root: Path,
@@ -91,6 +135,7 @@ impl Archive {
         let (store, root) = (Arc::new(store), prefix.join(cluster_name));
         Ok(Self {
             markers: Some(Arc::new(Markers::new(store.clone(), root.clone(), None, 0))),
+            plain_store: Arc::new(s3::create_plain_store(url)?),
             pages: store.clone(),
             store,
             root,
@@ -101,8 +146,12 @@ impl Archive {
 
     /// Returns an empty, deterministic archive in memory, for simulations.
     pub fn create_in_memory() -> Self {
-        let store = Arc::new(InMemory::new());
+        Self::wrap_store(Arc::new(InMemory::new()))
+    }
+
+    fn wrap_store(store: Arc<impl ObjectStore + PageSource>) -> Self {
         Self {
+            plain_store: store.clone(),
             pages: store.clone(),
             store,
             root: Path::default(),
@@ -134,146 +183,150 @@ impl Archive {
         self.markers.is_none().then_some(ArchiveId(0))
     }
 
+    /// Returns a task that fails unless this store has `previous_id`, and most of the `members` use it.
+    pub fn check_location(&self, previous_id: Option<ArchiveId>, members: Vec<u32>) -> Task<()> {
+        let markers = self.markers.clone();
+        let check = async move {
+            match markers {
+                Some(markers) => markers.check_majority(&members).await,
+                None => Ok(()),
+            }
+        };
+        match previous_id {
+            Some(previous_id) => self.start_update(previous_id, check),
+            None => self.start_task(check),
+        }
+    }
+
     /// Stores `id`, so that the cluster can commit it.
     ///
-    /// The task fails unless most of the `member_count` nodes use this store, and it has `previous_id`
-    /// and those of the partitions' `heads` that are not pruned before `first_epoch`.
+    /// The task fails if the store lacks the head or the replacement of any partition in `chains`, unless
+    /// pruning before `first_epoch` covers that object.
     pub fn store_id(
         &self,
         id: ArchiveId,
-        previous_id: Option<ArchiveId>,
-        member_count: usize,
-        heads: impl IntoIterator<Item = (usize, ObjectId)>,
+        chains: impl IntoIterator<Item = (usize, ArchiveChain)>,
         first_epoch: Epoch,
     ) -> Task<()> {
-        let heads = heads.into_iter();
-        let heads =
-            Vec::from_iter(heads.map(|(partition, head)| (self.get_partition(partition), head)));
-        let (store, markers) = (Arc::clone(&self.store), self.markers.clone());
-        let path = self.build_id_path(id);
-        let update = async move {
-            for (archive, head) in heads {
-                archive.list_ancestors(head, first_epoch).await?;
-            }
-            if let Some(markers) = markers {
-                markers.check_majority(member_count).await?;
+        let chains = chains.into_iter();
+        let chains =
+            Vec::from_iter(chains.map(|(partition, chain)| (self.get_partition(partition), chain)));
+        let (store, path) = (Arc::clone(&self.store), self.build_id_path(id));
+        self.start_task(async move {
+            for (archive, chain) in chains {
+                archive.check_newest_objects(chain, first_epoch).await?;
             }
             store
                 .put(&path, "the id of a Gyre archive\n".into())
                 .await?;
             Ok(())
-        };
-        match previous_id {
-            Some(previous_id) => self.start_update(previous_id, update),
-            None => self.start_task(update),
-        }
+        })
     }
 
-    /// Stores `pages` as the object after `previous`, and verifies it by reading it back. Returns
-    /// its id and its length in bytes.
+    /// Stores `pages` as the object after the head, and verifies it by reading it back. Returns it with its
+    /// length in bytes.
     ///
-    /// The task fails if the store lacks `archive_id`, or a `previous` that pruning before `first_epoch`
-    /// does not cover.
+    /// The task fails if the store lacks a head that is not pruned.
     ///
     /// # Panics
     ///
     /// Panics if `pages` is empty.
     pub fn upload_object(
         &self,
-        archive_id: ArchiveId,
-        partition: usize,
-        previous: Option<ObjectId>,
-        first_epoch: Epoch,
+        scope: UpdateScope,
         pages: Vec<ArchivePage>,
-    ) -> Task<(ObjectId, u64)> {
+    ) -> Task<(FreshObject, u64)> {
+        let partition = scope.partition;
         assert!(!pages.is_empty(), "pages of partition {partition} is empty");
         let archive = self.get_partition(partition);
-        self.start_update(archive_id, async move {
-            archive
-                .upload_object(archive_id, previous, first_epoch, pages)
-                .await
+        self.start_update(scope.archive_id, async move {
+            let (id, byte_count) = archive.upload_head(scope, &pages).await?;
+            Ok((FreshObject::Head(id), byte_count))
         })
     }
 
-    /// Returns a task that fails unless the store has the object `id`, which any node may have uploaded.
-    pub fn find_uploaded_object(&self, partition: usize, id: ObjectId) -> Task<()> {
-        let archive = self.get_partition(partition);
-        self.start_task(async move { archive.find_uploaded_object(id).await })
+    /// Stores the retained records of the object that also has pruned ones as a new, verified object.
+    /// Without such an object, it stores a probe. Returns either with its length in bytes.
+    ///
+    /// The task fails if a copy of the cluster has used the store too.
+    pub fn prepare_erasure(&self, scope: UpdateScope) -> Task<(FreshObject, u64)> {
+        let (archive, markers) = (self.get_partition(scope.partition), self.markers.clone());
+        let (store, path) = (
+            Arc::clone(&self.store),
+            self.build_probe_path(scope.partition),
+        );
+        self.start_update(scope.archive_id, async move {
+            if let Some(markers) = markers.filter(|_| scope.chain.is_some()) {
+                markers.check_exclusive_use().await?;
+            }
+            if let Some((id, byte_count)) = archive.upload_replacement(scope).await? {
+                return Ok((FreshObject::Replacement(id), byte_count));
+            }
+            store.put(&path, format_probe(scope.token).into()).await?;
+            Ok((FreshObject::Probe(scope.token), 0))
+        })
     }
 
-    /// Reads the first page of `range` from the chain of objects that ends with `head`.
+    /// Returns a task that fails unless the store has `object`, which any node may have written.
+    pub fn find_fresh_object(&self, partition: usize, object: FreshObject) -> Task<()> {
+        let archive = self.get_partition(partition);
+        let (store, path) = (Arc::clone(&self.store), self.build_probe_path(partition));
+        self.start_task(async move {
+            match object {
+                FreshObject::Head(id) | FreshObject::Replacement(id) => {
+                    archive.find_uploaded_object(id).await
+                }
+                FreshObject::Probe(token) => match read_object(&*store, &path).await? {
+                    Some(contents) if contents == format_probe(token) => Ok(()),
+                    _ => Err(ArchiveError::Missing(path.into())),
+                },
+            }
+        })
+    }
+
+    /// Tries, in the background, to delete `object`, which this node has written and will never propose.
+    pub fn discard_fresh_object(&self, partition: usize, object: FreshObject) {
+        if let FreshObject::Head(id) | FreshObject::Replacement(id) = object {
+            let archive = self.get_partition(partition);
+            let mut task = self.start_task(async move { archive.delete_objects(&[id]).await });
+            // A task in memory runs when it is polled. After a failure, pruning deletes the object.
+            _ = task.take_result();
+        }
+    }
+
+    /// Reads the first page of `range` from the objects of `chain`.
     pub fn read_page(
         &self,
         partition: usize,
-        head: ObjectId,
+        chain: ArchiveChain,
         range: RecordRange,
     ) -> Task<RecordPage> {
         let archive = self.get_partition(partition);
-        self.start_task(async move { archive.read_page(head, range).await })
+        self.start_task(async move { archive.read_page(chain, range).await })
     }
 
-    /// Deletes the objects of the chain of `head` that no read from `first_epoch` on needs, and returns
-    /// their number.
+    /// Deletes this cluster's objects that have pruned records and that no read needs, and returns their
+    /// number.
     ///
-    /// The task fails if the store lacks `archive_id`, or a copy of the cluster has used it too.
-    pub fn prune_objects(
-        &self,
-        archive_id: ArchiveId,
-        partition: usize,
-        head: ObjectId,
-        first_epoch: Epoch,
-    ) -> Task<u64> {
-        let (archive, markers) = (self.get_partition(partition), self.markers.clone());
-        self.start_update(archive_id, async move {
-            let ids = archive.list_pruned_objects(head, first_epoch).await?;
-            if let Some(markers) = markers.filter(|_| !ids.is_empty()) {
-                markers.check_exclusive_use().await?;
-            }
-            archive.delete_objects(&ids).await?;
-            Ok(ids.len() as u64)
+    /// The task fails if a copy of the cluster has used the store too.
+    pub fn prune_objects(&self, scope: UpdateScope) -> Task<u64> {
+        let (archive, markers) = (self.get_partition(scope.partition), self.markers.clone());
+        self.start_update(scope.archive_id, async move {
+            archive.prune_objects(scope, markers.as_deref()).await
         })
     }
 
-    /// Like [`Self::prune_objects`], but also rewrites the objects that mix pruned and retained records.
-    ///
-    /// The task also fails if an object outside the chain of `head` has pruned records.
-    pub fn erase_records(
-        &self,
-        archive_id: ArchiveId,
-        partition: usize,
-        head: ObjectId,
-        first_epoch: Epoch,
-    ) -> Task<u64> {
-        let (archive, markers) = (self.get_partition(partition), self.markers.clone());
-        self.start_update(archive_id, async move {
-            if let Some(markers) = markers {
-                markers.check_exclusive_use().await?;
-            }
-            let (own_ids, other_ids) = archive.classify_objects(head).await?;
-            let list_first_objects = |ids: &[ObjectId]| {
-                let retained_ids = ids.iter().filter(|&&id| !is_pruned(id, first_epoch));
-                let hashes: HashSet<_> = retained_ids.map(|id| id.hash).collect();
-                Vec::from_iter(
-                    (ids.iter().copied()).filter(|id| !hashes.contains(&id.previous_hash)),
-                )
-            };
-            let (pruned_ids, mixed_ids): (Vec<_>, _) = (list_first_objects(&own_ids).into_iter())
-                .partition(|&id| is_pruned(id, first_epoch));
-            archive.delete_objects(&pruned_ids).await?;
-            for id in mixed_ids {
-                if let Some(object) = archive.read_erased_object(id, first_epoch).await? {
-                    archive.put_object(id, object).await?;
-                }
-            }
-            for id in list_first_objects(&other_ids) {
-                if is_pruned(id, first_epoch)
-                    || archive.read_erased_object(id, first_epoch).await?.is_some()
-                {
-                    return Err(ArchiveError::Unowned(archive.build_path(id).into()));
-                }
-            }
-            Ok(pruned_ids.len() as u64)
+    /// Like [`Self::prune_objects`], but the task then fails if any stored object has a pruned record.
+    /// The replacement from [`Self::prepare_erasure`] must be committed.
+    pub fn finish_erasure(&self, scope: UpdateScope) -> Task<u64> {
+        let (archive, markers) = (self.get_partition(scope.partition), self.markers.clone());
+        self.start_update(scope.archive_id, async move {
+            archive.finish_erasure(scope, markers.as_deref()).await
         })
+    }
+
+    fn build_probe_path(&self, partition: usize) -> Path {
+        self.root.clone().join("probes").join(partition.to_string())
     }
 
     fn build_id_path(&self, id: ArchiveId) -> Path {
@@ -304,6 +357,7 @@ impl Archive {
                 .join(format!("{PARTITION_PREFIX}{partition}"));
             Arc::new(PartitionArchive::new(
                 Arc::clone(&self.store),
+                Arc::clone(&self.plain_store),
                 Arc::clone(&self.pages),
                 directory,
             ))
@@ -334,6 +388,10 @@ impl Drop for Archive {
             runtime.shutdown_background();
         }
     }
+}
+
+fn format_probe(FencingToken { term, started_at }: FencingToken) -> String {
+    format!("an erasure in term {term} at {started_at:?}\n")
 }
 
 /// Returns the object at `path`, or `None` if there is none.

@@ -8,7 +8,7 @@
 //! process, and a node that finds another's contents stores them as a second marker.
 //!
 //! With its marker, a node stores a vote for this store. A move copies both, so votes count only for
-//! the generation of the URL in which they were stored.
+//! the generation of the URL in which they were stored. A vote is named by the node's id, which outlasts a wiped disk.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -32,6 +32,8 @@ const DELETION_DELAY: Duration = Duration::from_secs(12);
 /// Identifies one instance of a node's data directory.
 #[derive(Clone, Debug)]
 pub struct DirectoryMarker {
+    /// The id of the directory's node.
+    pub node_id: u32,
     /// The same in all copies of the directory, and different in all other directories.
     pub directory_id: u64,
     /// Whether the directory is older than `directory_id`, so that its copies may have other ids.
@@ -101,11 +103,13 @@ impl Markers {
         }
     }
 
-    /// Fails unless most of the `member_count` nodes use this store and prefix in this generation.
-    pub async fn check_majority(&self, member_count: usize) -> Result<(), ArchiveError> {
+    /// Fails unless most of the `members` use this store and prefix in this generation.
+    pub async fn check_majority(&self, members: &[u32]) -> Result<(), ArchiveError> {
         self.refresh_own_marker().await?;
         let votes = self.store.list(Some(&self.build_vote_prefix()));
-        let vote_count = votes.try_collect::<Vec<_>>().await?.len();
+        let paths: HashSet<_> = votes.map_ok(|vote| vote.location).try_collect().await?;
+        let has_voted = |node_id: &&u32| paths.contains(&self.build_vote_path(**node_id));
+        let (vote_count, member_count) = (members.iter().filter(has_voted).count(), members.len());
         if 2 * vote_count > member_count {
             return Ok(());
         }
@@ -120,6 +124,10 @@ impl Markers {
 
     fn build_vote_prefix(&self) -> Path {
         (self.root.clone().join("votes")).join(self.generation.to_string())
+    }
+
+    fn build_vote_path(&self, node_id: u32) -> Path {
+        self.build_vote_prefix().join(format!("node-{node_id}"))
     }
 
     /// Returns the number of markers, and the number of distinct directory ids among them.
@@ -142,7 +150,7 @@ impl Markers {
         let machine_text = format!("{}machine {:016x}\n", marker.instance, marker.machine_id);
         let contents = format!("{machine_text}process {:016x}\n", marker.process_nonce);
         let path = self.build_prefix().join(marker.format_name(instance));
-        let vote_path = (self.build_vote_prefix()).join(format!("{:016x}", marker.directory_id));
+        let vote_path = self.build_vote_path(marker.node_id);
         if let Some(stored) = read_object(&*self.store, &path).await? {
             let is_foreign = match *stored_at {
                 Some(time) if stored == contents => {

@@ -5,8 +5,10 @@
 //! and verified alone. The name is `PREFIX/CLUSTER_ID/partition-P/END_INDEX-END_EPOCH-HASH-PREVIOUS_HASH`.
 //! The directory also names recent predecessors, which lead a reader past a missing object.
 //!
-//! An erasure overwrites the first pages with zeros, and appends what it retains of the last of them as
-//! a [`Remainder`]. The name, the directory and the other pages stay valid.
+//! It ends with the object's [`Origin`], so no two uploads have the same name.
+//!
+//! Release 0.4.0 erased an object in place: it overwrote the first pages with zeros, and appended what
+//! it retained of the last of them as a [`Remainder`].
 
 use std::ops::Range;
 
@@ -17,11 +19,11 @@ use gyre_log::partition::{ArchivePage, LogPosition, ObjectId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::ArchiveError;
+use crate::{ArchiveError, ArchiveId, FencingToken};
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYRE_OBJ",
-    version: 5,
+    version: 6,
 };
 
 /// The largest target length of an object. It bounds the number of pages.
@@ -36,6 +38,18 @@ pub(crate) struct Directory {
     /// The hashes of the preceding objects, newest first.
     pub ancestor_hashes: Vec<u64>,
     pub entries: Vec<PageEntry>,
+    /// A suffix of the encoding, which versions before 6 lack.
+    #[serde(skip)]
+    pub origin: Option<Origin>,
+}
+
+/// Identifies the one request that stores an object.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    pub archive_id: ArchiveId,
+    pub token: FencingToken,
+    /// Counts the requests with the same `token`.
+    pub attempt_index: u8,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,16 +58,16 @@ pub(crate) struct PageEntry {
     pub end: LogPosition,
     /// Counted from the end of the directory in the object, and from its start after decoding.
     pub byte_range: Range<u64>,
-    hash: u64,
+    pub hash: u64,
 }
 
-/// The retained commands of the last page that an erasure has overwritten.
+/// The retained commands of the last page that release 0.4.0 has overwritten.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Remainder {
     /// The `hash` of that page's entry.
-    page_hash: u64,
-    first_index: u64,
-    compressed_bytes: Vec<u8>,
+    pub page_hash: u64,
+    pub first_index: u64,
+    pub compressed_bytes: Vec<u8>,
 }
 
 impl Directory {
@@ -74,41 +88,43 @@ impl Directory {
     }
 }
 
-/// Erases the commands that no read from `first_epoch` on needs from `object`, which is the whole object `id`
-/// and ends after them. Returns whether it had any.
-pub(crate) fn erase_pruned_commands(
+/// What the reads from one epoch on need of an object.
+pub(crate) struct RetainedContents {
+    pub ancestor_hashes: Vec<u64>,
+    pub pages: Vec<ArchivePage>,
+    /// Whether the object holds further commands.
+    pub has_pruned_commands: bool,
+}
+
+/// Returns what the reads from `first_epoch` on need of `object`, which is the whole object `id`. Every
+/// returned byte is verified.
+pub(crate) fn decode_retained_contents(
     id: ObjectId,
-    object: &mut Vec<u8>,
+    object: &[u8],
     first_epoch: Epoch,
-) -> Result<bool, ArchiveError> {
+) -> Result<RetainedContents, ArchiveError> {
     let create_error = || ArchiveError::Corrupt(format_name(id));
     let directory = decode_directory(id, object)?;
-    let end_offset = directory.get_end_offset() as usize;
-    let remainder = directory.decode_remainder(object.get(end_offset..).ok_or_else(create_error)?);
-    let entry = (directory.entries.iter()).find(|entry| entry.end.epoch >= first_epoch);
-    let entry = entry.ok_or_else(create_error)?;
-    let byte_range = entry.byte_range.start as usize..entry.byte_range.end as usize;
-    let (mut page, has_earlier_pages) = match remainder {
-        Some(page) if page.end.index >= entry.end.index => (page, false),
-        _ => (
-            (entry.decode_page(&object[byte_range.clone()])).ok_or_else(create_error)?,
-            entry.first_index > directory.entries[0].first_index,
-        ),
-    };
-    if !page.remove_pruned_commands(first_epoch)? && !has_earlier_pages {
-        return Ok(false);
+    let suffix = object.get(directory.get_end_offset() as usize..);
+    let mut remainder = directory.decode_remainder(suffix.ok_or_else(create_error)?);
+    let erased_index = remainder.as_ref().map_or(0, |page| page.end.index);
+    let (mut pages, mut has_pruned_commands) = (Vec::new(), false);
+    for entry in (directory.entries.iter()).filter(|entry| entry.end.index >= erased_index) {
+        let remainder = remainder.take();
+        if entry.end.epoch < first_epoch {
+            has_pruned_commands = true;
+            continue;
+        }
+        let bytes = &object[entry.byte_range.start as usize..entry.byte_range.end as usize];
+        let mut page = (remainder.or_else(|| entry.decode_page(bytes))).ok_or_else(create_error)?;
+        has_pruned_commands |= page.remove_pruned_commands(first_epoch)?;
+        pages.push(page);
     }
-    let remainder = Remainder {
-        page_hash: entry.hash,
-        first_index: page.first_index,
-        compressed_bytes: lz4_flex::block::compress_prepend_size(&page.bytes),
-    };
-    object.truncate(end_offset);
-    object[directory.entries[0].byte_range.start as usize..byte_range.end].fill(0);
-    append_frame_with(object, |buffer| {
-        postcard::to_extend(&remainder, buffer).expect("serializing to a Vec cannot fail");
-    });
-    Ok(true)
+    Ok(RetainedContents {
+        ancestor_hashes: directory.ancestor_hashes,
+        pages,
+        has_pruned_commands,
+    })
 }
 
 /// Names sort in log order.
@@ -135,8 +151,9 @@ pub(crate) fn parse_name(name: &str) -> Option<ObjectId> {
 }
 
 pub(crate) fn encode_object(
-    mut ancestor_hashes: Vec<u64>,
-    pages: Vec<ArchivePage>,
+    origin: Option<Origin>,
+    ancestor_hashes: &[u64],
+    pages: &[ArchivePage],
 ) -> (ObjectId, Vec<u8>) {
     let (mut entries, mut body) = (Vec::new(), Vec::new());
     for page in pages {
@@ -149,15 +166,18 @@ pub(crate) fn encode_object(
         });
         body.extend(bytes);
     }
-    ancestor_hashes.truncate(MAX_ANCESTOR_COUNT);
     let directory = Directory {
-        ancestor_hashes,
+        ancestor_hashes: Vec::from_iter(ancestor_hashes.iter().copied().take(MAX_ANCESTOR_COUNT)),
         entries,
+        origin,
     };
     let mut object = Vec::new();
     append_frame_with(&mut object, |buffer| {
         FORMAT.append_header(buffer);
-        postcard::to_extend(&directory, buffer).expect("serializing to a Vec cannot fail");
+        postcard::to_extend(&directory, &mut *buffer).expect("serializing to a Vec cannot fail");
+        if let Some(origin) = &directory.origin {
+            postcard::to_extend(origin, buffer).expect("serializing to a Vec cannot fail");
+        }
     });
     assert!(
         object.len() as u64 <= MAX_DIRECTORY_BYTES,
@@ -183,7 +203,11 @@ pub(crate) fn decode_directory(id: ObjectId, prefix: &[u8]) -> Result<Directory,
         return Err(create_error());
     }
     let payload = FORMAT.strip_compatible_header(2, name.as_ref(), payload)?;
-    let mut directory: Directory = postcard::from_bytes(payload).map_err(|_| create_error())?;
+    let (mut directory, suffix): (Directory, _) =
+        postcard::take_from_bytes(payload).map_err(|_| create_error())?;
+    if !suffix.is_empty() {
+        directory.origin = Some(postcard::from_bytes(suffix).map_err(|_| create_error())?);
+    }
     for PageEntry { byte_range, .. } in &mut directory.entries {
         *byte_range = byte_range.start + length as u64..byte_range.end + length as u64;
     }

@@ -1,26 +1,31 @@
 //! The objects of one partition.
 
-use std::collections::{HashMap, HashSet};
+mod cleanup;
+mod upload;
+
+use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::TryStreamExt;
 use gyre_log::Epoch;
-use gyre_log::partition::{ArchivePage, ObjectId, RecordPage, RecordRange};
+use gyre_log::partition::{ArchiveChain, ObjectId, RecordPage, RecordRange};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 
 use crate::listing::{Listing, PageSource};
 use crate::object::{
-    Directory, MAX_ANCESTOR_COUNT, MAX_DIRECTORY_BYTES, decode_directory, encode_object,
-    erase_pruned_commands, format_name, parse_name,
+    Directory, MAX_DIRECTORY_BYTES, RetainedContents, decode_directory, decode_retained_contents,
+    format_name, parse_name,
 };
-use crate::{ArchiveError, ArchiveId, MAX_OBJECT_BYTES, detect_missing_object};
+use crate::{ArchiveError, MAX_OBJECT_BYTES, detect_missing_object, read_object};
 
 pub(crate) struct PartitionArchive {
     store: Arc<dyn ObjectStore>,
+    /// The same store, without retries or bulk requests.
+    plain_store: Arc<dyn ObjectStore>,
     pages: Arc<dyn PageSource>,
     prefix: Path,
     /// The known objects of the committed chain, oldest first. Concurrent readers share one listing.
@@ -28,13 +33,19 @@ pub(crate) struct PartitionArchive {
     /// The directory of the object that was read last. Reads are mostly sequential.
     last_directory: Mutex<Option<(ObjectId, Arc<Directory>)>>,
     /// An unfinished listing, with the newest committed object at its start.
-    full_listing: futures::lock::Mutex<Option<(ObjectId, Listing)>>,
+    full_listing: futures::lock::Mutex<Option<(Option<ObjectId>, Listing)>>,
 }
 
 impl PartitionArchive {
-    pub fn new(store: Arc<dyn ObjectStore>, pages: Arc<dyn PageSource>, prefix: Path) -> Self {
+    pub fn new(
+        store: Arc<dyn ObjectStore>,
+        plain_store: Arc<dyn ObjectStore>,
+        pages: Arc<dyn PageSource>,
+        prefix: Path,
+    ) -> Self {
         Self {
             store,
+            plain_store,
             pages,
             prefix,
             chain: Default::default(),
@@ -47,53 +58,6 @@ impl PartitionArchive {
         self.prefix.clone().join(format_name(id))
     }
 
-    /// Returns the hashes that the successor of `head` names, newest first. Fails if the store lacks
-    /// `head`, which is the sign of an incomplete copy, unless pruning before `first_epoch` covers it.
-    pub async fn list_ancestors(
-        &self,
-        head: ObjectId,
-        first_epoch: Epoch,
-    ) -> Result<Vec<u64>, ArchiveError> {
-        let mut hashes = vec![head.hash];
-        if !is_pruned(head, first_epoch) {
-            match self.fetch_directory(head).await {
-                Err(ArchiveError::Corrupt(_)) => hashes.push(head.previous_hash),
-                Err(ArchiveError::Missing(name)) => return Err(ArchiveError::MissingHead(name)),
-                result => hashes.extend(result?.ancestor_hashes),
-            }
-        }
-        Ok(hashes)
-    }
-
-    pub async fn upload_object(
-        &self,
-        archive_id: ArchiveId,
-        previous: Option<ObjectId>,
-        first_epoch: Epoch,
-        pages: Vec<ArchivePage>,
-    ) -> Result<(ObjectId, u64), ArchiveError> {
-        let ancestor_hashes = match previous {
-            Some(previous) => self.list_ancestors(previous, first_epoch).await?,
-            // With `archive_id` in the first hash, two histories with equal records share no object.
-            None => vec![0, archive_id.0],
-        };
-        let (id, bytes) = encode_object(ancestor_hashes, pages);
-        let byte_count = bytes.len() as u64;
-        self.put_object(id, bytes).await?;
-        Ok((id, byte_count))
-    }
-
-    /// Stores `bytes` as the object `id`, and reads them back.
-    pub async fn put_object(&self, id: ObjectId, bytes: Vec<u8>) -> Result<(), ArchiveError> {
-        let (path, payload) = (self.build_path(id), object_store::PutPayload::from(bytes));
-        self.store.put(&path, payload.clone()).await?;
-        let stored_bytes = self.store.get(&path).await?.bytes().await?;
-        if payload.as_ref() != [stored_bytes] {
-            return Err(ArchiveError::Corrupt(path.into()));
-        }
-        Ok(())
-    }
-
     pub async fn find_uploaded_object(&self, id: ObjectId) -> Result<(), ArchiveError> {
         let path = self.build_path(id);
         let result = self.store.get_range(&path, 0..1).await;
@@ -103,25 +67,44 @@ impl PartitionArchive {
 
     pub async fn read_page(
         &self,
-        head: ObjectId,
+        chain: ArchiveChain,
         range: RecordRange,
     ) -> Result<RecordPage, ArchiveError> {
-        match self.read_from_chain(head, range).await {
-            Err(ArchiveError::Missing(_)) => {
-                // The operator may have restored the object since the cached listing.
-                self.chain.lock().await.clear();
-                self.read_from_chain(head, range).await
-            }
-            result => result,
+        self.retry_read(|| self.read_from_chain(chain, range)).await
+    }
+
+    /// Repeats `read` once if it finds an object missing or corrupt. The reply may have been corrupt, or
+    /// the operator may have restored the object since the cached listing.
+    async fn retry_read<T, F: Future<Output = Result<T, ArchiveError>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<T, ArchiveError> {
+        match read().await {
+            Err(ArchiveError::Missing(_)) => self.chain.lock().await.clear(),
+            Err(ArchiveError::Corrupt(_)) => {}
+            result => return result,
         }
+        read().await
+    }
+
+    /// Reads the whole object `id`, and returns what the reads from `first_epoch` on need of it.
+    async fn read_retained_contents(
+        &self,
+        id: ObjectId,
+        first_epoch: Epoch,
+    ) -> Result<RetainedContents, ArchiveError> {
+        let path = self.build_path(id);
+        let object = read_object(&*self.store, &path).await?;
+        let object = object.ok_or_else(|| ArchiveError::Missing(path.into()))?;
+        decode_retained_contents(id, &object, first_epoch)
     }
 
     async fn read_from_chain(
         &self,
-        head: ObjectId,
+        chain: ArchiveChain,
         range: RecordRange,
     ) -> Result<RecordPage, ArchiveError> {
-        let id = self.find_object(head, range).await?;
+        let id = (self.find_object(chain, |id| range.starts_before(id.end))).await?;
         // If the object lacks the start of `range`, its predecessor is missing.
         let create_error =
             || ArchiveError::Missing(format!("{}/*-*-{:016x}-*", self.prefix, id.previous_hash));
@@ -146,23 +129,26 @@ impl PartitionArchive {
         page.read_records(range)?.ok_or_else(create_error)
     }
 
-    /// Returns the first stored object of the chain that ends after the start of `range`, or `head`.
+    /// Returns the first stored object of `committed` that `is_needed`, or its head. That predicate must
+    /// hold for all later objects too.
     async fn find_object(
         &self,
-        head: ObjectId,
-        range: RecordRange,
+        committed: ArchiveChain,
+        is_needed: impl Fn(ObjectId) -> bool,
     ) -> Result<ObjectId, ArchiveError> {
-        let mut chain = self.chain.lock().await;
+        if let Some(id) = committed.replacement.filter(|&id| is_needed(id)) {
+            return Ok(id);
+        }
+        let (head, mut chain) = (committed.head, self.chain.lock().await);
         let last_known = chain.last().copied();
-        if last_known.is_none_or(|id| !range.starts_before(id.end) && id.end.index < head.end.index)
-        {
+        if last_known.is_none_or(|id| !is_needed(id) && id.end.index < head.end.index) {
             let stored_ids = match last_known {
                 Some(id) => self.list_objects(id).await?,
-                None => self.list_all_objects(head).await?,
+                None => self.list_all_objects(Some(head)).await?,
             };
             chain.extend(self.follow_chain(head, stored_ids).await?.into_iter().rev());
         }
-        let index = chain.partition_point(|id| !range.starts_before(id.end));
+        let index = chain.partition_point(|&id| !is_needed(id));
         Ok(chain.get(index).copied().unwrap_or(head))
     }
 
@@ -227,78 +213,24 @@ impl PartitionArchive {
     }
 
     /// Returns at least the stored objects up to `head`. It continues the listing of a failed or dropped call.
-    async fn list_all_objects(&self, head: ObjectId) -> Result<Vec<ObjectId>, ArchiveError> {
+    async fn list_all_objects(
+        &self,
+        head: Option<ObjectId>,
+    ) -> Result<Vec<ObjectId>, ArchiveError> {
         let mut full_listing = self.full_listing.lock().await;
+        full_listing.take_if(|(listed_head, _)| listed_head.is_none() && head.is_some());
         let (listed_head, listing) = full_listing.get_or_insert((head, Listing::default()));
         let mut ids = listing.read_to_end(&*self.pages, &self.prefix).await?;
         let listed_head = *listed_head;
         *full_listing = None;
-        if listed_head.end.index < head.end.index {
+        if let Some((listed_head, head)) = listed_head.zip(head)
+            && listed_head.end.index < head.end.index
+        {
             let last_name = format_name(listed_head);
             ids.retain(|&id| format_name(id) <= last_name);
             ids.extend(self.list_objects(listed_head).await?);
         }
         Ok(ids)
-    }
-
-    /// Returns the objects that belong to the chain of `head`, and the others, both oldest first.
-    ///
-    /// The former include the branches that deposed leaders have left. Any other object may be the only copy
-    /// of the input of another history with the same cluster id.
-    pub async fn classify_objects(
-        &self,
-        head: ObjectId,
-    ) -> Result<(Vec<ObjectId>, Vec<ObjectId>), ArchiveError> {
-        let mut ids = self.list_all_objects(head).await?;
-        let chain = self.follow_chain(head, ids.clone()).await?;
-        let mut own_hashes: HashSet<_> = chain
-            .iter()
-            .flat_map(|id| [id.hash, id.previous_hash])
-            .collect();
-        // The first object of every history has this `previous_hash`.
-        own_hashes.remove(&0);
-        ids.sort_by_key(|id| id.end.index);
-        Ok(ids.into_iter().partition(|id| {
-            if own_hashes.contains(&id.previous_hash) {
-                own_hashes.insert(id.hash);
-            }
-            own_hashes.contains(&id.hash)
-        }))
-    }
-
-    /// Returns the objects of the chain of `head` that no read from `first_epoch` on needs, oldest first.
-    pub async fn list_pruned_objects(
-        &self,
-        head: ObjectId,
-        first_epoch: Epoch,
-    ) -> Result<Vec<ObjectId>, ArchiveError> {
-        let (mut ids, _) = self.classify_objects(head).await?;
-        ids.retain(|&id| is_pruned(id, first_epoch));
-        Ok(ids)
-    }
-
-    /// Returns the contents of the object `id` without the commands that only epochs before `first_epoch`
-    /// need, if it has any.
-    pub async fn read_erased_object(
-        &self,
-        id: ObjectId,
-        first_epoch: Epoch,
-    ) -> Result<Option<Vec<u8>>, ArchiveError> {
-        let mut object = Vec::from(self.store.get(&self.build_path(id)).await?.bytes().await?);
-        Ok(erase_pruned_commands(id, &mut object, first_epoch)?.then_some(object))
-    }
-
-    /// Deletes `ids` in order, so that a failure leaves no gap that the chain cannot lead past.
-    pub async fn delete_objects(&self, ids: &[ObjectId]) -> Result<(), ArchiveError> {
-        let (earlier_ids, last_id) = ids.split_at(ids.len().saturating_sub(1));
-        for chunk in earlier_ids.chunks(MAX_ANCESTOR_COUNT - 1).chain([last_id]) {
-            let paths = Vec::from_iter(chunk.iter().map(|&id| Ok(self.build_path(id))));
-            let mut results = self
-                .store
-                .delete_stream(futures::stream::iter(paths).boxed());
-            while results.try_next().await?.is_some() {}
-        }
-        Ok(())
     }
 }
 

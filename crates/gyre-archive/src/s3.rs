@@ -23,12 +23,27 @@ const CREDENTIAL_SOURCES: [&[Key]; 5] = [
 
 /// Returns a client for the bucket of `url`, and the prefix in `url`.
 pub(crate) fn create_store(url: &str) -> Result<(AmazonS3, Path), ArchiveError> {
-    let (builder, prefix) = configure_builder(AmazonS3Builder::from_env(), url)?;
+    let (builder, prefix) = create_builder(url)?;
+    Ok((builder.build()?, prefix))
+}
+
+/// Returns a client for the bucket of `url` that sends exactly one request for each object: it neither
+/// retries nor deletes in bulk.
+pub(crate) fn create_plain_store(url: &str) -> Result<AmazonS3, ArchiveError> {
+    let retry_config = RetryConfig {
+        max_retries: 0,
+        ..RetryConfig::default()
+    };
+    let builder = create_builder(url)?.0.with_retry(retry_config);
+    Ok(builder.with_disable_bulk_delete(true).build()?)
+}
+
+fn create_builder(url: &str) -> Result<(AmazonS3Builder, Path), ArchiveError> {
     #[allow(deprecated, reason = "ring lacks only post-quantum key exchange")]
     let provider = rustls::crypto::ring::default_provider();
     // This fails only if the program has already chosen a provider.
     _ = provider.install_default();
-    Ok((builder.build()?, prefix))
+    configure_builder(AmazonS3Builder::from_env(), url)
 }
 
 fn configure_builder(

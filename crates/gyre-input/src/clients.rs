@@ -268,8 +268,10 @@ impl Clients {
                 }
                 client.advance_seal(self.cluster.partition_count())
             }
-            Ok(PartitionResponse::Archived(range)) => {
-                unreachable!("the service resolves {range:?}")
+            Ok(
+                response @ (PartitionResponse::Archived(_) | PartitionResponse::ArchiveChain(_)),
+            ) => {
+                unreachable!("the service resolves {response:?}")
             }
             Ok(PartitionResponse::Sealed) => client.advance_seal(self.cluster.partition_count()),
         };

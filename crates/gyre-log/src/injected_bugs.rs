@@ -9,6 +9,8 @@ pub enum InjectedBug {
     AcknowledgeBeforeSync,
     /// A restarted replica trusts its disk, and votes without asking the other members.
     OldDiskVotes,
+    /// An erasure writes an archived object back under its own name, without verifying its later pages.
+    OverwriteArchivedObject,
     /// A restored worker does not replay the input of the first epoch after its checkpoint.
     SkipReplay,
     /// The metadata leader announces a summary when it proposes it, before it is committed.
@@ -30,6 +32,7 @@ fn read_environment() -> Option<InjectedBug> {
     Some(match std::env::var("GYRE_INJECTED_BUG").ok()?.as_str() {
         "AcknowledgeBeforeSync" => InjectedBug::AcknowledgeBeforeSync,
         "OldDiskVotes" => InjectedBug::OldDiskVotes,
+        "OverwriteArchivedObject" => InjectedBug::OverwriteArchivedObject,
         "SkipReplay" => InjectedBug::SkipReplay,
         "CompleteEarly" => InjectedBug::CompleteEarly,
         "TrustLocalClock" => InjectedBug::TrustLocalClock,

@@ -265,6 +265,7 @@ impl DataDirectory {
         let metadata = path.metadata().map_err(attach_path(&path))?;
         let birth_time = metadata.created().unwrap_or(UNIX_EPOCH);
         Ok(DirectoryMarker {
+            node_id: self.config.node.id.0,
             directory_id: xxhash_rust::xxh3::xxh3_64(&contents),
             predates_id: contents.starts_with(UPGRADED_MARKER_PREFIX.as_bytes()),
             // Many containers lack the file. The seed keeps its value from being recognized elsewhere.

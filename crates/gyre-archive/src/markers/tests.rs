@@ -5,6 +5,7 @@ use super::*;
 
 fn create_marker(process_nonce: u64) -> DirectoryMarker {
     DirectoryMarker {
+        node_id: 1,
         directory_id: 1,
         predates_id: false,
         instance: "inode 1\n".to_owned(),
@@ -111,9 +112,22 @@ async fn store_of_a_minority_is_refused() {
     let store = Arc::default();
     for directory_id in 1..=4 {
         let mut marker = create_marker(1);
-        marker.directory_id = directory_id;
-        let result = open_markers(&store, marker).check_majority(4).await;
+        (marker.node_id, marker.directory_id) = (directory_id as u32, directory_id);
+        let markers = open_markers(&store, marker);
+        let result = markers.check_majority(&[1, 2, 3, 4]).await;
         assert_eq!(result.is_ok(), directory_id >= 3);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn wiped_node_votes_once_and_removed_node_not_at_all() {
+    let store = Arc::default();
+    for (directory_id, node_id) in (1..).zip([0, 1, 1, 2]) {
+        let mut marker = create_marker(1);
+        (marker.node_id, marker.directory_id) = (node_id, directory_id);
+        let markers = open_markers(&store, marker);
+        let result = markers.check_majority(&[1, 2, 3]).await;
+        assert_eq!(result.is_ok(), node_id == 2);
     }
 }
 
@@ -123,9 +137,12 @@ async fn votes_of_an_earlier_generation_do_not_count() {
     for generation in [1, 10, 3] {
         for directory_id in 1..=3 {
             let mut marker = create_marker(1);
-            marker.directory_id = directory_id;
+            (marker.node_id, marker.directory_id) = (directory_id as u32, directory_id);
             let markers = Markers::new(store.clone(), "cluster".into(), Some(marker), generation);
-            assert_eq!(markers.check_majority(3).await.is_ok(), directory_id >= 2);
+            assert_eq!(
+                markers.check_majority(&[1, 2, 3]).await.is_ok(),
+                directory_id >= 2
+            );
         }
     }
 }
@@ -134,8 +151,8 @@ async fn votes_of_an_earlier_generation_do_not_count() {
 async fn deleted_vote_is_stored_again() {
     let store = Arc::<InMemory>::default();
     let markers = start_node(&store, create_marker(1)).await;
-    let path = Path::from("cluster/votes/0/0000000000000001");
+    let path = Path::from("cluster/votes/0/node-1");
     store.head(&path).await.unwrap();
     store.delete(&path).await.unwrap();
-    markers.check_majority(1).await.unwrap();
+    markers.check_majority(&[1]).await.unwrap();
 }

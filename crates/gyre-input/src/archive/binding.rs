@@ -3,24 +3,33 @@
 //! Before the first upload, a node stores an id in the archive and proposes it as a setting. The first
 //! proposal wins, and from then on only a store that has that id is changed. Every change of the URL
 //! retires the id, and the next one goes only to a store that has the retired one.
+//!
+//! An outdated copy has that id too. So the store must also show the newest objects of every partition,
+//! as named by leaders that have adopted the URL and therefore commit nothing further to the former one.
 
-use gyre_archive::{Archive, ArchiveId, Task};
-use gyre_log::partition::ObjectId;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use gyre_archive::{Archive, ArchiveError, ArchiveId, Task};
+use gyre_log::partition::{ArchiveChain, PartitionResponse};
 use gyre_protocol::control::{
     AdminCommand, ClusterSettings, ClusterView, CommandTicket, ControlMessage, ControlRequest,
 };
 use gyre_protocol::{Address, Instant, NodeId, Outbox, RequestId, ServiceContext};
 
 use super::RETRY_DELAY;
+use crate::router::PartitionResult;
 
 /// Returns the id of the archive that the cluster is bound to.
 pub(super) fn get_archive_id(view: &ClusterView) -> Option<ArchiveId> {
     parse_archive_id(view.settings.as_ref()?, ClusterSettings::ARCHIVE_ID)
 }
 
-/// Returns the number of nodes, down ones included, whose majority determines the archive's store.
-pub(super) fn count_members(view: &ClusterView) -> usize {
-    view.next_node_id as usize - view.removed_nodes().count()
+/// Returns the ids of the nodes, down ones included, whose majority determines the archive's store.
+pub(super) fn list_members(view: &ClusterView) -> Vec<u32> {
+    let removed_nodes = BTreeSet::from_iter(view.removed_nodes());
+    let node_ids = 0..view.next_node_id;
+    Vec::from_iter(node_ids.filter(|&id| !removed_nodes.contains(&NodeId(id))))
 }
 
 fn parse_archive_id(settings: &ClusterSettings, key: &str) -> Option<ArchiveId> {
@@ -35,12 +44,23 @@ fn send_request(node: NodeId, request: ControlRequest, outbox: &mut Outbox) {
     outbox.send(Address::control(node), message);
 }
 
+enum Step {
+    /// Checks the retired id and the votes.
+    CheckLocation(Task<()>),
+    /// Waits for a reply of each partition's leader.
+    CollectChains(BTreeMap<usize, PartitionResult>),
+    /// Stores an id, which the command then commits.
+    StoreId(Task<()>, AdminCommand),
+}
+
 /// One node's attempts to bind a cluster that has no archive id.
-pub(super) struct ArchiveBinder {
+pub(crate) struct ArchiveBinder {
     node: NodeId,
     incarnation: u64,
-    /// The task that stores an id, and the command that then commits it.
-    attempt: Option<(Task<()>, AdminCommand)>,
+    /// The number of changes of `archive_url` before the current attempt.
+    generation: u64,
+    step: Option<Step>,
+    unasked_partitions: Range<usize>,
     retry_at: Instant,
     has_failed: bool,
 }
@@ -50,7 +70,9 @@ impl ArchiveBinder {
         Self {
             node: context.node_id,
             incarnation: context.incarnation,
-            attempt: None,
+            generation: 0,
+            step: None,
+            unasked_partitions: 0..0,
             retry_at: Instant::ZERO,
             has_failed: false,
         }
@@ -66,40 +88,101 @@ impl ArchiveBinder {
         send_request(self.node, ControlRequest::RedeemTicket(ticket), outbox);
     }
 
-    /// Starts or continues an attempt. `heads` are the last objects of the led partitions.
+    /// Returns the partitions whose leaders the caller must ask for their chains.
+    pub fn take_unasked_partitions(&mut self) -> Range<usize> {
+        std::mem::take(&mut self.unasked_partitions)
+    }
+
+    /// Records the reply of the leader of `partition` to a request for `generation`.
+    pub fn record_chain(&mut self, partition: usize, generation: u64, result: PartitionResult) {
+        if let Some(Step::CollectChains(results)) = &mut self.step
+            && generation == self.generation
+        {
+            results.insert(partition, result);
+        }
+    }
+
+    /// Starts or continues an attempt.
     pub fn poll(
         &mut self,
         now: Instant,
         archive: &Archive,
         view: &ClusterView,
-        heads: impl Iterator<Item = (usize, ObjectId)>,
         outbox: &mut Outbox,
     ) {
-        if let Some((task, command)) = &mut self.attempt {
-            let Some(result) = task.take_result() else {
-                return;
-            };
-            let request = ControlRequest::Administer(command.clone());
-            (self.attempt, self.retry_at) = (None, now + RETRY_DELAY);
-            self.has_failed = result.is_err();
-            match result {
-                Ok(()) => send_request(self.node, request, outbox),
-                Err(error) => tracing::warn!(%error, "cannot update the archive"),
-            }
-        } else if let Some(settings) = view.settings.as_ref().filter(|_| now >= self.retry_at) {
-            // Another endpoint implies another process, and another URL another version. So an id that
-            // a failed attempt has left in a store is never committed for a different store.
-            let id = ArchiveId(self.incarnation.wrapping_add(settings.version));
-            let member_count = count_members(view);
-            let first_epoch = view.get_first_required_input_epoch();
-            let command = AdminCommand::ChangeSetting {
-                key: ClusterSettings::ARCHIVE_ID.to_owned(),
-                value: id.0.to_string(),
-                settings_version: settings.version,
-            };
-            let previous_id = parse_archive_id(settings, ClusterSettings::PREVIOUS_ARCHIVE_ID);
-            let task = archive.store_id(id, previous_id, member_count, heads, first_epoch);
-            self.attempt = Some((task, command));
+        let Some(settings) = view.settings.as_ref().filter(|_| now >= self.retry_at) else {
+            return;
+        };
+        let Some(result) = self.advance_attempt(archive, view, settings).transpose() else {
+            return;
+        };
+        (self.step, self.retry_at) = (None, now + RETRY_DELAY);
+        self.has_failed = result.is_err();
+        match result {
+            Ok(command) => send_request(self.node, ControlRequest::Administer(command), outbox),
+            Err(error) => tracing::warn!(%error, "cannot update the archive"),
         }
     }
+
+    /// Takes at most one step, and returns the command that commits the id after the last.
+    fn advance_attempt(
+        &mut self,
+        archive: &Archive,
+        view: &ClusterView,
+        settings: &ClusterSettings,
+    ) -> Result<Option<AdminCommand>, ArchiveError> {
+        match &mut self.step {
+            None => {
+                self.generation = settings.get_archive_generation();
+                let previous_id = parse_archive_id(settings, ClusterSettings::PREVIOUS_ARCHIVE_ID);
+                let task = archive.check_location(previous_id, list_members(view));
+                self.step = Some(Step::CheckLocation(task));
+            }
+            Some(Step::CheckLocation(task)) => {
+                if task.take_result().transpose()?.is_some() {
+                    self.unasked_partitions = 0..view.partitions.len();
+                    self.step = Some(Step::CollectChains(BTreeMap::new()));
+                }
+            }
+            Some(Step::CollectChains(results)) if results.len() == view.partitions.len() => {
+                let chains = collect_chains(results)?;
+                // Another endpoint implies another process, and another URL another version. So an id that
+                // a failed attempt has left in a store is never committed for a different store.
+                let id = ArchiveId(self.incarnation.wrapping_add(settings.version));
+                let command = AdminCommand::ChangeSetting {
+                    key: ClusterSettings::ARCHIVE_ID.to_owned(),
+                    value: id.0.to_string(),
+                    settings_version: settings.version,
+                };
+                let task = archive.store_id(id, chains, view.get_first_log_epoch());
+                self.step = Some(Step::StoreId(task, command));
+            }
+            Some(Step::CollectChains(_)) => {}
+            Some(Step::StoreId(task, command)) => {
+                return Ok(task.take_result().transpose()?.map(|()| command.clone()));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Returns the chains in `results`, or fails if a leader has not named its own.
+fn collect_chains(
+    results: &BTreeMap<usize, PartitionResult>,
+) -> Result<Vec<(usize, ArchiveChain)>, ArchiveError> {
+    let mut chains = Vec::new();
+    for (&partition, result) in results {
+        match result {
+            Ok(PartitionResponse::ArchiveChain(chain)) => {
+                chains.extend(chain.map(|chain| (partition, chain)));
+            }
+            Ok(response) => unreachable!("partition {partition} has replied with {response:?}"),
+            Err(error) => {
+                let message =
+                    format!("the last object of partition {partition} is unknown: {error}");
+                return Err(std::io::Error::other(message).into());
+            }
+        }
+    }
+    Ok(chains)
 }

@@ -1,7 +1,8 @@
 //! Confirms that an uploaded object is in the store that the cluster uses.
 //!
 //! A copy of the bucket has the archive's id and all earlier objects, so only a new object tells the
-//! two apart. It is committed once most members have found it through their own endpoints.
+//! two apart. It is committed once most members have found it through their own endpoints. An
+//! erasure without such an object writes a probe, so that it never succeeds on a copy.
 //!
 //! The operator copies the store once a change of `archive_url` is committed, which the views of the
 //! uploader and of its witnesses may not show yet. So a linearizable read follows the upload. A view
@@ -11,13 +12,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
-use gyre_archive::{Archive, ArchiveError, Task};
-use gyre_log::partition::ObjectId;
+use gyre_archive::{Archive, ArchiveError, FreshObject, Task};
 use gyre_protocol::control::{ClusterView, ControlMessage, ControlRequest};
 use gyre_protocol::input::{PeerBody, PeerQueue};
 use gyre_protocol::{Address, Instant, NodeId, Outbox, RequestId};
 
-use super::binding::count_members;
+use super::binding::list_members;
 
 const RESEND_INTERVAL: Duration = Duration::from_secs(1);
 /// The time after which an unconfirmed upload counts as failed.
@@ -32,7 +32,7 @@ fn create_read_id(now: Instant) -> RequestId {
 pub(super) struct Confirmation {
     uploader: NodeId,
     partition: usize,
-    pub id: ObjectId,
+    pub object: FreshObject,
     witnesses: BTreeSet<NodeId>,
     /// The number of members at `uploaded_at`.
     member_count: usize,
@@ -49,14 +49,14 @@ impl Confirmation {
         view: &ClusterView,
         uploader: NodeId,
         partition: usize,
-        id: ObjectId,
+        object: FreshObject,
     ) -> Self {
         Self {
             uploader,
             partition,
-            id,
+            object,
             witnesses: BTreeSet::new(),
-            member_count: count_members(view),
+            member_count: list_members(view).len(),
             uploaded_at: now,
             is_view_current: false,
             resend_at: now,
@@ -64,8 +64,8 @@ impl Confirmation {
         }
     }
 
-    pub fn record_witness(&mut self, node: NodeId, id: ObjectId) {
-        if id == self.id {
+    pub fn record_witness(&mut self, node: NodeId, object: FreshObject) {
+        if object == self.object {
             self.witnesses.insert(node);
         }
     }
@@ -101,11 +101,11 @@ impl Confirmation {
         }
         if now >= self.resend_at {
             self.resend_at = now + RESEND_INTERVAL;
-            let (partition, id) = (self.partition, self.id);
+            let (partition, object) = (self.partition, self.object);
             let silent_nodes = (view.nodes.iter())
                 .filter(|(node, info)| info.state.is_live() && !self.witnesses.contains(node));
             peers.extend(
-                silent_nodes.map(|(&node, _)| (node, PeerBody::FindObject { partition, id })),
+                silent_nodes.map(|(&node, _)| (node, PeerBody::FindObject { partition, object })),
             );
             if !self.is_view_current {
                 let message = ControlMessage::Request {
@@ -121,7 +121,7 @@ impl Confirmation {
 
 /// The running lookups of this node, by uploader and partition.
 #[derive(Default)]
-pub(super) struct ObjectLookups(BTreeMap<(NodeId, usize), (ObjectId, Task<()>)>);
+pub(super) struct ObjectLookups(BTreeMap<(NodeId, usize), (FreshObject, Task<()>)>);
 
 impl ObjectLookups {
     pub fn is_empty(&self) -> bool {
@@ -133,21 +133,27 @@ impl ObjectLookups {
         archive: &Archive,
         uploader: NodeId,
         partition: usize,
-        id: ObjectId,
+        object: FreshObject,
     ) {
         let key = (uploader, partition);
-        if self.0.get(&key).is_none_or(|lookup| lookup.0 != id) {
+        if self.0.get(&key).is_none_or(|lookup| lookup.0 != object) {
             self.0
-                .insert(key, (id, archive.find_uploaded_object(partition, id)));
+                .insert(key, (object, archive.find_fresh_object(partition, object)));
         }
     }
 
     /// Reports the objects that were found. The uploader repeats a lookup that has failed.
     pub fn report_results(&mut self, peers: &mut PeerQueue) {
-        self.0.retain(|&(uploader, partition), (id, task)| {
+        self.0.retain(|&(uploader, partition), (object, task)| {
             let result = task.take_result();
             if let Some(Ok(())) = result {
-                peers.push((uploader, PeerBody::ObjectFound { partition, id: *id }));
+                peers.push((
+                    uploader,
+                    PeerBody::ObjectFound {
+                        partition,
+                        object: *object,
+                    },
+                ));
             }
             result.is_none()
         });

@@ -2,12 +2,13 @@
 
 mod binding;
 mod confirmation;
+mod led_partition;
 mod reader;
 mod writer;
 
 use std::time::Duration;
 
-pub(super) use reader::ArchiveReader;
+pub(super) use reader::{ArchiveReader, ReadOutcome};
 pub(super) use writer::ArchiveWriter;
 
 /// The time between two checks of a running task.

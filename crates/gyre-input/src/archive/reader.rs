@@ -16,9 +16,18 @@ const READ_TIMEOUT: Duration = Duration::from_secs(7);
 /// A failure is reported this late, because a worker's feed repeats its read at once.
 const FAILURE_DELAY: Duration = Duration::from_millis(500);
 
+/// How a read of the archive has ended.
+pub(crate) enum ReadOutcome {
+    Finished(PartitionResult),
+    /// An object is missing, but an erasure may just have replaced it. The caller must ask the leader again.
+    ChainInDoubt(ArchivedRange),
+}
+
 struct PendingRead<Owner> {
     owner: Owner,
-    from_epoch: Epoch,
+    archived: ArchivedRange,
+    /// Whether the leader has named the same replacement after an object was found missing.
+    is_chain_confirmed: bool,
     task: Option<Task<RecordPage>>,
     /// Whether the store has answered that an object does not exist. No other failure implies pruning.
     is_missing: bool,
@@ -55,14 +64,20 @@ impl<Owner> ArchiveReader<Owner> {
         self.archive = archive;
     }
 
-    pub fn start_read(&mut self, now: Instant, owner: Owner, archived: ArchivedRange) {
+    pub fn start_read(
+        &mut self,
+        now: Instant,
+        owner: Owner,
+        archived: ArchivedRange,
+        is_chain_confirmed: bool,
+    ) {
         let ArchivedRange {
             partition,
-            head,
+            chain,
             range,
         } = archived;
         let archive = self.archive.as_ref();
-        let task = archive.map(|archive| archive.read_page(partition, head, range));
+        let task = archive.map(|archive| archive.read_page(partition, chain, range));
         let (reason, delay) = match task {
             Some(_) => ("the store did not answer in time", READ_TIMEOUT),
             None => (
@@ -72,7 +87,8 @@ impl<Owner> ArchiveReader<Owner> {
         };
         self.reads.push(PendingRead {
             owner,
-            from_epoch: range.from_epoch,
+            archived,
+            is_chain_confirmed,
             task,
             is_missing: false,
             failure: LogError::Refused(format_failure(reason)),
@@ -81,17 +97,26 @@ impl<Owner> ArchiveReader<Owner> {
     }
 
     /// Returns the finished reads. The epochs before `first_epoch` have been pruned.
-    pub fn poll(&mut self, now: Instant, first_epoch: Epoch) -> Vec<(Owner, PartitionResult)> {
+    pub fn poll(&mut self, now: Instant, first_epoch: Epoch) -> Vec<(Owner, ReadOutcome)> {
         let mut results = Vec::new();
         for mut read in std::mem::take(&mut self.reads) {
-            let epoch = read.from_epoch;
+            let epoch = read.archived.range.from_epoch;
             match read.task.as_mut().and_then(Task::take_result) {
                 Some(Ok(page)) => {
                     self.read_pages.add(1);
-                    results.push((read.owner, Ok(PartitionResponse::Records(page))));
+                    results.push((
+                        read.owner,
+                        ReadOutcome::Finished(Ok(PartitionResponse::Records(page))),
+                    ));
                 }
                 Some(Err(ArchiveError::Missing(_))) if epoch < first_epoch => {
-                    results.push((read.owner, Err(LogError::Pruned { epoch })));
+                    results.push((
+                        read.owner,
+                        ReadOutcome::Finished(Err(LogError::Pruned { epoch })),
+                    ));
+                }
+                Some(Err(ArchiveError::Missing(_))) if !read.is_chain_confirmed => {
+                    results.push((read.owner, ReadOutcome::ChainInDoubt(read.archived)));
                 }
                 Some(Err(error)) => self.reads.push(PendingRead {
                     task: None,
@@ -107,12 +132,15 @@ impl<Owner> ArchiveReader<Owner> {
                 }),
                 // The leader may prune an object before this node's view says so.
                 None if now >= read.deadline && read.is_missing && epoch < first_epoch => {
-                    results.push((read.owner, Err(LogError::Pruned { epoch })));
+                    results.push((
+                        read.owner,
+                        ReadOutcome::Finished(Err(LogError::Pruned { epoch })),
+                    ));
                 }
                 None if now >= read.deadline => {
                     self.failed_reads.add(1);
                     tracing::warn!(epoch, "{}", read.failure);
-                    results.push((read.owner, Err(read.failure)));
+                    results.push((read.owner, ReadOutcome::Finished(Err(read.failure))));
                 }
                 None => self.reads.push(read),
             }

@@ -1,5 +1,6 @@
 //! The Log service's message handling and its poll loop.
 
+mod archive;
 mod feeds;
 mod peers;
 mod seal_claims;
@@ -10,7 +11,8 @@ use std::time::Duration;
 
 use gyre_archive::Archive;
 use gyre_log::partition::{
-    DiskShortage, MemoryBudget, PartitionResponse, Partitions, PartitionsConfig, SealClaim,
+    ArchiveChain, DiskShortage, MemoryBudget, PartitionResponse, Partitions, PartitionsConfig,
+    SealClaim,
 };
 use gyre_log::{CopyStream, Groups, GroupsConfig, Placement};
 use gyre_protocol::control::{
@@ -43,7 +45,16 @@ const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
 enum Owner {
     Client(ClientKey),
     Claim(SealClaim),
-    Feed { key: FeedKey, read_id: u64 },
+    Feed {
+        key: FeedKey,
+        read_id: u64,
+    },
+    /// A read that has not found its object in this chain.
+    RepeatedRead(Box<Owner>, ArchiveChain),
+    ArchiveBinder {
+        partition: usize,
+        generation: u64,
+    },
 }
 
 /// A node's replicas of the input log, and its entry point to all partitions.
@@ -190,13 +201,18 @@ impl LogService {
         outbox: &mut Outbox,
     ) {
         if let Ok(PartitionResponse::Archived(range)) = result {
-            return self.archive_reader.start_read(now, owner, range);
+            return self.start_archive_read(now, owner, range);
         }
         match owner {
             Owner::Client(key) => {
                 let action = self.clients.handle_result(key, result);
                 self.perform_client_action(now, key, action, outbox);
             }
+            Owner::RepeatedRead(owner, _) => self.handle_result(now, *owner, result, outbox),
+            Owner::ArchiveBinder {
+                partition,
+                generation,
+            } => (self.archive_writer.binder).record_chain(partition, generation, result),
             Owner::Claim(claim) => self.handle_claim_result(claim, result),
             Owner::Feed { key, read_id } => {
                 self.handle_feed_result(now, key, read_id, result, outbox);
@@ -353,7 +369,12 @@ impl Service for LogService {
                         superseded_part_epoch: (self.partitions)
                             .find_last_superseded_part(snapshot.id, snapshot.last_part_epoch),
                         archive_results: match is_finished {
-                            true => self.archive_writer.erase_before(epoch, &self.partitions),
+                            true => self.archive_writer.erase_before(
+                                now,
+                                epoch,
+                                &self.partitions,
+                                &self.view,
+                            ),
                             false => Vec::new(),
                         },
                     })))
@@ -433,19 +454,7 @@ impl Service for LogService {
         if now >= self.next_housekeeping_at {
             self.run_housekeeping(now, outbox)?;
         }
-        for (owner, result) in self
-            .archive_reader
-            .poll(now, self.view.get_first_log_epoch())
-        {
-            self.handle_result(now, owner, result, outbox);
-        }
-        let archive_deadline = self.archive_writer.poll(
-            now,
-            &mut self.partitions,
-            &self.view,
-            &mut self.peers,
-            outbox,
-        );
+        let archive_deadline = self.poll_archive(now, outbox);
         // Local requests and seals are proposed first, so that they share this poll's sync.
         self.router.locate_leaders(now, &self.view, &mut self.peers);
         self.sealer

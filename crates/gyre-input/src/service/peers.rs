@@ -1,7 +1,7 @@
 //! The messages between the Log services of different nodes.
 
-use gyre_log::partition::PartitionRequest;
-use gyre_protocol::input::{LogMessage, LogPeerMessage, PeerBody};
+use gyre_log::partition::{Outcome, PartitionRequest};
+use gyre_protocol::input::{LogError, LogMessage, LogPeerMessage, PeerBody};
 use gyre_protocol::{Address, Instant, NodeId, Outbox};
 
 use super::LogService;
@@ -53,6 +53,16 @@ impl LogService {
             }
             PeerBody::Request {
                 attempt,
+                request: PartitionRequest::GetArchiveChain { generation },
+                ..
+            } if generation > self.get_archive_generation() => {
+                let message = "the leader has not adopted the change of archive_url yet";
+                let outcome = Outcome::Answered(Err(LogError::Refused(message.to_owned())));
+                self.peers
+                    .push((from, PeerBody::Outcome { attempt, outcome }));
+            }
+            PeerBody::Request {
+                attempt,
                 term,
                 origin,
                 request,
@@ -65,11 +75,11 @@ impl LogService {
                 self.partitions
                     .handle_request(ticket, attempt.partition, term, origin, request);
             }
-            PeerBody::FindObject { partition, id } => {
-                self.archive_writer.start_lookup(from, partition, id)
+            PeerBody::FindObject { partition, object } => {
+                self.archive_writer.start_lookup(from, partition, object)
             }
-            PeerBody::ObjectFound { partition, id } => {
-                self.archive_writer.record_witness(from, partition, id)
+            PeerBody::ObjectFound { partition, object } => {
+                self.archive_writer.record_witness(from, partition, object)
             }
             PeerBody::Outcome { attempt, outcome } => {
                 if let Some((owner, result)) = self.router.handle_outcome(now, attempt, outcome) {

@@ -2,6 +2,7 @@
 //! for the controller, the workers and the clients.
 
 mod archive;
+mod archive_erasure;
 mod cluster;
 mod contract;
 mod deletions;

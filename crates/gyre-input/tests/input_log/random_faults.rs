@@ -1,5 +1,6 @@
 //! Seeded fault schedules under load. `GYRE_LOG_SEEDS=FROM..TO` selects other seeds.
 
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
@@ -144,11 +145,17 @@ pub fn run_schedule(seed: u64) {
 
 #[test]
 fn log_keeps_its_promises_under_random_faults() {
-    let range = std::env::var("GYRE_LOG_SEEDS").unwrap_or_else(|_| "0..48".to_owned());
-    let (from, to) = range
-        .split_once("..")
-        .expect("GYRE_LOG_SEEDS must be FROM..TO");
-    let seeds = from.parse::<u64>().unwrap()..to.parse().unwrap();
+    run_seeds(0..48, run_schedule);
+}
+
+/// Runs a schedule for each of `default_seeds`, or of those in `GYRE_LOG_SEEDS`.
+pub fn run_seeds(default_seeds: Range<u64>, run_schedule: fn(u64)) {
+    let seeds = std::env::var("GYRE_LOG_SEEDS").map_or(default_seeds, |range| {
+        let (from, to) = range
+            .split_once("..")
+            .expect("GYRE_LOG_SEEDS must be FROM..TO");
+        from.parse().unwrap()..to.parse().unwrap()
+    });
     let failed_seeds: Vec<u64> = seeds
         .filter(|&seed| {
             std::panic::catch_unwind(|| run_schedule(seed))

@@ -79,7 +79,10 @@ impl PartitionCopy {
         self.is_finished = is_at_end && self.state.open_epoch() == self.open_epoch;
         for (index, command) in page.commands.unwrap_or_default() {
             let (header, payload) = Header::decode(&command)?;
-            if matches!(header, Header::Archived { .. }) {
+            if matches!(
+                header,
+                Header::Archived { .. } | Header::ArchiveErased { .. }
+            ) {
                 continue;
             }
             if index > self.state_index {

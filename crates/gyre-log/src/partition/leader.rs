@@ -15,9 +15,9 @@ use super::group_commit::GroupCommit;
 use super::reader::read_page;
 use super::record::{BatchHeader, Header};
 use super::{
-    AppendRequest, BatchKind, CapturedState, LogError, ObjectId, Outcome, PartitionRequest,
-    PartitionResponse, PartitionState, ProducerRange, ProducerSelection, Receipt, RecordRange,
-    RequestOrigin, Seal,
+    AppendRequest, ArchiveChain, BatchKind, CapturedState, LogError, ObjectId, Outcome,
+    PartitionRequest, PartitionResponse, PartitionState, ProducerRange, ProducerSelection, Receipt,
+    RecordRange, RequestOrigin, Seal,
 };
 use crate::{Epoch, Groups, ReadError, StateMachine};
 
@@ -194,6 +194,10 @@ impl<Ticket> Leader<Ticket> {
             PartitionRequest::CaptureState => self.start_query(ticket, LeaderQuery::State, context),
             PartitionRequest::GetOpenEpoch => {
                 let response = PartitionResponse::OpenEpoch(self.open_epoch());
+                self.answer_after_confirmation(ticket, Ok(response), context);
+            }
+            PartitionRequest::GetArchiveChain { .. } => {
+                let response = PartitionResponse::ArchiveChain(self.get_archive_chain());
                 self.answer_after_confirmation(ticket, Ok(response), context);
             }
             PartitionRequest::GetProducer(name) => {
@@ -393,16 +397,32 @@ impl<Ticket> Leader<Ticket> {
         }
     }
 
-    /// Returns the last archived object, counting those that are not committed yet.
-    pub fn archive_head(&self) -> Option<ObjectId> {
-        self.projected_state.archive_head()
+    /// Returns the archived objects, counting those that are not committed yet.
+    pub fn get_archive_chain(&self) -> Option<ArchiveChain> {
+        self.projected_state.get_archive_chain()
     }
 
     /// Proposes `object` as the head of the archive, unless it does not follow the current one.
     pub fn commit_object(&mut self, object: ObjectId, context: &mut LeaderContext<Ticket>) {
-        if self.archive_head().map_or(0, |head| head.hash) == object.previous_hash {
+        if self.get_archive_chain().map_or(0, |chain| chain.head.hash) == object.previous_hash {
             let epoch = self.open_epoch();
             self.propose(Header::Archived { epoch, object }, &Bytes::new(), context);
+        }
+    }
+
+    /// Proposes `object` as the archive's replacement, unless it ends before the current one or after the head.
+    pub fn commit_replacement(&mut self, object: ObjectId, context: &mut LeaderContext<Ticket>) {
+        let is_in_range = |chain: ArchiveChain| {
+            let first_index = chain.replacement.map_or(0, |id| id.end.index);
+            (first_index..=chain.head.end.index).contains(&object.end.index)
+        };
+        if self.get_archive_chain().is_some_and(is_in_range) {
+            let epoch = self.open_epoch();
+            self.propose(
+                Header::ArchiveErased { epoch, object },
+                &Bytes::new(),
+                context,
+            );
         }
     }
 

@@ -28,7 +28,7 @@ pub use admission::{
 };
 pub use copy::{CapturedState, PartitionCopy};
 pub use leader::SealClaim;
-pub use offload::{ArchivePage, LogPosition, ObjectBuilder, ObjectId};
+pub use offload::{ArchiveChain, ArchivePage, LedArchive, LogPosition, ObjectBuilder, ObjectId};
 pub use partitions::Partitions;
 pub use producers::{
     PRODUCER_PAGE_LENGTH, ProducerRange, ProducerSelection, TEMPORARY_PRODUCER_PREFIX,

@@ -24,6 +24,42 @@ pub struct ObjectId {
     pub previous_hash: u64,
 }
 
+/// The committed objects of a partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveChain {
+    /// The last uploaded object.
+    pub head: ObjectId,
+    /// The object that the last erasure has written. It replaces every object that ends at or before
+    /// its own end, which may include `head`.
+    pub replacement: Option<ObjectId>,
+}
+
+impl ArchiveChain {
+    /// Returns whether `replacement` has replaced the object `id` of the chain.
+    pub fn is_replaced(&self, id: ObjectId) -> bool {
+        (self.replacement).is_some_and(|replacement| id.end.index <= replacement.end.index)
+    }
+
+    /// Returns the object that holds the last archived records.
+    pub fn get_last_object(&self) -> ObjectId {
+        let replacement = self.replacement.filter(|_| self.is_replaced(self.head));
+        replacement.unwrap_or(self.head)
+    }
+}
+
+/// The archive of a partition that this node leads.
+#[derive(Clone, Copy, Debug)]
+pub struct LedArchive {
+    /// The partition.
+    pub partition: usize,
+    /// The leader's term. No earlier term can commit a further object.
+    pub term: u64,
+    /// The committed objects.
+    pub chain: Option<ArchiveChain>,
+    /// Whether a proposal that changes `chain` is not committed yet.
+    pub has_proposal: bool,
+}
+
 /// A position between two records of a partition.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogPosition {

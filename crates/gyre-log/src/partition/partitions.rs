@@ -8,8 +8,8 @@ use super::group_commit::GroupCommit;
 use super::leader::{Leader, LeaderContext, SealClaim};
 use super::reader::{find_pruned_epoch, find_seal};
 use super::{
-    ObjectId, Outcome, PartitionEnvironment, PartitionRequest, PartitionState, PartitionsConfig,
-    RequestOrigin,
+    LedArchive, ObjectId, Outcome, PartitionEnvironment, PartitionRequest, PartitionState,
+    PartitionsConfig, RequestOrigin,
 };
 use crate::{Epoch, GroupEvent, Groups};
 
@@ -219,12 +219,18 @@ impl<Ticket> Partitions<Ticket> {
         .max()
     }
 
-    /// Returns each partition that this node leads, with its last archived object.
-    pub fn list_archive_heads(&self) -> Vec<(usize, Option<ObjectId>)> {
-        let leaders = self.leaders.iter();
-        leaders
-            .map(|(&partition, leader)| (partition, leader.archive_head()))
-            .collect()
+    /// Returns the archive of each partition that this node leads.
+    pub fn list_led_archives(&self) -> Vec<LedArchive> {
+        let describe_archive = |(&partition, leader): (&usize, &Leader<Ticket>)| {
+            let chain = self.groups().get_state(partition)?.get_archive_chain();
+            Some(LedArchive {
+                partition,
+                term: leader.term(),
+                chain,
+                has_proposal: chain != leader.get_archive_chain(),
+            })
+        };
+        self.leaders.iter().filter_map(describe_archive).collect()
     }
 
     /// Declares that `object` is durably stored, so that the replicas may drop its records. This
@@ -232,6 +238,14 @@ impl<Ticket> Partitions<Ticket> {
     pub fn commit_object(&mut self, partition: usize, object: ObjectId) {
         if let Some(leader) = self.leaders.get_mut(&partition) {
             leader.commit_object(object, &mut self.context);
+        }
+    }
+
+    /// Declares that `object` is durably stored and holds all retained records up to its end. This does
+    /// nothing unless this node leads `partition`.
+    pub fn commit_replacement(&mut self, partition: usize, object: ObjectId) {
+        if let Some(leader) = self.leaders.get_mut(&partition) {
+            leader.commit_replacement(object, &mut self.context);
         }
     }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AppendRequest, CapturedState, LogError, ObjectId, ProducerRange, ProducerSelection,
+    AppendRequest, ArchiveChain, CapturedState, LogError, ProducerRange, ProducerSelection,
     ProducerStatus, Receipt, SavedBatch,
 };
 use crate::{Epoch, NodeId};
@@ -47,6 +47,12 @@ pub enum PartitionRequest {
     Read(RecordRange),
     /// Returns [`PartitionResponse::State`].
     CaptureState,
+    /// Returns [`PartitionResponse::ArchiveChain`].
+    GetArchiveChain {
+        /// The number of changes of `archive_url` that the leader's node must have adopted, so that it
+        /// commits no further object to an earlier location.
+        generation: u64,
+    },
 }
 
 impl PartitionRequest {
@@ -63,6 +69,7 @@ impl PartitionRequest {
             | Self::ListProducers(_)
             | Self::GetGeneration
             | Self::Read(_)
+            | Self::GetArchiveChain { .. }
             | Self::CaptureState => false,
         }
     }
@@ -103,8 +110,8 @@ pub struct RecordRange {
 pub struct ArchivedRange {
     /// The partition.
     pub partition: usize,
-    /// The partition's last committed object.
-    pub head: ObjectId,
+    /// The partition's committed objects.
+    pub chain: ArchiveChain,
     /// The requested range, limited to sealed epochs.
     pub range: RecordRange,
 }
@@ -173,6 +180,8 @@ pub enum PartitionResponse {
     Archived(ArchivedRange),
     /// The partition's state.
     State(CapturedState),
+    /// The partition's committed objects.
+    ArchiveChain(Option<ArchiveChain>),
 }
 
 /// How a request ended on the node that it was sent to.

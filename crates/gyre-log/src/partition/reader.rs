@@ -65,12 +65,12 @@ pub(super) fn read_page(
     range.to_epoch = end_epoch - 1;
     match (
         read_local_page(groups, partition, range),
-        state.archive_head(),
+        state.get_archive_chain(),
     ) {
-        (Err(ReadError::Pruned), Some(head)) if range.starts_before(head.end) => {
+        (Err(ReadError::Pruned), Some(chain)) if range.starts_before(chain.head.end) => {
             Ok(PartitionResponse::Archived(ArchivedRange {
                 partition,
-                head,
+                chain,
                 range,
             }))
         }

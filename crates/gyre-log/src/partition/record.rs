@@ -49,6 +49,11 @@ pub(super) enum Header {
     },
     /// A batch of another kind than [`BatchKind::Events`].
     AuxiliaryBatch(BatchKind, BatchHeader),
+    /// `object` holds all retained records up to its end, so the other objects with those may be deleted.
+    ArchiveErased {
+        epoch: Epoch,
+        object: ObjectId,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -114,6 +119,7 @@ impl Header {
             | Self::AuxiliaryBatch(_, BatchHeader { epoch, .. })
             | Self::Seal(Seal { epoch, .. })
             | Self::Archived { epoch, .. }
+            | Self::ArchiveErased { epoch, .. }
             | Self::ProducerDeleted { epoch, .. }
             | Self::ProducersDeleted { epoch, .. }
             | Self::GenerationsDeleted { epoch, .. }
@@ -138,6 +144,7 @@ impl Header {
             Self::AuxiliaryBatch(kind, batch) => Some(create_record(kind, batch)),
             Self::Seal(seal) => Some(SavedRecord::Seal(seal)),
             Self::Archived { .. }
+            | Self::ArchiveErased { .. }
             | Self::ProducerDeleted { .. }
             | Self::ProducersDeleted { .. }
             | Self::GenerationsDeleted { .. }

@@ -13,7 +13,8 @@ use super::producers::{BatchFingerprint, ProducerTable};
 use super::record::{BatchHeader, BatchIdentity, Header};
 use super::saved_parts::SavedParts;
 use super::{
-    AppendRequest, BatchKind, LogError, ObjectId, ProducerSelection, Receipt, RequestOrigin,
+    AppendRequest, ArchiveChain, BatchKind, LogError, ObjectId, ProducerSelection, Receipt,
+    RequestOrigin,
 };
 use crate::codec::{decode_prefix, encode, encode_into};
 use crate::{Epoch, NodeId, StateMachine};
@@ -23,8 +24,8 @@ const RETAINED_SESSION_COUNT: usize = 4;
 
 /// The open epoch, the next offset and the deduplication tables of a partition.
 ///
-/// The skipped fields, and then the producers' generations, are suffixes of the encoding. Releases up
-/// to 0.2.0 wrote neither, and 0.3.0 at most the first.
+/// The skipped fields and the producers' generations are suffixes of the encoding, which earlier
+/// releases lack in part. `archive_replacement` comes last, and only if it is set.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PartitionState {
     open_epoch: Epoch,
@@ -41,6 +42,8 @@ pub struct PartitionState {
     is_seal_due: bool,
     #[serde(skip)]
     pub(super) saved_parts: SavedParts,
+    #[serde(skip)]
+    archive_replacement: Option<ObjectId>,
 }
 
 /// A [`Receipt`] without its partition.
@@ -96,9 +99,17 @@ impl PartitionState {
         self.archive_head
     }
 
+    pub(super) fn get_archive_chain(&self) -> Option<ArchiveChain> {
+        self.archive_head.map(|head| ArchiveChain {
+            head,
+            replacement: self.archive_replacement,
+        })
+    }
+
     pub(super) fn without_archive(self) -> Self {
         Self {
             archive_head: None,
+            archive_replacement: None,
             ..self
         }
     }
@@ -162,6 +173,7 @@ impl PartitionState {
                 self.last_sealed_at = seal.sealed_at;
             }
             Header::Archived { object, .. } => self.archive_head = Some(object),
+            Header::ArchiveErased { object, .. } => self.archive_replacement = Some(object),
             // These two must leave no trace, because another replica may have applied them before
             // its upgrade.
             Header::ProducerDeleted { name, .. } => {
@@ -262,6 +274,9 @@ impl StateMachine for PartitionState {
         let mut bytes = encode(self);
         encode_into(&mut bytes, &(self.is_seal_due, &self.saved_parts));
         encode_into(&mut bytes, &self.producers.export_generations());
+        if self.archive_replacement.is_some() {
+            encode_into(&mut bytes, &self.archive_replacement);
+        }
         bytes
     }
 
@@ -272,6 +287,7 @@ impl StateMachine for PartitionState {
         state
             .producers
             .import_generations(decode_optional_field(&mut suffix)?);
+        state.archive_replacement = decode_optional_field(&mut suffix)?;
         Ok(state)
     }
 }

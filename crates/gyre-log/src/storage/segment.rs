@@ -20,7 +20,7 @@ use crate::codec::{decode, encode, encode_into};
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYRE_SEG",
-    version: 4,
+    version: 5,
 };
 
 /// A block ends at the entry that reaches one of these limits. Only entries in complete blocks can

@@ -1,7 +1,8 @@
 //! The messages between Log services.
 
+use gyre_archive::FreshObject;
 use gyre_log::GroupMessage;
-use gyre_log::partition::{DiskShortage, ObjectId, Outcome, PartitionRequest, RequestOrigin};
+use gyre_log::partition::{DiskShortage, Outcome, PartitionRequest, RequestOrigin};
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, Epoch, NodeId, RequestId};
@@ -49,14 +50,14 @@ pub enum PeerBody {
         attempt: Attempt,
         outcome: Outcome,
     },
-    /// Asks for [`PeerBody::ObjectFound`] if the receiver's archive has the object `id`.
+    /// Asks for [`PeerBody::ObjectFound`] if the receiver's archive has `object`.
     FindObject {
         partition: usize,
-        id: ObjectId,
+        object: FreshObject,
     },
     ObjectFound {
         partition: usize,
-        id: ObjectId,
+        object: FreshObject,
     },
 }
 

@@ -32,22 +32,17 @@ fn decompress_frames(bytes: &[u8]) -> Vec<Vec<u8>> {
     contents
 }
 
-/// Returns the decompressed pages of the archived `object`, and the remainder that an erasure has appended.
+/// Returns the decompressed pages of the archived `object`.
 fn decompress_object(object: &[u8]) -> Vec<Vec<u8>> {
     type PageEntry = (u64, (u64, u64), std::ops::Range<usize>, u64);
+    type Origin = (u64, (u64, std::time::Duration), u8);
     let (directory, body) = split_frame(object).unwrap();
-    let (_, entries): (Vec<u64>, Vec<PageEntry>) = decode(&directory[12..]).unwrap();
-    let mut pages = Vec::from_iter(entries.iter().map(|entry| body[entry.2.clone()].to_vec()));
-    pages.retain(|page| page.iter().any(|&byte| byte != 0));
-    let tail = &body[entries.last().unwrap().2.end..];
-    if !tail.is_empty() {
-        let (payload, rest) = split_frame(tail).unwrap();
-        assert!(rest.is_empty());
-        pages.push(decode::<(u64, u64, Vec<u8>)>(payload).unwrap().2);
-    }
-    let decompress_page =
-        |page: &Vec<u8>| lz4_flex::block::decompress_size_prepended(page).unwrap();
-    pages.iter().map(decompress_page).collect()
+    let (_, entries, _): (Vec<u64>, Vec<PageEntry>, Origin) = decode(&directory[12..]).unwrap();
+    assert_eq!(entries.last().unwrap().2.end, body.len());
+    let decompress_page = |entry: &PageEntry| {
+        lz4_flex::block::decompress_size_prepended(&body[entry.2.clone()]).unwrap()
+    };
+    entries.iter().map(decompress_page).collect()
 }
 
 /// Returns whether a short sorted batch that names `account` starts at the first of `bytes`.

@@ -26,6 +26,15 @@ fn count_failing_partitions(cluster: &Cluster) -> u64 {
     cluster.sum_metric(3, "gyre_archive_failing_partitions")
 }
 
+fn fill_object_of_partition_1(api: &Api) {
+    let event = serde_json::json!({"type": "message", "source": 1, "topics": [generate_topic(0)]});
+    let (path, body) = (
+        "/v1/events?producer=p@1&sequence=0",
+        format!("{event}\n").repeat(2000),
+    );
+    wait_until("a receipt", || api.post(path, &body).status == 200);
+}
+
 #[test]
 fn first_object_of_a_partition_goes_only_to_the_archive_or_its_copy() {
     let directory = tempfile::tempdir().unwrap();
@@ -49,12 +58,7 @@ fn first_object_of_a_partition_goes_only_to_the_archive_or_its_copy() {
             .count()
             >= 3
     });
-    let event = serde_json::json!({"type": "message", "source": 1, "topics": [generate_topic(0)]});
-    let (path, body) = (
-        "/v1/events?producer=p@1&sequence=0",
-        format!("{event}\n").repeat(2000),
-    );
-    wait_until("a receipt", || api.post(path, &body).status == 200);
+    fill_object_of_partition_1(&api);
     wait_until("the refusal to upload", || {
         api.complete_epoch();
         assert_eq!(count_objects(&second_path), 0);
@@ -67,6 +71,48 @@ fn first_object_of_a_partition_goes_only_to_the_archive_or_its_copy() {
     command.status().unwrap();
     wait_until("an object of partition 1", || {
         count_objects(&second_path) > count_objects(&first_path)
+    });
+}
+
+#[test]
+fn copy_that_lacks_an_object_of_any_partition_gets_no_upload() {
+    let directory = tempfile::tempdir().unwrap();
+    let bucket = Bucket::serve(directory.path().to_owned());
+    let cluster = start_cluster_with_options(&format!("{OPTIONS} {}", bucket.variables));
+    let api = cluster.get_api(0);
+    let [first_path, copy_path] = ["first", "copy"].map(|name| directory.path().join(name));
+    let archive_batch = || {
+        let count_bytes = || cluster.sum_metric(3, "gyre_archive_uploaded_bytes_total");
+        let byte_count = count_bytes();
+        complete_epochs(&api, 1);
+        wait_until("an object of partition 0", || {
+            api.complete_epoch();
+            count_bytes() > byte_count
+        });
+    };
+    api.wait_until_healthy(3);
+    cluster.run_client(0, "settings set archive_url s3://logs/first");
+    archive_batch();
+    copy_objects(&first_path, &copy_path);
+    let copied_count = count_objects(&copy_path);
+    archive_batch();
+
+    cluster.run_client(0, "settings set archive_url s3://logs/copy");
+    fill_object_of_partition_1(&api);
+    wait_until("the refusal to upload", || {
+        api.complete_epoch();
+        assert_eq!(count_objects(&copy_path), copied_count);
+        // An attempt that precedes the other nodes' votes fails too, so this awaits further ones.
+        let output = cluster.up.get_output();
+        count_failing_partitions(&cluster) >= 2
+            && output.matches("the newest of its partition").count() >= 4
+    });
+
+    let mut command = std::process::Command::new("cp");
+    command.arg("-rnT").args([&first_path, &copy_path]);
+    command.status().unwrap();
+    wait_until("an object of partition 1", || {
+        count_objects(&copy_path) > count_objects(&first_path)
     });
 }
 
