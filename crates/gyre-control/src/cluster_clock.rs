@@ -2,10 +2,16 @@
 //!
 //! Each replica reads the others' clocks with Cristian's algorithm. A reading is kept as an offset
 //! from the local monotonic clock, so a jump of the local wall clock changes only its own vote.
+//!
+//! `sealed_at` never decreases, so a time that is too late outlasts its cause. No single clock may
+//! therefore advance the time by a jump: a gap in the monotonic clock discards the readings, and a
+//! forward step of the wall clock counts only once it has lasted, or a peer has confirmed it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+#[cfg(feature = "injected-bugs")]
+use gyre_log::injected_bugs::{InjectedBug, is_injected};
 use gyre_protocol::control::{ClockRequest, ClusterView, ControlPeerMessage, send_to_peer};
 use gyre_protocol::{Instant, NodeId, Outbox, ServiceContext};
 
@@ -17,6 +23,8 @@ const MAX_SAMPLE_AGE: Duration = Duration::from_secs(5);
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
 /// Two clocks that differ by more than this disagree.
 const MAX_SKEW_MICROS: i64 = 10_000_000;
+/// An unconfirmed forward step of the local wall clock is ignored for its own length, up to this.
+const MAX_STEP_DELAY: Duration = Duration::from_secs(900);
 
 /// A wall clock minus the local monotonic clock, in microseconds.
 type Offset = i64;
@@ -44,9 +52,25 @@ pub(super) struct ClusterClock {
     /// The last confirmed offset, on which the time continues while no two clocks agree.
     holdover_offset: Option<Offset>,
     is_local_clock_wrong: bool,
+    /// The highest accepted offset of the local wall clock.
+    max_local_offset: Option<Offset>,
+    /// Since when the local wall clock has been ahead of `max_local_offset`.
+    stepped_at: Option<Instant>,
+    /// The end of the last gap in the monotonic clock. The offsets do not apply to earlier instants.
+    continuous_since: Instant,
 }
 
 impl ClusterClock {
+    /// Discards the offsets of the peers and the holdover, because the monotonic clock may have jumped to `now`.
+    pub fn discard_offsets(&mut self, now: Instant) {
+        #[cfg(feature = "injected-bugs")]
+        if is_injected(InjectedBug::TrustMonotonicClock) {
+            return;
+        }
+        self.samples.clear();
+        (self.holdover_offset, self.stepped_at, self.continuous_since) = (None, None, now);
+    }
+
     /// Requests the readings that are due. It is called once per heartbeat.
     pub fn sample_peers(
         &mut self,
@@ -67,7 +91,50 @@ impl ClusterClock {
                 send_to_peer(outbox, peer, ControlPeerMessage::ReadClock(request));
             }
         }
-        self.update_holdover(now, context, view);
+        let wall_offset = read_wall_offset(context);
+        self.accept_wall_offset(now, wall_offset);
+        self.update_holdover(now, context, view, wall_offset);
+    }
+
+    /// Raises `max_local_offset` to `wall_offset`, unless that is a recent step that no peer confirms.
+    fn accept_wall_offset(&mut self, now: Instant, wall_offset: Offset) {
+        let step_micros = wall_offset - self.max_local_offset.unwrap_or(wall_offset);
+        let is_confirmed = (self.samples.values())
+            .any(|sample| (wall_offset - sample.max_offset).abs() <= MAX_SKEW_MICROS);
+        if step_micros > MAX_SKEW_MICROS && !is_confirmed {
+            let delay = Duration::from_micros(step_micros as u64).min(MAX_STEP_DELAY);
+            if now - *self.stepped_at.get_or_insert(now) < delay {
+                return;
+            }
+        }
+        self.max_local_offset = self.max_local_offset.max(Some(wall_offset));
+        self.stepped_at = None;
+    }
+
+    /// Returns the offset of the local wall clock, without a forward step that is not accepted yet.
+    fn read_local_offset(&self, context: &ServiceContext) -> Offset {
+        let wall_offset = read_wall_offset(context);
+        #[cfg(feature = "injected-bugs")]
+        if is_injected(InjectedBug::TrustWallClockStep) || is_injected(InjectedBug::TrustLocalClock)
+        {
+            return wall_offset;
+        }
+        (self.max_local_offset)
+            .filter(|max_offset| wall_offset - max_offset > MAX_SKEW_MICROS)
+            .unwrap_or(wall_offset)
+    }
+
+    /// Returns the reply to `request`.
+    pub fn answer_request(
+        &self,
+        now: Instant,
+        context: &ServiceContext,
+        request: ClockRequest,
+    ) -> ControlPeerMessage {
+        ControlPeerMessage::ClockReading {
+            request,
+            unix_time_micros: self.read_local_offset(context) + convert_to_micros(now),
+        }
     }
 
     /// Records that the wall clock of `peer` showed `unix_time_micros` in reply to `request`.
@@ -98,6 +165,7 @@ impl ClusterClock {
         context: &ServiceContext,
         view: &ClusterView,
     ) -> Option<ClusterTime> {
+        let instant = instant.max(self.continuous_since);
         let apply = |offset: Offset| (offset + convert_to_micros(instant)).max(0) as u64 / 1000;
         let is_outstanding = |peer| view.is_live(peer) && !self.samples.contains_key(&peer);
         let median_offsets = self.find_median_offsets(now, context, view);
@@ -125,11 +193,9 @@ impl ClusterClock {
         context: &ServiceContext,
         view: &ClusterView,
     ) -> Option<(Offset, Offset)> {
-        let local_offset = read_local_offset(context);
+        let local_offset = self.read_local_offset(context);
         #[cfg(feature = "injected-bugs")]
-        if gyre_log::injected_bugs::is_injected(
-            gyre_log::injected_bugs::InjectedBug::TrustLocalClock,
-        ) {
+        if is_injected(InjectedBug::TrustLocalClock) {
             return Some((local_offset, local_offset));
         }
         // Synchronized clocks thus yield exactly the local time, whatever the network's delay.
@@ -145,36 +211,29 @@ impl ClusterClock {
             .then(|| (offsets[(count - 1) / 2], offsets[count / 2]))
     }
 
-    /// Also warns when the local clock starts to disagree with the median.
-    fn update_holdover(&mut self, now: Instant, context: &ServiceContext, view: &ClusterView) {
+    /// Also warns when `wall_offset`, that of the local clock, starts to disagree with the median.
+    fn update_holdover(
+        &mut self,
+        now: Instant,
+        context: &ServiceContext,
+        view: &ClusterView,
+        wall_offset: Offset,
+    ) {
         let Some((low, high)) = self.find_median_offsets(now, context, view) else {
             return;
         };
         if high - low <= MAX_SKEW_MICROS {
             self.holdover_offset = Some(high);
         }
-        let local_offset = read_local_offset(context);
-        let skew_micros = (local_offset - low).max(high - local_offset);
+        let skew_micros = (wall_offset - low).max(high - wall_offset);
         let is_wrong = skew_micros > MAX_SKEW_MICROS;
         if is_wrong && !self.is_local_clock_wrong {
             tracing::warn!(
                 skew_seconds = skew_micros / 1_000_000,
-                "no other metadata replica agrees with this node's wall clock; synchronize the clocks"
+                "this node's wall clock differs from the cluster's time; synchronize the clocks"
             );
         }
         self.is_local_clock_wrong = is_wrong;
-    }
-}
-
-/// Returns the reply to `request`.
-pub(super) fn answer_clock_request(
-    now: Instant,
-    context: &ServiceContext,
-    request: ClockRequest,
-) -> ControlPeerMessage {
-    ControlPeerMessage::ClockReading {
-        request,
-        unix_time_micros: read_local_offset(context) + convert_to_micros(now),
     }
 }
 
@@ -184,7 +243,7 @@ fn list_peers(context: &ServiceContext, view: &ClusterView) -> impl Iterator<Ite
     replicas.filter(|&node| node != context.node_id)
 }
 
-fn read_local_offset(context: &ServiceContext) -> Offset {
+fn read_wall_offset(context: &ServiceContext) -> Offset {
     let monotonic_micros = convert_to_micros(context.clock.now());
     context.clock.unix_time_micros() as i64 - monotonic_micros
 }

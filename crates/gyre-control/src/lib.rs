@@ -27,6 +27,7 @@ mod offers;
 mod peer_monitor;
 pub mod pruner;
 mod reads;
+mod running_clock;
 mod seal_times;
 mod service;
 mod settings_vote;

@@ -17,6 +17,10 @@ pub enum InjectedBug {
     CompleteEarly,
     /// The metadata leader takes the time from its own wall clock alone.
     TrustLocalClock,
+    /// A metadata replica keeps its clock offsets across a gap in its monotonic clock.
+    TrustMonotonicClock,
+    /// A metadata replica accepts a forward step of its wall clock at once.
+    TrustWallClockStep,
     /// The metadata leader prunes by the `max_age` in its own files.
     TrustLocalSettings,
     /// A replica does not compare the terms of the entries that it reads from its segments.
@@ -36,6 +40,8 @@ fn read_environment() -> Option<InjectedBug> {
         "SkipReplay" => InjectedBug::SkipReplay,
         "CompleteEarly" => InjectedBug::CompleteEarly,
         "TrustLocalClock" => InjectedBug::TrustLocalClock,
+        "TrustMonotonicClock" => InjectedBug::TrustMonotonicClock,
+        "TrustWallClockStep" => InjectedBug::TrustWallClockStep,
         "TrustLocalSettings" => InjectedBug::TrustLocalSettings,
         "TrustSegments" => InjectedBug::TrustSegments,
         name => panic!("GYRE_INJECTED_BUG is {name:?}, which is not a variant of InjectedBug"),

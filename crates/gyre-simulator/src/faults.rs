@@ -15,6 +15,9 @@ use crate::settings::change_max_age;
 use crate::world::{MachineIndex, Shutdown};
 use crate::{FaultRecord, Profile, Violation};
 
+/// The time within which the nodes forget their readings of a clock that has been corrected.
+pub const CLOCK_CORRECTION_DELAY: Duration = Duration::from_secs(8);
+
 /// A fault of one machine, from its injection until the operator has undone it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -249,8 +252,6 @@ async fn hold_outage(handle: &WorldHandle) -> Result<(), Violation> {
 
 /// Makes the wall clock of `machine` the only wrong one. A single node has no other clock to use.
 pub async fn set_wrong_clock(handle: &WorldHandle, machine: MachineIndex) {
-    /// The time within which the nodes forget their readings of a clock that has been corrected.
-    const CORRECTION_DELAY: Duration = Duration::from_secs(8);
     const DAY_SECONDS: i64 = 86_400;
     if handle.world().scenario.node_count == 1 {
         return;
@@ -260,7 +261,7 @@ pub async fn set_wrong_clock(handle: &WorldHandle, machine: MachineIndex) {
     }
     let former_fault = handle.world().wrong_clock.take();
     if former_fault.is_some() {
-        handle.sleep(CORRECTION_DELAY).await;
+        handle.sleep(CLOCK_CORRECTION_DELAY).await;
     }
     let magnitudes = [60, DAY_SECONDS, 30 * DAY_SECONDS, 30 * DAY_SECONDS];
     let magnitude = choose(&mut handle.random(), &magnitudes);

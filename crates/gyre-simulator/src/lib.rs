@@ -12,6 +12,7 @@
 //! ```
 
 mod checker;
+mod clock_faults;
 mod compound_faults;
 mod deployments;
 mod failovers;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use rand::seq::SliceRandom;
 
+use crate::clock_faults::run_clock_jump;
 use crate::compound_faults::{
     run_long_outage, run_restart_with_short_disks, run_restart_with_unscrubbed_corruption,
     run_rolling_wipe, run_stale_quorum, run_worker_outage,
@@ -118,6 +119,11 @@ pub async fn inject_faults(handle: &WorldHandle) -> Result<(), Violation> {
             true => run_restart_with_unscrubbed_corruption(handle).await?,
             false => run_restart_with_short_disks(handle).await?,
         }
+    }
+    if scenario.profile == Profile::Sequential && scenario.fault_count > 0 && handle.draw_bool(0.5)
+    {
+        wait_for_health(handle).await?;
+        run_clock_jump(handle).await?;
     }
     Ok(())
 }

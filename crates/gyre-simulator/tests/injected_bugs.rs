@@ -80,6 +80,24 @@ fn trusting_the_local_clock_falsifies_sealed_at() {
 }
 
 #[test]
+fn trusting_a_jump_of_the_monotonic_clock_falsifies_sealed_at() {
+    assert_caught(
+        InjectedBug::TrustMonotonicClock,
+        Profile::Sequential,
+        |violation| matches!(violation, Violation::WrongTime(_)),
+    );
+}
+
+#[test]
+fn trusting_a_step_of_all_wall_clocks_falsifies_sealed_at() {
+    assert_caught(
+        InjectedBug::TrustWallClockStep,
+        Profile::Sequential,
+        |violation| matches!(violation, Violation::WrongTime(_)),
+    );
+}
+
+#[test]
 fn trusting_the_local_settings_deletes_history() {
     assert_caught(
         InjectedBug::TrustLocalSettings,

@@ -23,6 +23,7 @@ use gyre_protocol::control::{
 };
 use gyre_protocol::{Address, Epoch, Fatal, Instant, NodeId, Outbox, ServiceContext};
 
+use self::state::SummaryRecord;
 use self::summary_reader::SummaryReader;
 use super::feed::MetadataFeed;
 
@@ -341,13 +342,18 @@ impl MetadataReplica {
         (!is_missing).then_some(summaries)
     }
 
-    /// Returns the last epoch sealed at or before `time`, if two clocks have confirmed that.
-    pub fn find_confirmed_epoch_at(&self, time: u64) -> Option<Epoch> {
-        let next_epoch = self.groups.get_state(GROUP)?.summaries.next_epoch();
-        let reader = SummaryReader::new(&self.groups);
-        let end = reader.find_epoch_after(time)?.unwrap_or(next_epoch);
-        let epoch = end.min(next_epoch).checked_sub(1)?;
-        reader.is_time_confirmed(epoch)?.then_some(epoch)
+    /// Returns the end of the applied summaries.
+    pub fn get_summary_tail(&self) -> Option<&SummaryTail> {
+        Some(&self.groups.get_state(GROUP)?.summaries)
+    }
+
+    /// Returns the last applied record that precedes all those for which `has_reached` holds.
+    pub fn find_record_before(
+        &self,
+        has_reached: impl Fn(&SummaryRecord) -> bool,
+    ) -> Option<SummaryRecord> {
+        let next_epoch = self.get_summary_tail()?.next_epoch();
+        SummaryReader::new(&self.groups).find_record_before(next_epoch, has_reached)
     }
 
     /// Returns the last summary among `epochs` sealed at or before `time`, if there is one.

@@ -52,8 +52,22 @@ pub struct SummaryRecord {
     /// Whether two clocks confirmed that this epoch and all earlier ones were sealed by `sealed_at`.
     #[serde(rename = "c")]
     pub is_time_confirmed: bool,
+    /// `sealed_at` minus the [running time](crate::running_clock) at the proposal of this record.
+    #[serde(rename = "l", default, skip_serializing_if = "is_zero")]
+    running_time_lag: i64,
     #[serde(rename = "p")]
     pub payload: StoredPayload,
+}
+
+impl SummaryRecord {
+    /// Returns the running time at the proposal of this record. It never decreases.
+    pub fn get_running_time(&self) -> u64 {
+        self.sealed_at.saturating_sub_signed(self.running_time_lag)
+    }
+}
+
+fn is_zero(value: &i64) -> bool {
+    *value == 0
 }
 
 /// The payload of a [`SummaryRecord`]. An idle cluster repeats its payload, which is stored once.
@@ -112,11 +126,20 @@ pub struct SummaryTail {
     pub(super) payload_epoch: Epoch,
     /// Set if the record of `payload_epoch` is a delta.
     pub(super) delta_base: Option<DeltaBase>,
+    /// That of the record of `latest`.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    running_time_lag: i64,
 }
 
 impl SummaryTail {
     pub fn next_epoch(&self) -> Epoch {
         count_epochs(self.latest.as_ref().map(|summary| summary.epoch))
+    }
+
+    /// Returns the running time of the latest record.
+    pub fn get_running_time(&self) -> Option<u64> {
+        let sealed_at = self.latest.as_ref()?.sealed_at;
+        Some(sealed_at.saturating_sub_signed(self.running_time_lag))
     }
 
     /// Returns the last inline payload.
@@ -130,17 +153,27 @@ impl SummaryTail {
         })
     }
 
-    /// Returns the record that appends `summary`, with a `sealed_at` that does not decrease.
-    pub fn build_record(&self, summary: &SummaryOffer, seal_time: ClusterTime) -> SummaryRecord {
+    /// Returns the record that appends `summary`, with a `sealed_at` and a `running_time` that do not decrease.
+    pub fn build_record(
+        &self,
+        summary: &SummaryOffer,
+        seal_time: ClusterTime,
+        running_time: Option<u64>,
+    ) -> SummaryRecord {
         let latest = self.latest.as_ref();
         let (sealed_at, is_time_confirmed) = match seal_time {
             ClusterTime::Confirmed { latest, .. } => (latest, true),
             ClusterTime::Estimated(time) => (time, false),
         };
+        let sealed_at = sealed_at.max(latest.map_or(0, |latest| latest.sealed_at));
+        let running_time = running_time
+            .max(self.get_running_time())
+            .unwrap_or(sealed_at);
         SummaryRecord {
             epoch: summary.epoch,
-            sealed_at: sealed_at.max(latest.map_or(0, |latest| latest.sealed_at)),
+            sealed_at,
             is_time_confirmed,
+            running_time_lag: sealed_at as i64 - running_time as i64,
             payload: self.encode_payload(&summary.payload, true),
         }
     }
@@ -176,6 +209,7 @@ impl SummaryTail {
             epoch: summary.epoch,
             sealed_at: summary.sealed_at,
             is_time_confirmed: false,
+            running_time_lag: 0,
             payload: self.encode_payload(&summary.payload, allows_deltas),
         };
         self.apply_record(&record);
@@ -197,6 +231,7 @@ impl SummaryTail {
     }
 
     fn apply_record(&mut self, record: &SummaryRecord) -> EncodedSummary {
+        self.running_time_lag = record.running_time_lag;
         let payload = match &record.payload {
             StoredPayload::Inline(payload) => {
                 (self.payload_epoch, self.delta_base) = (record.epoch, None);

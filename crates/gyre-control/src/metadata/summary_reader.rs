@@ -82,9 +82,15 @@ impl<'a> SummaryReader<'a> {
         )
     }
 
-    /// Returns whether two clocks have confirmed the `sealed_at` of `epoch`.
-    pub fn is_time_confirmed(&self, epoch: Epoch) -> Option<bool> {
-        Some(self.search_epoch(epoch)?.1.is_time_confirmed)
+    /// Returns the last record before `next_epoch` that precedes all those for which `has_reached` holds.
+    pub fn find_record_before(
+        &self,
+        next_epoch: Epoch,
+        has_reached: impl Fn(&SummaryRecord) -> bool,
+    ) -> Option<SummaryRecord> {
+        let end =
+            (self.search_records(has_reached)?).map_or(next_epoch, |(_, record)| record.epoch);
+        Some(self.search_epoch(end.min(next_epoch).checked_sub(1)?)?.1)
     }
 
     /// Returns the index of the first entry that is needed to read `epoch` and all later ones.

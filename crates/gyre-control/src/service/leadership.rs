@@ -123,6 +123,9 @@ impl ControlService {
         let term = self.replica.get_leader_term();
         self.leadership
             .take_if(|leadership| Some(leadership.term) != term);
+        if let Some(summaries) = self.replica.get_summary_tail() {
+            (self.running_clock).follow_summaries(summaries, self.leadership.is_some());
+        }
         if let (Some(term), None) = (term, &self.leadership) {
             self.leadership = self.start_leadership(now, term);
             self.announce_leadership(now, outbox);
@@ -295,9 +298,11 @@ impl ControlService {
             && let instant = self.seal_times.find_instant(summary.epoch).unwrap_or(now)
             && let Some(seal_time) = self.get_cluster_time(instant, now)
         {
-            let record = leadership
-                .proposed_summaries
-                .build_record(summary, seal_time);
+            let record = leadership.proposed_summaries.build_record(
+                summary,
+                seal_time,
+                self.running_clock.get_running_time(),
+            );
             leadership.proposed_summaries.append_record(&record);
             self.commit_latency.record_proposal(now, record.epoch);
             #[cfg(feature = "injected-bugs")]

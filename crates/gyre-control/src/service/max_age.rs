@@ -13,8 +13,9 @@ const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 impl ControlService {
     /// Returns the last epoch that has reached `max_age`, if a check is due since `checked_at`.
     ///
-    /// Two clocks must confirm both the epoch's `sealed_at` and the present. An epoch with another
-    /// `sealed_at` stays until a later one has expired.
+    /// The epoch must have that age both on the [running clock](crate::running_clock) and on the wall
+    /// clocks, of which two must confirm its `sealed_at` and the present. An epoch with another
+    /// `sealed_at` stays until a later one has expired. A `sealed_at` in the future gives no age.
     pub(super) fn poll_expired_epoch(
         &self,
         now: Instant,
@@ -25,11 +26,20 @@ impl ControlService {
             return None;
         }
         *checked_at = now;
-        let ClusterTime::Confirmed { earliest, .. } = self.get_cluster_time(now, now)? else {
+        let ClusterTime::Confirmed { earliest, latest } = self.get_cluster_time(now, now)? else {
             return None;
         };
-        let time = earliest.checked_sub(max_age.as_millis().try_into().ok()?)?;
-        self.replica.find_confirmed_epoch_at(time)
+        let max_age_millis = max_age.as_millis().try_into().ok()?;
+        let running_cutoff =
+            (self.running_clock.get_running_time()?).checked_sub(max_age_millis)?;
+        let candidate = (self.replica)
+            .find_record_before(|record| record.get_running_time() > running_cutoff)?;
+        if candidate.sealed_at > latest {
+            return Some(candidate.epoch);
+        }
+        let wall_cutoff = earliest.checked_sub(max_age_millis)?;
+        let record = (self.replica).find_record_before(|record| record.sealed_at > wall_cutoff)?;
+        (record.is_time_confirmed).then_some(record.epoch.min(candidate.epoch))
     }
 
     fn get_max_age(&self) -> Option<Duration> {

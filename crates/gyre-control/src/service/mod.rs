@@ -52,6 +52,7 @@ use super::node_report::Reporter;
 use super::offers::Offers;
 use super::peer_monitor::PeerMonitor;
 use super::reads::ReadBatcher;
+use super::running_clock::{MAX_POLL_GAP, RunningClock};
 use super::seal_times::SealTimes;
 use super::tree::{Children, ReadRelay, Uplink, get_min_read_interval};
 use super::view_file::load_view;
@@ -77,6 +78,8 @@ pub struct ControlService {
     is_leader_metric: Metric,
     commit_latency: CommitLatencyMonitor,
     cluster_clock: ClusterClock,
+    running_clock: RunningClock,
+    polled_at: Instant,
     seal_times: SealTimes,
     /// Whether any leader has seen the whole cluster running since this process started.
     has_cluster_started: bool,
@@ -139,6 +142,8 @@ impl ControlService {
             ),
             commit_latency: CommitLatencyMonitor::default(),
             cluster_clock: ClusterClock::default(),
+            running_clock: RunningClock::default(),
+            polled_at: Instant::ZERO,
             seal_times: SealTimes::default(),
             has_cluster_started: false,
             monitor: PeerMonitor::new(node, settings),
@@ -434,6 +439,11 @@ impl Service for ControlService {
 
     fn poll(&mut self, now: Instant, outbox: &mut Outbox) -> Result<Option<Instant>, Fatal> {
         self.history_guard.check_not_diverged(&self.context)?;
+        let poll_gap = now - std::mem::replace(&mut self.polled_at, now);
+        self.running_clock.advance_time(poll_gap);
+        if poll_gap > MAX_POLL_GAP {
+            self.cluster_clock.discard_offsets(now);
+        }
         let pause = now - self.deadline;
         if pause >= self.get_tick_interval() {
             self.monitor.discount_pause(now, pause);

@@ -5,7 +5,6 @@ use gyre_protocol::{Fatal, Instant, NodeId, Outbox};
 
 use super::ControlService;
 use super::requests::{Origin, ReadRequester};
-use crate::cluster_clock::answer_clock_request;
 
 impl ControlService {
     pub(super) fn handle_peer_message(
@@ -140,7 +139,7 @@ impl ControlService {
             }
             ControlPeerMessage::RefuseLoss(node) => self.last_loss_refusal = Some((node, now)),
             ControlPeerMessage::ReadClock(request) => {
-                let reply = answer_clock_request(now, &self.context, request);
+                let reply = (self.cluster_clock).answer_request(now, &self.context, request);
                 send_to_peer(outbox, peer, reply);
             }
             ControlPeerMessage::ClockReading {

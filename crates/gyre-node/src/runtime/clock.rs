@@ -8,8 +8,15 @@ use std::time::{Duration, SystemTime};
 use gyre_protocol::{Clock, Instant, ThreadTimes};
 use gyre_transport::NETWORK_THREAD_NAME;
 
+/// The monotonic clock. It counts a suspension of the machine, which would otherwise look like a
+/// step of the wall clock.
+#[cfg(target_os = "linux")]
+const MONOTONIC_CLOCK: libc::clockid_t = libc::CLOCK_BOOTTIME;
+#[cfg(not(target_os = "linux"))]
+const MONOTONIC_CLOCK: libc::clockid_t = libc::CLOCK_MONOTONIC;
+
 pub struct SystemClock {
-    origin: std::time::Instant,
+    origin: Duration,
     network_thread_directory: LazyLock<Option<PathBuf>>,
 }
 
@@ -17,7 +24,7 @@ impl SystemClock {
     /// Returns a clock whose origin is now.
     pub fn start() -> Self {
         Self {
-            origin: std::time::Instant::now(),
+            origin: read_clock(MONOTONIC_CLOCK),
             network_thread_directory: LazyLock::new(find_network_thread),
         }
     }
@@ -25,7 +32,7 @@ impl SystemClock {
 
 impl Clock for SystemClock {
     fn now(&self) -> Instant {
-        Instant::from_origin(self.origin.elapsed())
+        Instant::from_origin(read_clock(MONOTONIC_CLOCK).saturating_sub(self.origin))
     }
 
     fn unix_time_micros(&self) -> u64 {
@@ -35,13 +42,7 @@ impl Clock for SystemClock {
     }
 
     fn get_thread_cpu_time(&self) -> Duration {
-        let mut time = libc::timespec {
-            tv_sec: 0,
-            tv_nsec: 0,
-        };
-        // SAFETY: `time` is a valid `timespec`, which the call only writes.
-        unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &raw mut time) };
-        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+        read_clock(libc::CLOCK_THREAD_CPUTIME_ID)
     }
 
     fn get_thread_times(&self) -> ThreadTimes {
@@ -58,6 +59,16 @@ impl Clock for SystemClock {
         }
         times
     }
+}
+
+fn read_clock(clock_id: libc::clockid_t) -> Duration {
+    let mut time = libc::timespec {
+        tv_sec: 0,
+        tv_nsec: 0,
+    };
+    // SAFETY: `time` is a valid `timespec`, which the call only writes.
+    unsafe { libc::clock_gettime(clock_id, &raw mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 /// Returns the network thread's directory in `/proc`.

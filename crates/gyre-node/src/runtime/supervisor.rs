@@ -118,11 +118,23 @@ impl Supervisor {
 
     /// Starts a thread that sends a [`WatchdogReport`] to the Control service once per
     /// `failure_timeout`, for as long as the supervisor exists.
+    ///
+    /// It restarts the process if the monotonic clock goes back, because every deadline of the
+    /// services and of the network's timers would be late by that much.
     pub fn spawn_watchdog(self: &Arc<Self>) -> io::Result<()> {
         let (supervisor, interval) = (Arc::downgrade(self), self.context.settings.failure_timeout);
+        let router = Arc::downgrade(&self.router);
         let run = move || {
+            let mut previous_time = std::time::Instant::now();
             while (supervisor.upgrade()).is_some_and(|it| it.send_watchdog_report().is_ok()) {
                 std::thread::sleep(interval);
+                let now = std::time::Instant::now();
+                let jump = std::mem::replace(&mut previous_time, now).duration_since(now);
+                if let Some(router) = router.upgrade().filter(|_| !jump.is_zero()) {
+                    router.stop_node(Fatal::with_restart(format_args!(
+                        "the monotonic clock has gone back by at least {jump:?}"
+                    )));
+                }
             }
         };
         let builder = std::thread::Builder::new().name("watchdog".to_owned());

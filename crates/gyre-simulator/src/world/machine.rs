@@ -72,6 +72,8 @@ pub struct Process {
     pub context: ServiceContext,
     pub clock: Arc<VirtualClock>,
     pub start_time: Duration,
+    /// The sum of the forward jumps of the monotonic clock.
+    pub monotonic_clock_error: Duration,
     pub is_paused: bool,
     pub threads: BTreeMap<ServiceId, ServiceThread>,
     /// The nodes whose addresses the transport knows.
@@ -82,6 +84,13 @@ pub struct Process {
     /// The share of its memory that a fault makes the process use.
     pub min_memory_percent: u64,
     pub pending_requests: BTreeMap<RequestId, (Address, oneshot::Sender<Reply>)>,
+}
+
+impl Process {
+    /// Returns the reading of the monotonic clock at the true time `now`.
+    pub fn read_monotonic_clock(&self, now: Duration) -> Instant {
+        Instant::from_origin(now - self.start_time + self.monotonic_clock_error)
+    }
 }
 
 /// A service with its mailbox.

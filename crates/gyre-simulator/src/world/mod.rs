@@ -18,8 +18,8 @@ use gyre_fs::{DiskImage, SimulatedFileSystem};
 use gyre_node::PERMANENT_SERVICES;
 use gyre_protocol::control::EncodedSummary;
 use gyre_protocol::{
-    Clock, ClusterConfig, ClusterId, Fatal, Instant, NodeDescriptor, NodeId, ServiceContext,
-    ServiceId, Settings,
+    Clock, ClusterConfig, ClusterId, Fatal, NodeDescriptor, NodeId, ServiceContext, ServiceId,
+    Settings,
 };
 use gyre_social::SocialJob;
 use rand::Rng;
@@ -79,6 +79,8 @@ pub struct World {
     pub idle_until: Duration,
     /// The machine whose wall clock is wrong, and the error in microseconds.
     pub wrong_clock: Option<(MachineIndex, i64)>,
+    /// The error that all wall clocks have in common.
+    pub shared_clock_error_micros: i64,
     /// The machine whose job file has a `max_age` that the operator never chose.
     pub misconfigured_machine: Option<MachineIndex>,
     /// Whether a wrong clock has just been corrected, so that another would be a second failure.
@@ -146,6 +148,7 @@ impl World {
             last_healthy_time: Duration::ZERO,
             idle_until: Duration::ZERO,
             wrong_clock: None,
+            shared_clock_error_micros: 0,
             misconfigured_machine: None,
             is_correcting_clock: false,
             process_count: 0,
@@ -223,6 +226,7 @@ impl World {
             context,
             clock,
             start_time: self.scheduler.now(),
+            monotonic_clock_error: Duration::ZERO,
             is_paused: false,
             threads: PERMANENT_SERVICES
                 .map(|id| (id, ServiceThread::default()))
@@ -368,6 +372,7 @@ impl World {
         let Some(process) = &mut machine.process else {
             return Ok(());
         };
+        let local_now = process.read_monotonic_clock(now);
         let is_paused =
             process.is_paused || (machine.are_workers_paused && matches!(id, ServiceId::Worker(_)));
         let Some(thread) = process.threads.get_mut(&id) else {
@@ -382,9 +387,7 @@ impl World {
         thread.is_busy = false;
         let delay = match thread.deadline {
             _ if thread.mailbox.is_ready() => Some(Duration::ZERO),
-            deadline => {
-                deadline.map(|deadline| deadline - Instant::from_origin(now - process.start_time))
-            }
+            deadline => deadline.map(|deadline| deadline - local_now),
         };
         thread.due_time =
             delay.map(|delay| self.scheduler.schedule(delay, Event::Service(index, id)));
@@ -397,14 +400,15 @@ impl World {
         let machine = &mut self.machines[index];
         let process = machine.process.as_mut().expect("the process is running");
         memory::select_process(self.scenario.has_resource_limits.then_some(process));
+        let start = process.read_monotonic_clock(now);
         let thread = process.threads.get_mut(&id).expect("the thread exists");
         let address = gyre_protocol::Address::new(machine.node_id, id);
         let _span = tracing::error_span!("service", time = ?now, %address).entered();
 
-        let start = Instant::from_origin(now - process.start_time);
         let time_per_reading = self.scheduler.draw_delay(TIME_PER_READING) * machine.slowdown;
         let wrong_clock = self.wrong_clock.filter(|&(other, _)| other == index);
         let wall_micros = ((START_TIME + now + machine.clock_skew).as_micros() as u64)
+            .saturating_add_signed(self.shared_clock_error_micros)
             .saturating_add_signed(wrong_clock.map_or(0, |(_, error_micros)| error_micros));
         process.clock.set_time(start, wall_micros, time_per_reading);
         let time_per_sync =

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use futures::channel::oneshot;
 use gyre_protocol::control::ClusterView;
 use gyre_protocol::{
-    Address, Delivery, Envelope, Instant, Lane, Message, NodeId, Notice, Outbox, Output, Reply,
-    RequestId, ServiceId,
+    Address, Delivery, Envelope, Lane, Message, NodeId, Notice, Outbox, Output, Reply, RequestId,
+    ServiceId,
 };
 use gyre_transport::Packet;
 use rand::Rng;
@@ -195,12 +195,12 @@ impl World {
         let Some(process) = &mut self.machines[index].process else {
             return;
         };
+        let local_now = process.read_monotonic_clock(self.scheduler.now());
         let Some(thread) = process.threads.get_mut(&id) else {
             return;
         };
         let was_ready = thread.mailbox.is_ready();
-        let get_time = || Instant::from_origin(self.scheduler.now() - process.start_time);
-        thread.mailbox.push(delivery, get_time);
+        thread.mailbox.push(delivery, || local_now);
         if !thread.is_busy && !was_ready && thread.mailbox.is_ready() {
             let delay = self.scheduler.draw_delay(WAKEUP_DELAY);
             thread.due_time = Some(self.scheduler.schedule(delay, Event::Service(index, id)));
@@ -295,9 +295,7 @@ impl World {
                     }
                 }
             } else if let Some(mut thread) = process.threads.remove(&id) {
-                if let Err(error) =
-                    thread.stop_service(Instant::from_origin(now - process.start_time))
-                {
+                if let Err(error) = thread.stop_service(process.read_monotonic_clock(now)) {
                     return self.handle_fatal_error(index, id, &error);
                 }
                 self.flush_outbox(index, id, thread.outbox)?;

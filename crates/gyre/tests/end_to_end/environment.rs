@@ -147,3 +147,21 @@ fn node_refuses_to_start_with_a_clock_before_1970() {
     });
     assert!(!node.wait_for_exit().0.success());
 }
+
+#[test]
+fn node_restarts_after_its_monotonic_clock_has_gone_back() {
+    let Some(library) = gyre_testing::find_faketime_library() else {
+        return;
+    };
+    let mut cluster = Cluster::start_with_files(1, &[("offset", "+0")], "");
+    cluster.stop();
+    let variables = format!(
+        "LD_PRELOAD={library} FAKETIME_TIMESTAMP_FILE=offset FAKETIME_NO_CACHE=1 FAKETIME_DONT_FAKE_MONOTONIC=0"
+    );
+    let mut node = cluster.spawn_node(0, &variables);
+    cluster.get_api(0).wait_until_ready();
+    let next_path = cluster.path().join("next-offset");
+    std::fs::write(&next_path, "-30").unwrap();
+    std::fs::rename(next_path, cluster.path().join("offset")).unwrap();
+    node.wait_for_output("restarting the process: the monotonic clock has gone back");
+}

@@ -1,4 +1,4 @@
-//! Scenarios in which one wall clock is wrong.
+//! Scenarios in which clocks are wrong.
 
 use std::time::Duration;
 
@@ -131,6 +131,131 @@ fn two_clocks_that_disagree_delete_nothing() {
         cluster.run_for(Duration::from_secs(23));
         assert_eq!(get_oldest_epoch(&cluster), 3);
     }
+}
+
+/// Returns a cluster with a `max_age` of 20 s and without expired epochs, whose epoch 1 is new.
+fn start_cluster_with_max_age(node_count: u32) -> Cluster {
+    let mut cluster = start_network(node_count, "20s");
+    complete_epoch(&mut cluster, 1);
+    cluster
+}
+
+fn set_all_clock_errors(cluster: &mut Cluster, error_seconds: i64) {
+    for node in Vec::from_iter(cluster.processes.keys().copied()) {
+        cluster.set_clock_error(node, error_seconds);
+    }
+}
+
+/// Moves the monotonic clock of the leader, and with it its wall clock, a month ahead.
+fn advance_leader_clocks(cluster: &mut Cluster) -> NodeId {
+    let leader = cluster.find_leader().unwrap();
+    let process = cluster.processes.get_mut(&leader).unwrap();
+    process.monotonic_clock_error += Duration::from_secs(MONTH_SECONDS as u64);
+    leader
+}
+
+#[test]
+fn jump_of_both_clocks_of_the_leader_does_not_advance_sealed_at() {
+    let mut cluster = Cluster::start(3);
+    advance_leader_clocks(&mut cluster);
+    let sealed_at = complete_epoch(&mut cluster, 1);
+    assert!(
+        sealed_at <= cluster.get_true_time(),
+        "sealed_at {sealed_at} is in the future"
+    );
+}
+
+#[test]
+fn jump_of_the_monotonic_clock_does_not_backdate_an_incomplete_epoch() {
+    let mut cluster = Cluster::start(1);
+    let true_time = cluster.get_true_time();
+    cluster.seal_epoch(1, true_time);
+    let leader = advance_leader_clocks(&mut cluster);
+    cluster.set_clock_error(leader, -MONTH_SECONDS);
+    assert_sealed_at_true_time(&mut cluster, 1);
+}
+
+#[test]
+fn brief_step_of_all_wall_clocks_has_no_effect() {
+    for node_count in [1, 3] {
+        let mut cluster = start_network(node_count, "20s");
+        set_all_clock_errors(&mut cluster, MONTH_SECONDS);
+        assert_pruned_on_time(&mut cluster, 1);
+        assert_sealed_at_true_time(&mut cluster, 2);
+        set_all_clock_errors(&mut cluster, 0);
+        cluster.run_for(Duration::from_secs(2));
+        assert_sealed_at_true_time(&mut cluster, 3);
+    }
+}
+
+#[test]
+fn lasting_step_of_a_sole_wall_clock_is_accepted() {
+    let mut cluster = Cluster::start(1);
+    cluster.set_clock_error(NodeId(0), 30);
+    cluster.run_for(Duration::from_secs(31));
+    let expected_time = cluster.get_true_time() + 30_000;
+    assert_eq!(complete_epoch(&mut cluster, 1), expected_time);
+}
+
+/// Restarts `cluster` with all clocks a month ahead, and completes epoch 2.
+fn restart_with_wrong_clocks(cluster: &mut Cluster) {
+    set_all_clock_errors(cluster, MONTH_SECONDS);
+    restart_cluster(cluster);
+    cluster.activate_nodes();
+    complete_epoch(cluster, 2);
+}
+
+#[test]
+fn restarts_with_wrong_clocks_prune_nothing_early() {
+    for node_count in [1, 3] {
+        let mut cluster = start_cluster_with_max_age(node_count);
+        restart_with_wrong_clocks(&mut cluster);
+        restart_cluster(&mut cluster);
+        cluster.activate_nodes();
+        cluster.run_for(Duration::from_secs(10));
+        assert_eq!(get_oldest_epoch(&cluster), 0);
+    }
+}
+
+#[test]
+fn jump_of_both_clocks_of_a_sole_member_prunes_nothing_early() {
+    let mut cluster = start_cluster_with_max_age(1);
+    advance_leader_clocks(&mut cluster);
+    cluster.run_for(Duration::from_secs(10));
+    assert_eq!(get_oldest_epoch(&cluster), 0);
+}
+
+#[test]
+fn max_age_prunes_epochs_whose_sealed_at_is_in_the_future() {
+    let mut cluster = start_cluster_with_max_age(1);
+    restart_with_wrong_clocks(&mut cluster);
+    cluster.set_clock_error(NodeId(0), 0);
+    cluster.run_for(Duration::from_secs(10));
+    complete_epoch(&mut cluster, 3);
+    cluster.run_for(Duration::from_secs(19));
+    assert_eq!(get_oldest_epoch(&cluster), 2);
+    cluster.run_for(Duration::from_secs(4));
+    assert_eq!(get_oldest_epoch(&cluster), 3);
+}
+
+#[test]
+fn new_leader_keeps_the_running_time_since_the_last_summary() {
+    let mut cluster = start_cluster_with_max_age(3);
+    cluster.run_for(Duration::from_secs(15));
+    cluster.cut_power(cluster.find_leader().unwrap());
+    cluster.run_for(Duration::from_secs(9));
+    let leader = cluster.find_leader().unwrap();
+    assert_eq!(cluster.get_view(leader).oldest_epoch, 1);
+}
+
+/// A known issue: a start with wrong clocks equals one after an outage, and `sealed_at` never decreases.
+#[test]
+#[should_panic(expected = "epoch 3 has sealed_at")]
+fn sealed_at_recovers_from_a_start_with_all_clocks_ahead() {
+    let mut cluster = start_cluster_with_max_age(1);
+    restart_with_wrong_clocks(&mut cluster);
+    cluster.set_clock_error(NodeId(0), 0);
+    assert_sealed_at_true_time(&mut cluster, 3);
 }
 
 #[test]

@@ -31,10 +31,19 @@ pub struct Process {
     pub host: ServiceHost<ControlService>,
     pub clock: Arc<ManualClock>,
     pub started_at: Instant,
+    /// The sum of the forward jumps of the monotonic clock.
+    pub monotonic_clock_error: Duration,
     pub view: Option<Arc<ClusterView>>,
     pub complete_epoch: Option<Epoch>,
     /// The socket writes and reads, counted as one per peer and poll.
     pub packet_count: usize,
+}
+
+impl Process {
+    /// Returns the reading of the monotonic clock at the true time `now`.
+    fn read_monotonic_clock(&self, now: Instant) -> Instant {
+        Instant::from_origin(now - self.started_at + self.monotonic_clock_error)
+    }
 }
 
 pub struct Cluster {
@@ -144,6 +153,7 @@ impl Cluster {
             host: ServiceHost::new(Box::new(ControlService::new(context).unwrap())),
             clock,
             started_at: self.now,
+            monotonic_clock_error: Duration::ZERO,
             view: None,
             complete_epoch: None,
             packet_count: 0,
@@ -233,9 +243,9 @@ impl Cluster {
     pub fn seal_epoch(&mut self, epoch: Epoch, sealed_at: u64) {
         let instant = Instant::from_origin(Duration::from_millis(sealed_at - START_TIME));
         for (node, process) in &mut self.processes {
+            let local_instant = process.read_monotonic_clock(instant);
             let service = &mut process.host.service;
             if service.feed.view().metadata_replicas.contains(node) {
-                let local_instant = Instant::from_origin(instant - process.started_at);
                 service.seal_times.record_seal(epoch, local_instant);
             }
         }
@@ -374,10 +384,7 @@ impl Cluster {
             inputs.entry(node).or_default().push(notice);
         }
         for (&node, process) in &self.processes {
-            if process
-                .host
-                .is_due(Instant::from_origin(self.now - process.started_at))
-            {
+            if process.host.is_due(process.read_monotonic_clock(self.now)) {
                 inputs.entry(node).or_default();
             }
         }
@@ -404,7 +411,7 @@ impl Cluster {
         let Some(process) = self.processes.get_mut(&node) else {
             return;
         };
-        let now = Instant::from_origin(self.now - process.started_at);
+        let now = process.read_monotonic_clock(self.now);
         let mut outbox = Outbox::default();
         let senders = deliveries.iter().filter_map(|delivery| match delivery {
             Delivery::Message(from, _) => Some(from.node),

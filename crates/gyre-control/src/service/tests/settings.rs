@@ -38,6 +38,9 @@ fn restart_with_proposal(cluster: &mut Cluster, node: u32, proposal: SettingsPro
 pub(super) fn start_network(node_count: u32, value: &str) -> Cluster {
     let mut cluster = Cluster::start(node_count);
     (0..node_count).for_each(|node| restart_node(&mut cluster, node, value, None));
+    if node_count == 1 {
+        cluster.activate_nodes();
+    }
     assert_value(&mut cluster, value);
     cluster
 }
