@@ -47,6 +47,7 @@ impl Process {
             .args(words.clone().filter(|word| parse_variable(word).is_none()))
             .current_dir(directory)
             .env_clear()
+            .env("XDG_STATE_HOME", directory.join(".state"))
             .envs(words.filter_map(parse_variable))
             .stdin(Stdio::null())
             .stdout(writer.try_clone().unwrap())

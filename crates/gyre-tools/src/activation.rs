@@ -9,6 +9,7 @@ use gyre_client::{Client, ClientError, Method};
 use gyre_model::api::{ActivationPhase, ActivationStatus, ErrorCode};
 use tokio::time::{Instant, sleep};
 
+use crate::activation_permit::{PermitState, read_permit, spend_permit};
 use crate::{ConnectionArgs, print_diagnostic, print_outcome};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -34,6 +35,10 @@ pub struct ActivateCommand {
     /// --allow-joins needs this after the first activation
     #[arg(long, requires = "allow_joins")]
     confirm_images_deleted: bool,
+    /// Found the cluster although it has run before. Every node that has ever been a member must be
+    /// wiped or destroyed
+    #[arg(long)]
+    start_over: bool,
     #[command(flatten)]
     connection: ConnectionArgs,
 }
@@ -46,6 +51,10 @@ impl ActivateCommand {
     /// Fails if a node refuses, or if the cluster is not active within `--retry-timeout`.
     pub async fn run(self) -> Result<()> {
         let activator = Activator {
+            founding_proof: match self.start_over {
+                true => FoundingProof::Confirmation,
+                false => FoundingProof::NoSpentPermit,
+            },
             activates_sole_member: true,
             allow_joins: self.allow_joins,
             confirm_images_deleted: self.confirm_images_deleted,
@@ -65,18 +74,32 @@ pub(crate) async fn activate_new_cluster(
     connection: &ConnectionArgs,
     client: &Client,
 ) -> Result<()> {
-    let status = client.get_status().await?;
-    if status.has_quorum || status.complete_epoch.is_some() {
-        return Ok(());
-    }
-    match connection.create_activator()?.activate_cluster().await {
+    let (status, activator) = (client.get_status().await?, connection.create_activator()?);
+    let result = match status.has_quorum || status.complete_epoch.is_some() {
+        true => activator.record_running_cluster().await,
+        false => activator.activate_cluster().await.map(drop),
+    };
+    match result {
         Err(error)
             if error.downcast_ref().and_then(ClientError::code) == Some(ErrorCode::Forbidden) =>
         {
             Ok(())
         }
-        result => result.map(drop),
+        result => result,
     }
+}
+
+/// What shows that a cluster is new, besides the empty disks of its founding nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FoundingProof {
+    /// `gyre init` has issued a permit on this machine, and the cluster has not run since.
+    UnspentPermit,
+    /// The operator asks for the activation, and this machine has not seen the cluster run.
+    NoSpentPermit,
+    /// The operator has confirmed that no former member is left.
+    Confirmation,
+    /// None is needed, because the caller sees the directories of all members. It uses no permit.
+    None,
 }
 
 /// Activates the processes that a cluster waits for.
@@ -89,6 +112,8 @@ pub struct Activator {
     pub timeout: Duration,
     /// Whether to print what a long wait is for.
     pub reports_wait: bool,
+    /// What the founding of the cluster requires.
+    pub founding_proof: FoundingProof,
     /// Whether to activate the only member of an existing cluster too.
     pub activates_sole_member: bool,
     /// The parameter of `POST /v1/activation`.
@@ -103,8 +128,8 @@ type NodeReply = (ActivationStatus, Client);
 impl Activator {
     /// Returns the status of the first node that is active.
     ///
-    /// A new cluster is founded only while all of its founding nodes reply that they are new, and no
-    /// reply shows that the cluster has run.
+    /// A new cluster is founded only while all of its founding nodes reply that they are new, no
+    /// reply shows that the cluster has run, and `founding_proof` holds.
     ///
     /// # Errors
     ///
@@ -130,6 +155,7 @@ impl Activator {
             if let Some(status) = statuses.find(|status| {
                 status.phase == ActivationPhase::Active && !self.must_allow_joins(status)
             }) {
+                self.record_founding(status)?;
                 return Ok(status.clone());
             }
             let mut cause = "the activated nodes have not elected a leader".to_owned();
@@ -164,6 +190,45 @@ impl Activator {
             sleep((elapsed / 10).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
         }
         unreachable!("the rounds are unbounded")
+    }
+
+    /// Spends the permit of the client's cluster, which is known to have run.
+    async fn record_running_cluster(&self) -> Result<()> {
+        self.record_founding(&self.client.request(Method::GET, "/v1/activation").await?)
+    }
+
+    /// Spends the permit of the cluster of `status`. Only an unspent one must be writable.
+    fn record_founding(&self, status: &ActivationStatus) -> Result<()> {
+        if self.founding_proof == FoundingProof::None {
+            return Ok(());
+        }
+        match read_permit(&status.cluster_id)? {
+            PermitState::Unspent => spend_permit(&status.cluster_id)?,
+            PermitState::Absent => _ = spend_permit(&status.cluster_id),
+            PermitState::Spent => {}
+        }
+        Ok(())
+    }
+
+    /// Returns why the cluster `cluster_id` must not be founded, unless `founding_proof` holds.
+    fn check_founding_proof(&self, cluster_id: &str) -> Result<(), String> {
+        if matches!(
+            self.founding_proof,
+            FoundingProof::Confirmation | FoundingProof::None
+        ) {
+            return Ok(());
+        }
+        match read_permit(cluster_id).map_err(|error| format!("{error:#}"))? {
+            PermitState::Spent => Err(format!(
+                "cluster {cluster_id} has run before, but its founding nodes have empty disks; start its other members, or run `gyre activate --start-over` if none is left"
+            )),
+            PermitState::Absent if self.founding_proof == FoundingProof::UnspentPermit => {
+                Err(format!(
+                    "nothing shows that cluster {cluster_id} is new, because `gyre init` did not run on this machine and account; if it is new, run `gyre activate`, and otherwise start its other members"
+                ))
+            }
+            PermitState::Absent | PermitState::Unspent => Ok(()),
+        }
     }
 
     /// Asks one of the client's URLs, by `round`, the `founding_nodes`, and the other nodes whose
@@ -216,8 +281,11 @@ impl Activator {
         }
         match (founding_nodes.iter()).find(|(node, _)| !replies.contains_key(node)) {
             Some((node, address)) => Err(format!("node {node} at {address} has not replied")),
-            None if replies.is_empty() => Err("no node has replied".to_owned()),
-            None => Ok(founding_nodes.keys().copied().collect()),
+            None => {
+                let (status, _) = replies.values().next().ok_or("no node has replied")?;
+                self.check_founding_proof(&status.cluster_id)?;
+                Ok(founding_nodes.keys().copied().collect())
+            }
         }
     }
 

@@ -4,8 +4,8 @@ use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crate::Activator;
 use crate::output::print_diagnostic;
+use crate::{Activator, FoundingProof};
 use anyhow::{Context, Result};
 use gyre_client::{Client, ClientConfig, ClientError, Producer};
 use gyre_model::api::{NodeStatus, RebuildPhase, RebuildProgress};
@@ -54,6 +54,7 @@ impl ConnectionArgs {
             uses_reported_addresses: !self.no_discovery,
             timeout: self.retry_timeout,
             reports_wait: true,
+            founding_proof: FoundingProof::UnspentPermit,
             activates_sole_member: false,
             allow_joins: false,
             confirm_images_deleted: false,

@@ -4,6 +4,7 @@
 #![cfg_attr(not(test), warn(clippy::print_stdout, clippy::print_stderr))]
 
 mod activation;
+mod activation_permit;
 mod bench;
 mod changes;
 mod commands;
@@ -22,7 +23,8 @@ mod terminal;
 mod upload;
 mod workload_args;
 
-pub use activation::{ActivateCommand, Activator};
+pub use activation::{ActivateCommand, Activator, FoundingProof};
+pub use activation_permit::issue_activation_permit;
 pub use commands::load::load_initial;
 pub use commands::{ExtensionFactory, ExtensionReplay, JobCommand, SocialCommand};
 pub use connection::ConnectionArgs;

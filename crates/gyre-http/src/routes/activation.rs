@@ -93,6 +93,7 @@ fn format_incarnation(node: &NodeHandle) -> String {
 fn describe_activation(node: &NodeHandle) -> ActivationStatus {
     let (activation, view) = (node.get_activation(), build_initial_view(node.cluster()));
     ActivationStatus {
+        cluster_id: node.cluster().cluster_id.to_string(),
         node: node.node_id().0,
         incarnation: format_incarnation(node),
         phase: match activation.phase {

@@ -8,6 +8,9 @@ use utoipa::ToSchema;
 /// Whether the process of one node waits for an activation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ActivationStatus {
+    /// The id that `gyre init` drew for the cluster.
+    #[serde(default)]
+    pub cluster_id: String,
     /// The node that replied.
     pub node: u32,
     /// Identifies its process. An activation must repeat it.

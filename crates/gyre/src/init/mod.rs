@@ -197,6 +197,13 @@ impl InitCommand {
         // This file marks the bundle as whole, so it is written last.
         bundle.write_bootstrap_config(&bootstrap_config)?;
 
+        let cluster_id = bootstrap_config.cluster.cluster_id.to_string();
+        if let Err(error) = gyre_tools::issue_activation_permit(&cluster_id) {
+            print_diagnostic(format_args!(
+                "The cluster needs `gyre activate` before a load: {error:#}"
+            ));
+        }
+
         let output = self.output.display();
         let other_count = node_count - active_count;
         let roles = match bootstrap_config.cluster.has_dedicated_roles() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use gyre_client::Client;
 use gyre_node::DataDirectory;
-use gyre_tools::Activator;
+use gyre_tools::{Activator, FoundingProof};
 
 use super::directory::STATE_FILE;
 use crate::node::parse_directory_index;
@@ -27,6 +27,7 @@ pub async fn activate_cluster(client: Client, path: PathBuf) {
         uses_reported_addresses: true,
         timeout: Duration::from_secs(1),
         reports_wait: false,
+        founding_proof: FoundingProof::None,
         activates_sole_member: true,
         allow_joins: false,
         confirm_images_deleted: false,

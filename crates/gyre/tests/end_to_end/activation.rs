@@ -179,3 +179,30 @@ fn only_node_of_up_restarts_alone_unless_another_directory_is_newer() {
     fs::rename(image, directory).unwrap();
     assert_process_waits(&mut cluster.spawn_node(0, ""), &apis[0]);
 }
+
+#[test]
+fn reinstalled_founder_is_not_activated_again_without_a_confirmation() {
+    let mut deployment = spawn_inactive_cluster(1, "init --await-load");
+    fs::write(deployment.get_path("edges"), "1 2\n").unwrap();
+    deployment.run_client("load --initial edges").unwrap();
+    deployment.wipe_node(0);
+    deployment.start_node(0);
+    let api = deployment.get_api(0);
+    api.get_with_retries("/v1/status").expect_json();
+    assert_eq!(get_activation(&api)["phase"], "new");
+
+    let other_machine = format!("XDG_STATE_HOME={}", deployment.get_path("other").display());
+    for (command, expected_text) in [
+        ("load --initial edges", "has run before"),
+        ("activate", "has run before"),
+        (
+            &format!("{other_machine} load --initial edges"),
+            "nothing shows",
+        ),
+    ] {
+        let error = (deployment.run_client(&format!("{command} --retry-timeout 1s"))).unwrap_err();
+        assert!(error.contains(expected_text), "{command}: {error}");
+        assert_eq!(get_activation(&api)["is_activated"], false, "{command}");
+    }
+    deployment.run_client("activate --start-over").unwrap();
+}
