@@ -104,3 +104,5 @@ class _ProxyHandler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         self.do_GET()
+
+    do_PUT = do_DELETE = do_POST

@@ -1,6 +1,7 @@
 """Views."""
 
 import pytest
+from support import FaultProxy
 
 import gyre
 
@@ -33,3 +34,14 @@ def test_view_lists_its_groups_and_changes_until_it_is_dropped(client: gyre.Clie
         snapshot.get_view("followed")
     with pytest.raises(gyre.ApiError, match="position 11"):
         client.apply_view("halves", "in_degree / 2 > 1")
+
+
+def test_each_attempt_to_change_a_view_has_a_new_fence(proxy: FaultProxy) -> None:
+    stale_fence_reply = (200, b'{"fence":"999999"}')
+    with gyre.Client([proxy.url]) as client:
+        proxy.faults.append(stale_fence_reply)
+        client.apply_view("fenced", "in_degree > 0")
+        assert "fenced" in [view.name for view in client.list_views()]
+        proxy.faults.append(stale_fence_reply)
+        client.drop_view("fenced")
+        assert "fenced" not in [view.name for view in client.list_views()]

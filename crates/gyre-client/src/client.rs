@@ -178,16 +178,18 @@ impl Client {
     ///
     /// Reading a fence needs a metadata quorum.
     pub fn with_command_fences(&self) -> Self {
-        Self {
-            fence_path: Some("/v1/command-fence"),
-            ..self.clone()
-        }
+        self.with_fences("/v1/command-fence")
     }
 
     /// Like [`Self::with_command_fences`], for a removal or a join, which may be what restores the quorum.
     pub fn with_membership_fences(&self) -> Self {
+        self.with_fences("/v1/membership-fence")
+    }
+
+    /// Returns a client that adds the fence at `fence_path` to each attempt of a change.
+    pub(crate) fn with_fences(&self, fence_path: &'static str) -> Self {
         Self {
-            fence_path: Some("/v1/membership-fence"),
+            fence_path: Some(fence_path),
             ..self.clone()
         }
     }

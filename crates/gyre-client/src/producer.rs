@@ -323,7 +323,7 @@ impl Producer {
         }
     }
 
-    /// Returns a future that posts `batch` with `sequence`.
+    /// Returns a future that posts `batch` with `sequence`. Without a `writer_id`, it accepts any writer's receipt.
     fn create_request(
         &self,
         batch: &EventBatch,
@@ -340,6 +340,7 @@ impl Producer {
                 .query(&[("sequence", Some(sequence)), ("seal_epoch", seal_epoch)])
                 .query(&[("initial", batch.is_initial.then_some(true))])
                 .query(&[("writer_id", writer_id)])
+                .query(&[("any_writer", writer_id.is_none().then_some(true))])
                 .query(&[("generation", generation)])
                 .header(CONTENT_TYPE, batch.content_type)
                 .body(batch.body.clone())

@@ -11,6 +11,8 @@ use serde::de::DeserializeOwned;
 use crate::http::encode_path;
 use crate::{Client, ClientError, EpochSelector};
 
+const FENCE_PATH: &str = "/v1/view-fence";
+
 /// The largest `limit` of a page.
 const PAGE_ROW_COUNT: usize = 10_000;
 
@@ -23,12 +25,20 @@ impl Client {
         rule: &ViewRule,
     ) -> Result<ViewReceipt, ClientError> {
         let path = encode_path("/v1/views", &[name], None);
-        (self.request_with_body(Method::PUT, &path, &serde_json::json!(rule))).await
+        (self.with_fences(FENCE_PATH).request_with_body(
+            Method::PUT,
+            &path,
+            &serde_json::json!(rule),
+        ))
+        .await
     }
 
     /// Deletes the view `name`.
     pub async fn drop_view(&self, name: &str) -> Result<ViewReceipt, ClientError> {
-        (self.request(Method::DELETE, &encode_path("/v1/views", &[name], None))).await
+        (self
+            .with_fences(FENCE_PATH)
+            .request(Method::DELETE, &encode_path("/v1/views", &[name], None)))
+        .await
     }
 
     /// Returns the definitions after every acknowledged change.

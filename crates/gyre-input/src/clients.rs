@@ -141,7 +141,7 @@ impl Clients {
         let single_request = match request {
             LogRequest::Append(append) => {
                 append.validate()?;
-                if self.forwarded_bytes >= MAX_FORWARDED_BYTES {
+                if self.forwarded_bytes >= MAX_FORWARDED_BYTES && !append.is_sequence_used {
                     return Err(LogError::Overloaded {
                         reason: format!(
                             "forwarded_bytes {} has reached the limit of {MAX_FORWARDED_BYTES}",

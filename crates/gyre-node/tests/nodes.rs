@@ -219,6 +219,8 @@ impl Cluster {
         let request = AppendRequest {
             kind: BatchKind::Events,
             writer_id: None,
+            matches_any_writer: false,
+            is_sequence_used: false,
             generation: None,
             is_removal: false,
             implied_event_count: 0,

@@ -176,6 +176,8 @@ fn prepare_batch(
     let request = AppendRequest {
         kind: BatchKind::Events,
         writer_id: None,
+        matches_any_writer: false,
+        is_sequence_used: false,
         generation: None,
         producer,
         is_initial: false,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use gyre_client::EventBatch;
+use gyre_client::{Client, EventBatch};
 use gyre_model::{AccountId, Event, mix};
 use gyre_workload::{Workload, WorkloadConfig};
 use tokio::time::{Instant, sleep_until};
@@ -11,6 +11,9 @@ use tokio::time::{Instant, sleep_until};
 use crate::bench::send_stream_forever;
 use crate::commands::load::Loader;
 use crate::connection::ClusterClients;
+
+/// The producer of the bot rings. It also marks a cluster as the demo's.
+const RING_PRODUCER: &str = "demo-bot-rings";
 
 const EDGE_COUNT: u64 = 1_000_000;
 const BATCH_INTERVAL: Duration = Duration::from_millis(50);
@@ -33,10 +36,22 @@ const FOLLOWS_PER_BOT: u64 = 8;
 /// Returns an error if the cluster at `urls` does not save them.
 pub async fn load_demo_graph(urls: &[String]) -> Result<()> {
     let loader = Loader::for_local_cluster(urls).await?;
-    loader
-        .load_generated(WorkloadConfig::standard(EDGE_COUNT))
-        .await
-        .map(drop)
+    (loader.load_generated(WorkloadConfig::standard(EDGE_COUNT))).await?;
+    let cluster = ClusterClients::connect_locally(urls).await?;
+    cluster.client.register_producer(RING_PRODUCER).await?;
+    Ok(())
+}
+
+/// Returns whether the cluster of `client` was created by [`load_demo_graph`].
+///
+/// # Errors
+///
+/// Returns an error if the cluster does not answer.
+pub async fn is_demo_cluster(client: &Client) -> Result<bool> {
+    let producers = client.list_producers(RING_PRODUCER).await?;
+    Ok(producers
+        .iter()
+        .any(|producer| producer.name == RING_PRODUCER))
 }
 
 /// Sends the standard stream of the demo's graph and grows the bot rings, continuing where an earlier call stopped.
@@ -55,7 +70,7 @@ pub async fn run_demo_load(urls: &[String]) -> Result<()> {
 
 async fn send_ring_steps(cluster: &ClusterClients, workload: &Workload) -> Result<()> {
     let client = (cluster.client).with_timeouts(Duration::from_secs(2), Duration::MAX);
-    let mut producer = client.open_producer("demo-bot-rings").await?;
+    let mut producer = client.open_producer(RING_PRODUCER).await?;
     let mut next_step = producer.cursor().map_or(Ok(0), str::parse)?;
     let mut sent_at = Instant::now();
     loop {

@@ -32,7 +32,7 @@ MAX_BACKOFF = 1.0
 # The API's codes, followed by the statuses of a load balancer that reaches no node.
 TRANSIENT_CODES = frozenset(
     {"request_timeout", "overloaded", "refused", "outcome_unknown", "unavailable"}
-    | {"http_502", "http_503", "http_504"}
+    | {"stale_fence", "http_502", "http_503", "http_504"}
 )
 
 logger = logging.getLogger("gyre")
@@ -218,6 +218,18 @@ class Transport:
             body=body,
             content_type=content_type,
         )
+
+    def request_with_fence(
+        self, path: str, reply_type: type[T], fence_path: str, *, method: str, body: bytes | None
+    ) -> T:
+        """Like `request`. Each attempt has a new fence, so a late one cannot undo a later change."""
+        attempts = Attempts(self)
+        while True:
+            with attempts.catch_failure():
+                with attempts.open(fence_path) as response:
+                    parameters = decode_json(response.read(), dict[str, str])
+                with attempts.open(path, parameters, method=method, body=body) as response:
+                    return decode_json(response.read(), reply_type)
 
     def iter_pages(self, path: str, field: str, filters: Parameters | None = None) -> Iterator[Any]:
         """Yields the entries in `field` of every page of `path`."""

@@ -102,11 +102,16 @@ class Client:
         """Defines or replaces the view `name`, and returns the first epoch that has it."""
         rule = {"where": where, "min_size": min_size, "max_degree_sum": max_degree_sum}
         path, body = format_view_path(name), msgspec.json.encode(rule)
-        return self._transport.request(path, _EpochReply, method="PUT", body=body).epoch
+        return self._change_view("PUT", path, body)
 
     def drop_view(self, name: str) -> int:
         """Deletes the view `name`, and returns the first epoch without it."""
-        return self._transport.request(format_view_path(name), _EpochReply, method="DELETE").epoch
+        return self._change_view("DELETE", format_view_path(name))
+
+    def _change_view(self, method: str, path: str, body: bytes | None = None) -> int:
+        return self._transport.request_with_fence(
+            path, _EpochReply, "view-fence", method=method, body=body
+        ).epoch
 
     def list_views(self) -> list[ViewDefinition]:
         """Returns the definitions after every acknowledged change, in order of name."""

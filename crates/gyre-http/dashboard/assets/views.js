@@ -26,7 +26,9 @@ let shownViews = [];
 /** @param {string} name @param {RequestInit} request @param {string} outcome */
 async function changeView(name, request, outcome) {
   try {
-    const { epoch } = await fetchJson(`views/${encodeURIComponent(name)}`, new AbortController().signal, request);
+    const { signal } = new AbortController();
+    const { fence } = await fetchJson("view-fence", signal);
+    const { epoch } = await fetchJson(`views/${encodeURIComponent(name)}?fence=${fence}`, signal, request);
     setContent("view-message", createElement("span.hint", `View ${name} is ${outcome} from epoch ${epoch}.`));
   } catch (error) {
     const isForbidden = error instanceof ApiError && error.code === "forbidden";

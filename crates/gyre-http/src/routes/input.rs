@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
@@ -10,7 +11,7 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use gyre_model::api::{ErrorCode, ErrorReply, LogEpochs, Receipt, SealReply};
 use gyre_model::{Epoch, MAX_BATCH_BYTES};
-use gyre_protocol::input::{AppendRequest, BatchKind, ProducerSequence};
+use gyre_protocol::input::{AppendRequest, BatchKind, LogError, ProducerSequence};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -27,6 +28,9 @@ use crate::{ApiError, EncodedBatch, TokenScope};
 /// length takes about a millisecond, and the pool costs two wakeups.
 const MAX_INLINE_BODY_BYTES: usize = 512 << 10;
 
+/// The longest delay of a refusal by the check of whether the batch is a retry.
+const RETRY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct AppendParameters {
@@ -42,6 +46,10 @@ pub(super) struct AppendParameters {
     /// batch is then a conflict even if it has the same events. It requires `producer`.
     #[param(value_type = Option<u32>)]
     writer_id: Option<NonZeroU32>,
+    /// Accept the receipt of an equal batch with any `writer_id`. This suits writers that cut the same
+    /// input into the same batches. It requires `producer`.
+    #[serde(default)]
+    any_writer: bool,
     /// Add the batch to epoch 0, which must still be open. It needs the admin token.
     #[serde(default)]
     initial: bool,
@@ -53,6 +61,7 @@ impl AppendParameters {
     fn into_producer(self) -> Result<Option<ProducerSequence>, ApiError> {
         let message = match (self.producer, self.sequence, self.cursor) {
             (None, ..) if self.writer_id.is_some() => "writer_id requires producer and sequence",
+            (None, ..) if self.any_writer => "any_writer requires producer and sequence",
             (None, ..) if self.generation.is_some() => "generation requires producer and sequence",
             (None, None, None) => return Ok(None),
             (Some(name), ..) if name.is_empty() => "producer must not be empty",
@@ -111,6 +120,7 @@ pub(super) async fn append_events(
         return Err(ApiError::invalid_request(message));
     }
     let (writer_id, generation) = (parameters.writer_id, parameters.generation);
+    let matches_any_writer = parameters.any_writer;
     let producer = parameters.into_producer()?;
     let media_type = get_media_type(&headers)?;
 
@@ -126,7 +136,9 @@ pub(super) async fn append_events(
     scope.require(required_scope, "an event of this batch")?;
     // Only seed events and deletions require that scope.
     let (mut _guard, mut implied_event_count) = (None, 0);
-    if required_scope == TokenScope::Admin {
+    let needs_admission = required_scope == TokenScope::Admin;
+    let is_sequence_used = needs_admission && is_sequence_used(&server, producer.as_ref()).await?;
+    if needs_admission && !is_sequence_used {
         let get_complete_epoch = || *server.node.watch_complete().borrow();
         check_seed_change(&server.jobs, get_complete_epoch())?;
         if !is_initial {
@@ -142,6 +154,8 @@ pub(super) async fn append_events(
         kind: BatchKind::Events,
         producer,
         writer_id,
+        matches_any_writer,
+        is_sequence_used,
         generation,
         is_initial,
         is_removal,
@@ -151,7 +165,7 @@ pub(super) async fn append_events(
         payload,
     };
     let confirmation = async { (grant.confirm_validity().await).map_err(ApiError::into_refusal) };
-    let submission = async { Ok(server.node.append(request).await?) };
+    let submission = async { Ok(append_batch(&server, request).await?) };
     let receipt = (server.submission_order)
         .submit_after(confirmation, submission)
         .await?;
@@ -166,6 +180,46 @@ pub(super) async fn append_events(
         offset: receipt.offset,
         event_count: receipt.event_count,
     }))
+}
+
+/// Returns whether the producer of `batch` has saved a batch with its sequence.
+async fn is_sequence_used(
+    server: &Server,
+    batch: Option<&ProducerSequence>,
+) -> Result<bool, ApiError> {
+    let Some(batch) = batch else {
+        return Ok(false);
+    };
+    let status = server.node.get_producer(batch.name.clone()).await;
+    let status = status.map_err(|error| ApiError::from_log_read(error).into_refusal())?;
+    Ok(batch.sequence < status.next_sequence)
+}
+
+/// Appends `request`. Only the partition knows which batches are saved, so a refusal on the way there
+/// stands only if the sequence is unused.
+async fn append_batch(
+    server: &Server,
+    request: AppendRequest,
+) -> Result<gyre_protocol::input::Receipt, LogError> {
+    let result = server.node.append(request.clone()).await;
+    if request.is_sequence_used
+        || !matches!(
+            result,
+            Err(LogError::Overloaded { .. } | LogError::Refused(_))
+        )
+    {
+        return result;
+    }
+    let check = is_sequence_used(server, request.producer.as_ref());
+    let Ok(Ok(is_sequence_used @ true)) = tokio::time::timeout(RETRY_CHECK_TIMEOUT, check).await
+    else {
+        return result;
+    };
+    (server.node.append(AppendRequest {
+        is_sequence_used,
+        ..request
+    }))
+    .await
 }
 
 fn get_media_type(headers: &HeaderMap) -> Result<String, ApiError> {

@@ -119,6 +119,7 @@ impl SocialApi {
             .routes(routes!(traversal::compute_rank))
             .routes(routes!(traversal::find_path))
             .routes(routes!(view_definitions::list_definitions))
+            .routes(routes!(view_definitions::get_view_fence))
             .routes(routes!(
                 view_definitions::apply_view,
                 view_definitions::delete_view

@@ -52,6 +52,8 @@ impl SocialApi {
             let request = AppendRequest {
                 kind: BatchKind::Hint,
                 writer_id: None,
+                matches_any_writer: false,
+                is_sequence_used: false,
                 generation: None,
                 producer: None,
                 is_initial: false,

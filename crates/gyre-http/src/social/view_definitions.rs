@@ -1,7 +1,7 @@
 //! Listing, replacing and deleting the definitions of views.
 //!
 //! One producer appends all catalogs, and keeps the latest in its cursor. Its sequence makes each change
-//! a compare-and-swap. Its name is empty, so no client can write, list or delete it.
+//! a compare-and-swap, and is the fence of a request. Its name is empty, so no client can write, list or delete it.
 
 use std::sync::Arc;
 
@@ -9,20 +9,30 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::{Extension, Json};
 use gyre_job::list_result_names;
-use gyre_model::api::{ErrorCode, ErrorReply, NamedView, ViewList, ViewReceipt};
+use gyre_model::api::{ErrorCode, ErrorReply, FenceReply, NamedView, ViewList, ViewReceipt};
 use gyre_model::{MAX_VIEW_COUNT, ViewCatalog, ViewDefinition, ViewRule};
 use gyre_protocol::input::{AppendRequest, BatchKind, LogError, ProducerSequence, ProducerStatus};
 use gyre_social::views::get_view_id;
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use super::SocialApi;
 use super::view_memory::check_view_memory;
 use super::views::ViewPath;
 use crate::ApiError;
 use crate::access::AccessGrant;
-use crate::extract::Path;
+use crate::extract::{Path, Query};
 
 /// The concurrent changes that a request yields to before it is refused.
 const MAX_ATTEMPT_COUNT: usize = 64;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ViewFenceQuery {
+    /// The reply of `GET /v1/view-fence`. The request gets 409 if a change of any view has followed it.
+    #[param(value_type = Option<String>)]
+    fence: Option<u64>,
+}
 
 impl SocialApi {
     /// Returns the catalog after every acknowledged change, and the status of its producer.
@@ -36,17 +46,24 @@ impl SocialApi {
         Ok((catalog.unwrap_or_default(), status))
     }
 
-    /// Sets the rule of the view `name`, or deletes the view.
+    /// Sets the rule of the view `name`, or deletes the view, unless a change has followed `fence`.
     async fn replace_rule(
         &self,
         grant: &AccessGrant,
         name: &str,
         rule: Option<ViewRule>,
+        fence: Option<u64>,
     ) -> Result<Json<ViewReceipt>, ApiError> {
         (grant.confirm_validity().await).map_err(ApiError::into_refusal)?;
         for _ in 0..MAX_ATTEMPT_COUNT {
             let (mut catalog, status) =
                 self.read_catalog().await.map_err(ApiError::into_refusal)?;
+            if let Some(fence) = fence.filter(|&fence| fence != status.next_sequence) {
+                let message = format!(
+                    "the views have changed since fence {fence}; nothing was changed; get a new one from /v1/view-fence"
+                );
+                return Err(ApiError::new(ErrorCode::StaleFence, message));
+            }
             if catalog.replace_rule(name, rule.clone()).is_none() && rule.is_none() {
                 let message = format!("view {name:?} is not defined");
                 return Err(ApiError::new(ErrorCode::NotFound, message));
@@ -113,11 +130,24 @@ pub(super) async fn list_definitions(
     Ok(Json(ViewList { views }))
 }
 
+/// Get a fence for one attempt to define, replace or delete a view.
+#[utoipa::path(
+    get, path = "/v1/view-fence", tag = "views",
+    responses((status = 200, description = "The current fence.", body = FenceReply)),
+)]
+pub(super) async fn get_view_fence(
+    State(social): State<Arc<SocialApi>>,
+) -> Result<Json<FenceReply>, ApiError> {
+    let (_, status) = social.read_catalog().await?;
+    let fence = status.next_sequence.to_string();
+    Ok(Json(FenceReply { fence }))
+}
+
 /// Define or replace a view.
 ///
 /// It needs the admin token. A cluster has up to 16 views.
 #[utoipa::path(
-    put, path = "/v1/views/{name}", tag = "views", params(ViewPath), request_body = ViewRule,
+    put, path = "/v1/views/{name}", tag = "views", params(ViewPath, ViewFenceQuery), request_body = ViewRule,
     responses(
         (status = 200, description = "The definition is saved.", body = ViewReceipt),
         (status = 400, description = "The name, a limit or the condition is invalid; the message names its position.", body = ErrorReply),
@@ -128,6 +158,7 @@ pub(super) async fn apply_view(
     State(social): State<Arc<SocialApi>>,
     Extension(grant): Extension<AccessGrant>,
     Path(ViewPath { name }): Path<ViewPath>,
+    Query(ViewFenceQuery { fence }): Query<ViewFenceQuery>,
     body: Body,
 ) -> Result<Json<ViewReceipt>, ApiError> {
     let rule = social.context.body_budget.read_json(body).await?;
@@ -139,14 +170,14 @@ pub(super) async fn apply_view(
         let message = format!("name {:?} is that of a result of the job", definition.name);
         return Err(ApiError::invalid_request(message));
     }
-    (social.replace_rule(&grant, &definition.name, Some(definition.rule))).await
+    (social.replace_rule(&grant, &definition.name, Some(definition.rule), fence)).await
 }
 
 /// Delete a view.
 ///
 /// It needs the admin token. Earlier epochs keep the view's results.
 #[utoipa::path(
-    delete, path = "/v1/views/{name}", tag = "views", params(ViewPath),
+    delete, path = "/v1/views/{name}", tag = "views", params(ViewPath, ViewFenceQuery),
     responses(
         (status = 200, description = "The deletion is saved.", body = ViewReceipt),
         (status = 404, description = "The view is not defined.", body = ErrorReply),
@@ -156,6 +187,7 @@ pub(super) async fn delete_view(
     State(social): State<Arc<SocialApi>>,
     Extension(grant): Extension<AccessGrant>,
     Path(ViewPath { name }): Path<ViewPath>,
+    Query(ViewFenceQuery { fence }): Query<ViewFenceQuery>,
 ) -> Result<Json<ViewReceipt>, ApiError> {
-    social.replace_rule(&grant, &name, None).await
+    social.replace_rule(&grant, &name, None, fence).await
 }

@@ -378,6 +378,8 @@ impl Service for LogService {
                             false => Vec::new(),
                         },
                     })))
+                } else if matches!(&request, LogRequest::Append(batch) if batch.is_sequence_used) {
+                    self.clients.start_request(now, (from, request_id), request)
                 } else if is_append && self.partitions.groups().is_out_of_space() {
                     let node = self.context.node_id;
                     let message = format!("the disk of node {node} is full; free space on it");

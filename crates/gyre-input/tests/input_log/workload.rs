@@ -17,6 +17,8 @@ pub fn create_batch(producer: Option<(&str, u64)>, payload: impl Into<Bytes>) ->
         is_removal: false,
         implied_event_count: 0,
         writer_id: None,
+        matches_any_writer: false,
+        is_sequence_used: false,
         generation: None,
         producer: producer.map(|(name, sequence)| ProducerSequence {
             name: name.to_owned(),

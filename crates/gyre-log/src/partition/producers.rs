@@ -43,7 +43,7 @@ pub(super) struct BatchFingerprint {
     pub hash: u64,
     /// The hash without the cursor, which releases up to 0.3.0 stored.
     legacy_hash: u64,
-    has_writer_id: bool,
+    matches_any_writer: bool,
 }
 
 impl BatchFingerprint {
@@ -53,13 +53,16 @@ impl BatchFingerprint {
         Self {
             hash: xxh3_64(&encode(&(payload_hash, cursor))) ^ writer_id,
             legacy_hash: payload_hash ^ writer_id,
-            has_writer_id: request.writer_id.is_some(),
+            matches_any_writer: request.matches_any_writer,
         }
     }
 
-    /// A batch without a `writer_id` matches the `saved_hash` of any writer.
     fn matches_hash(&self, saved_hash: u64) -> bool {
-        let ignored_bit_count = if self.has_writer_id { 0 } else { u32::BITS };
+        let ignored_bit_count = if self.matches_any_writer {
+            u32::BITS
+        } else {
+            0
+        };
         ([self.hash, self.legacy_hash].iter())
             .any(|hash| (hash ^ saved_hash) >> ignored_bit_count == 0)
     }

@@ -39,9 +39,14 @@ pub enum BatchKind {
 pub struct AppendRequest {
     /// The batch's position in its producer's stream, or `None` for an anonymous batch.
     pub producer: Option<ProducerSequence>,
-    /// Distinguishes the writers of one producer. If present, only a batch that was saved with the
-    /// same value counts as an earlier attempt.
+    /// Distinguishes the writers of one producer. Only a batch that was saved with the same value
+    /// counts as an earlier attempt.
     pub writer_id: Option<NonZeroU32>,
+    /// Whether an equal batch with another `writer_id` counts as an earlier attempt too.
+    pub matches_any_writer: bool,
+    /// Whether the producer is known to have used the sequence. The batch will then not be saved, so
+    /// it passes no admission check on its way to the partition.
+    pub is_sequence_used: bool,
     /// The [`ProducerStatus::generation`] that the batch belongs to. It may be omitted if that is 0.
     pub generation: Option<u64>,
     /// Whether the batch belongs to epoch 0.

@@ -221,6 +221,11 @@ impl UpCommand {
             self.data_dir.display(),
             indexes.len()
         );
+        if !is_new && (!self.edges.is_empty() || self.seeds.is_some()) {
+            report!(
+                "A restart ignores --edges and --seeds. `gyre load` adds a file to the cluster."
+            );
+        }
         let (mut running_indexes, mut stopped_nodes) = (Vec::new(), Vec::new());
         for index in indexes {
             let path = directory.get_node_path(index);
@@ -283,6 +288,11 @@ impl UpCommand {
                 // The cluster also works without full redundancy, so a timeout is not an error.
                 _ = tokio::time::timeout(REDUNDANCY_TIMEOUT, wait_for_redundancy(&client)).await;
             }
+            ensure!(
+                !self.demo || gyre_tools::is_demo_cluster(&client).await?,
+                "the cluster in {} was created without --demo, whose synthetic events would change its graph; omit the option, or choose another --data-dir",
+                self.data_dir.display()
+            );
             if !layout.awaits_load {
                 client.seal_epoch(0).await?;
             } else if client.get_status().await?.open_epoch == 0 {

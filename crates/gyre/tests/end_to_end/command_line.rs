@@ -22,6 +22,18 @@ fn demo_completes_epochs_that_the_reference_confirms() {
 }
 
 #[test]
+fn demo_is_refused_for_a_cluster_with_another_graph() {
+    let mut cluster = Cluster::start_with_files(1, &[("edges", "1 2\n")], "--edges edges");
+    cluster.stop();
+    let mut demo = Process::spawn(cluster.path(), "up --data-dir data --demo");
+    demo.wait_for_output("was created without --demo");
+    assert!(!demo.wait_for_exit().0.success());
+    cluster.restart();
+    cluster.up.wait_for_output("A restart ignores --edges");
+    assert_eq!(cluster.get_api(0).complete_epoch()["edge_count"], 1);
+}
+
+#[test]
 fn restart_with_other_fixed_settings_is_an_error_that_names_them() {
     let mut cluster = Cluster::start(MANUAL_SEAL_JOB);
     let error = run_gyre(cluster.path(), &cluster.up_arguments).unwrap_err();

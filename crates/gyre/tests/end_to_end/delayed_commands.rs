@@ -1,5 +1,6 @@
 //! Administrative requests that a proxy delivers after their client has given up.
 
+use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::mpsc;
@@ -9,6 +10,7 @@ use serde_json::json;
 
 use crate::producers::{finish_delayed_request, start_delayed_request};
 use crate::support::*;
+use crate::undeclared_input::fill_path;
 
 fn start_single_node() -> Cluster {
     Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], "--job job.toml")
@@ -63,6 +65,137 @@ fn late_attempt_of_a_shipped_command_does_not_undo_its_reversal() {
         assert!(reply.contains("stale_fence"), "{command}: {reply}");
         assert_eq!(cluster.run_client(0, "settings"), expected_settings);
     }
+}
+
+#[test]
+fn late_attempt_of_a_view_deletion_spares_the_next_definition() {
+    let cluster = start_single_node();
+    cluster.run_client(0, "view apply rings --where in_degree>0");
+    let request_line = run_with_withheld_attempt(&cluster, "view drop rings");
+    cluster.run_client(0, "view apply rings --where in_degree>0");
+    let reply = finish_delayed_request(start_delayed_request(&cluster, &request_line));
+    assert!(reply.contains("stale_fence"), "{reply}");
+    let views = cluster
+        .get_api(0)
+        .get_with_retries("/v1/views")
+        .expect_json();
+    assert_eq!(views["views"][0]["name"], "rings");
+}
+
+/// The operations besides GET that have no `fence`, and why a late copy undoes nothing.
+const UNFENCED_OPERATIONS: [(&str, &str); 10] = [
+    ("POST /v1/events/validate", "it only reads"),
+    ("POST /v1/epochs/{epoch}/accounts", "it only reads"),
+    ("POST /v1/epochs/{epoch}/rank", "it only reads"),
+    ("POST /v1/events", "sequence and generation are its fence"),
+    ("POST /v1/activation", "incarnation is its fence"),
+    ("POST /v1/epochs/seal", "epoch is its fence"),
+    ("POST /v1/producers", "it creates a random name"),
+    (
+        "PUT /v1/producers/{name}",
+        "it keeps an existing producer, and revives no deleted generation",
+    ),
+    (
+        "POST /v1/prune/snapshot",
+        "it finishes a prune, which no command reverses",
+    ),
+    (
+        "POST /v1/prune/erasure",
+        "it finishes a prune, which no command reverses",
+    ),
+];
+
+#[test]
+fn every_operation_that_changes_state_checks_a_fence() {
+    let deployment = Deployment::start(3, "");
+    let api = deployment.get_api(0);
+    api.wait_for_summary(0);
+    let hash = "a".repeat(64);
+    let token_query = format!("scope=read&sha256={hash}");
+    let tokens =
+        (api.send_with_retries(Method::POST, &format!("/v1/tokens?{token_query}"))).expect_json();
+    let token_id = (tokens["tokens"].as_array().unwrap().iter())
+        .find_map(|token| token["id"].as_str().filter(|&id| hash.starts_with(id)))
+        .unwrap();
+    let layout = api.get_with_retries("/v1/deployments").expect_json()["layout"].take();
+    let address = deployment.ports.get_address(3);
+    let join_query =
+        format!("join_token=1&http_address={address}&peer_address={address}&is_spare=false");
+
+    // Each request is valid except for its fence, which is of another term or sequence.
+    let (command_fence, log_fence) = ("999999-0", "999999");
+    let (stale, invalid) = ((409, "stale_fence"), (400, "invalid_request"));
+    let (rule, deployment_body) = (
+        json!({"where": "in_degree > 0"}).to_string(),
+        json!({"layout": layout}).to_string(),
+    );
+    let command_requests = [
+        ("PUT /v1/pins/{epoch}", "0", "", ""),
+        ("DELETE /v1/pins/{epoch}", "0", "", ""),
+        ("POST /v1/prune", "", "before_epoch=0", ""),
+        (
+            "PUT /v1/settings/{name}",
+            "retention.max_age",
+            "value=1h",
+            "",
+        ),
+        ("DELETE /v1/settings/{name}", "retention.max_age", "", ""),
+        ("POST /v1/tokens", "", &token_query, ""),
+        ("DELETE /v1/tokens/{id}", token_id, "", ""),
+        ("PUT /v1/deployments/{number}", "1", "", &deployment_body),
+        ("DELETE /v1/deployments/{number}", "1", "", ""),
+        ("POST /v1/nodes", "", &join_query, ""),
+        ("DELETE /v1/nodes/{id}", "2", "", ""),
+        ("POST /v1/nodes/{id}/drain", "2", "", ""),
+        ("DELETE /v1/nodes/{id}/drain", "2", "", ""),
+    ];
+    let view_requests = [
+        ("PUT /v1/views/{name}", "a", "", rule.as_str()),
+        ("DELETE /v1/views/{name}", "a", "", ""),
+    ];
+    // An old fence of these spares later producers instead, as `producers.rs` tests.
+    let producer_requests = [
+        ("DELETE /v1/producers/{name}", "a", "", ""),
+        ("DELETE /v1/producers", "", "prefix=a", ""),
+    ];
+
+    let mut known_operations =
+        BTreeSet::from(UNFENCED_OPERATIONS.map(|(operation, _)| operation.to_owned()));
+    for (requests, fence, (status, code)) in [
+        (&command_requests[..], command_fence, stale),
+        (&view_requests, log_fence, stale),
+        (&producer_requests, log_fence, invalid),
+    ] {
+        for &(operation, path_value, query, body) in requests {
+            let (method, template) = operation.split_once(' ').unwrap();
+            let path = format!("{}?fence={fence}&{query}", fill_path(template, path_value));
+            let reply = wait_for(operation, || {
+                let request = api.create_request(method.parse().unwrap(), &path);
+                Reply::try_receive(request.body(body.to_owned()))
+                    .filter(|reply| reply.status != 503)
+            });
+            println!("{operation}");
+            let message = reply.expect_error(status, code);
+            assert!(message.contains("fence"), "{operation}: {message}");
+            known_operations.insert(operation.to_owned());
+        }
+    }
+
+    let description = api.get("/openapi.json").expect_json();
+    let operations =
+        (description["paths"].as_object().unwrap().iter()).flat_map(|(template, item)| {
+            let methods = item
+                .as_object()
+                .unwrap()
+                .keys()
+                .filter(|&method| method != "get");
+            methods.map(move |method| format!("{} {template}", method.to_uppercase()))
+        });
+    assert_eq!(
+        BTreeSet::from_iter(operations),
+        known_operations,
+        "a new operation needs a fence and a request in this test, or an entry in UNFENCED_OPERATIONS"
+    );
 }
 
 #[test]

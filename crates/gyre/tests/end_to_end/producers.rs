@@ -208,7 +208,34 @@ fn second_writer_with_equal_events_gets_a_conflict() {
         post_batch("producer=b&sequence=0&writer_id=7").expect_json(),
         receipt
     );
-    for query in ["writer_id=7", "producer=b&sequence=1&writer_id=0"] {
+    post_batch("producer=b&sequence=0").expect_error(409, "sequence_conflict");
+    assert_eq!(
+        post_batch("producer=b&sequence=0&any_writer=true").expect_json(),
+        receipt
+    );
+    for query in [
+        "writer_id=7",
+        "any_writer=true",
+        "producer=b&sequence=1&writer_id=0",
+    ] {
         assert_eq!(post_batch(query).status, 400, "{query}");
+    }
+}
+
+/// The deletion's edges are charged over half of the memory budget until its epoch is complete.
+#[test]
+fn retry_of_a_saved_deletion_gets_its_receipt_before_any_admission_check() {
+    let edges = String::from_iter((1..=400_000).map(|source| format!("{source} 0\n")));
+    let files = [("job.toml", MANUAL_SEAL_JOB), ("edges", &edges)];
+    let options = "--job job.toml --edges edges --set memory_limit_bytes=400000000";
+    let cluster = Cluster::start_with_files(3, &files, options);
+    let (api, path) = (cluster.get_api(0), "/v1/events?producer=a&sequence=0");
+    let deletion = json!({"type": "delete_account", "source": 0});
+    let receipt = api.send_events(path, [&deletion]);
+    for _ in 0..10 {
+        let reply = wait_for("a leader", || {
+            Some(api.post(path, &deletion.to_string())).filter(|reply| reply.status != 503)
+        });
+        assert_eq!(reply.expect_json(), receipt);
     }
 }

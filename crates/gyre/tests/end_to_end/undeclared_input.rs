@@ -5,10 +5,10 @@ use serde_json::Value;
 
 use crate::support::{Cluster, Reply};
 
-/// Replaces each parameter of the path `template` with 0.
-fn fill_path(template: &str) -> String {
+/// Replaces each parameter of the path `template` with `value`.
+pub fn fill_path(template: &str, value: &str) -> String {
     let segments = template.split('/');
-    Vec::from_iter(segments.map(|text| if text.starts_with('{') { "0" } else { text })).join("/")
+    Vec::from_iter(segments.map(|text| if text.starts_with('{') { value } else { text })).join("/")
 }
 
 #[test]
@@ -40,7 +40,7 @@ fn every_operation_rejects_unknown_and_repeated_input() {
     for (template, item) in description["paths"].as_object().unwrap() {
         for (method, operation) in item.as_object().unwrap() {
             let method = method.to_uppercase().parse().unwrap();
-            check_operation(method, &fill_path(template), operation);
+            check_operation(method, &fill_path(template, "0"), operation);
         }
     }
 }
