@@ -8,6 +8,7 @@ use gyre_protocol::NodeId;
 use gyre_protocol::control::{
     AdminCommand, BlockedOn, ControlReply, ControlRequest, LogReport, ReplicaReport,
 };
+use gyre_protocol::testing::{BlockingMode, Network};
 
 use super::cluster::{Cluster, build_summary};
 use super::{LATEST, restart_cluster};
@@ -134,6 +135,32 @@ fn two_bad_disks_wait_for_a_successor_that_joined_later() {
 #[should_panic(expected = "admitted without the successor")]
 fn two_bad_disks_of_three_nodes_wait_for_successors_that_joined_later() {
     assert_move_survives_two_disks(3, true);
+}
+
+/// The same limit without a move, so no stricter rule for moves can end it: only two disks held epoch 1.
+#[test]
+#[should_panic(expected = "the complete epoch 1 is lost")]
+fn two_old_disks_beside_a_lagging_replica_keep_a_complete_epoch_without_a_move() {
+    let mut cluster = Cluster::start(3);
+    let nodes = [REPLACED_NODE, RESTORED_NODE];
+    let images = nodes.map(|node| cluster.disks[&node].capture_image());
+    cluster.cut_power(LAGGING_NODE);
+    cluster.offer_summary(RESTORED_NODE, build_summary(1, 1));
+    cluster.run_until_announced(1);
+    for (node, image) in nodes.into_iter().zip(&images) {
+        cluster.cut_power(node);
+        cluster.disks[&node].restore_image(image);
+    }
+    cluster.network = Network::new(BlockingMode::Discard);
+    (0..3).for_each(|node| cluster.start_node(NodeId(node)));
+    cluster.run_for(OUTAGE);
+    if let Ok(ControlReply::Latest(summary)) = cluster.call(LAGGING_NODE, LATEST) {
+        assert_eq!(
+            summary.map(|summary| summary.epoch),
+            Some(1),
+            "the complete epoch 1 is lost"
+        );
+    }
 }
 
 #[test]
