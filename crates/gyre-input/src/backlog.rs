@@ -1,19 +1,22 @@
 //! Decides when the seal timer keeps an epoch open because the workers are behind.
 //!
 //! An event costs less in a larger epoch, so longer epochs let the workers catch up. They must also be
-//! few, because a new epoch waits for all incomplete ones.
+//! few, because a new epoch waits for all incomplete ones. With one worker group, the timer therefore waits for
+//! a completion.
+//!
+//! With several, the epochs must also be of similar size: each runs on one group at a time and no later one
+//! overtakes it, so a large one leaves the other groups idle. Waiting for its completion would create the next
+//! large one. The timer then spaces its seals in proportion to the latency. See `journal/seal-pacing.md`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use gyre_log::partition::PartitionState;
-use gyre_protocol::control::ClusterView;
-use gyre_protocol::{ClusterConfig, Epoch, Instant};
+use gyre_protocol::{Epoch, Instant};
 
-/// While the workers are behind, no seal follows one that is this much later than the seal of the oldest
-/// incomplete epoch, and at least [`MIN_SPAN_INTERVALS`] intervals later.
-const MAX_SEAL_SPAN: Duration = Duration::from_millis(350);
-const MIN_SPAN_INTERVALS: u32 = 3;
+/// The workers are behind from this latency, and from at least [`MIN_LATENCY_INTERVALS`] intervals.
+const USUAL_LATENCY: Duration = Duration::from_millis(350);
+const MIN_LATENCY_INTERVALS: u32 = 3;
 /// The sealed, incomplete input of partition 0, and the input of its open epoch, from which the input can
 /// count as a spike.
 const MIN_SPIKE_BACKLOG_BYTES: u64 = 1 << 20;
@@ -30,12 +33,6 @@ pub(super) fn has_input_spike(state: &PartitionState, first_incomplete_epoch: Ep
     let baseline_bytes = state.count_bytes_from(first_baseline_epoch) - pending_bytes;
     open_bytes >= MIN_SPIKE_EPOCH_BYTES
         && pending_bytes >= open_bytes + baseline_bytes.max(MIN_SPIKE_BACKLOG_BYTES)
-}
-
-/// Returns the number of groups and of the links between them. With fewer epochs in flight, some are idle,
-/// and epochs would keep growing although none is overloaded.
-pub(super) fn count_pipeline_stages(view: &ClusterView, cluster: &ClusterConfig) -> usize {
-    2 * view.get_worker_layout(cluster).groups().count() - 1
 }
 
 /// The times at which the timer has sealed the incomplete epochs.
@@ -60,30 +57,31 @@ impl SealBacklog {
         }
     }
 
-    /// Returns whether a timer with `interval` must wait for a completion.
+    /// Returns whether a timer with `interval` must wait for a completion, in front of one worker group.
     ///
     /// If fast completions just stop, the cause is usually a failure, and short epochs then let the first
     /// results appear soon after the recovery.
-    pub fn is_full(&self, interval: Duration, count_stages: impl FnOnce() -> usize) -> bool {
-        let max_span = MAX_SEAL_SPAN.max(interval * MIN_SPAN_INTERVALS);
+    pub fn is_full(&self, interval: Duration) -> bool {
+        let usual_latency = get_usual_latency(interval);
         let ends = self.seals.front().zip(self.seals.back());
-        self.last_latency > max_span
-            && ends.is_some_and(|(oldest, newest)| newest.1 - oldest.1 > max_span)
-            && self.seals.len() > count_stages()
+        self.last_latency > usual_latency
+            && ends.is_some_and(|(oldest, newest)| newest.1 - oldest.1 > usual_latency)
+    }
+
+    /// Returns the time before which a timer with `interval` must not seal, unless an epoch completes.
+    ///
+    /// The latency beyond the usual one is divided among one epoch for each of the `group_count` worker
+    /// groups, and one that waits. It is that of the last complete epoch, or the age that the oldest
+    /// incomplete one has at the returned time if that is more.
+    pub fn get_earliest_seal_time(&self, interval: Duration, group_count: u32) -> Option<Instant> {
+        let usual_latency = get_usual_latency(interval);
+        let excess_latency = self.last_latency.checked_sub(usual_latency)?;
+        let (&(_, oldest), &(_, newest)) = self.seals.front().zip(self.seals.back())?;
+        let excess_age = (newest - oldest).saturating_sub(usual_latency);
+        Some(newest + (excess_latency / (group_count + 1)).max(excess_age / group_count))
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn slow_epochs_are_sealed_until_each_stage_has_one() {
-        let get_time = |seconds| Instant::ZERO + Duration::from_secs(seconds);
-        let mut backlog = SealBacklog::default();
-        (0..4).for_each(|epoch| backlog.record_seal(get_time(epoch), epoch));
-        backlog.remove_complete_epochs(get_time(4), 1);
-        let is_full = |stage_count| backlog.is_full(Duration::from_millis(100), || stage_count);
-        assert_eq!([1, 2, 3].map(is_full), [true, true, false]);
-    }
+fn get_usual_latency(interval: Duration) -> Duration {
+    USUAL_LATENCY.max(interval * MIN_LATENCY_INTERVALS)
 }

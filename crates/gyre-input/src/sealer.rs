@@ -20,7 +20,7 @@ use gyre_protocol::control::{ClusterView, ControlMessage};
 use gyre_protocol::input::{PeerBody, PeerQueue, list_seal_branches};
 use gyre_protocol::{Address, ClusterConfig, Epoch, Instant, NodeId, Outbox, Settings};
 
-use crate::backlog::{SealBacklog, count_pipeline_stages, has_input_spike};
+use crate::backlog::{SealBacklog, has_input_spike};
 
 /// The delay after which the seal of an incomplete epoch is announced again.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
@@ -56,6 +56,8 @@ pub(super) struct Sealer {
     next_seal_at: Option<Instant>,
     /// How long an idle cluster postpones the seal that is due at `next_seal_at`.
     idle_delay: Duration,
+    /// The time until which `backlog` postpones that seal.
+    earliest_seal_at: Option<Instant>,
     announced_epoch: Option<Epoch>,
     announced_at: Instant,
     repeat_count: usize,
@@ -77,6 +79,7 @@ impl Sealer {
             active_epoch: 0,
             next_seal_at: None,
             idle_delay: Duration::ZERO,
+            earliest_seal_at: None,
             announced_epoch: None,
             announced_at: Instant::ZERO,
             repeat_count: 0,
@@ -228,15 +231,25 @@ impl Sealer {
         );
         let due_count =
             1 + ((now - seal_at).min(postponed_time).as_nanos() / interval.as_nanos()) as u64;
-        let end_epoch =
-            (open_epoch + due_count).min(first_incomplete_epoch + self.max_epochs_in_flight);
-        if now >= seal_at + self.idle_delay
-            && open_epoch < end_epoch
+        self.earliest_seal_at = None;
+        if now < seal_at + self.idle_delay {
+            return None;
+        }
+        let group_count = view.get_worker_layout(&self.cluster).groups().count() as u32;
+        // A pipeline must not reach this limit in a burst, because that would create a large epoch.
+        let max_incomplete_count = self.max_epochs_in_flight * u64::from(group_count);
+        let end_epoch = (open_epoch + due_count).min(first_incomplete_epoch + max_incomplete_count);
+        let is_held = if group_count == 1 {
+            self.backlog.is_full(interval)
+                || committed_state
+                    .is_some_and(|state| has_input_spike(state, first_incomplete_epoch))
+        } else {
+            self.earliest_seal_at = self.backlog.get_earliest_seal_time(interval, group_count);
+            self.earliest_seal_at > Some(now)
+        };
+        if open_epoch < end_epoch
             && open_epoch < committed_open_epoch + MAX_UNCOMMITTED_SEALS
-            && !committed_state.is_some_and(|state| has_input_spike(state, first_incomplete_epoch))
-            && !self
-                .backlog
-                .is_full(interval, || count_pipeline_stages(view, &self.cluster))
+            && !is_held
         {
             let seal_at = seal_at + interval * (due_count - 1) as u32;
             // Keep the rate despite late wake-ups, but do not make up for a long delay.
@@ -251,7 +264,8 @@ impl Sealer {
     /// Returns when the timer fires. An overdue seal waits for a commit or a completion instead,
     /// and either causes a poll.
     pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
-        Some(self.next_seal_at? + self.idle_delay).filter(|&seal_at| seal_at > now)
+        let due_at = Some(self.next_seal_at? + self.idle_delay);
+        (due_at.max(self.earliest_seal_at)).filter(|&seal_at| seal_at > now)
     }
 
     /// Tells every live node with a replica of a partition or of the metadata group. A node that

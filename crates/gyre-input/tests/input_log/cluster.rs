@@ -57,7 +57,7 @@ pub struct Cluster {
     pub packet_count: u64,
     /// The archive of the nodes that start from now on.
     pub archive: Option<Arc<Archive>>,
-    config: Arc<ClusterConfig>,
+    pub config: Arc<ClusterConfig>,
     settings: Arc<Settings>,
     subscribers: BTreeMap<usize, Subscriber>,
     pub reports: BTreeMap<usize, (usize, PartitionReport)>,

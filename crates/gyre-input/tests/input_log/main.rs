@@ -10,6 +10,7 @@ mod faults;
 mod history;
 mod memory_budget;
 mod overload;
+mod pipeline;
 mod producers;
 mod random_faults;
 mod seal_timer;
