@@ -26,8 +26,6 @@ const MIN_REPORTED_WAIT: Duration = Duration::from_millis(500);
 const PENDING_EVENT_STEP: u64 = 1 << 15;
 /// So is a change of the initial load's distinct keys by about this many.
 const LOAD_KEY_STEP: u64 = 1 << 13;
-/// So is a change of a worker's memory reserve by about this much.
-const RESERVE_STEP_BYTES: u64 = 4 << 20;
 
 /// A worker that has sent no report during this many reports of the watchdog is named in the status.
 const MAX_SILENT_SAMPLE_COUNT: u32 = 3;
@@ -189,9 +187,6 @@ impl Reporter {
             || previous.is_caught_up != is_caught_up
             || (previous.unspilled_batch_bytes == 0) != (report.unspilled_batch_bytes == 0)
             || previous.refusal_reason != report.refusal_reason
-            || previous.memory_reserve.byte_count / RESERVE_STEP_BYTES
-                != report.memory_reserve.byte_count / RESERVE_STEP_BYTES
-            || previous.memory_reserve.bytes_per_event != report.memory_reserve.bytes_per_event
             || previous.wait.is_some() != wait.is_some()
             || stored_epochs
                 .any(|epoch| previous.retired_epoch < epoch && epoch <= report.retired_epoch);
@@ -208,7 +203,6 @@ impl Reporter {
                 && (previous.is_caught_up || previous.has_fallen_behind),
             unspilled_batch_bytes: report.unspilled_batch_bytes,
             refusal_reason: report.refusal_reason.clone(),
-            memory_reserve: report.memory_reserve,
             base_bytes_per_event: report.base_bytes_per_event,
             disk_bytes_per_event: report.disk_bytes_per_event,
             load_limits: report.load_limits,

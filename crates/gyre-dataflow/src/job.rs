@@ -22,28 +22,6 @@ pub struct LoadLimits {
     pub max_event_count: u64,
 }
 
-/// The memory that a worker may need at any time beyond what it holds, however small the input that
-/// causes it. The cluster accepts input only while that much is free.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MemoryReserve {
-    /// The reserve for the present state.
-    pub byte_count: u64,
-    /// The most that one event adds to `byte_count`.
-    pub bytes_per_event: u64,
-    /// The most that `byte_count` can reach.
-    pub max_byte_count: u64,
-}
-
-impl std::iter::Sum for MemoryReserve {
-    fn sum<I: Iterator<Item = Self>>(reserves: I) -> Self {
-        reserves.fold(Self::default(), |sum, reserve| Self {
-            byte_count: sum.byte_count + reserve.byte_count,
-            bytes_per_event: sum.bytes_per_event + reserve.bytes_per_event,
-            max_byte_count: sum.max_byte_count + reserve.max_byte_count,
-        })
-    }
-}
-
 /// A program that every worker of a cluster runs.
 pub trait Job: Send + Sync + 'static {
     /// Returns the job's name and every setting that determines results, as key-value pairs.

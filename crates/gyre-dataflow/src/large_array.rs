@@ -18,11 +18,13 @@ const MIN_ROUNDED_BYTES: usize = 3 * HUGE_PAGE_BYTES;
 /// The most spare capacity that a growth adds to a mapping.
 const MAX_SPARE_BYTES: usize = 8 << 20;
 
-static MAPPING_HOOK: OnceLock<fn(MappingEvent)> = OnceLock::new();
+static MAPPING_HOOK: OnceLock<fn(MappingEvent) -> bool> = OnceLock::new();
 
 /// What a [`LargeArray`] does outside the global allocator.
 #[derive(Clone, Copy, Debug)]
 pub enum MappingEvent {
+    /// The array asks to map this many more bytes. If the hook returns `false`, it moves to the global allocator.
+    Growth(usize),
     /// The mapped bytes are about to change by this difference.
     Resize(isize),
     /// The operating system has refused a mapping, and the process is about to abort.
@@ -30,8 +32,12 @@ pub enum MappingEvent {
 }
 
 /// Makes every [`LargeArray`] call `hook`. The first call wins.
-pub fn set_mapping_hook(hook: fn(MappingEvent)) {
+pub fn set_mapping_hook(hook: fn(MappingEvent) -> bool) {
     _ = MAPPING_HOOK.set(hook);
+}
+
+fn report_event(event: MappingEvent) -> bool {
+    MAPPING_HOOK.get().is_none_or(|hook| hook(event))
 }
 
 /// A growable array for large operator state, and for the large buffers of a load.
@@ -47,6 +53,8 @@ pub struct LargeArray<T: Copy> {
     pointer: NonNull<T>,
     length: usize,
     capacity_bytes: usize,
+    /// Whether the kernel owns the block, and not the global allocator.
+    is_mapped: bool,
 }
 
 // SAFETY: The array owns its elements, like a `Vec`.
@@ -54,7 +62,7 @@ unsafe impl<T: Copy + Send> Send for LargeArray<T> {}
 // SAFETY: A shared reference to the array gives only shared references to its elements.
 unsafe impl<T: Copy + Sync> Sync for LargeArray<T> {}
 
-fn is_mapped(byte_count: usize) -> bool {
+fn is_large(byte_count: usize) -> bool {
     cfg!(target_os = "linux") && byte_count >= MIN_MAPPED_BYTES
 }
 
@@ -66,15 +74,6 @@ fn round_capacity(byte_count: usize) -> usize {
     })
 }
 
-/// Returns the spare capacity that an array of `byte_count` bytes gets when it grows.
-fn get_spare_bytes(byte_count: usize) -> usize {
-    if is_mapped(byte_count) {
-        (byte_count / 8).min(MAX_SPARE_BYTES)
-    } else {
-        byte_count / 4 + 64
-    }
-}
-
 impl<T: Copy> LargeArray<T> {
     /// Creates an empty array, without an allocation.
     pub const fn new() -> Self {
@@ -83,6 +82,7 @@ impl<T: Copy> LargeArray<T> {
             pointer: NonNull::dangling(),
             length: 0,
             capacity_bytes: 0,
+            is_mapped: false,
         }
     }
 
@@ -138,7 +138,7 @@ impl<T: Copy> LargeArray<T> {
     pub fn truncate(&mut self, length: usize) {
         self.length = self.length.min(length);
         let used_bytes = self.length * size_of::<T>();
-        if round_capacity(used_bytes + 2 * get_spare_bytes(used_bytes)) < self.capacity_bytes {
+        if round_capacity(used_bytes + 2 * self.get_spare_bytes(used_bytes)) < self.capacity_bytes {
             self.shrink_to_fit();
         }
     }
@@ -165,59 +165,56 @@ impl<T: Copy> LargeArray<T> {
         assert_array_length::<T>(length);
         let layout = Layout::array::<T>(length).expect("length exceeds the address space");
         self.reallocate(round_capacity(
-            layout.size() + get_spare_bytes(layout.size()),
+            layout.size() + self.get_spare_bytes(layout.size()),
         ));
     }
 
-    /// Sets the capacity to `capacity_bytes`, which must hold the current elements.
-    fn reallocate(&mut self, capacity_bytes: usize) {
-        let [old_layout, layout] = [self.capacity_bytes, capacity_bytes].map(|byte_count| {
-            Layout::from_size_align(byte_count, align_of::<T>())
-                .expect("capacity_bytes exceeds the address space")
-        });
-        let used_bytes = self.length * size_of::<T>();
-        // SAFETY: `pointer` is from the previous call, whose layout was `old_layout`.
-        self.pointer =
-            unsafe { move_block(self.pointer.cast(), old_layout, layout, used_bytes) }.cast();
-        self.capacity_bytes = capacity_bytes;
+    /// Returns the spare capacity that the array gets when it grows to `byte_count` bytes.
+    fn get_spare_bytes(&self, byte_count: usize) -> usize {
+        // A large array outside a mapping is copied at each growth.
+        let is_copied = !self.is_mapped && is_large(self.capacity_bytes);
+        if is_large(byte_count) && !is_copied {
+            (byte_count / 8).min(MAX_SPARE_BYTES)
+        } else {
+            byte_count / 4 + 64
+        }
     }
-}
 
-/// Returns a block with `layout` that starts with the first `used_bytes` of `old_block`, and frees that.
-///
-/// # Safety
-///
-/// Unless the size of `old_layout` is 0, this function must have returned `old_block` for it.
-/// `used_bytes` must not exceed either size.
-unsafe fn move_block(
-    old_block: NonNull<u8>,
-    old_layout: Layout,
-    layout: Layout,
-    used_bytes: usize,
-) -> NonNull<u8> {
-    let (old_block, old_size, size) = (old_block.as_ptr(), old_layout.size(), layout.size());
-    let check_block =
-        |block| NonNull::new(block).unwrap_or_else(|| alloc::handle_alloc_error(layout));
-    // SAFETY: The size of a block determines whether the kernel or the global allocator owns it.
-    unsafe {
-        if old_size.min(size) > 0 && is_mapped(old_size) == is_mapped(size) {
-            return check_block(match is_mapped(size) {
-                true => resize_mapping(old_block, old_size, size),
-                false => alloc::realloc(old_block, old_layout, size),
-            });
-        }
-        let block = check_block(match size {
-            0 => std::ptr::without_provenance_mut(layout.align()),
-            _ if is_mapped(size) => resize_mapping(std::ptr::null_mut(), 0, size),
-            _ => alloc::alloc(layout),
+    /// Sets the capacity to `size` bytes, which must hold the current elements.
+    fn reallocate(&mut self, size: usize) {
+        let (old_block, old_size) = (self.pointer.as_ptr().cast::<u8>(), self.capacity_bytes);
+        let [old_layout, layout] = [old_size, size].map(|byte_count| {
+            Layout::from_size_align(byte_count, align_of::<T>())
+                .expect("size exceeds the address space")
         });
-        old_block.copy_to_nonoverlapping(block.as_ptr(), used_bytes);
-        if is_mapped(old_size) {
-            resize_mapping(old_block, old_size, 0);
-        } else if old_size > 0 {
-            alloc::dealloc(old_block, old_layout);
-        }
-        block
+        let growth_bytes = size.saturating_sub(if self.is_mapped { old_size } else { 0 });
+        let is_mapped = is_large(size) && report_event(MappingEvent::Growth(growth_bytes));
+        let check_block =
+            |block| NonNull::new(block).unwrap_or_else(|| alloc::handle_alloc_error(layout));
+        // SAFETY: `old_block` is from the previous call, whose layout was `old_layout`, and
+        // `self.is_mapped` names its owner. Both blocks hold `length` elements.
+        let block = unsafe {
+            if old_size.min(size) > 0 && self.is_mapped == is_mapped {
+                check_block(match is_mapped {
+                    true => resize_mapping(old_block, old_size, size),
+                    false => alloc::realloc(old_block, old_layout, size),
+                })
+            } else {
+                let block = check_block(match size {
+                    0 => std::ptr::without_provenance_mut(layout.align()),
+                    _ if is_mapped => resize_mapping(std::ptr::null_mut(), 0, size),
+                    _ => alloc::alloc(layout),
+                });
+                old_block.copy_to_nonoverlapping(block.as_ptr(), self.length * size_of::<T>());
+                if self.is_mapped {
+                    resize_mapping(old_block, old_size, 0);
+                } else if old_size > 0 {
+                    alloc::dealloc(old_block, old_layout);
+                }
+                block
+            }
+        };
+        (self.pointer, self.capacity_bytes, self.is_mapped) = (block.cast(), size, is_mapped);
     }
 }
 
@@ -228,7 +225,6 @@ unsafe fn move_block(
 /// Unless `old_size` is 0, the caller must own a mapping of that size at `address`.
 #[cfg(target_os = "linux")]
 unsafe fn resize_mapping(address: *mut u8, old_size: usize, size: usize) -> *mut u8 {
-    let report_event = MAPPING_HOOK.get().copied().unwrap_or(|_| {});
     report_event(MappingEvent::Resize(size as isize - old_size as isize));
     // SAFETY: The calls affect only the caller's mapping, or a new one.
     unsafe {

@@ -74,8 +74,8 @@ pub use graph::{
 };
 pub use grid::Grid;
 pub use job::{
-    DEFAULT_BYTES_PER_EVENT, EpochInput, InputBatch, InputKind, Job, LoadLimits, MemoryReserve,
-    QueryClass, QueryError, QueryHandler, QueryTransport,
+    DEFAULT_BYTES_PER_EVENT, EpochInput, InputBatch, InputKind, Job, LoadLimits, QueryClass,
+    QueryError, QueryHandler, QueryTransport,
 };
 pub use large_array::{LargeArray, MappingEvent, set_mapping_hook};
 pub use layout::{LayoutRequest, RegionLayout, WorkerGroup, WorkerLayout};
@@ -86,8 +86,8 @@ pub use progress::insert_minimal;
 pub use snapshot_check::{KeyReader, SnapshotCheckedJob};
 pub use sorted_map::SortedMap;
 pub use state::{
-    CheckpointMode, CheckpointPolicy, CheckpointReader, EpochMap, HISTORY_EPOCHS, History,
-    RecordVisitor, StateDelta, StateMap, StateWriter, TableDelta, TableId,
+    CheckpointMode, CheckpointPolicy, CheckpointReader, EXPIRY_INTERVAL, EpochMap, HISTORY_EPOCHS,
+    History, RecordVisitor, StateDelta, StateMap, StateWriter, TableDelta, TableId,
 };
 pub use stored_outputs::StoredOutputs;
 pub use timestamp::{Epoch, Iteration, MAX_LOOP_DEPTH, Timestamp};

@@ -687,7 +687,6 @@ impl Instance {
             generation,
             unspilled_batch_bytes: self.publisher.retention_mut().log.count_excess_bytes(),
             refusal_reason: self.worker.refusal_reason().map(str::to_owned),
-            memory_reserve: self.worker.get_memory_reserve(),
             retired_epoch: self.get_retired_epoch(),
             restored_byte_count: self.restored_byte_count,
             step_count: self.step_count,

@@ -2,7 +2,6 @@
 //!
 //! A partition takes such a batch if it fits in the whole budget, but cannot see that the others
 //! are doing the same. So the node that receives it first reserves its bytes with one arbiter.
-//! So does a batch with implied events, which no partition counts once it is saved.
 //! Reservations are not durable: a new arbiter can grant the budget once more.
 
 use std::collections::BTreeMap;
@@ -67,7 +66,7 @@ impl Reservations {
             && batch.seal_epoch.is_none()
             && let Some(budget) = environment.memory_budget
             && let byte_count = batch.count_charged_bytes()
-            && (byte_count >= budget.partition_bytes || batch.implied_event_count > 0)
+            && byte_count >= budget.partition_bytes
             && byte_count <= budget.total_bytes
             && let Some(&arbiter) =
                 (view.partitions[0].replicas.iter()).find(|&&node| view.is_live(node))

@@ -223,7 +223,6 @@ impl Cluster {
             is_sequence_used: false,
             generation: None,
             is_removal: false,
-            implied_event_count: 0,
             producer: Some(ProducerSequence {
                 name: "test".to_owned(),
                 sequence,

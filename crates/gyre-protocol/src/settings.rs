@@ -75,6 +75,8 @@ pub struct Settings {
     pub batch_window_bytes: u64,
     /// Has no effect, like `min_discarded_batch_bytes`.
     pub min_large_batch_bytes: u64,
+    /// The most disk space that workers may use as [memory](crate::memory::Overflow).
+    pub max_overflow_bytes: u64,
     /// The most that the rebuild of one old epoch may add to the node's resident memory. Three
     /// quarters of the memory left before input is refused is a limit too, and the only one if this
     /// is 0.
@@ -158,6 +160,7 @@ impl Default for Settings {
             min_discarded_batch_bytes: 64 << 20,
             batch_window_bytes: 4 << 20,
             min_large_batch_bytes: 64 << 10,
+            max_overflow_bytes: 1 << 40,
             max_rebuild_bytes: 0,
             rebuild_bytes_per_second: 0,
             copy_bytes_per_second: 0,

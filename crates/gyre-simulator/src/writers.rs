@@ -182,7 +182,6 @@ fn prepare_batch(
         producer,
         is_initial: false,
         is_removal: false,
-        implied_event_count: 0,
         seal_epoch: None,
         event_count: batch.event_count,
         payload: batch.payload,

@@ -79,19 +79,6 @@ impl<T: QueryTransport> Reader<T> {
             .collect())
     }
 
-    /// Returns the sum of the in-degrees and the out-degrees of `accounts`.
-    pub async fn sum_degrees(
-        &self,
-        epoch: Epoch,
-        accounts: &[AccountId],
-    ) -> Result<u64, QueryError> {
-        let values = accounts::get_values(&self.route(Part::Accounts), epoch, accounts).await?;
-        let degrees = values
-            .iter()
-            .flat_map(|values| [values.in_degree, values.out_degree]);
-        Ok(degrees.map(u64::from).sum())
-    }
-
     /// Returns at most `limit` neighbors of `account`. Ids ascend within a page, but not from one
     /// page to the next. `after` is the `next_after` of the previous page of the same epoch.
     pub async fn list_neighbors(

@@ -4,11 +4,18 @@
 //! the core for all of its 2 MiB. Every round waits for the slowest worker, so while epochs flow a
 //! node keeps its free memory and grows in small pages. See `journal/memory.md`.
 
+#[cfg(all(
+    target_os = "linux",
+    target_pointer_width = "64",
+    feature = "global-allocator"
+))]
+mod overflow_file;
 #[cfg(all(target_os = "linux", target_pointer_width = "64"))]
 mod sparse_arena;
 #[cfg(feature = "global-allocator")]
 pub mod thread_cache;
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -78,6 +85,19 @@ extern "C" fn conserve_address_space() {
     unsafe {
         libc::mallopt(libc::M_ARENA_MAX, 1);
     }
+}
+
+#[cfg(not(all(
+    target_os = "linux",
+    target_pointer_width = "64",
+    feature = "global-allocator"
+)))]
+mod overflow_file {
+    pub fn enable_overflow(_: &std::path::Path) -> std::io::Result<()> {
+        Ok(())
+    }
+
+    pub fn release_free_pages() {}
 }
 
 /// What to do after one observation.
@@ -201,12 +221,33 @@ async fn run_on_runtime_threads(work: fn()) {
     tasks.join_all().await;
 }
 
-/// Disallows huge pages before the threads of a small node start, given the setting `memory_limit_bytes`.
-pub fn prepare_pages(configured_bytes: u64) {
+/// Prepares the allocator before a node's threads start, given the setting `memory_limit_bytes`.
+/// A small node gets no huge pages, and the workers overflow into `data_directory`.
+pub fn prepare_pages(configured_bytes: u64, data_directory: &Path) {
+    gyre_dataflow::set_mapping_hook(gyre_protocol::guard_mapping);
+    if get_mapping_limit().is_none() {
+        gyre_protocol::set_release_hook(release_thread_pages);
+    }
+    // The file's mapping would use up a limit on the address space.
+    if Resource::AS
+        .get_soft()
+        .is_ok_and(|limit| limit == rlimit::INFINITY)
+        && let Err(error) = overflow_file::enable_overflow(data_directory)
+    {
+        tracing::warn!(
+            "workers will wait at the memory limit instead of using {}: {error}",
+            data_directory.display()
+        );
+    }
     let limits = [configured_bytes, measure_total_bytes().unwrap_or(0)];
     if (limits.iter()).any(|limit| (1..MIN_HUGE_PAGE_LIMIT_BYTES).contains(limit)) {
         allow_huge_pages(false);
     }
+}
+
+fn release_thread_pages() {
+    overflow_file::release_free_pages();
+    mimalloc::collect(true);
 }
 
 /// Applies the [`PurgePolicy`] to the process of `node`, forever.
@@ -217,10 +258,6 @@ pub async fn manage_pages(node: NodeHandle) {
         mi_option_purge_delay,
         ALLOCATOR_PURGE_DELAY.as_millis() as _,
     );
-    gyre_dataflow::set_mapping_hook(gyre_protocol::guard_mapping);
-    if get_mapping_limit().is_none() {
-        gyre_protocol::set_release_hook(|| mimalloc::collect(true));
-    }
     let mut policy = PurgePolicy::new(Instant::now());
     let mut complete_epoch = node.watch_complete();
     let mut checkpoint_epoch = None;
@@ -274,6 +311,8 @@ mod tests {
         MemoryUsage {
             resident_bytes: mebibytes << 20,
             growth_bytes: 0,
+            overflow_bytes: 0,
+            spare_overflow_bytes: 0,
             awaited_bytes: 0,
             limit_bytes: 1024 << 20,
             max_limit_bytes: 1024 << 20,

@@ -79,6 +79,18 @@ fn explain_memory_wait(memory: Option<MemoryUsage>, unspilled_bytes: u64) -> Opt
     let usage = memory.filter(|usage| {
         usage.is_exhausted() || usage.resident_bytes >= usage.max_planned_bytes()
     })?;
+    let is_waiting = usage.awaited_bytes > 0 || usage.is_filled_by_batches(unspilled_bytes);
+    if usage.can_overflow() && !is_waiting {
+        return (usage.overflow_bytes > 0).then(|| {
+            format!(
+                "the node needs {} MiB and may use {} MiB, so {} MiB of its workers' memory are on \
+                 its disk, which slows them; restart the node with more memory, or add nodes",
+                usage.resident_bytes >> 20,
+                usage.limit_bytes >> 20,
+                usage.overflow_bytes >> 20
+            )
+        });
+    }
     let demand = match usage.awaited_bytes >> 20 {
         0 => String::new(),
         mebibytes => format!(" and needs {mebibytes} MiB more"),
@@ -296,6 +308,8 @@ mod tests {
             let usage = MemoryUsage {
                 resident_bytes: percent << 20,
                 growth_bytes: 0,
+                overflow_bytes: 0,
+                spare_overflow_bytes: 0,
                 awaited_bytes: 0,
                 limit_bytes: 100 << 20,
                 max_limit_bytes: 100 << 20,

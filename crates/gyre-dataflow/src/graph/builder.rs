@@ -22,6 +22,7 @@ pub struct OperatorBuilder {
     location: Location,
     schedule: Schedule,
     runs_every_epoch: bool,
+    runs_periodically: bool,
     forced_epoch: Option<crate::Epoch>,
     repetition: Option<Repetition>,
     inputs: Vec<Rc<dyn InputPort>>,
@@ -40,6 +41,7 @@ impl OperatorBuilder {
             location,
             schedule: Schedule::Complete,
             runs_every_epoch: false,
+            runs_periodically: false,
             forced_epoch: None,
             repetition: None,
             inputs: Vec::new(),
@@ -88,6 +90,13 @@ impl OperatorBuilder {
     /// input.
     pub fn run_every_epoch(&mut self) {
         self.runs_every_epoch = true;
+    }
+
+    /// Like [`Self::run_every_epoch`], for every [`EXPIRY_INTERVAL`](crate::EXPIRY_INTERVAL) epochs. An
+    /// operator whose state expires needs it to free that state while the cluster refuses input. It must be
+    /// in the root scope, and send nothing in a run without input.
+    pub fn run_periodically(&mut self) {
+        self.runs_periodically = true;
     }
 
     /// Like [`Self::run_every_epoch`], for only `epoch`. The operator must be in the root scope.
@@ -142,6 +151,7 @@ impl OperatorBuilder {
             scope: self.scope.path.clone(),
             schedule: self.schedule,
             runs_every_epoch: self.runs_every_epoch && self.scope.is_local(),
+            runs_periodically: self.runs_periodically && self.scope.is_local(),
             forced_epoch: self.forced_epoch.filter(|_| self.scope.is_local()),
             repetition: self.repetition,
             inputs: self.inputs,

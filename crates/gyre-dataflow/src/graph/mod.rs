@@ -66,6 +66,7 @@ pub(crate) struct Vertex {
     pub(crate) scope: Rc<scope::ScopePath>,
     pub(crate) schedule: Schedule,
     pub(crate) runs_every_epoch: bool,
+    pub(crate) runs_periodically: bool,
     /// An epoch in which the vertex runs even without input.
     pub(crate) forced_epoch: Option<crate::Epoch>,
     pub(crate) repetition: Option<Repetition>,
@@ -115,7 +116,6 @@ pub(crate) struct Graph {
     checked_types: Vec<&'static str>,
     pub(crate) input: Option<(Location, Output<InputBatch>)>,
     pub(crate) stored_outputs: crate::StoredOutputs,
-    pub(crate) memory_reserve: Rc<Cell<crate::MemoryReserve>>,
     pub(crate) output: Rc<RefCell<std::collections::BTreeMap<crate::Epoch, Vec<u8>>>>,
 }
 
@@ -170,11 +170,6 @@ impl Dataflow {
         let vertices = Vec::from_iter(vertices.map(|vertex| (&vertex.name, vertex.scope.depth)));
         let edges = Vec::from_iter(graph.edges.iter().map(|edge| (edge.source, edge.target)));
         xxhash_rust::xxh3::xxh3_64(&crate::codec::encode(&(vertices, edges)))
-    }
-
-    /// Returns the cell in which an operator keeps this worker's reserve current, also after a restore.
-    pub fn get_memory_reserve(&self) -> Rc<Cell<crate::MemoryReserve>> {
-        self.root.graph().memory_reserve.clone()
     }
 
     /// Returns the stored outputs of the epochs that this worker computes again.

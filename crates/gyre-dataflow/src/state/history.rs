@@ -6,6 +6,9 @@ use crate::{DecodeError, Epoch, EpochMap, MAX_EPOCHS_IN_FLIGHT, Record, TableDel
 /// however many are in flight.
 pub const HISTORY_EPOCHS: Epoch = 300 + MAX_EPOCHS_IN_FLIGHT as Epoch;
 
+/// The epochs between two runs of an operator that [runs periodically](crate::OperatorBuilder::run_periodically).
+pub const EXPIRY_INTERVAL: Epoch = 64;
+
 /// An undo log: for each recent epoch, the values that its changes replaced.
 ///
 /// The operator keeps only its current values. The value of a key as of an earlier epoch is

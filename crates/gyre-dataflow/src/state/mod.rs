@@ -9,6 +9,6 @@ mod sharded_map;
 
 pub use delta::{CheckpointReader, RecordVisitor, StateDelta, StateWriter, TableDelta, TableId};
 pub use epoch_map::EpochMap;
-pub use history::{HISTORY_EPOCHS, History};
+pub use history::{EXPIRY_INTERVAL, HISTORY_EPOCHS, History};
 pub use map::StateMap;
 pub use policy::{CheckpointMode, CheckpointPolicy};

@@ -86,7 +86,6 @@ pub struct Worker {
     input: (Location, Output<InputBatch>),
     outputs: Rc<std::cell::RefCell<BTreeMap<Epoch, Vec<u8>>>>,
     stored_outputs: crate::StoredOutputs,
-    memory_reserve: Rc<std::cell::Cell<crate::MemoryReserve>>,
     query_handler: Box<dyn QueryHandler>,
     /// The oldest epoch that is not retired.
     oldest_epoch: Epoch,
@@ -217,7 +216,6 @@ impl Worker {
             input: graph.input.expect("Dataflow::new adds the input"),
             outputs: graph.output,
             stored_outputs: graph.stored_outputs,
-            memory_reserve: graph.memory_reserve,
             query_handler,
             oldest_epoch: 0,
             epochs: VecDeque::new(),
@@ -426,7 +424,10 @@ impl Worker {
         };
         for (location, vertex) in self.vertices.iter().enumerate() {
             let is_active = epoch >= self.first_active_epoch || location == self.input.0;
-            if is_active && (vertex.runs_every_epoch || vertex.forced_epoch == Some(epoch)) {
+            let is_due = vertex.runs_every_epoch
+                || vertex.forced_epoch == Some(epoch)
+                || (vertex.runs_periodically && (epoch + 1).is_multiple_of(crate::EXPIRY_INTERVAL));
+            if is_active && is_due {
                 let pointstamp = Pointstamp {
                     iteration: Iteration::zero(vertex.scope.depth),
                     location,

@@ -108,11 +108,6 @@ impl Worker {
         self.refusal_reasons.values().next().map(String::as_str)
     }
 
-    /// Returns the value of [`Dataflow::get_memory_reserve`](crate::Dataflow::get_memory_reserve).
-    pub fn get_memory_reserve(&self) -> crate::MemoryReserve {
-        self.memory_reserve.get()
-    }
-
     /// Describes the epochs in flight, oldest first.
     pub fn progress(&self) -> Vec<EpochProgress> {
         let describe = |(index, state): (usize, &super::EpochState)| EpochProgress {

@@ -110,14 +110,6 @@ impl JobApi {
         Ok(EncodedBatch::from_json_lines(body, event_count))
     }
 
-    /// See [`SocialApi::count_implied_events`].
-    pub async fn count_implied_events(&self, payload: &[u8]) -> Result<u64, ApiError> {
-        match &self.social {
-            Some(social) => social.count_implied_events(payload).await,
-            None => Ok(0),
-        }
-    }
-
     /// See [`SocialApi::prepare_seeds`].
     pub async fn prepare_seeds(&self, payload: &[u8]) -> Option<MutexGuard<'_, ()>> {
         self.social.as_ref()?.prepare_seeds(payload).await

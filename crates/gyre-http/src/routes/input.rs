@@ -135,15 +135,12 @@ pub(super) async fn append_events(
     } = encode_batch(&server, media_type, body.bytes, Arc::clone(&reservation)).await?;
     scope.require(required_scope, "an event of this batch")?;
     // Only seed events and deletions require that scope.
-    let (mut _guard, mut implied_event_count) = (None, 0);
+    let mut _guard = None;
     let needs_admission = required_scope == TokenScope::Admin;
     let is_sequence_used = needs_admission && is_sequence_used(&server, producer.as_ref()).await?;
     if needs_admission && !is_sequence_used {
         let get_complete_epoch = || *server.node.watch_complete().borrow();
         check_seed_change(&server.jobs, get_complete_epoch())?;
-        if !is_initial {
-            implied_event_count = server.job.count_implied_events(&payload).await?;
-        }
         if !is_initial && seal_epoch.is_none() {
             _guard = server.job.prepare_seeds(&payload).await;
             // A deployment may have started meanwhile.
@@ -161,7 +158,6 @@ pub(super) async fn append_events(
         is_removal,
         seal_epoch,
         event_count,
-        implied_event_count,
         payload,
     };
     let confirmation = async { (grant.confirm_validity().await).map_err(ApiError::into_refusal) };

@@ -58,7 +58,6 @@ impl SocialApi {
                 producer: None,
                 is_initial: false,
                 is_removal: false,
-                implied_event_count: 0,
                 seal_epoch: None,
                 event_count: 0,
                 payload: hint.encode().into(),

@@ -17,7 +17,6 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::SocialApi;
-use super::view_memory::check_view_memory;
 use super::views::ViewPath;
 use crate::ApiError;
 use crate::access::AccessGrant;
@@ -69,10 +68,6 @@ impl SocialApi {
                 return Err(ApiError::new(ErrorCode::NotFound, message));
             }
             check_catalog(&catalog, name)?;
-            if rule.is_some() {
-                (check_view_memory(&self.context, &catalog, name).await)
-                    .map_err(ApiError::into_refusal)?;
-            }
             let producer = ProducerSequence {
                 name: String::new(),
                 sequence: status.next_sequence,
@@ -151,7 +146,6 @@ pub(super) async fn get_view_fence(
     responses(
         (status = 200, description = "The definition is saved.", body = ViewReceipt),
         (status = 400, description = "The name, a limit or the condition is invalid; the message names its position.", body = ErrorReply),
-        (status = 507, description = "The accounts that could match do not fit in memory.", body = ErrorReply),
     ),
 )]
 pub(super) async fn apply_view(

@@ -4,7 +4,6 @@ use gyre_protocol::Settings;
 use gyre_protocol::input::{AppendRequest, BatchKind, LogError, LogRequest, encode_snapshot_part};
 
 use crate::cluster::Cluster;
-use crate::contract::create_manual_settings;
 use crate::workload::create_batch;
 
 /// Starts three partitions with a budget of 1,000 bytes each.
@@ -69,56 +68,4 @@ fn concurrent_large_batches_share_one_budget() {
         cluster.is_completion_stalled = false;
         cluster.run_for(500);
     }
-}
-
-#[test]
-fn implied_events_count_in_one_budget_until_their_epoch_is_complete() {
-    let mut cluster = start_cluster();
-    let append_batch = |cluster: &mut Cluster, index: u8, implied_event_count| {
-        let batch = AppendRequest {
-            implied_event_count,
-            ..create_batch(None, vec![index])
-        };
-        cluster.append(usize::from(index) % 3, batch)
-    };
-    let result = append_batch(&mut cluster, 0, 200);
-    assert!(matches!(result, Err(LogError::Refused(_))), "{result:?}");
-    cluster.is_completion_stalled = true;
-    // Each batch counts as 750 bytes, which is less than the share of a partition.
-    for index in 1..=4 {
-        append_batch(&mut cluster, index, 49).unwrap();
-    }
-    let result = append_batch(&mut cluster, 5, 49);
-    assert!(
-        matches!(result, Err(LogError::Overloaded { .. })),
-        "{result:?}"
-    );
-    cluster.is_completion_stalled = false;
-    cluster.run_for(500);
-    append_batch(&mut cluster, 5, 49).unwrap();
-}
-
-/// An expected failure. Such a batch reserves nothing, and its implied events are not saved.
-#[test]
-#[should_panic(expected = "the accepted batches exceed the budget")]
-fn implied_events_of_batches_with_seal_epoch_share_one_budget() {
-    let mut cluster = Cluster::start(1, 3, 3, create_manual_settings());
-    cluster.view.max_pending_bytes = Some(1000);
-    cluster.publish_view();
-    cluster.is_completion_stalled = true;
-    // Each batch counts as 1,500 bytes, which is half of the budget.
-    let is_accepted = |&epoch: &u64| {
-        let batch = AppendRequest {
-            implied_event_count: 99,
-            seal_epoch: Some(epoch),
-            ..create_batch(None, epoch.to_string())
-        };
-        cluster.append(0, batch).is_ok()
-    };
-    let accepted_count = (1..=10).take_while(is_accepted).count();
-    assert!(accepted_count > 0, "no batch is accepted");
-    assert!(
-        accepted_count < 10,
-        "the accepted batches exceed the budget fivefold"
-    );
 }

@@ -15,7 +15,6 @@ pub fn create_batch(producer: Option<(&str, u64)>, payload: impl Into<Bytes>) ->
     AppendRequest {
         kind: BatchKind::Events,
         is_removal: false,
-        implied_event_count: 0,
         writer_id: None,
         matches_any_writer: false,
         is_sequence_used: false,

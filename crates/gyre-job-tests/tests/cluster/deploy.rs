@@ -129,7 +129,10 @@ fn count_worker_threads(task_directory: &str) -> usize {
 #[cfg(target_os = "linux")]
 #[should_panic(expected = "the abort has restarted a node")]
 fn abort_of_a_candidate_that_waits_inside_an_allocation_restarts_no_node() {
-    let options = format!("--set memory_limit_bytes={}", 256 << 20);
+    let options = format!(
+        "--set memory_limit_bytes={} --set max_overflow_bytes=0",
+        256 << 20
+    );
     let mut cluster = Cluster::start_program_with_options(FAULTY_JOB, 1, MANUAL_SEAL_JOB, &options);
     let api = cluster.get_api(0);
     api.wait_for_summary(api.send_epoch([set_value("key", 7)]));

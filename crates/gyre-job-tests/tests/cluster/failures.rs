@@ -419,7 +419,10 @@ fn stuck_worker_on_a_live_node_is_replaced() {
 
 #[test]
 fn worker_that_waits_inside_an_allocation_moves_to_a_larger_node() {
-    let mut cluster = start_cluster(&format!("--set memory_limit_bytes={}", 256 << 20));
+    let mut cluster = start_cluster(&format!(
+        "--set memory_limit_bytes={} --set max_overflow_bytes=0",
+        256 << 20
+    ));
     let api = cluster.get_api(0);
     let epoch = api.send_epoch([json!({"type": "allocate"}), set_value("key", 7)]);
     wait_until("a status that names the allocation", || {

@@ -102,8 +102,7 @@ pub struct MemoryBudget {
 impl AppendRequest {
     /// Returns the bytes that the batch counts as in a [`MemoryBudget`].
     pub fn count_charged_bytes(&self) -> u64 {
-        let implied_bytes = self.implied_event_count.saturating_mul(MIN_EVENT_BYTES);
-        count_charged_bytes(self.payload.len(), self.event_count).saturating_add(implied_bytes)
+        count_charged_bytes(self.payload.len(), self.event_count)
     }
 
     /// Checks the limits that do not depend on the log's state.
@@ -177,19 +176,15 @@ pub(super) fn admit_batch(
         )));
     }
 
-    // The deletion of a definition releases its reserve, so an exhausted budget must not block it.
+    // The deletion of a definition frees memory, so an exhausted budget must not block it.
     let frees_memory = request.is_removal && request.kind == BatchKind::Definitions;
     let memory_budget = (load.memory_budget).filter(|_| !request.is_initial && !frees_memory);
     if let Some(MemoryBudget { total_bytes, .. }) = memory_budget
         && request.count_charged_bytes() > total_bytes
     {
-        let remedy = match request.implied_event_count {
-            0 => "send smaller batches",
-            _ => "delete fewer accounts at once, first unfollow their edges",
-        };
         return Err(LogError::Refused(format!(
             "a node is near its memory limit: the batch counts as {} bytes, and {total_bytes} are \
-             sure to fit; {remedy}, retry later, or add memory",
+             sure to fit; send smaller batches, retry later, or add memory",
             request.count_charged_bytes()
         )));
     }

@@ -60,9 +60,6 @@ pub struct AppendRequest {
     pub kind: BatchKind,
     /// The number of events in `payload`.
     pub event_count: u32,
-    /// The memory that the events need beyond that of ordinary ones, as a number of events. It counts in
-    /// the [`MemoryBudget`](super::MemoryBudget), and is not saved.
-    pub implied_event_count: u64,
     /// The encoded events. The log does not interpret them.
     pub payload: Bytes,
 }

@@ -2,14 +2,18 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The percentage of the limit at which a node's workers pause.
+/// The percentage of the limit at which a node's workers pause, unless they can overflow.
 const PAUSE_PERCENT: u64 = 93;
 
 /// A node's resident memory and its limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemoryUsage {
-    /// The resident memory of the process.
+    /// The resident memory of the process, and `overflow_bytes`.
     pub resident_bytes: u64,
+    /// The memory of workers that is [on the disk](crate::memory::Overflow).
+    pub overflow_bytes: u64,
+    /// The bytes by which `overflow_bytes` may grow.
+    pub spare_overflow_bytes: u64,
     /// The increase during the last second or so.
     pub growth_bytes: u64,
     /// The allocations inside which workers wait, because they would exceed the limit.
@@ -21,6 +25,20 @@ pub struct MemoryUsage {
 }
 
 impl MemoryUsage {
+    /// Returns whether the disk has space for what workers usually allocate between two measurements.
+    pub fn can_overflow(self) -> bool {
+        self.spare_overflow_bytes > self.limit_bytes / 64
+    }
+
+    /// Returns the usage of the memory alone.
+    pub fn without_overflow(self) -> Self {
+        Self {
+            resident_bytes: self.resident_bytes - self.overflow_bytes,
+            overflow_bytes: 0,
+            ..self
+        }
+    }
+
     /// Returns the usage at which input stops. The rest is for epochs in flight and for queries.
     pub fn threshold_bytes(self) -> u64 {
         self.limit_bytes / 5 * 4
@@ -65,7 +83,7 @@ impl MemoryUsage {
         }
     }
 
-    /// Returns whether some worker of the node is paused or blocked for lack of memory.
+    /// Returns whether some worker of the node is paused, blocked or slowed for lack of memory.
     pub fn is_exhausted(self) -> bool {
         self.awaited_bytes > 0 || self.is_at_pause_level()
     }

@@ -25,11 +25,8 @@ pub enum RefusalReason {
          reserve_failover_memory=false"
     )]
     FailoverReserve(NodeId),
-    /// This node would lack the [reserve](gyre_dataflow::MemoryReserve) of its workers.
-    #[error(
-        "node {0} is near its memory limit, counting what its views need if very many accounts \
-         match; delete a view and define it with a lower max_degree_sum, or add memory"
-    )]
+    /// Only in a view that release 0.4.0 has stored.
+    #[error("node {0} is near its memory limit")]
     JobReserve(NodeId),
 }
 

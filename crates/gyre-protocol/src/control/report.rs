@@ -32,8 +32,6 @@ pub struct WorkerReport {
     pub unspilled_batch_bytes: u64,
     /// Why the job asks the cluster to refuse input, if it does.
     pub refusal_reason: Option<String>,
-    /// The memory that the job needs to stay free.
-    pub memory_reserve: gyre_dataflow::MemoryReserve,
     /// See [`Job::estimate_base_bytes_per_event`](gyre_dataflow::Job::estimate_base_bytes_per_event).
     pub base_bytes_per_event: u64,
     /// See [`Job::estimate_disk_bytes_per_event`](gyre_dataflow::Job::estimate_disk_bytes_per_event).
@@ -340,7 +338,6 @@ pub struct InstanceReport {
     pub has_fallen_behind: bool,
     pub unspilled_batch_bytes: u64,
     pub refusal_reason: Option<String>,
-    pub memory_reserve: gyre_dataflow::MemoryReserve,
     pub base_bytes_per_event: u64,
     pub disk_bytes_per_event: u64,
     pub load_limits: Option<gyre_dataflow::LoadLimits>,

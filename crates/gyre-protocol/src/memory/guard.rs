@@ -1,26 +1,32 @@
-//! Stops a worker before its allocations exceed the node's memory limit.
+//! Keeps a worker's allocations within the node's memory limit.
 //!
 //! Input is refused long before that, but the memory that an epoch needs cannot be known in
-//! advance, and a failover adds a whole worker. A stopped worker stalls completion, whereas a killed
-//! node would also lose its queries and pass the same load on to the next node.
+//! advance, and a failover adds a whole worker. Near the limit, a worker therefore allocates from the
+//! [overflow](super::Overflow).
 //!
-//! A worker that is near the limit pauses between two steps, and keeps answering queries. If a
-//! single step or a restore would exceed the limit, the thread waits inside the allocation.
+//! If the disk is full too, it stops. A stopped worker stalls completion, whereas a killed node would also
+//! lose its queries and pass the same load on to the next node. The worker pauses between two steps, and
+//! keeps answering queries. If a single step or a restore would exceed the limit, the thread waits inside the allocation.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::{Cell, OnceCell};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use gyre_dataflow::MappingEvent;
 
 use super::MemoryLimit;
+use super::overflow::{Overflow, get_overflow};
 use super::page_release::release_free_pages;
 use crate::control::MemoryUsage;
 use crate::job_crash::WorkerScope;
 
 /// The time between two measurements while a worker is paused or blocked.
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The percentage of the limit from which guarded allocations overflow. The rest is for the other
+/// threads, and for the overflow's pages that are in use.
+const OVERFLOW_PERCENT: u64 = 88;
 
 /// The percentage of the limit that no guarded allocation may exceed.
 const BLOCK_PERCENT: u64 = 96;
@@ -36,6 +42,9 @@ const HANDLER_RETRY_COUNT: u32 = 10;
 thread_local! {
     /// The bytes that the thread may allocate before it measures the memory. Frees are not counted.
     static BUDGET_BYTES: Cell<usize> = const { Cell::new(usize::MAX) };
+    /// The same for the overflow, which serves the allocations that exceed `BUDGET_BYTES`.
+    static OVERFLOW_BUDGET_BYTES: Cell<usize> = const { Cell::new(0) };
+    static RELEASE_TIME: Cell<Option<Instant>> = const { Cell::new(None) };
     /// Set during [`MemoryGuard::run`].
     static LIMIT: Cell<Option<MemoryLimit>> = const { Cell::new(None) };
     /// Whether a measurement since the last [`MemoryGuard::run`] began was at the pause level.
@@ -48,10 +57,14 @@ static AWAITED_BYTES: AtomicU64 = AtomicU64::new(0);
 /// Measures the usage, after releasing this thread's free pages if it is above the threshold.
 fn measure_after_release(limit: MemoryLimit) -> Option<MemoryUsage> {
     let usage = limit.measure_usage()?;
-    if usage.resident_bytes < usage.threshold_bytes() {
+    // Freeing blocks of the disk and reserving them again is slow.
+    let is_too_early = usage.overflow_bytes > 0
+        && (RELEASE_TIME.get()).is_some_and(|time| time.elapsed() < RETRY_INTERVAL);
+    if usage.resident_bytes < usage.threshold_bytes() || is_too_early {
         return Some(usage);
     }
     release_free_pages();
+    RELEASE_TIME.set(Some(Instant::now()));
     limit.measure_usage()
 }
 
@@ -72,26 +85,26 @@ pub fn set_block_handler(handler: impl Fn() + 'static) {
 
 /// A global allocator that keeps the workers of a node within its memory limit.
 ///
-/// It passes every request to `A`, and affects no other thread. Without it, a node still refuses
-/// input near its limit, but its workers never wait.
+/// It passes every request that fits to `A`, and affects no other thread. Without it, a node still refuses
+/// input near its limit, but its workers neither overflow nor wait.
 #[derive(Debug)]
 pub struct GuardedAllocator<A>(pub A);
 
-// SAFETY: Every method passes its arguments to `A`, and returns its result. `charge_bytes` does not
-// unwind, and its own allocations are not charged.
+// SAFETY: Every block is from `A` or from the overflow, whose blocks `A` can free. `charge_bytes` does
+// not unwind, and its own allocations are not charged.
 unsafe impl<A: GlobalAlloc> GlobalAlloc for GuardedAllocator<A> {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        charge_bytes(layout.size());
-        // SAFETY: The caller upholds the contract of `alloc`.
-        check_allocation(unsafe { self.0.alloc(layout) })
+        allocate_overflow(layout, false)
+            // SAFETY: The caller upholds the contract of `alloc`.
+            .unwrap_or_else(|| check_allocation(unsafe { self.0.alloc(layout) }))
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        charge_bytes(layout.size());
-        // SAFETY: The caller upholds the contract of `alloc_zeroed`.
-        check_allocation(unsafe { self.0.alloc_zeroed(layout) })
+        allocate_overflow(layout, true)
+            // SAFETY: The caller upholds the contract of `alloc_zeroed`.
+            .unwrap_or_else(|| check_allocation(unsafe { self.0.alloc_zeroed(layout) }))
     }
 
     #[inline]
@@ -102,19 +115,34 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for GuardedAllocator<A> {
 
     #[inline]
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        charge_bytes(new_size);
-        // SAFETY: The caller upholds the contract of `realloc`.
-        check_allocation(unsafe { self.0.realloc(pointer, layout, new_size) })
+        // SAFETY: The caller upholds the contract of `realloc`, so `new_layout` is valid too.
+        unsafe {
+            let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
+            let new_pointer = match allocate_overflow(new_layout, false) {
+                Some(new_pointer) => new_pointer,
+                None if get_overflow().is_some_and(|overflow| overflow.contains(pointer)) => {
+                    check_allocation(self.0.alloc(new_layout))
+                }
+                None => return check_allocation(self.0.realloc(pointer, layout, new_size)),
+            };
+            if !new_pointer.is_null() {
+                new_pointer.copy_from_nonoverlapping(pointer, layout.size().min(new_size));
+                self.0.dealloc(pointer, layout);
+            }
+            new_pointer
+        }
     }
 }
 
 /// Treats the mapping of a [`LargeArray`](gyre_dataflow::LargeArray) like an allocation of a
-/// [`GuardedAllocator`].
-pub fn guard_mapping(event: MappingEvent) {
+/// [`GuardedAllocator`]. Returns `false` if the array must move to the overflow instead.
+pub fn guard_mapping(event: MappingEvent) -> bool {
     match event {
-        MappingEvent::Resize(difference) => charge_bytes(difference.max(0) as usize),
+        MappingEvent::Growth(byte_count) => return charge_bytes(byte_count).is_none(),
+        MappingEvent::Resize(_) => {}
         MappingEvent::Failure => WorkerScope::exit_current(),
     }
+    true
 }
 
 /// The abort after a failed allocation is a fault of the node, so its workers must fail over.
@@ -126,30 +154,77 @@ fn check_allocation(pointer: *mut u8) -> *mut u8 {
     pointer
 }
 
+/// Returns a block for `layout` from the overflow, unless it fits in memory.
 #[inline]
-fn charge_bytes(byte_count: usize) {
-    match BUDGET_BYTES.get().checked_sub(byte_count) {
-        Some(budget_bytes) => BUDGET_BYTES.set(budget_bytes),
-        None => wait_for_memory(byte_count as u64),
+fn allocate_overflow(layout: Layout, is_zeroed: bool) -> Option<*mut u8> {
+    let overflow = charge_bytes(layout.size())?;
+    loop {
+        let block = overflow.allocate(layout, is_zeroed);
+        if !block.is_null() {
+            return Some(block);
+        }
+        if !select_memory(layout.size() as u64, false) {
+            return None;
+        }
     }
 }
 
-/// Waits until `byte_count` more bytes fit in the limit, and renews the thread's budget.
+/// Returns the overflow if `byte_count` more bytes must come from there.
+#[inline]
+fn charge_bytes(byte_count: usize) -> Option<&'static dyn Overflow> {
+    if let Some(budget_bytes) = BUDGET_BYTES.get().checked_sub(byte_count) {
+        BUDGET_BYTES.set(budget_bytes);
+        return None;
+    }
+    if let Some(budget_bytes) = OVERFLOW_BUDGET_BYTES.get().checked_sub(byte_count) {
+        OVERFLOW_BUDGET_BYTES.set(budget_bytes);
+        return get_overflow();
+    }
+    select_memory(byte_count as u64, true).then(get_overflow)?
+}
+
+/// Waits until `byte_count` more bytes fit in the limit or in the overflow, which the first attempt
+/// omits unless it `may_overflow`.
+/// Renews the thread's budgets, and returns whether the bytes must overflow.
 ///
 /// The C ABI turns a panic into an abort, because an allocator must not unwind.
 #[cold]
-extern "C" fn wait_for_memory(byte_count: u64) {
+extern "C" fn select_memory(byte_count: u64, may_overflow: bool) -> bool {
     BUDGET_BYTES.set(usize::MAX);
-    let mut retry_count = 0;
+    OVERFLOW_BUDGET_BYTES.set(0);
+    let set_budget = |headroom: u64| {
+        let budget_bytes = (headroom / HEADROOM_DIVISOR).max(MIN_BUDGET_BYTES);
+        BUDGET_BYTES.set(usize::try_from(budget_bytes).unwrap_or(usize::MAX));
+    };
+    let (mut retry_count, mut must_overflow) = (0, false);
     while let Some(limit) = LIMIT.get()
         && let Some(usage) = measure_after_release(limit)
     {
         IS_NEAR_LIMIT.set(limit.requires_pause(usage));
-        let needed_bytes = usage.resident_bytes.saturating_add(byte_count);
-        if let Some(headroom) = (usage.limit_bytes / 100 * BLOCK_PERCENT).checked_sub(needed_bytes)
-        {
-            let budget_bytes = (headroom / HEADROOM_DIVISOR).max(MIN_BUDGET_BYTES);
-            BUDGET_BYTES.set(usize::try_from(budget_bytes).unwrap_or(usize::MAX));
+        let get_headroom = |percent: u64, byte_count| {
+            let needed_bytes = usage
+                .without_overflow()
+                .resident_bytes
+                .saturating_add(byte_count);
+            (usage.limit_bytes / 100 * percent).checked_sub(needed_bytes)
+        };
+        must_overflow = (may_overflow || retry_count > 0)
+            && get_headroom(OVERFLOW_PERCENT, byte_count).is_none()
+            && byte_count.saturating_add(MIN_BUDGET_BYTES) <= usage.spare_overflow_bytes
+            && get_overflow().is_some_and(|overflow| overflow.prepare(usage.limit_bytes));
+        if must_overflow {
+            // Smaller allocations may still fit.
+            match get_headroom(OVERFLOW_PERCENT, MIN_BUDGET_BYTES) {
+                Some(headroom) => set_budget(headroom),
+                None => {
+                    BUDGET_BYTES.set(0);
+                    OVERFLOW_BUDGET_BYTES.set(MIN_BUDGET_BYTES as usize);
+                }
+            }
+            break;
+        }
+        if let Some(headroom) = get_headroom(BLOCK_PERCENT, byte_count) {
+            set_budget(headroom);
             break;
         }
         if retry_count == 0 {
@@ -163,6 +238,7 @@ extern "C" fn wait_for_memory(byte_count: u64) {
     if retry_count > 0 {
         AWAITED_BYTES.fetch_sub(byte_count, Ordering::Relaxed);
     }
+    must_overflow
 }
 
 /// Applies the node's memory limit to the work of one worker service.
@@ -182,7 +258,7 @@ impl MemoryGuard {
         self.is_near_limit
     }
 
-    /// Calls `work`, whose allocations wait while they would exceed `limit`. It must not allocate
+    /// Calls `work`, whose allocations overflow or wait while they would exceed `limit`. It must not allocate
     /// while it holds a lock.
     pub fn run<T>(&mut self, limit: MemoryLimit, work: impl FnOnce() -> T) -> T {
         /// Ends the guarded section, also if `work` panics.
@@ -212,6 +288,8 @@ mod tests {
 
     const LIMIT: MemoryLimit = MemoryLimit {
         configured_bytes: 1000 << 20,
+        min_free_disk_bytes: 0,
+        max_overflow_bytes: 0,
         sharing_node_count: 1,
         is_shared_candidate: false,
         measure_memory: || {
@@ -228,7 +306,7 @@ mod tests {
         let mut guard = MemoryGuard::default();
         for (resident_mebibytes, expected) in [(800, false), (930, true), (500, false)] {
             RESIDENT_MEBIBYTES.store(resident_mebibytes, Ordering::Relaxed);
-            guard.run(LIMIT, || charge_bytes(25 << 20));
+            guard.run(LIMIT, || _ = charge_bytes(25 << 20));
             assert_eq!(
                 guard.must_pause(LIMIT),
                 expected,
@@ -237,7 +315,7 @@ mod tests {
         }
 
         charge_bytes(600 << 20);
-        let thread = std::thread::spawn(move || guard.run(LIMIT, || charge_bytes(600 << 20)));
+        let thread = std::thread::spawn(move || guard.run(LIMIT, || _ = charge_bytes(600 << 20)));
         while !is_any_thread_blocked() {
             assert!(!thread.is_finished(), "the allocation did not wait");
             std::thread::yield_now();

@@ -3,10 +3,13 @@
 mod guard;
 #[cfg(target_os = "linux")]
 mod linux;
+mod overflow;
 mod page_release;
 
 pub use guard::{GuardedAllocator, guard_mapping};
 pub use guard::{MemoryGuard, RETRY_INTERVAL, is_any_thread_blocked, set_block_handler};
+use overflow::get_overflow;
+pub use overflow::{Overflow, set_overflow};
 pub use page_release::{
     release_free_pages, request_page_release, serve_release_request, set_release_hook,
 };
@@ -18,7 +21,7 @@ use crate::control::{ClusterView, DeploymentRole, MemoryUsage};
 /// One reading of the node's memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MemoryReading {
-    /// The resident bytes of the process.
+    /// The resident bytes of the process, apart from its [`Overflow`].
     pub resident_bytes: u64,
     /// The bytes that both the machine and the process's control groups can still provide.
     pub available_bytes: u64,
@@ -31,6 +34,10 @@ pub struct MemoryReading {
 pub struct MemoryLimit {
     /// The setting `memory_limit_bytes`.
     configured_bytes: u64,
+    /// The space that the overflow leaves on the disk.
+    min_free_disk_bytes: u64,
+    /// The setting `max_overflow_bytes`.
+    max_overflow_bytes: u64,
     /// Nodes on one host divide its available memory, so that together they do not exceed it.
     sharing_node_count: u64,
     /// Whether the view describes a candidate that shares the node with the active deployment.
@@ -47,6 +54,8 @@ impl MemoryLimit {
             (view.nodes.keys()).filter(|&node| view.is_live(*node) && get_host(node) == host);
         Self {
             configured_bytes: context.settings.memory_limit_bytes,
+            min_free_disk_bytes: context.settings.min_free_disk_bytes.saturating_mul(2),
+            max_overflow_bytes: context.settings.max_overflow_bytes,
             sharing_node_count: sharing_nodes.count().max(1) as u64,
             is_shared_candidate: view.get_role() == DeploymentRole::Candidate
                 && view.is_shared(context.node_id),
@@ -56,7 +65,8 @@ impl MemoryLimit {
 
     /// Returns whether a worker must pause at `usage`.
     fn requires_pause(self, usage: MemoryUsage) -> bool {
-        usage.is_at_pause_level() || (self.is_shared_candidate && usage.is_too_full_to_share())
+        (self.is_shared_candidate && usage.is_too_full_to_share())
+            || (usage.without_overflow().is_at_pause_level() && !usage.can_overflow())
     }
 
     /// Returns `max_bytes`, or less if one buffer of that size per worker would crowd out the state.
@@ -74,12 +84,21 @@ impl MemoryLimit {
                 configured_bytes => configured_bytes.min(system_bytes),
             }
         };
+        let overflow_bytes = get_overflow().map_or(0, Overflow::measure_used_bytes);
+        let max_limit_bytes = get_limit(reading.available_bytes);
+        let spare_memory_bytes = reading.available_bytes.saturating_sub(max_limit_bytes);
+        let free_bytes = get_overflow().map_or(0, |overflow| {
+            overflow.measure_free_bytes(spare_memory_bytes)
+        });
         Some(MemoryUsage {
-            resident_bytes: reading.resident_bytes,
+            resident_bytes: reading.resident_bytes + overflow_bytes,
+            overflow_bytes,
+            spare_overflow_bytes: (free_bytes.saturating_sub(self.min_free_disk_bytes))
+                .min(self.max_overflow_bytes.saturating_sub(overflow_bytes)),
             growth_bytes: 0,
             awaited_bytes: guard::count_awaited_bytes(),
             limit_bytes: get_limit(reading.available_bytes / self.sharing_node_count),
-            max_limit_bytes: get_limit(reading.available_bytes),
+            max_limit_bytes,
         })
     }
 }
@@ -116,7 +135,8 @@ fn measure_process() -> Option<(u64, MemoryPool)> {
     let process_id = sysinfo::get_current_pid().ok()?;
     let details = ProcessRefreshKind::nothing().with_memory().without_tasks();
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&[process_id]), false, details);
-    let resident_bytes = system.process(process_id)?.memory();
+    let resident_bytes = (get_overflow().and_then(Overflow::measure_other_bytes))
+        .unwrap_or(system.process(process_id)?.memory());
     let pool = MemoryPool {
         total_bytes: system.total_memory(),
         available_bytes: system.available_memory(),

@@ -79,10 +79,11 @@ unsafe impl GlobalAlloc for CountingAllocator {
 }
 
 /// Counts the memory of a large array, for the operator that changes its size.
-pub fn count_mapping(event: MappingEvent) {
+pub fn count_mapping(event: MappingEvent) -> bool {
     if let MappingEvent::Resize(difference) = event {
         count_bytes(get_current_tag(), difference);
     }
+    true
 }
 
 /// Returns the number of allocated bytes that have not been freed.

@@ -15,11 +15,17 @@ const BLOCK_LENGTH: usize = 512;
 
 const REWRITE_RATIO: u32 = 2;
 
+/// A restore buffers one logged change per this many elements of the lists, and at least the minimum.
+/// A decoded change is several times as large as an element.
+const ELEMENTS_PER_BUFFERED_CHANGE: usize = 16;
+const MIN_BUFFERED_CHANGE_COUNT: usize = 1 << 14;
+
 /// The checkpoint of one [`PackedLists`], in one table.
 pub(crate) struct ListSnapshot {
     snapshot: RollingSnapshot,
-    /// The logs restored so far, by block. They are applied together, so that a list is encoded once.
+    /// The logs restored so far, by block. They are applied together, so that a list is encoded less often.
     restored_assignments: Vec<Vec<Assignment>>,
+    restored_count: usize,
 }
 
 impl Default for ListSnapshot {
@@ -27,6 +33,7 @@ impl Default for ListSnapshot {
         Self {
             snapshot: RollingSnapshot::new(REWRITE_RATIO),
             restored_assignments: Vec::new(),
+            restored_count: 0,
         }
     }
 }
@@ -84,7 +91,14 @@ impl ListSnapshot {
                             assert_array_length::<u64>(assignment.index as usize);
                             blocks.resize(block + 1, Vec::new());
                         }
-                        blocks[block].extend(scope.contains(block).then_some(assignment));
+                        if scope.contains(block) {
+                            blocks[block].push(assignment);
+                            self.restored_count += 1;
+                        }
+                    }
+                    let max_count = lists.element_count() / ELEMENTS_PER_BUFFERED_CHANGE;
+                    if self.restored_count > max_count.max(MIN_BUFFERED_CHANGE_COUNT) {
+                        self.finish_restore(lists);
                     }
                 }
             }
@@ -92,7 +106,9 @@ impl ListSnapshot {
         Ok(())
     }
 
+    /// Applies the changes that [`Self::restore`] has buffered.
     pub fn finish_restore(&mut self, lists: &mut PackedLists) {
+        self.restored_count = 0;
         let mut sort_buffer = Vec::new();
         for mut assignments in std::mem::take(&mut self.restored_assignments) {
             // The sorts are stable, and `dedup` keeps the first of equal elements.

@@ -53,6 +53,7 @@ pub(super) fn build(
     let (neighbor_output, neighbors) = builder.new_output();
     let (deletion_output, deletions) = builder.new_output();
     builder.run_eagerly();
+    builder.run_periodically();
     builder.build(Resolve {
         input,
         endpoint_output,

@@ -10,7 +10,7 @@ use gyre_dataflow::{
 use gyre_model::AccountId;
 use serde::{Deserialize, Serialize};
 
-use super::topic::{RankedTopic, keep_first};
+use super::topic::{RankedTopic, TopicInterner, keep_first};
 use crate::communities::CommunitySummary;
 use crate::state::KeyIndex;
 
@@ -81,7 +81,9 @@ pub(super) fn build(
         store: store.clone(),
         surplus_topics: StateMap::default(),
         top_names: Vec::new(),
+        restored_topics: TopicInterner::default(),
     };
+    builder.run_periodically();
     builder.build(operator);
     (top_list_stream, store)
 }
@@ -97,6 +99,8 @@ struct Lists {
     surplus_topics: StateMap<AccountId, Vec<RankedTopic>>,
     /// The largest communities, whose lists worker 0 holds.
     top_names: Vec<AccountId>,
+    /// A checkpoint repeats the bytes of a topic that many lists share.
+    restored_topics: TopicInterner,
 }
 
 impl Lists {
@@ -178,6 +182,7 @@ impl Operator for Lists {
     }
 
     fn finish_restore(&mut self, epoch: Epoch) {
+        self.restored_topics = TopicInterner::default();
         let store = &mut *self.store.borrow_mut();
         let current_names = store.current.iter().map(|(&name, _)| name);
         let earlier_names = store.history.iterate_after(0).flatten().map(|it| it.0);
@@ -201,11 +206,11 @@ impl Operator for Lists {
         key: &[u8],
         value: &[u8],
     ) -> Result<(), DecodeError> {
-        match table {
+        self.restored_topics.share_topics(|| match table {
             CURRENT_TABLE => self.store.borrow_mut().current.restore(key, value),
             SURPLUS_TABLE => self.surplus_topics.restore(key, value),
             HISTORY_TABLE => self.store.borrow_mut().history.restore(key, value),
             _ => codec::decode(value).map(|top_names| self.top_names = top_names),
-        }
+        })
     }
 }

@@ -1,6 +1,8 @@
 //! Topics, and lists of them ordered by count.
 
+use std::cell::RefCell;
 use std::cmp::{Ordering, Reverse};
+use std::collections::HashSet;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
@@ -146,12 +148,54 @@ impl<'de> Deserialize<'de> for Topic {
 
             #[inline]
             fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Topic, E> {
-                Ok(Topic::new(bytes))
+                Ok(match bytes.len() > INLINE_LENGTH {
+                    true => Topic::Shared(intern_bytes(bytes)),
+                    false => Topic::new(bytes),
+                })
             }
         }
 
         deserializer.deserialize_bytes(TopicVisitor)
     }
+}
+
+thread_local! {
+    /// Present during [`TopicInterner::share_topics`].
+    static INTERNER: RefCell<Option<TopicInterner>> = const { RefCell::new(None) };
+}
+
+/// The long topics that have been deserialized.
+#[derive(Default)]
+pub(super) struct TopicInterner(HashSet<Arc<[u8]>>);
+
+impl TopicInterner {
+    /// Calls `decode`. Equal topics that it and earlier calls deserialize share their bytes.
+    pub fn share_topics<T>(&mut self, decode: impl FnOnce() -> T) -> T {
+        struct Scope<'a>(&'a mut TopicInterner);
+
+        impl Drop for Scope<'_> {
+            fn drop(&mut self) {
+                *self.0 = INTERNER.take().unwrap_or_default();
+            }
+        }
+
+        INTERNER.set(Some(std::mem::take(self)));
+        let _scope = Scope(self);
+        decode()
+    }
+}
+
+fn intern_bytes(bytes: &[u8]) -> Arc<[u8]> {
+    INTERNER.with_borrow_mut(|interner| {
+        let Some(TopicInterner(topics)) = interner else {
+            return bytes.into();
+        };
+        topics.get(bytes).cloned().unwrap_or_else(|| {
+            let topic = Arc::from(bytes);
+            topics.insert(Arc::clone(&topic));
+            topic
+        })
+    })
 }
 
 /// A topic with its count. Ascending order is trending order: by count, ties to smaller bytes.

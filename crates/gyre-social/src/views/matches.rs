@@ -76,8 +76,6 @@ pub(super) struct Matches {
     pub cells: LargeArray<AccountCell>,
     /// By slot, the sum of the degrees of the matching accounts.
     degree_sums: [u64; MAX_VIEW_COUNT],
-    /// That of all accounts, while a view is defined.
-    pub total_degree_sum: u64,
 }
 
 /// What one epoch has changed in [`Matches`].
@@ -184,13 +182,11 @@ impl Matches {
 
     /// Evaluates `slots` for all accounts.
     fn scan_accounts(&mut self, accounts: Accounts, slots: SlotMask) {
-        self.total_degree_sum = 0;
         for (index, cell) in (0..).zip(self.cells.iter_mut()) {
             cell.mask &= !slots;
             for direction in Direction::BOTH {
                 let degree = accounts.graph.degree(direction, index, accounts.epoch);
                 cell.set_degree(direction, degree);
-                self.total_degree_sum += u64::from(degree);
             }
         }
         iterate_slots(slots).for_each(|slot| self.degree_sums[slot] = 0);
@@ -216,8 +212,6 @@ impl Matches {
                         self.degree_sums[slot] += u64::from(change.degree());
                         self.degree_sums[slot] -= u64::from(change.previous_degree);
                     }
-                    self.total_degree_sum += u64::from(change.degree());
-                    self.total_degree_sum -= u64::from(change.previous_degree);
                     edited_indexes.push(change.index);
                 }
             }

@@ -3,12 +3,11 @@
 //! While a view overflows, its owner only loses the accounts that change. It thus never exceeds
 //! `max_degree_sum`, and the end of a short overflow sends only the accounts that have changed.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use gyre_dataflow::{
-    Context, DecodeError, Epoch, Input, Iteration, MemoryReserve, Operator, Output, Partitioner,
-    StateMap, StateWriter, Stream,
+    Context, DecodeError, Epoch, Input, Iteration, Operator, Output, StateMap, StateWriter, Stream,
 };
 use gyre_model::{AccountId, MAX_VIEW_COUNT};
 use serde::{Deserialize, Serialize};
@@ -17,7 +16,7 @@ use smallvec::SmallVec;
 use super::matches::{
     AccountCell, MatchChanges, MatchStreams, Matches, SlotMask, SumChanges, iterate_slots,
 };
-use super::{GraphSize, ViewId, compute_reserve, get_view_id};
+use super::{ViewId, get_view_id};
 use crate::graph::{Direction, Graph, SharedGraph, Vertex};
 
 const SUM_TABLE: u8 = MAX_VIEW_COUNT as u8;
@@ -53,11 +52,7 @@ pub(super) struct MemberStreams {
     pub overflows: Stream<(ViewId, bool)>,
 }
 
-pub(super) fn build(
-    streams: &MatchStreams,
-    graph: &SharedGraph,
-    reserve: Rc<Cell<MemoryReserve>>,
-) -> MemberStreams {
+pub(super) fn build(streams: &MatchStreams, graph: &SharedGraph) -> MemberStreams {
     let scope = streams.changes.scope();
     let mut builder = scope.new_operator("views.members");
     builder.read_state(&streams.state);
@@ -72,9 +67,6 @@ pub(super) fn build(
         matches: streams.matches.clone(),
         degree_sums: StateMap::default(),
         members: Default::default(),
-        worker: scope.worker_index(),
-        partitioner: scope.partitioner(),
-        reserve,
     };
     builder.build(operator);
     MemberStreams {
@@ -94,30 +86,6 @@ struct Members {
     degree_sums: StateMap<usize, u64>,
     /// By slot, the local indexes of the members.
     members: [StateMap<u32, ()>; MAX_VIEW_COUNT],
-    worker: usize,
-    partitioner: Partitioner,
-    reserve: Rc<Cell<MemoryReserve>>,
-}
-
-impl Members {
-    /// Sets the reserve for the views that this worker owns. Its accounts are a random sample of all.
-    fn update_reserve(&self) {
-        let (matches, worker_count) = (
-            self.matches.borrow(),
-            self.partitioner.worker_count() as u64,
-        );
-        let graph = GraphSize {
-            account_count: matches.cells.len() as u64 * worker_count,
-            degree_sum: matches.total_degree_sum * worker_count,
-        };
-        let reserves = (matches.views.iter().zip(&self.members)).filter_map(|(view, members)| {
-            let definition = &view.as_ref()?.definition;
-            (self.partitioner.worker_for(get_view_id(&definition.name)) == self.worker).then(|| {
-                compute_reserve(&definition.rule, graph, members.len() as u64 * worker_count)
-            })
-        });
-        self.reserve.set(reserves.sum());
-    }
 }
 
 /// Collects the changes of the members in one epoch.
@@ -246,7 +214,6 @@ impl Operator for Members {
                 (self.updates).send((get_view_id(&view.definition.name), changes));
             }
         }
-        self.update_reserve();
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter) {
@@ -267,9 +234,5 @@ impl Operator for Members {
             Some(members) => members.restore(key, value),
             None => self.degree_sums.restore(key, value),
         }
-    }
-
-    fn finish_restore(&mut self, _: Epoch) {
-        self.update_reserve();
     }
 }

@@ -17,7 +17,6 @@ mod groups;
 mod matches;
 mod members;
 mod query;
-mod reserve;
 mod sorted_run;
 mod store;
 mod summary;
@@ -28,7 +27,6 @@ use gyre_model::{ViewCatalog, ViewSummary, fnv1a_64};
 
 pub(crate) use self::query::ViewHandler;
 pub use self::query::ViewReader;
-pub use self::reserve::{GraphSize, compute_reserve};
 use crate::graph::GraphOutput;
 use crate::rank::RankOutput;
 
@@ -53,7 +51,7 @@ pub(crate) fn build(dataflow: &Dataflow, graph: &GraphOutput, rank: &RankOutput)
         .flat_map(|batch| ViewCatalog::from_payload(&batch.payload))
         .broadcast();
     let matches = matches::build(&catalogs, graph, rank);
-    let members = members::build(&matches, &graph.graph, dataflow.get_memory_reserve());
+    let members = members::build(&matches, &graph.graph);
     let (assignments, totals) = groups::build(&members.updates, &matches.redefinitions);
     Views {
         summary: summary::build(&matches.redefinitions, &members.overflows, &totals),

@@ -8,6 +8,7 @@ mod example;
 mod fixture;
 mod large_epochs;
 mod long_runs;
+mod memory;
 mod provisional;
 mod query_costs;
 mod random_streams;

@@ -44,6 +44,11 @@ fn get_class_layout(class: usize) -> Layout {
     unsafe { Layout::from_size_align_unchecked(CLASS_SIZES[class], WORD_BYTES) }
 }
 
+/// Returns the layout with which mimalloc allocates and frees a block for `layout`.
+pub(super) fn round_layout(layout: Layout) -> Layout {
+    find_class(layout).map_or(layout, get_class_layout)
+}
+
 /// The first `length` of `blocks` are unused allocations of mimalloc, with the layout of one class.
 struct BlockStack {
     length: Cell<usize>,
@@ -116,7 +121,7 @@ unsafe impl GlobalAlloc for CachingAllocator {
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: The size is not 0.
-        unsafe { MiMalloc.alloc_zeroed(find_class(layout).map_or(layout, get_class_layout)) }
+        unsafe { MiMalloc.alloc_zeroed(round_layout(layout)) }
     }
 
     #[inline]

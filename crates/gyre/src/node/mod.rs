@@ -251,7 +251,7 @@ impl NodeCommand {
         if !settings.stop_on_job_failure {
             settings.job_crashes = crash_handler::install_crash_handler()?;
         }
-        crate::allocator::prepare_pages(settings.memory_limit_bytes);
+        crate::allocator::prepare_pages(settings.memory_limit_bytes, directory.path());
         // Every acknowledged write is already synced, so the process exits without joining the
         // node's threads, one of which may be inside a long computation.
         let node = ManuallyDrop::new(Node::start_with_listener(

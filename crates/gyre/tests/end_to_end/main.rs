@@ -32,6 +32,7 @@ mod lost_checkpoints;
 mod lost_disks;
 mod membership;
 mod memory;
+mod memory_overflow;
 mod metadata_moves;
 mod monitoring;
 mod oversized_input;

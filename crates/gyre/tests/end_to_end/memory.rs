@@ -111,7 +111,7 @@ pub fn read_process_bytes(pid: u32, label: &str) -> u64 {
     field.parse::<u64>().unwrap() << 10
 }
 
-fn assert_peaks_below(pids: &[u32], max_bytes: u64) {
+pub fn assert_peaks_below(pids: &[u32], max_bytes: u64) {
     if !cfg!(target_os = "linux") {
         return;
     }
@@ -356,8 +356,8 @@ fn initial_load_of_short_chains_that_fits_is_accepted(reserve_option: &str) {
 }
 test_with_and_without_reserve!(initial_load_of_short_chains_that_fits_is_accepted);
 
-#[test]
-fn epoch_that_does_not_fit_completes_once_a_node_is_added() {
+/// Returns a cluster with `options` whose open epoch 0 needs about twice its memory, and the edge count.
+fn start_cluster_with_oversized_load(options: &str) -> (Cluster, u64) {
     let mut cluster = Cluster::start_awaiting_load("");
     let api = cluster.get_api(0);
     // Half as many fit, with a peak of about 220 MiB per node.
@@ -371,9 +371,30 @@ fn epoch_that_does_not_fit_completes_once_a_node_is_added() {
     }
     // With this limit, some of the batches would have been refused.
     cluster.stop();
-    cluster.up_arguments += &format!(" --set memory_limit_bytes={LIMIT_BYTES}");
+    cluster.up_arguments += &format!(" --set memory_limit_bytes={LIMIT_BYTES} {options}");
     cluster.respawn();
     cluster.up.wait_for_output("Awaiting");
+    (cluster, batch_count * EDGES_PER_BATCH)
+}
+
+#[test]
+fn epoch_that_does_not_fit_completes_on_the_disk() {
+    let (cluster, edge_count) = start_cluster_with_oversized_load("");
+    let (api, pids) = (
+        cluster.get_api(0),
+        [0, 1, 2].map(|node| cluster.get_pid(node)),
+    );
+    api.seal_epoch(0);
+    let summary = api.wait_for_summary(0);
+    assert_eq!(summary["edge_count"], edge_count);
+    assert_eq!(summary["community_count"], edge_count);
+    assert_peaks_below(&pids, LIMIT_BYTES + LIMIT_BYTES / 10);
+}
+
+#[test]
+fn epoch_that_does_not_fit_completes_once_a_node_is_added() {
+    let (cluster, edge_count) = start_cluster_with_oversized_load("--set max_overflow_bytes=0");
+    let api = cluster.get_api(0);
     let pids = [0, 1, 2].map(|node| cluster.get_pid(node));
     api.seal_epoch(0);
     wait_until("a wait for memory that the status explains", || {
@@ -388,10 +409,7 @@ fn epoch_that_does_not_fit_completes_once_a_node_is_added() {
             .create_request(Method::GET, "/v1/epochs/0");
         Reply::try_receive(request).filter(|reply| reply.status == 200)
     });
-    assert_eq!(
-        summary.expect_json()["edge_count"],
-        batch_count * EDGES_PER_BATCH
-    );
+    assert_eq!(summary.expect_json()["edge_count"], edge_count);
     // Only workers wait for memory, so such a stall needs the documented margin.
     assert_peaks_below(&pids, LIMIT_BYTES + LIMIT_BYTES / 10);
 }
@@ -544,7 +562,7 @@ fn accepted_stream_of_new_accounts_fits_in_memory() {
 
 /// The edges that a deletion removes are not in its batch.
 #[test]
-fn deletion_of_a_hub_completes_or_is_refused() {
+fn deletion_of_a_hub_completes() {
     let (large_degree, small_degree) = (1_000_000, 20_000);
     let format_edge = |index| format!("{} {}\n", index + 2, u8::from(index >= large_degree));
     let edges = String::from_iter((0..large_degree + small_degree).map(format_edge));
@@ -566,14 +584,7 @@ fn deletion_of_a_hub_completes_or_is_refused() {
     let epoch = wait_for("a saved deletion", || delete_account(1).ok());
     assert_eq!(api.wait_for_summary(epoch)["edge_count"], large_degree);
 
-    let is_decided = |result: &Result<_, String>| {
-        (result.as_ref().err()).is_none_or(|message| message.contains("first unfollow their edges"))
-    };
-    let result = wait_for("a decision", || Some(delete_account(0)).filter(is_decided));
-    let (epoch, edge_count) = match result {
-        Ok(epoch) => (epoch, 0),
-        Err(_) => (select_future_epoch(&api), large_degree),
-    };
+    let epoch = wait_for("a saved deletion", || delete_account(0).ok());
     wait_until("the epoch of the deletion to complete", || {
         let status = get_status();
         let causes = status["blocked_on"].to_string();
@@ -583,5 +594,5 @@ fn deletion_of_a_hub_completes_or_is_refused() {
         );
         status["complete_epoch"].as_u64() >= Some(epoch)
     });
-    assert_eq!(api.wait_for_summary(epoch)["edge_count"], edge_count);
+    assert_eq!(api.wait_for_summary(epoch)["edge_count"], 0);
 }

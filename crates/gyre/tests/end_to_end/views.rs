@@ -323,17 +323,22 @@ fn webhook_sink_posts_each_epoch_in_order_across_refusals_and_a_restart() {
 }
 
 #[test]
-fn view_whose_accounts_might_not_fit_in_memory_is_refused() {
+fn view_whose_accounts_might_not_fit_in_memory_completes() {
     let edges = String::from_iter((1..300_000).map(|source| format!("{source} {}\n", source + 1)));
     let options = format!("--edges edges --set memory_limit_bytes={}", 400 << 20);
     let cluster = Cluster::start_with_files(1, &[("edges", &edges)], &options);
     let (api, mut rule) = (cluster.get_api(0), json!({"where": "in_degree <= 1"}));
-    let message = send_rule(&api, "a", Some(&rule)).expect_error(507, "insufficient_memory");
-    assert!(message.contains("lower max_degree_sum"), "{message}");
-    rule["max_degree_sum"] = 10_000.into();
-    let epoch = send_rule(&api, "a", Some(&rule)).expect_json()["epoch"].clone();
-    let page = api.get_with_retries(&format!("/v1/epochs/{epoch}/views/a?wait_ms=100000"));
-    assert_eq!(page.expect_json()["overflow"], true);
+    for (max_degree_sum, is_overflow) in [(1 << 20, false), (10_000, true)] {
+        rule["max_degree_sum"] = max_degree_sum.into();
+        let receipt = wait_for("a saved definition", || {
+            Some(send_rule(&api, "a", Some(&rule))).filter(|reply| reply.status == 200)
+        });
+        let epoch = receipt.expect_json()["epoch"].clone();
+        let page = api.get_with_retries(&format!("/v1/epochs/{epoch}/views/a?wait_ms=100000"));
+        let page = page.expect_json();
+        assert_eq!(page["overflow"], is_overflow);
+        assert_eq!(page["groups"][0]["size"] == 300_000, !is_overflow);
+    }
 }
 
 /// One node whose graph is the seed 0, which follows account 1, which follows all others. Its view was
@@ -368,28 +373,21 @@ impl StarWithView {
         }
     }
 
-    /// Adds accounts until there are `account_count`, or a refusal satisfies `is_final`. Any other refusal
-    /// is retried with a shorter batch. Returns whether all accounts were accepted.
-    fn grow_to(&mut self, account_count: u64, is_final: impl Fn(&str) -> bool) -> bool {
+    /// Adds accounts until there are `account_count`. A refusal is retried with a shorter batch.
+    fn grow_to(&mut self, account_count: u64) {
         while self.account_count < account_count {
             let description = format!("the acceptance of account {}", self.account_count);
-            let accepted_end = wait_for(&description, || {
+            self.account_count = wait_for(&description, || {
                 let end = account_count.min(self.account_count + self.batch_length);
                 let lines = (self.account_count..end)
                     .map(|target| format!("{}\n", create_edge_event("follow", 1, target)));
-                match memory::send_batch(&self.api, &String::from_iter(lines)) {
-                    Ok(_) => return Some(Some(end)),
-                    Err(message) if is_final(&message) => return Some(None),
-                    Err(_) => self.batch_length = (self.batch_length / 2).max(125),
+                let result = memory::send_batch(&self.api, &String::from_iter(lines));
+                if result.is_err() {
+                    self.batch_length = (self.batch_length / 2).max(125);
                 }
-                None
+                result.ok().map(|_| end)
             });
-            let Some(end) = accepted_end else {
-                return false;
-            };
-            self.account_count = end;
         }
-        true
     }
 
     /// Makes all accounts match in one epoch, which must neither wait for memory nor exceed the limit.
@@ -412,29 +410,18 @@ impl StarWithView {
     }
 }
 
-fn is_refused_for_view(message: &str) -> bool {
-    message.contains("its views need")
-}
-
-/// The reserve for this graph is 679 MiB.
 #[test]
 fn graph_whose_view_fits_in_memory_is_accepted_and_can_match_at_once() {
     let mut star = StarWithView::start(1280 << 20);
-    let is_accepted = star.grow_to(400_000, is_refused_for_view);
-    assert!(is_accepted, "refused at {} accounts", star.account_count);
+    star.grow_to(400_000);
     star.match_all_accounts();
 }
 
-/// The reserve is 85 MiB for 50,000 accounts, and exceeds 90% of the limit for 140,000.
+/// The view needs more memory than the graph leaves.
 #[test]
 fn view_that_was_defined_on_an_empty_graph_does_not_stop_the_job() {
     let mut star = StarWithView::start(memory::LIMIT_BYTES);
-    star.grow_to(50_000, |_| false);
-    let is_accepted = star.grow_to(140_000, is_refused_for_view);
-    assert!(!is_accepted, "the graph has outgrown the view's reserve");
+    star.grow_to(400_000);
     star.match_all_accounts();
-
     send_rule(&star.api, "a", None).expect_json();
-    star.batch_length = 8_000;
-    star.grow_to(140_000, |_| false);
 }

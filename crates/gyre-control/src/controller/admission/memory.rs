@@ -5,12 +5,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_log::partition::MIN_EVENT_BYTES;
 use gyre_protocol::control::{InstanceReport, MemoryShortage, RefusalReason};
 use gyre_protocol::{Instant, NodeId};
 
 use super::failover_reserve::FailoverReserve;
-use super::job_reserve;
 use super::load_size::LoadSize;
 use super::{RESUME_PERCENT, list_instance_reports};
 use crate::controller::draft::Draft;
@@ -50,7 +48,6 @@ pub(crate) fn plan_input_limits(
     update_shortage(draft, shared_at, pending_bytes_per_worker);
     update_max_pending_bytes(draft);
     update_job_refusal(draft, &load_size);
-    job_reserve::plan_refusal(draft, |node| shared_at.contains_key(&node));
     update_disk_refusal(draft, shared_at, pending_bytes_per_worker);
     reserve.plan_refusal(draft, !shared_at.is_empty(), pending_bytes_per_worker);
     if is_recovering(draft) {
@@ -168,9 +165,7 @@ fn update_max_pending_bytes(draft: &mut Draft) {
     let Some(total_headroom) = draft.view.nodes.keys().filter_map(count_headroom).min() else {
         return;
     };
-    let reserve_limit = job_reserve::limit_pending_events(draft);
-    let total_bytes = (total_headroom / MAX_BYTES_PER_INPUT_BYTE)
-        .min(reserve_limit.map_or(u64::MAX, |event_count| event_count * MIN_EVENT_BYTES));
+    let total_bytes = total_headroom / MAX_BYTES_PER_INPUT_BYTE;
     let safe_bytes = total_bytes / draft.view.partitions.len() as u64;
     let configured_bytes = draft.settings.max_pending_bytes;
     // Each change costs a view, so the limit stays while it is safe and at least half of that.

@@ -33,34 +33,6 @@ fn input_stops_while_the_job_refuses_it_on_any_worker() {
 }
 
 #[test]
-fn input_slows_down_and_stops_to_keep_the_reserve_of_the_job() {
-    let mut model = Model::start(4, 0, 4);
-    model.resident_bytes.insert(NodeId(2), 200 << 20);
-    // The reserve's present and greatest size in MiB, the limit on pending input in KiB, and the refusal.
-    for (mebibytes, max_mebibytes, expected_limit, is_refused) in [
-        (100, 600, 10_879, false),
-        (100, 2000, 105, false),
-        (650, 2000, 8, false),
-        (660, 2000, 8, true),
-        (620, 2000, 14, true),
-        (0, 0, 8319, false),
-    ] {
-        model.memory_reserve = gyre_dataflow::MemoryReserve {
-            byte_count: mebibytes << 20,
-            bytes_per_event: 4096,
-            max_byte_count: max_mebibytes << 20,
-        };
-        model.run_for_seconds(1);
-        let limit = model.view.max_pending_bytes.unwrap() >> 10;
-        let expected_reason = is_refused.then_some(RefusalReason::JobReserve(NodeId(2)));
-        assert_eq!(
-            (limit, model.view.refusal_reason.clone()),
-            (expected_limit, expected_reason)
-        );
-    }
-}
-
-#[test]
 fn unprocessed_input_counts_before_it_takes_any_memory() {
     let mut model = Model::start(4, 0, 4);
     // A single group holds all state: 763 and 811 MiB on each worker, against a threshold of 800.

@@ -79,8 +79,6 @@ pub struct Model {
     pub awaited_bytes: BTreeMap<NodeId, u64>,
     /// The unprocessed events on each node.
     pub pending_event_count: u64,
-    /// That of every worker.
-    pub memory_reserve: gyre_dataflow::MemoryReserve,
     /// What the job estimates.
     pub base_bytes_per_event: u64,
     pub disk_bytes_per_event: u64,
@@ -184,7 +182,6 @@ impl Model {
             refusal_reasons: BTreeMap::new(),
             awaited_bytes: BTreeMap::new(),
             pending_event_count: 0,
-            memory_reserve: Default::default(),
             base_bytes_per_event: 100,
             disk_bytes_per_event: 200,
             load_limits: None,
@@ -591,6 +588,8 @@ impl Model {
             memory: Some(MemoryUsage {
                 resident_bytes: self.resident_bytes.get(&node).copied().unwrap_or(0),
                 growth_bytes: 0,
+                overflow_bytes: 0,
+                spare_overflow_bytes: 0,
                 awaited_bytes: self.awaited_bytes.get(&node).copied().unwrap_or(0),
                 limit_bytes,
                 max_limit_bytes: limit_bytes,
@@ -675,7 +674,6 @@ impl Model {
             is_caught_up: is_running,
             lag: 0,
             unspilled_batch_bytes: self.unspilled_batch_bytes,
-            memory_reserve: self.memory_reserve,
             refusal_reason: self.refusal_reasons.get(&worker).cloned(),
             retired_epoch: (self.complete_epoch.filter(|_| is_running))
                 .map(|it| it - self.retired_epoch_lag)

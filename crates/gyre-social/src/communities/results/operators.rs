@@ -41,6 +41,7 @@ pub(in crate::communities) fn build(
         contact_counts: StateMap::default(),
         index: index.clone(),
     };
+    builder.run_periodically();
     builder.build(operator);
 
     let top_k = index.top_k;
@@ -81,7 +82,7 @@ struct StoreOperator {
 
 impl Operator for StoreOperator {
     fn run(&mut self, context: &mut Context) {
-        self.triggers.take(context);
+        let is_triggered = !self.triggers.take(context).is_empty();
         let (epoch, state) = (context.epoch(), &mut *self.index.state.borrow_mut());
         (state.roots).apply_changes(epoch, self.roots.take(context), &state.graph.borrow());
         (self.group_changes).send_all(state.apply_labels(epoch, self.labels.take(context)));
@@ -90,6 +91,9 @@ impl Operator for StoreOperator {
             .commit_epoch(epoch, self.clusters.take(context));
         for change in self.contacts.take(context) {
             *self.contact_counts.get_or_default(change.cores) += change.difference;
+        }
+        if !is_triggered {
+            return;
         }
 
         let direct_contacts = (self.contact_counts.iter())

@@ -1,0 +1,286 @@
+//! An arena of mimalloc in a file without a name, for the memory beyond a node's limit.
+//!
+//! The file's pages are page cache, which the kernel writes out and reclaims when the machine or the
+//! control group is short of memory. See `journal/memory-overflow.md`.
+
+use std::alloc::Layout;
+use std::ffi::c_void;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
+use std::ptr::null_mut;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use gyre_protocol::memory::{Overflow, set_overflow};
+use mimalloc::sys;
+
+use super::thread_cache::round_layout;
+
+/// The size of the arena, in memory limits. Only its used parts take space.
+const ARENA_LIMIT_COUNT: u64 = 64;
+
+/// The percentage of the limit from which the file's pages are unmapped.
+const UNMAP_PERCENT: u64 = 94;
+
+/// The time between two checks of that level, while the file's pages could reach it and otherwise.
+const UNMAP_INTERVAL: Duration = Duration::from_micros(500);
+const RELAXED_UNMAP_INTERVAL: Duration = Duration::from_millis(10);
+
+static OVERFLOW_FILE: OnceLock<OverflowFile> = OnceLock::new();
+
+struct OverflowFile {
+    file: File,
+    /// `/proc/self/statm`.
+    statistics_file: File,
+    limit_bytes: AtomicU64,
+    /// Created at the first use. `None` if that has failed.
+    arena: OnceLock<Option<Arena>>,
+    /// The address of the file's first byte, which `set_committed` needs before `arena` exists.
+    start_address: OnceLock<usize>,
+}
+
+struct Arena {
+    addresses: Range<usize>,
+    /// The address of mimalloc's heap, which any thread may use.
+    heap_address: usize,
+    /// The resident bytes of other files, which are mostly the executable.
+    other_file_bytes: u64,
+}
+
+/// Lets workers overflow into `directory`.
+///
+/// # Errors
+///
+/// Fails if the file system of `directory` cannot create a file without a name, or free its blocks.
+pub(super) fn enable_overflow(directory: &Path) -> io::Result<()> {
+    let file = (File::options().read(true).write(true).mode(0o600))
+        .custom_flags(libc::O_TMPFILE)
+        .open(directory)?;
+    change_blocks(&file, FREE_MODE, 0..1)?;
+    let overflow = OverflowFile {
+        file,
+        statistics_file: File::open("/proc/self/statm")?,
+        limit_bytes: AtomicU64::new(0),
+        arena: OnceLock::new(),
+        start_address: OnceLock::new(),
+    };
+    set_overflow(OVERFLOW_FILE.get_or_init(|| overflow));
+    Ok(())
+}
+
+/// Returns the calling thread's free pages of the file to the disk.
+pub(super) fn release_free_pages() {
+    if let Some(arena) = OVERFLOW_FILE.get().and_then(OverflowFile::get_arena) {
+        // SAFETY: The heap is never deleted.
+        unsafe { sys::mi_heap_collect(arena.heap_address as *mut _, true) };
+    }
+}
+
+fn get_file_system(file: &File) -> io::Result<libc::statfs> {
+    let mut statistics = std::mem::MaybeUninit::uninit();
+    // SAFETY: `fstatfs` initializes `statistics` if it returns 0.
+    unsafe {
+        match libc::fstatfs(file.as_raw_fd(), statistics.as_mut_ptr()) {
+            0 => Ok(statistics.assume_init()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+}
+
+const RESERVE_MODE: i32 = 0;
+const FREE_MODE: i32 = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
+
+/// Reserves or frees the blocks at `offsets` of `file`, as `mode` says.
+fn change_blocks(file: &File, mode: i32, offsets: Range<usize>) -> io::Result<()> {
+    let (offset, length) = (offsets.start as libc::off_t, offsets.len() as libc::off_t);
+    // SAFETY: `fallocate` takes no pointers.
+    while unsafe { libc::fallocate(file.as_raw_fd(), mode, offset, length) } != 0 {
+        let error = io::Error::last_os_error();
+        if error.kind() != io::ErrorKind::Interrupted {
+            return Err(error);
+        }
+    }
+    Ok(())
+}
+
+/// Reserves or frees the file's blocks for `byte_count` bytes at `start`, and returns whether it has.
+/// A write to a page without a block would raise `SIGBUS` on a full disk. It must not allocate.
+unsafe extern "C" fn set_committed(
+    is_committed: bool,
+    start: *mut c_void,
+    byte_count: usize,
+    is_zero: *mut bool,
+    _: *mut c_void,
+) -> bool {
+    if !is_zero.is_null() {
+        // SAFETY: mimalloc passes either null or the address of its variable.
+        unsafe { is_zero.write(false) };
+    }
+    let overflow = OVERFLOW_FILE.wait();
+    let offset = start.addr() - overflow.start_address.wait();
+    let mode = if is_committed {
+        RESERVE_MODE
+    } else {
+        FREE_MODE
+    };
+    // A failed attempt to free may have freed a part, so that range counts as uncommitted too.
+    change_blocks(&overflow.file, mode, offset..offset + byte_count).is_ok() || !is_committed
+}
+
+impl OverflowFile {
+    fn get_arena(&self) -> Option<&Arena> {
+        self.arena.get()?.as_ref()
+    }
+
+    /// Returns the resident bytes of the process, and those of files among them.
+    fn measure_resident_bytes(&self) -> Option<(u64, u64)> {
+        let mut buffer = [0; 256];
+        let length = self.statistics_file.read_at(&mut buffer, 0).ok()?;
+        // SAFETY: `sysconf` takes no pointers.
+        let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as u64;
+        let mut byte_counts = (str::from_utf8(&buffer[..length]).ok()?.split(' ').skip(1))
+            .map_while(|field| Some(field.parse::<u64>().ok()? * page_bytes));
+        byte_counts.next().zip(byte_counts.next())
+    }
+
+    fn create_arena(&self, limit_bytes: u64) -> io::Result<Arena> {
+        let file_system = get_file_system(&self.file)?;
+        let disk_bytes = file_system.f_blocks * file_system.f_bsize as u64;
+        let (_, other_file_bytes) = (self.measure_resident_bytes())
+            .ok_or_else(|| io::Error::other("cannot read /proc/self/statm"))?;
+        // SAFETY: mimalloc gets a new mapping that is never removed, and uses a part of it only after
+        // `set_committed` has given that blocks.
+        unsafe {
+            // mimalloc skips the part before an aligned address.
+            let byte_count = disk_bytes.min(limit_bytes.saturating_mul(ARENA_LIMIT_COUNT)) as usize
+                + 2 * sys::mi_arena_min_alignment();
+            let protection = libc::PROT_READ | libc::PROT_WRITE;
+            let descriptor = self.file.as_raw_fd();
+            let start = libc::mmap(
+                null_mut(),
+                byte_count,
+                protection,
+                libc::MAP_SHARED,
+                descriptor,
+                0,
+            );
+            if start == libc::MAP_FAILED {
+                return Err(io::Error::last_os_error());
+            }
+            self.start_address.get_or_init(|| start.addr());
+            libc::madvise(start, byte_count, libc::MADV_RANDOM);
+            libc::madvise(start, byte_count, libc::MADV_DONTDUMP);
+            // Pages that are committed on demand would bypass `set_committed`, and larger objects the arena.
+            mimalloc::option_set(sys::mi_option_page_commit_on_demand, 0);
+            mimalloc::option_set(sys::mi_option_arena_max_object_size, 16 << 20);
+            let (is_committed, is_pinned, is_zero, numa_node, is_exclusive) =
+                (false, false, true, -1, true);
+            let mut arena_id = null_mut();
+            let heap = sys::mi_manage_memory(
+                start,
+                byte_count,
+                is_committed,
+                is_pinned,
+                is_zero,
+                numa_node,
+                is_exclusive,
+                Some(set_committed),
+                null_mut(),
+                &mut arena_id,
+            )
+            .then(|| sys::mi_heap_new_in_arena(arena_id))
+            .filter(|heap| !heap.is_null())
+            .ok_or_else(|| io::Error::other("mimalloc refuses the arena"))?;
+            Ok(Arena {
+                addresses: start.addr()..start.addr() + byte_count,
+                heap_address: heap.expose_provenance(),
+                other_file_bytes,
+            })
+        }
+    }
+
+    /// Keeps the resident memory below the limit, forever. Unmapped pages stay in the page cache.
+    fn unmap_pages_at_limit(&self) {
+        let Some(arena) = self.arena.wait() else {
+            return;
+        };
+        while let Some((resident_bytes, file_bytes)) = self.measure_resident_bytes() {
+            let max_bytes = self.limit_bytes.load(Ordering::Relaxed) / 100 * UNMAP_PERCENT;
+            if resident_bytes > max_bytes {
+                let (start, length) = (arena.addresses.start as *mut c_void, arena.addresses.len());
+                // SAFETY: The mapping is shared, so its pages keep their content.
+                unsafe { libc::madvise(start, length, libc::MADV_DONTNEED) };
+            }
+            let other_bytes = resident_bytes - file_bytes + arena.other_file_bytes;
+            let is_near_limit = other_bytes + self.measure_used_bytes() > max_bytes / 10 * 9;
+            std::thread::sleep(match is_near_limit {
+                true => UNMAP_INTERVAL,
+                false => RELAXED_UNMAP_INTERVAL,
+            });
+        }
+    }
+}
+
+// SAFETY: The heap allocates only in `addresses`, with the layouts of the global allocator, and
+// mimalloc frees the blocks of all its heaps alike.
+unsafe impl Overflow for OverflowFile {
+    fn measure_free_bytes(&self, spare_memory_bytes: u64) -> u64 {
+        let has_failed = self.arena.get().is_some_and(Option::is_none);
+        let Some(file_system) = get_file_system(&self.file).ok().filter(|_| !has_failed) else {
+            return 0;
+        };
+        let free_bytes = file_system.f_bavail * file_system.f_bsize as u64;
+        match file_system.f_type == libc::TMPFS_MAGIC {
+            true => free_bytes.min(spare_memory_bytes),
+            false => free_bytes,
+        }
+    }
+
+    fn prepare(&self, limit_bytes: u64) -> bool {
+        self.limit_bytes.store(limit_bytes, Ordering::Relaxed);
+        let create_arena = || {
+            tracing::warn!("the memory limit of {limit_bytes} bytes is reached; using the disk");
+            (std::thread::Builder::new().name("overflow".to_owned()))
+                .spawn(|| OVERFLOW_FILE.wait().unmap_pages_at_limit())
+                .and_then(|_| self.create_arena(limit_bytes))
+                .inspect_err(|error| tracing::error!("cannot use the disk as memory: {error}"))
+                .ok()
+        };
+        self.arena.get_or_init(create_arena).is_some()
+    }
+
+    fn allocate(&self, layout: Layout, is_zeroed: bool) -> *mut u8 {
+        let Some(arena) = self.get_arena() else {
+            return null_mut();
+        };
+        let (heap, layout) = (arena.heap_address as *mut _, round_layout(layout));
+        // SAFETY: The heap is never deleted.
+        unsafe {
+            match is_zeroed {
+                true => sys::mi_heap_zalloc_aligned(heap, layout.size(), layout.align()),
+                false => sys::mi_heap_malloc_aligned(heap, layout.size(), layout.align()),
+            }
+        }
+        .cast()
+    }
+
+    fn contains(&self, block: *mut u8) -> bool {
+        (self.get_arena()).is_some_and(|arena| arena.addresses.contains(&block.addr()))
+    }
+
+    fn measure_used_bytes(&self) -> u64 {
+        (self.get_arena().and_then(|_| self.file.metadata().ok()))
+            .map_or(0, |metadata| metadata.blocks() * 512)
+    }
+
+    fn measure_other_bytes(&self) -> Option<u64> {
+        let other_file_bytes = self.get_arena()?.other_file_bytes;
+        let (resident_bytes, file_bytes) = self.measure_resident_bytes()?;
+        Some(resident_bytes - file_bytes + other_file_bytes)
+    }
+}
