@@ -27,8 +27,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt};
 use gyre_log::Epoch;
 use gyre_log::partition::{ArchiveChain, ArchivePage, ObjectId, RecordPage, RecordRange};
 use object_store::memory::InMemory;
@@ -133,9 +133,11 @@ impl Archive {
             .enable_all()
             .build()?;
         let (store, root) = (Arc::new(store), prefix.join(cluster_name));
+        let plain_store = Arc::new(s3::create_plain_store(url)?);
+        let markers = Markers::new(store.clone(), plain_store.clone(), root.clone(), None, 0);
         Ok(Self {
-            markers: Some(Arc::new(Markers::new(store.clone(), root.clone(), None, 0))),
-            plain_store: Arc::new(s3::create_plain_store(url)?),
+            markers: Some(Arc::new(markers)),
+            plain_store,
             pages: store.clone(),
             store,
             root,
@@ -167,6 +169,7 @@ impl Archive {
     pub fn with_marker(mut self, marker: Option<DirectoryMarker>, generation: u64) -> Self {
         let markers = Arc::new(Markers::new(
             Arc::clone(&self.store),
+            Arc::clone(&self.plain_store),
             self.root.clone(),
             marker,
             generation,
@@ -176,6 +179,14 @@ impl Archive {
         }
         self.markers = Some(markers);
         self
+    }
+
+    /// Reports that other members have committed the move of this node to `peer_address`. The markers of its
+    /// former addresses then stop counting as copies.
+    pub fn record_move(&self, peer_address: &str) {
+        if let Some(markers) = &self.markers {
+            markers.record_move(peer_address);
+        }
     }
 
     /// Returns the id of an archive in memory. All nodes share that value, so no id is stored in it.
@@ -392,6 +403,29 @@ impl Drop for Archive {
 
 fn format_probe(FencingToken { term, started_at }: FencingToken) -> String {
     format!("an erasure in term {term} at {started_at:?}\n")
+}
+
+/// Deletes `paths` through `store`, or else one at a time through `plain_store`, which is the same store.
+async fn delete_paths(
+    store: &dyn ObjectStore,
+    plain_store: &dyn ObjectStore,
+    paths: &[Path],
+) -> Result<(), ArchiveError> {
+    let send_requests = |store: &dyn ObjectStore| {
+        let paths = futures::stream::iter(Vec::from_iter(paths.iter().cloned().map(Ok)));
+        store.delete_stream(paths.boxed()).collect::<Vec<_>>()
+    };
+    if send_requests(store).await.iter().all(Result::is_ok) {
+        return Ok(());
+    }
+    // Some stores lack the bulk request, and their errors for it vary.
+    for result in send_requests(plain_store).await {
+        match result.map_err(ArchiveError::from) {
+            Ok(_) | Err(ArchiveError::Missing(_)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
 }
 
 /// Returns the object at `path`, or `None` if there is none.

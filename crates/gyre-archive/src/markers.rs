@@ -5,15 +5,21 @@
 //! and such properties. Two markers with one id prove a copy, and then no node deletes an object.
 //!
 //! A cloned disk can yield the same name. The contents therefore identify the machine and the
-//! process, and a node that finds another's contents stores them as a second marker.
+//! process, and a node that finds another's contents stores them as a second marker. A checksum and a
+//! second read keep a corrupt request from having that effect.
+//!
+//! A cloned disk usually has another address. So has a member that has moved, but only its cluster can commit
+//! that address, because most members must stay at theirs. The member then deletes its former markers.
 //!
 //! With its marker, a node stores a vote for this store. A move copies both, so votes count only for
 //! the generation of the URL in which they were stored. A vote is named by the node's id, which outlasts a wiped disk.
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -21,10 +27,13 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{ArchiveError, PARTITION_PREFIX, read_object};
+use crate::{ArchiveError, PARTITION_PREFIX, delete_paths, read_object};
 
+const ADDRESS_PREFIX: &str = "peer_address ";
 const VOTE_TEXT: &str = "a node uses this store\n";
 
+/// One corrupt reply among these leaves two consecutive ones that agree.
+const MAX_READ_COUNT: usize = 4;
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// The time from storing a marker to the first deletion, in which a running copy restores its own.
 const DELETION_DELAY: Duration = Duration::from_secs(12);
@@ -38,8 +47,10 @@ pub struct DirectoryMarker {
     pub directory_id: u64,
     /// Whether the directory is older than `directory_id`, so that its copies may have other ids.
     pub predates_id: bool,
-    /// Text that differs between the copies.
-    pub instance: String,
+    /// The address at which the node listens for other nodes.
+    pub peer_address: String,
+    /// One line of properties that a copied file does not keep.
+    pub file_identity: String,
     /// Identifies the installation of the operating system.
     pub machine_id: u64,
     /// Differs in every process.
@@ -50,39 +61,115 @@ impl DirectoryMarker {
     fn format_name(&self, instance: &[u8]) -> String {
         format!("{:016x}-{:016x}", self.directory_id, xxh3_64(instance))
     }
+
+    /// Returns the first line of the marker, which names it.
+    fn format_instance(&self) -> String {
+        format!(
+            "{ADDRESS_PREFIX}{}, {}\n",
+            self.peer_address, self.file_identity
+        )
+    }
+
+    /// Returns the start of the marker that all processes of this instance write.
+    fn format_machine_text(&self) -> String {
+        format!(
+            "{}machine {:016x}\n",
+            self.format_instance(),
+            self.machine_id
+        )
+    }
+
+    fn format_contents(&self) -> String {
+        let text = format!(
+            "{}process {:016x}\n",
+            self.format_machine_text(),
+            self.process_nonce
+        );
+        format!("{text}{}", format_checksum_line(text.as_bytes()))
+    }
+
+    /// Returns whether the object `name` with `contents` is this directory's marker from another address.
+    fn is_former_marker(&self, name: &str, contents: &[u8]) -> bool {
+        let text = String::from_utf8_lossy(contents);
+        let address = (text.strip_prefix(ADDRESS_PREFIX)).and_then(|rest| rest.split_once(", "));
+        address.is_some_and(|(address, _)| {
+            let former = Self {
+                peer_address: address.to_owned(),
+                ..self.clone()
+            };
+            address != self.peer_address
+                && name == self.format_name(former.format_instance().as_bytes())
+                && text.starts_with(&former.format_machine_text())
+        })
+    }
+}
+
+fn format_checksum_line(text: &[u8]) -> String {
+    format!("checksum {:016x}\n", xxh3_64(text))
+}
+
+/// Returns whether `contents` fail their checksum. The markers of releases up to 0.4.0 have none, and
+/// at most three lines.
+fn is_corrupt_marker(contents: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(contents);
+    let checksum_offset = contents
+        .len()
+        .saturating_sub(format_checksum_line(b"").len());
+    let (body, checksum_line) = contents.split_at(checksum_offset);
+    (text.contains("checksum ") || text.lines().count() > 3)
+        && checksum_line != format_checksum_line(body).as_bytes()
 }
 
 pub(crate) struct Markers {
     store: Arc<dyn ObjectStore>,
+    /// The same store, without retries or bulk requests.
+    plain_store: Arc<dyn ObjectStore>,
     root: Path,
     own_marker: Option<DirectoryMarker>,
     /// The number of changes of the cluster's URL.
     generation: u64,
     /// When this process last stored `own_marker`.
     stored_at: Mutex<Option<Instant>>,
+    /// Whether the cluster has committed a change to the address in `own_marker`.
+    is_move_committed: AtomicBool,
 }
 
 impl Markers {
     pub fn new(
         store: Arc<dyn ObjectStore>,
+        plain_store: Arc<dyn ObjectStore>,
         root: Path,
         own_marker: Option<DirectoryMarker>,
         generation: u64,
     ) -> Self {
         Self {
             store,
+            plain_store,
             root,
             own_marker,
             generation,
             stored_at: Mutex::default(),
+            is_move_committed: AtomicBool::new(false),
+        }
+    }
+
+    /// Reports that other members have committed the move of this node to `peer_address`.
+    pub fn record_move(&self, peer_address: &str) {
+        if (self.own_marker.iter()).any(|marker| marker.peer_address == peer_address) {
+            self.is_move_committed.store(true, Ordering::Relaxed);
         }
     }
 
     /// Keeps this node's marker in the store. It never returns.
     pub async fn publish_own_marker(self: Arc<Self>) {
+        // This happens once, so that the marker of a running copy lasts.
+        let mut are_former_markers_deleted = false;
         loop {
             // A deletion repeats the call, and reports its error.
             _ = self.refresh_own_marker().await;
+            if !are_former_markers_deleted && self.is_move_committed.load(Ordering::Relaxed) {
+                are_former_markers_deleted = self.delete_former_markers().await.is_ok();
+            }
             sleep(REFRESH_INTERVAL).await;
         }
     }
@@ -118,6 +205,13 @@ impl Markers {
         )))
     }
 
+    fn get_own_marker(&self) -> Result<&DirectoryMarker, ArchiveError> {
+        self.own_marker.as_ref().ok_or_else(|| {
+            let message = "this node could not identify its data directory; restart it";
+            ArchiveError::InvalidConfig(message.to_owned())
+        })
+    }
+
     fn build_prefix(&self) -> Path {
         self.root.clone().join("directories")
     }
@@ -141,33 +235,35 @@ impl Markers {
 
     /// Stores this node's vote and marker unless the store has them, and returns when the marker was stored.
     async fn refresh_own_marker(&self) -> Result<Instant, ArchiveError> {
-        let marker = self.own_marker.as_ref().ok_or_else(|| {
-            let message = "this node could not identify its data directory; restart it";
-            ArchiveError::InvalidConfig(message.to_owned())
-        })?;
+        let marker = self.get_own_marker()?;
         let mut stored_at = self.stored_at.lock().await;
-        let instance = marker.instance.as_bytes();
-        let machine_text = format!("{}machine {:016x}\n", marker.instance, marker.machine_id);
-        let contents = format!("{machine_text}process {:016x}\n", marker.process_nonce);
-        let path = self.build_prefix().join(marker.format_name(instance));
+        let (instance, contents) = (marker.format_instance(), marker.format_contents());
+        let path = self
+            .build_prefix()
+            .join(marker.format_name(instance.as_bytes()));
         let vote_path = self.build_vote_path(marker.node_id);
-        if let Some(stored) = read_object(&*self.store, &path).await? {
-            let is_foreign = match *stored_at {
-                Some(time) if stored == contents => {
-                    // A mirroring copy of the former location brings the marker, and deletes the vote.
-                    if read_object(&*self.store, &vote_path).await?.is_none() {
-                        self.store.put(&vote_path, VOTE_TEXT.into()).await?;
-                    }
-                    return Ok(time);
-                }
-                Some(_) => true,
+        let is_foreign = |stored: &Bytes| {
+            let is_own = match *stored_at {
+                Some(_) => *stored == contents,
                 // Release 0.2.0 stored only `instance`.
-                None => stored != instance && !stored.starts_with(machine_text.as_bytes()),
+                None => {
+                    *stored == instance
+                        || stored.starts_with(marker.format_machine_text().as_bytes())
+                }
             };
-            if is_foreign {
-                self.record_copy(marker, &[b"a clone: ", &stored[..]].concat())
-                    .await?;
+            !is_own && !is_corrupt_marker(stored)
+        };
+        let stored = self.read_marker(&path, &contents).await?;
+        if let Some(stored) = stored.as_ref().filter(|stored| is_foreign(stored)) {
+            self.record_copy(marker, &[b"a clone: ", &stored[..]].concat())
+                .await?;
+        }
+        if let Some(time) = stored_at.filter(|_| stored.is_some_and(|stored| stored == contents)) {
+            // A mirroring copy of the former location brings the marker, and deletes the vote.
+            if read_object(&*self.store, &vote_path).await?.is_none() {
+                self.store.put(&vote_path, VOTE_TEXT.into()).await?;
             }
+            return Ok(time);
         }
         if marker.predates_id {
             self.record_possible_copy(marker).await?;
@@ -175,6 +271,41 @@ impl Markers {
         self.store.put(&vote_path, VOTE_TEXT.into()).await?;
         self.store.put(&path, contents.into()).await?;
         Ok(*stored_at.insert(Instant::now()))
+    }
+
+    /// Returns the marker at `path`, once it equals `expected` or two consecutive reads agree.
+    async fn read_marker(
+        &self,
+        path: &Path,
+        expected: &str,
+    ) -> Result<Option<Bytes>, ArchiveError> {
+        let mut previous = None;
+        for _ in 0..MAX_READ_COUNT {
+            let stored = read_object(&*self.store, path).await?;
+            if stored.as_ref().is_none_or(|stored| stored == expected) || stored == previous {
+                return Ok(stored);
+            }
+            previous = stored;
+        }
+        Err(ArchiveError::Corrupt(path.to_string()))
+    }
+
+    async fn delete_former_markers(&self) -> Result<(), ArchiveError> {
+        let marker = self.get_own_marker()?;
+        let objects = self.store.list(Some(&self.build_prefix()));
+        let name_prefix = format!("{:016x}-", marker.directory_id);
+        for object in objects.try_collect::<Vec<_>>().await? {
+            let path = object.location;
+            if let Some(name) = path
+                .filename()
+                .filter(|name| name.starts_with(&name_prefix))
+                && let Some(contents) = self.read_marker(&path, "").await?
+                && marker.is_former_marker(name, &contents)
+            {
+                delete_paths(&*self.store, &*self.plain_store, &[path]).await?;
+            }
+        }
+        Ok(())
     }
 
     async fn record_copy(&self, marker: &DirectoryMarker, text: &[u8]) -> Result<(), ArchiveError> {
@@ -200,7 +331,7 @@ impl Markers {
                 .await?;
         }
         self.store
-            .put(&path, marker.instance.clone().into())
+            .put(&path, marker.format_instance().into())
             .await?;
         Ok(())
     }

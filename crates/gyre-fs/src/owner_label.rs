@@ -2,7 +2,8 @@
 //!
 //! The new header is a tag and a hash of the owner, padded to the length of the old one. So no offset
 //! changes, and a file of any size costs one sector. A power loss can destroy the sector that is being
-//! written, so a redo file holds its new contents first.
+//! written, so a redo file holds its new contents first. The rest of that sector is unverified, so it is
+//! written only from the redo file of an interrupted run.
 
 use std::io;
 use std::path::Path;
@@ -62,7 +63,7 @@ impl<'a> FileLabeler<'a> {
             file_system,
             redo_frames: redo_frames.unwrap_or_default(),
         };
-        labeler.flush()?;
+        labeler.write_labels(true)?;
         Ok(labeler)
     }
 
@@ -87,6 +88,10 @@ impl<'a> FileLabeler<'a> {
 
     /// Makes the pending labels durable.
     pub fn flush(&mut self) -> io::Result<()> {
+        self.write_labels(false)
+    }
+
+    fn write_labels(&mut self, may_be_torn: bool) -> io::Result<()> {
         let (frames, redo_path) = (std::mem::take(&mut self.redo_frames), Path::new(REDO_FILE));
         if frames.is_empty() {
             return Ok(());
@@ -97,7 +102,11 @@ impl<'a> FileLabeler<'a> {
             && let Ok((sector, rest)) = split_frame(rest)
         {
             let file = (self.file_system).open_file(Path::new(&*String::from_utf8_lossy(path)))?;
-            file.write_all_at(sector, 0)?;
+            let kept_length = match split_frame(sector) {
+                Ok((_, unverified)) if !may_be_torn => unverified.len(),
+                _ => 0,
+            };
+            file.write_all_at(&sector[..sector.len() - kept_length], 0)?;
             file.sync()?;
             remaining = rest;
         }
@@ -110,6 +119,25 @@ impl<'a> FileLabeler<'a> {
 mod tests {
     use super::*;
     use crate::SimulatedFileSystem;
+
+    #[test]
+    fn corrupt_read_is_not_written_back() {
+        let mut original = Vec::new();
+        append_frame(&mut original, b"header of a former release");
+        original.extend([1; 100]);
+        let (disk, path) = (SimulatedFileSystem::new(0), Path::new("file"));
+        let file = disk.create_file(path).unwrap();
+        file.write_all_at(&original, 0).unwrap();
+        // The last byte is wrong only during the read.
+        let offset = original.len() as u64 - 1;
+        let mut labeler = FileLabeler::open(&disk).unwrap();
+        file.write_all_at(&[0], offset).unwrap();
+        labeler.label_file(path, [7; 8], |_| true).unwrap();
+        file.write_all_at(&[1], offset).unwrap();
+        labeler.flush().unwrap();
+        let expected = insert_label(&original, [7; 8], |_| true).unwrap();
+        assert_eq!(disk.read_file(path).unwrap(), expected);
+    }
 
     #[test]
     fn power_loss_that_destroys_the_written_sector_loses_nothing() {

@@ -161,7 +161,7 @@ impl DataDirectory {
             save_view(&file_system, config.cluster.cluster_id, view).map_err(attach_path(path))?;
         }
         write_file(path, JOB_FILE, job_file)?;
-        write_config_file(path, config, credentials.is_some(), true)
+        write_config_file(path, config, job_file, credentials, true)
     }
 
     /// Reads the cluster's configuration from the directory at `path`, which may be in use.
@@ -188,12 +188,20 @@ impl DataDirectory {
             .exists()
             .then(|| read_json(next_path.clone()))
             .transpose()?;
+        let is_staged = next_credentials.is_some();
+        let job_file = read_file(&path.join(JOB_FILE))?;
         // An interrupted replacement leaves a mix of old and new credentials.
-        let is_replaced =
-            |name: &Path| next_credentials.is_some() && name.starts_with(TLS_DIRECTORY);
+        let credentials = match next_credentials {
+            None => read_credentials(path)?,
+            staged => staged,
+        };
+        // Each file is read once, so that the node uses the text that was verified.
+        let checksums = compute_file_checksums(&job_file, credentials.as_ref());
         for (name, expected_checksum) in &file_checksums {
-            let path = path.join(name);
-            if !is_replaced(name) && compute_checksum(&read_file(&path)?) != *expected_checksum {
+            let is_replaced = is_staged && name.starts_with(TLS_DIRECTORY);
+            if !is_replaced && checksums.get(name) != Some(expected_checksum) {
+                let path = path.join(name);
+                path.metadata().map_err(attach_path(&path))?;
                 let reason = CHECKSUM_MISMATCH.to_owned();
                 return Err(DirectoryError::Invalid { path, reason });
             }
@@ -210,11 +218,19 @@ impl DataDirectory {
         for name in [gyre_protocol::input::DIRECTORY, METADATA_DIRECTORY] {
             claim_log_directory(&path.join(name), &config)?;
         }
-        if let Some(credentials) = &next_credentials {
+        if let Some(credentials) = credentials.as_ref().filter(|_| is_staged) {
             postpone_if_disk_is_full(
                 write_credentials(path, credentials)
                     .and_then(|()| create_marker_file(path, !file_checksums.is_empty()))
-                    .and_then(|_| write_config_file(path, &config, true, has_file_owners))
+                    .and_then(|_| {
+                        write_config_file(
+                            path,
+                            &config,
+                            &job_file,
+                            Some(credentials),
+                            has_file_owners,
+                        )
+                    })
                     .and_then(|()| fs::remove_file(&next_path).map_err(attach_path(&next_path))),
             )?;
         }
@@ -223,11 +239,8 @@ impl DataDirectory {
             config,
             has_checksums: !file_checksums.is_empty(),
             has_file_owners,
-            job_file: read_file(&path.join(JOB_FILE))?,
-            credentials: match next_credentials {
-                None => read_credentials(path)?,
-                staged => staged,
-            },
+            job_file,
+            credentials,
             _lock: lock,
         })
     }
@@ -275,9 +288,9 @@ impl DataDirectory {
             ),
             process_nonce: rand::random(),
             // A copied file has another inode, and a cloned disk usually has another address.
-            instance: format!(
-                "peer_address {}, inode {}, birth_time {:?}\n",
-                self.config.node.peer_address,
+            peer_address: self.config.node.peer_address.clone(),
+            file_identity: format!(
+                "inode {}, birth_time {:?}",
                 metadata.ino(),
                 birth_time.duration_since(UNIX_EPOCH).unwrap_or_default()
             ),
@@ -311,7 +324,8 @@ impl DataDirectory {
         write_config_file(
             &self.path,
             &self.config,
-            self.credentials.is_some(),
+            &self.job_file,
+            self.credentials.as_ref(),
             self.has_file_owners,
         )
     }
@@ -428,25 +442,35 @@ fn write_credentials(path: &Path, credentials: &Credentials) -> Result<(), Direc
     write_file(&directory, PRIVATE_KEY_FILE, &credentials.private_key)
 }
 
-/// Writes `config` with the checksums of the other files in `directory`.
+/// Returns the checksums of the files that hold `job_file` and `credentials`, by relative path.
+fn compute_file_checksums(
+    job_file: &str,
+    credentials: Option<&Credentials>,
+) -> BTreeMap<PathBuf, String> {
+    let tls_files = credentials.into_iter().flat_map(|credentials| {
+        [
+            (AUTHORITY_FILE, &credentials.authority_certificate),
+            (CERTIFICATE_FILE, &credentials.certificate),
+            (PRIVATE_KEY_FILE, &credentials.private_key),
+        ]
+    });
+    (tls_files.map(|(name, text)| (Path::new(TLS_DIRECTORY).join(name), compute_checksum(text))))
+        .chain([(JOB_FILE.into(), compute_checksum(job_file))])
+        .collect()
+}
+
+/// Writes `config` with the checksums that the other files in `directory` must have.
 fn write_config_file(
     directory: &Path,
     config: &NodeConfig,
-    has_credentials: bool,
+    job_file: &str,
+    credentials: Option<&Credentials>,
     has_file_owners: bool,
 ) -> Result<(), DirectoryError> {
-    let tls_names = [AUTHORITY_FILE, CERTIFICATE_FILE, PRIVATE_KEY_FILE]
-        .map(|name| Path::new(TLS_DIRECTORY).join(name));
-    let names = tls_names.into_iter().filter(|_| has_credentials);
-    let mut file_checksums = BTreeMap::new();
-    for name in names.chain([JOB_FILE.into()]) {
-        let checksum = compute_checksum(&read_file(&directory.join(&name))?);
-        file_checksums.insert(name, checksum);
-    }
     let content = ConfigFile {
         node: config.node.clone(),
         cluster: config.cluster.clone(),
-        file_checksums,
+        file_checksums: compute_file_checksums(job_file, credentials),
         has_file_owners,
     };
     write_file(directory, CONFIG_FILE, &encode_json(&content))
@@ -570,6 +594,20 @@ mod tests {
             let marker = DataDirectory::open(path).unwrap().load_marker().unwrap();
             assert_eq!(marker.predates_id, is_first_release);
         }
+    }
+
+    #[test]
+    fn rewritten_configuration_has_no_checksum_of_a_corrupt_read() {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path();
+        DataDirectory::create(path, &create_config(), "[rank]\n", None).unwrap();
+        let directory = DataDirectory::open(path).unwrap();
+        fs::write(path.join(JOB_FILE), "[rank]\r").unwrap();
+        directory.write_checksums().unwrap();
+        drop(directory);
+        assert!(DataDirectory::open(path).is_err());
+        fs::write(path.join(JOB_FILE), "[rank]\n").unwrap();
+        DataDirectory::open(path).unwrap();
     }
 
     #[test]

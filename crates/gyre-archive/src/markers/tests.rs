@@ -2,13 +2,15 @@ use futures::StreamExt;
 use object_store::memory::InMemory;
 
 use super::*;
+use crate::faulty_store::{FaultyStore, PlannedFault, StoreFault};
 
 fn create_marker(process_nonce: u64) -> DirectoryMarker {
     DirectoryMarker {
         node_id: 1,
         directory_id: 1,
         predates_id: false,
-        instance: "inode 1\n".to_owned(),
+        peer_address: "host:1".to_owned(),
+        file_identity: "inode 1".to_owned(),
         machine_id: 1,
         process_nonce,
     }
@@ -16,6 +18,7 @@ fn create_marker(process_nonce: u64) -> DirectoryMarker {
 
 fn open_markers(store: &Arc<InMemory>, marker: DirectoryMarker) -> Arc<Markers> {
     Arc::new(Markers::new(
+        store.clone(),
         store.clone(),
         "cluster".into(),
         Some(marker),
@@ -49,7 +52,7 @@ async fn running_original_is_protected_right_after_its_marker_is_deleted() {
     let original = start_node(&store, create_marker(1)).await;
     delete_markers(&original).await;
     let mut copy = create_marker(2);
-    copy.instance = "inode 2\n".to_owned();
+    copy.file_identity = "inode 2".to_owned();
     assert!(!may_delete(&open_markers(&store, copy)).await);
 }
 
@@ -68,7 +71,8 @@ async fn restart_counts_as_a_copy_only_on_another_machine() {
     let (store, marker) = (Arc::default(), create_marker(1));
     let markers = open_markers(&store, marker.clone());
     // This is the marker that release 0.2.0 stored.
-    let result = markers.record_copy(&marker, marker.instance.as_bytes());
+    let instance = marker.format_instance();
+    let result = markers.record_copy(&marker, instance.as_bytes());
     result.await.unwrap();
     assert!(may_delete(&markers).await);
     assert!(may_delete(&open_markers(&store, create_marker(2))).await);
@@ -102,8 +106,73 @@ async fn directory_that_predates_its_id_deletes_existing_objects_only_after_a_re
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_corrupt_request_neither_fakes_nor_hides_a_copy() {
+    let kinds = [StoreFault::CorruptRead, StoreFault::CorruptWrite];
+    let cases = kinds
+        .into_iter()
+        .flat_map(|kind| (0..6).map(move |count| (kind, count)));
+    for ((kind, skipped_count), position) in
+        cases.flat_map(|case| (0..110).map(move |it| (case, it)))
+    {
+        for machine_id in [1, 2] {
+            let store = Arc::<FaultyStore>::default();
+            let open_markers = |marker| {
+                Markers::new(
+                    store.clone(),
+                    store.clone(),
+                    "cluster".into(),
+                    Some(marker),
+                    0,
+                )
+            };
+            // This is the marker that release 0.4.0 stored.
+            let marker = DirectoryMarker {
+                machine_id,
+                ..create_marker(1)
+            };
+            let name = marker.format_name(marker.format_instance().as_bytes());
+            let text = format!("{}process 0000000000000001\n", marker.format_machine_text());
+            let path = format!("cluster/directories/{name}").into();
+            store.put(&path, text.into()).await.unwrap();
+            let fault = PlannedFault {
+                kind,
+                skipped_count,
+                position,
+            };
+            store.plan_fault(Some(fault));
+            for process_nonce in [2, 3] {
+                let markers = open_markers(create_marker(process_nonce));
+                assert_eq!(may_delete(&markers).await, machine_id == 1, "{fault:?}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_address_counts_as_a_copy_until_the_move_is_committed() {
+    for (file_identity, machine_id) in [("inode 1", 1), ("inode 2", 1), ("inode 1", 2)] {
+        let store = Arc::default();
+        assert!(may_delete(&open_markers(&store, create_marker(1))).await);
+        let marker = DirectoryMarker {
+            peer_address: "host:2".to_owned(),
+            file_identity: file_identity.to_owned(),
+            machine_id,
+            ..create_marker(2)
+        };
+        let markers = start_node(&store, marker).await;
+        let is_original = (file_identity, machine_id) == ("inode 1", 1);
+        for (committed_address, expected) in [("host:1", false), ("host:2", is_original)] {
+            markers.record_move(committed_address);
+            sleep(2 * REFRESH_INTERVAL).await;
+            assert_eq!(may_delete(&markers).await, expected);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn node_without_a_marker_deletes_nothing() {
-    let markers = Markers::new(Arc::new(InMemory::new()), Path::default(), None, 0);
+    let store = Arc::<InMemory>::default();
+    let markers = Markers::new(store.clone(), store, Path::default(), None, 0);
     assert!(markers.check_exclusive_use().await.is_err());
 }
 
@@ -138,7 +207,13 @@ async fn votes_of_an_earlier_generation_do_not_count() {
         for directory_id in 1..=3 {
             let mut marker = create_marker(1);
             (marker.node_id, marker.directory_id) = (directory_id as u32, directory_id);
-            let markers = Markers::new(store.clone(), "cluster".into(), Some(marker), generation);
+            let markers = Markers::new(
+                store.clone(),
+                store.clone(),
+                "cluster".into(),
+                Some(marker),
+                generation,
+            );
             assert_eq!(
                 markers.check_majority(&[1, 2, 3]).await.is_ok(),
                 directory_id >= 2

@@ -6,14 +6,12 @@
 
 use std::collections::HashSet;
 
-use futures::StreamExt;
 use gyre_log::partition::ObjectId;
-use object_store::ObjectStore;
 
 use super::{PartitionArchive, is_pruned};
 use crate::markers::Markers;
 use crate::object::{Directory, MAX_ANCESTOR_COUNT};
-use crate::{ArchiveError, UpdateScope};
+use crate::{ArchiveError, UpdateScope, delete_paths};
 
 /// The stored objects that may have pruned records.
 #[derive(Default)]
@@ -229,20 +227,8 @@ impl PartitionArchive {
     pub async fn delete_objects(&self, ids: &[ObjectId]) -> Result<(), ArchiveError> {
         let (earlier_ids, last_id) = ids.split_at(ids.len().saturating_sub(1));
         for chunk in earlier_ids.chunks(MAX_ANCESTOR_COUNT - 1).chain([last_id]) {
-            let delete_chunk = |store: &dyn ObjectStore| {
-                let paths = Vec::from_iter(chunk.iter().map(|&id| Ok(self.build_path(id))));
-                (store.delete_stream(futures::stream::iter(paths).boxed())).collect::<Vec<_>>()
-            };
-            if delete_chunk(&*self.store).await.iter().all(Result::is_ok) {
-                continue;
-            }
-            // Some stores lack the bulk request, and their errors for it vary.
-            for result in delete_chunk(&*self.plain_store).await {
-                match result.map_err(ArchiveError::from) {
-                    Ok(_) | Err(ArchiveError::Missing(_)) => {}
-                    Err(error) => return Err(error),
-                }
-            }
+            let paths = Vec::from_iter(chunk.iter().map(|&id| self.build_path(id)));
+            delete_paths(&*self.store, &*self.plain_store, &paths).await?;
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! Stores without conditional writes, and stores that answer 403 for a missing object.
+//! Stores without conditional writes or bulk deletions, and stores that answer 403 for a missing object.
 
 use std::path::Path;
 
@@ -105,5 +105,31 @@ fn archive_works_on_a_store_that_denies_missing_objects() {
         let epoch = complete_epochs(&api, 1);
         assert_eq!(count_saved_events(&api, 0), epoch * EVENTS_PER_EPOCH);
         cluster.sum_metric(1, "gyre_archive_read_pages_total") > 0
+    });
+}
+
+#[test]
+fn pruning_works_on_a_store_without_bulk_deletion() {
+    let directory = tempfile::tempdir().unwrap();
+    let refuse_posts = async |request: Request, next: Next| match *request.method() {
+        Method::POST => StatusCode::NOT_IMPLEMENTED.into_response(),
+        _ => next.run(request).await,
+    };
+    let bucket = Bucket::serve_through(directory.path().to_owned(), |router| {
+        router.layer(from_fn(refuse_posts))
+    });
+    let options = "--set archive_object_bytes=65536 --set checkpoint_interval=1ms";
+    let cluster = start_cluster_with_node_count(1, &format!("{} {options}", bucket.up_options));
+    let api = cluster.get_api(0);
+    complete_epochs(&api, 1);
+    wait_until("an object", || {
+        api.complete_epoch();
+        cluster.sum_metric(1, "gyre_archive_uploaded_bytes_total") > 0
+    });
+    let epoch = api.complete_epochs(5);
+    cluster.run_client(0, &format!("prune --before-epoch {epoch}"));
+    wait_until("the deletion of the object", || {
+        api.complete_epoch();
+        cluster.sum_metric(1, "gyre_archive_deleted_objects_total") > 0
     });
 }

@@ -46,7 +46,10 @@ impl Bucket {
         );
         let router = Router::new()
             .route("/logs", get(list_objects).post(delete_objects))
-            .route("/logs/{*key}", get(get_object).put(put_object))
+            .route(
+                "/logs/{*key}",
+                get(get_object).put(put_object).delete(delete_object),
+            )
             .with_state(directory);
         runtime.spawn(axum::serve(listener, add_layers(router)).into_future());
         Self {
@@ -88,6 +91,11 @@ async fn delete_objects(State(directory): State<PathBuf>, body: String) -> Strin
     };
     let results: String = body.split("<Key>").filter_map(delete_object).collect();
     format!("<DeleteResult>{results}</DeleteResult>")
+}
+
+async fn delete_object(State(directory): State<PathBuf>, Path(key): Path<String>) -> StatusCode {
+    _ = fs::remove_file(directory.join(key));
+    StatusCode::NO_CONTENT
 }
 
 async fn get_object(
