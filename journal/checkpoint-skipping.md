@@ -1,5 +1,7 @@
 # Expiring runs and skipped checkpoints
 
+The skipping was [deleted](end-of-checkpoint-skipping.md) after release 0.4.0. Expiring runs remain.
+
 ## Problem
 
 Checkpoints cost 3.2 µs and 490 to 900 disk bytes per event, against a budget of 0.5 µs and 130 bytes for two copies. A delta had 157 bytes per event:

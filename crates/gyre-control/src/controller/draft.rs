@@ -6,7 +6,7 @@ use std::time::Duration;
 use gyre_protocol::control::{
     ClusterView, DiskFault, InitialPlacement, InstanceReport, NodeReport, NodeState, REPLICA_COUNT,
 };
-use gyre_protocol::{Epoch, NodeId, Settings};
+use gyre_protocol::{Epoch, NodeId, Settings, WorkerId};
 
 use super::LeaderState;
 use super::health::scores::compute_median;
@@ -211,6 +211,13 @@ impl<'a> Draft<'a> {
         (self.get_report(node).and_then(|it| it.disk)).is_some_and(|it| it.usable_bytes == 0)
     }
 
+    /// Returns whether some instance has retained batches that fit on no disk.
+    pub fn is_batch_space_short(&self) -> bool {
+        (0..self.view.workers.len())
+            .flat_map(|worker| self.iterate_instances(worker))
+            .any(|(_, instance)| instance.unspilled_batch_bytes > 0)
+    }
+
     /// Returns whether the job is far behind its input, so that optional copying should wait.
     pub fn is_backlogged(&self) -> bool {
         self.backlog_epoch_count * 4 >= self.settings.max_epochs_in_flight as u64 * 3
@@ -385,6 +392,16 @@ impl<'a> Draft<'a> {
     pub fn get_instance(&self, node: NodeId, worker: usize) -> Option<&'a InstanceReport> {
         self.observations
             .get_instance(self.state.now, &self.view, node, worker)
+    }
+
+    /// Returns whether the instance of `worker` on `node` has retired an epoch within `timeout`.
+    pub fn has_advanced(&self, node: NodeId, worker: usize, timeout: Duration) -> bool {
+        let id = WorkerId {
+            generation: self.view.generation,
+            index: worker,
+        };
+        (self.observations.get_progress_time(node, id))
+            .is_some_and(|time| self.state.now - time < timeout)
     }
 
     pub fn is_caught_up(&self, node: NodeId, worker: usize) -> bool {

@@ -13,6 +13,7 @@
 //! | [`placement::returns`] | which copies go back to a node after a short outage |
 //! | [`placement::roles`] | which workers move, so that each zone has its storage nodes again |
 //! | [`placement::speeds`] | which machines compute, before epoch 0 |
+//! | [`placement::removals`] | which of the instances that these steps have removed must stay |
 //! | [`deployment::checkpoints`] | checkpoint holders, the committed checkpoint, restart from the log |
 //! | [`placement::replicas`] | the members and leaders of the Raft groups |
 //! | [`admission::memory`] | whether input must stop for lack of memory |
@@ -201,6 +202,7 @@ impl Controller {
             self.workers.plan_placements(&mut draft, &self.health);
             self.memory_rebalancer.plan_moves(&mut draft);
             placement::speeds::choose_compute_nodes(&mut draft);
+            placement::removals::check_removals(&mut draft);
         }
         self.checkpoints.plan_checkpoints(&mut draft);
         detect_slow_disks(&draft, &mut self.health);

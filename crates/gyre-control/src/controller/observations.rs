@@ -6,7 +6,7 @@ use std::time::Duration;
 use gyre_protocol::control::{
     ClusterView, InstanceReport, NodeReport, PartitionReport, StoredCheckpoints,
 };
-use gyre_protocol::{Instant, NodeId, Settings};
+use gyre_protocol::{Epoch, Instant, NodeId, Settings, WorkerId};
 
 /// Nodes report once per `failure_timeout`. A report is stale after this many of them.
 const REPORT_LIFETIME_IN_TIMEOUTS: u32 = 3;
@@ -20,6 +20,8 @@ pub(super) struct Observations {
     previous_incarnations: BTreeMap<NodeId, (u64, Instant)>,
     /// The nodes whose connection to the leader has closed since their last report.
     disconnected_nodes: BTreeSet<NodeId>,
+    /// The retired epoch of each instance, and when it was first reported.
+    advanced_at: BTreeMap<NodeId, BTreeMap<WorkerId, (Option<Epoch>, Instant)>>,
     /// The highest reported term of each partition, and the members that its leader reported last.
     last_members: BTreeMap<usize, (u64, Vec<NodeId>)>,
     failure_timeout: Duration,
@@ -35,6 +37,7 @@ impl Observations {
             reports: BTreeMap::new(),
             previous_incarnations: BTreeMap::new(),
             disconnected_nodes: BTreeSet::new(),
+            advanced_at: BTreeMap::new(),
             last_members: BTreeMap::new(),
             failure_timeout: settings.failure_timeout,
             report_lifetime: settings.failure_timeout * REPORT_LIFETIME_IN_TIMEOUTS,
@@ -77,6 +80,7 @@ impl Observations {
         }
         let (node, incarnation) = (report.node, report.incarnation);
         self.disconnected_nodes.remove(&node);
+        self.record_progress(now, &report);
         let previous = self.reports.insert(node, (now, report));
         if let Some((_, previous)) = previous.filter(|(_, it)| it.incarnation != incarnation) {
             let entry = (previous.incarnation, now + self.failure_timeout);
@@ -85,6 +89,25 @@ impl Observations {
             *expires_at = now + self.report_lifetime;
         }
         has_new_suspect
+    }
+
+    fn record_progress(&mut self, now: Instant, report: &NodeReport) {
+        let entries = self.advanced_at.entry(report.node).or_default();
+        let build_entry = |instance: &InstanceReport| {
+            let (generation, epoch) = (instance.generation, instance.retired_epoch);
+            let id = WorkerId {
+                generation,
+                index: instance.worker,
+            };
+            let previous = entries.get(&id).filter(|previous| previous.0 == epoch);
+            (id, previous.copied().unwrap_or((epoch, now)))
+        };
+        *entries = report.instances.iter().map(build_entry).collect();
+    }
+
+    /// Returns when the instance of `worker` on `node` last reported a new retired epoch.
+    pub fn get_progress_time(&self, node: NodeId, worker: WorkerId) -> Option<Instant> {
+        Some(self.advanced_at.get(&node)?.get(&worker)?.1)
     }
 
     pub fn record_disconnect(&mut self, node: NodeId) {
@@ -99,6 +122,8 @@ impl Observations {
 
     pub fn retain_members(&mut self, view: &ClusterView) {
         self.reports.retain(|node, _| view.nodes.contains_key(node));
+        self.advanced_at
+            .retain(|node, _| view.nodes.contains_key(node));
     }
 
     /// Returns the last report of `node`, however old.

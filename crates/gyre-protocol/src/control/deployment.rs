@@ -30,6 +30,9 @@ pub struct Deployments {
     pub first_base_worker_count: Option<usize>,
     /// The earlier generations of `current`, whose checkpoints fit its workers.
     pub former_generations: BTreeSet<u64>,
+    /// The last committed checkpoint of each of those, unless it had none or a release up to 0.4.0 ended it.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub former_checkpoint_epochs: BTreeMap<u64, Epoch>,
     /// The versions of the job from 1 on. The nodes' files hold version 0.
     pub job_versions: Vec<JobVersion>,
     /// The equivalent builds of each binary. It is empty until the first upgrade, which copies the
@@ -48,6 +51,25 @@ pub struct Deployments {
     /// Whether `current` is not the active deployment.
     #[serde(skip)]
     pub is_projection: bool,
+}
+
+impl Deployments {
+    /// Records that `generation` has replaced that of `previous_view`.
+    pub fn replace_generation(&mut self, previous_view: &ClusterView, generation: u64) {
+        self.former_generations.insert(previous_view.generation);
+        self.former_generations.remove(&generation);
+        let epochs = &mut self.former_checkpoint_epochs;
+        epochs.extend(
+            (previous_view.checkpoint_epoch()).map(|epoch| (previous_view.generation, epoch)),
+        );
+        epochs.retain(|generation, _| self.former_generations.contains(generation));
+    }
+
+    /// Returns the last checkpoint from which the former `generation` may be resumed.
+    pub fn get_resumable_epoch(&self, generation: u64) -> Option<Epoch> {
+        let epoch = self.former_checkpoint_epochs.get(&generation).copied();
+        epoch.filter(|_| self.former_generations.contains(&generation))
+    }
 }
 
 /// One layout of one job version.

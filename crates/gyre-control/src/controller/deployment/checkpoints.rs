@@ -12,6 +12,7 @@ use gyre_protocol::{Epoch, Instant, NodeId};
 use crate::controller::draft::Draft;
 use crate::controller::health::twin_delays::TwinDelays;
 use crate::controller::placement::copies::choose_successor;
+use crate::controller::placement::removals::can_continue;
 
 /// How long to wait for a down node that holds the only copy of a checkpoint. Recomputing the
 /// state usually takes longer than a reboot.
@@ -39,9 +40,8 @@ impl CheckpointPlanner {
             resume_former_generation(draft);
         }
         if draft.view.generation != draft.state.view.generation {
-            let generations = &mut Arc::make_mut(&mut draft.view.deployments).former_generations;
-            generations.insert(draft.state.view.generation);
-            generations.remove(&draft.view.generation);
+            let deployments = Arc::make_mut(&mut draft.view.deployments);
+            deployments.replace_generation(draft.state.view, draft.view.generation);
         }
         draft.view.replay_epoch = find_replay_epoch(draft);
         for worker in 0..draft.view.workers.len() {
@@ -58,14 +58,24 @@ impl CheckpointPlanner {
         let is_available = |&node: &NodeId| {
             draft.view.is_live(node) && draft.get_confirmed_disk_fault(node).is_none()
         };
-        let timeouts = holder_lists
-            .filter(|holders| !holders.iter().any(is_available))
-            .map(
-                |holders| match holders.iter().all(|&node| draft.is_gone(node)) {
-                    true => draft.settings.failure_timeout * 2,
-                    false => HOLDER_RETURN_TIMEOUT,
-                },
-            );
+        let get_timeout = |(worker, holders): (usize, &Vec<NodeId>)| {
+            let mut hosts = draft.view.workers[worker].instances();
+            let is_running = |node| {
+                can_continue(draft, node, worker)
+                    && draft.has_advanced(node, worker, HOLDER_RETURN_TIMEOUT)
+            };
+            if hosts.any(is_running) {
+                // It reaches the committed checkpoint if it lags, and otherwise writes a full one.
+                HOLDER_RETURN_TIMEOUT + draft.get_max_transfer_time(worker)
+            } else if holders.iter().all(|&node| draft.is_gone(node)) {
+                draft.settings.failure_timeout * 2
+            } else {
+                HOLDER_RETURN_TIMEOUT
+            }
+        };
+        let timeouts = (holder_lists.enumerate())
+            .filter(|(_, holders)| !holders.iter().any(is_available))
+            .map(get_timeout);
         let now = draft.state.now;
         match timeouts.min() {
             Some(timeout) => now - *self.unavailable_since.get_or_insert(now) >= timeout,
@@ -213,15 +223,22 @@ fn may_commit_alone(
 
 /// Returns to another generation if live nodes hold a newer checkpoint of it for every worker, as
 /// they do when a lost holder returns before the recomputation has caught up.
+///
+/// Only a checkpoint that was committed qualifies. A later one may hold state that worker 0 has
+/// never compared with the stored summaries.
 fn resume_former_generation(draft: &mut Draft) {
     let view = &draft.view;
     let mut holders_by_checkpoint = BTreeMap::<_, Vec<Vec<NodeId>>>::new();
     let reports = draft.observations.list_reports(draft.state.now);
     for report in reports.filter(|report| view.is_live(report.node)) {
         let checkpoints = report.checkpoints.iter().flatten();
-        let generations = &view.deployments.former_generations;
-        for stored in checkpoints.filter(|stored| generations.contains(&stored.generation)) {
-            for &epoch in &stored.epochs {
+        for stored in checkpoints {
+            let last_epoch = view.deployments.get_resumable_epoch(stored.generation);
+            for &epoch in stored
+                .epochs
+                .iter()
+                .filter(|&&epoch| Some(epoch) <= last_epoch)
+            {
                 let holders = holders_by_checkpoint.entry((epoch, stored.generation));
                 let holders = holders.or_insert_with(|| vec![Vec::new(); view.workers.len()]);
                 if let Some(nodes) = holders.get_mut(stored.worker) {

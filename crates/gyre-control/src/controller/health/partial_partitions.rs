@@ -92,6 +92,9 @@ impl BrokenLinks {
                 // Its links probably ended its term, and their history was lost with its controller.
                 Some(node) == self.previous_leader,
                 node != draft.state.leader,
+                // A copy that gets no input over the link lags, and its node may be slow already.
+                !runs_last_copy(draft, node),
+                !draft.view.is_up(node),
                 node,
             )
         })
@@ -120,6 +123,13 @@ impl BrokenLinks {
         let has_several_ends = zones.iter().all(|&zone| list_ends(zone).len() > 1);
         (has_several_ends || evicted_count > 1).then(|| list_ends(zone))
     }
+}
+
+/// Returns whether `node` runs the only healthy one of some worker's two copies.
+fn runs_last_copy(draft: &Draft, node: NodeId) -> bool {
+    draft.has_permanent_copies()
+        && (draft.view.hosted_workers(node))
+            .any(|worker| draft.is_healthy(node, worker) && !draft.has_healthy_twin(node, worker))
 }
 
 /// Returns the number of nodes in `zone` that still report, but are down for a broken link.

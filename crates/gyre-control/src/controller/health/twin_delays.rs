@@ -32,6 +32,7 @@ impl TwinDelays {
         if !draft.has_permanent_copies() {
             return;
         }
+        self.is_space_short = draft.is_batch_space_short();
         for (worker, placement) in view.workers.iter().enumerate() {
             let holders = (placement.checkpoint_holders.iter()).filter(|&&node| view.is_live(node));
             let epochs = holders.map(|&node| {
@@ -43,8 +44,6 @@ impl TwinDelays {
                 let since = previous.unreplicated_since.get(&worker).unwrap_or(&now);
                 self.unreplicated_since.insert(worker, *since);
             }
-            self.is_space_short |= (draft.iterate_instances(worker))
-                .any(|(_, instance)| instance.unspilled_batch_bytes > 0);
         }
     }
 

@@ -4,7 +4,8 @@
 //! `copy` is ever evicted. It is replaced in two steps: its **successor** first becomes a checkpoint
 //! holder, and starts an instance once it has the committed checkpoint. Senders therefore retain
 //! batches during the restore, but not during the longer transfer. A healthy copy runs until its
-//! successor has caught up, so a move never lowers the redundancy.
+//! successor has caught up, so a move never lowers the redundancy. One that lags runs until its
+//! successor has overtaken it, unless it makes no progress.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use gyre_protocol::control::DeploymentRole;
 use gyre_protocol::{Instant, NodeId};
 
+use super::removals::{is_copy_needed, is_successor_awaited};
 use crate::controller::admission::capacity::{MemoryFit, can_fit_workers_of, estimate_copy_fit};
 use crate::controller::draft::Draft;
 use crate::controller::health::HealthTracker;
@@ -26,7 +28,6 @@ const MIN_RESTORE_BYTES_PER_SECOND: u64 = 20 << 20;
 /// A copy or successor that is behind a twin that has caught up.
 #[derive(Clone, Copy)]
 struct LaggingInstance {
-    node: NodeId,
     /// When it fell behind, or last reduced its lag by a fifth.
     since: Instant,
     /// Its first known lag from then on, in epochs.
@@ -35,8 +36,8 @@ struct LaggingInstance {
 
 #[derive(Default)]
 pub(crate) struct CopyPlanner {
-    /// By worker.
-    lagging_instances: BTreeMap<usize, LaggingInstance>,
+    /// By worker and node.
+    lagging_instances: BTreeMap<usize, BTreeMap<NodeId, LaggingInstance>>,
 }
 
 impl CopyPlanner {
@@ -44,55 +45,77 @@ impl CopyPlanner {
     pub fn plan_copies(&mut self, draft: &mut Draft, health: &HealthTracker, worker: usize) {
         order_instances(draft, worker);
         evict_failed_copy(draft, health, worker);
-        self.evict_lagging_instance(draft, worker);
+        self.evict_lagging_instances(draft, worker);
         // The successor is derived again in every step, so that it stops when its reason has ended.
         draft.replace_successor(worker, None);
         start_successor(draft, worker);
     }
 
-    fn evict_lagging_instance(&mut self, draft: &mut Draft, worker: usize) {
-        let now = draft.state.now;
-        let previous_lag = self.lagging_instances.remove(&worker);
+    fn evict_lagging_instances(&mut self, draft: &mut Draft, worker: usize) {
+        let previous_lags = self.lagging_instances.remove(&worker).unwrap_or_default();
         let placement = &draft.view.workers[worker];
         let (primary, copy) = (placement.primary, placement.copy);
         // Before the first checkpoint, a replacement would have to repeat the whole load.
         if !draft.is_healthy(primary, worker) || draft.view.committed_checkpoint.is_none() {
             return;
         }
-        let is_lagging =
-            |&node: &NodeId| draft.view.is_live(node) && !draft.is_healthy(node, worker);
-        let Some(node) = placement.instances().find(is_lagging) else {
-            return;
-        };
-        let retired_epoch = (draft.get_instance(node, worker)).and_then(|copy| copy.retired_epoch);
-        let epoch_count = (draft.state.complete_epoch.zip(retired_epoch))
-            .map(|(complete_epoch, retired_epoch)| complete_epoch.saturating_sub(retired_epoch));
-        let has_gained = |previous: &LaggingInstance| {
-            (epoch_count.zip(previous.epoch_count))
-                .is_some_and(|(count, previous_count)| count < previous_count / 5 * 4)
-        };
-        let previous_lag = previous_lag.filter(|lag| lag.node == node && !has_gained(lag));
-        let lag = LaggingInstance {
-            node,
-            since: previous_lag.map_or(now, |lag| lag.since),
-            epoch_count: previous_lag.and_then(|lag| lag.epoch_count).or(epoch_count),
-        };
-        let restore_seconds = draft.get_checkpoint_bytes(worker) / MIN_RESTORE_BYTES_PER_SECOND;
-        if now - lag.since < COPY_CATCH_UP_TIMEOUT + Duration::from_secs(restore_seconds) {
-            self.lagging_instances.insert(worker, lag);
-            return;
+        for node in placement.successor.into_iter().chain(copy) {
+            if !draft.view.is_live(node) || draft.is_healthy(node, worker) {
+                continue;
+            }
+            let lag = measure_lag(draft, node, worker, previous_lags.get(&node).copied());
+            let restore_seconds = draft.get_checkpoint_bytes(worker) / MIN_RESTORE_BYTES_PER_SECOND;
+            let timeout = COPY_CATCH_UP_TIMEOUT + Duration::from_secs(restore_seconds);
+            if draft.state.now - lag.since < timeout || plan_overdue_move(draft, node, worker) {
+                (self.lagging_instances.entry(worker).or_default()).insert(node, lag);
+                continue;
+            }
+            tracing::warn!(worker, %node, "evicting a copy that does not catch up");
+            if let Some(successor) = choose_host(draft, worker) {
+                draft.prefer_holder(worker, successor);
+            }
+            draft.move_targets.remove(&worker);
+            draft.place_worker(worker, primary, copy.filter(|&copy| copy != node));
         }
-        tracing::warn!(worker, %node, "evicting a copy that does not catch up");
-        if let Some(successor) = choose_host(draft, worker) {
-            draft.prefer_holder(worker, successor);
-        }
-        draft.move_targets.remove(&worker);
-        draft.place_worker(worker, primary, copy.filter(|&copy| copy != node));
     }
 }
 
+/// Returns the lag of the instance of `worker` on `node`, given that of the previous step.
+fn measure_lag(
+    draft: &Draft,
+    node: NodeId,
+    worker: usize,
+    previous_lag: Option<LaggingInstance>,
+) -> LaggingInstance {
+    let retired_epoch = (draft.get_instance(node, worker)).and_then(|copy| copy.retired_epoch);
+    let epoch_count = (draft.state.complete_epoch.zip(retired_epoch))
+        .map(|(complete_epoch, retired_epoch)| complete_epoch.saturating_sub(retired_epoch));
+    let has_gained = |previous: &LaggingInstance| {
+        (epoch_count.zip(previous.epoch_count))
+            .is_some_and(|(count, previous_count)| count < previous_count / 5 * 4)
+    };
+    let previous_lag = previous_lag.filter(|lag| !has_gained(lag));
+    LaggingInstance {
+        since: previous_lag.map_or(draft.state.now, |lag| lag.since),
+        epoch_count: previous_lag.and_then(|lag| lag.epoch_count).or(epoch_count),
+    }
+}
+
+/// Moves the copy of `worker` off `node`, and returns whether it runs there until the move has ended.
+fn plan_overdue_move(draft: &mut Draft, node: NodeId, worker: usize) -> bool {
+    let placement = &draft.view.workers[worker];
+    let successor = placement.successor;
+    let target = successor.or_else(|| choose_host(draft, worker));
+    let Some(target) = target.filter(|_| placement.copy == Some(node)) else {
+        return false;
+    };
+    draft.move_targets.insert(worker, target);
+    // `start_successor` ends the move once the successor is ahead.
+    successor.is_some() || is_successor_awaited(draft, worker)
+}
+
 /// Drops the copy of `worker` if it neither runs nor is on a node that is up, unless that node may
-/// return sooner than a successor would be ready.
+/// return sooner than a successor would be ready. A lagging one stays for its successor.
 fn evict_failed_copy(draft: &mut Draft, health: &HealthTracker, worker: usize) {
     let placement = &draft.view.workers[worker];
     let (primary, Some(copy)) = (placement.primary, placement.copy) else {
@@ -105,7 +128,10 @@ fn evict_failed_copy(draft: &mut Draft, health: &HealthTracker, worker: usize) {
         .any(|&holder| holder != primary && draft.view.is_up(holder));
     if health.is_repair_delayed(copy) && !is_unusable && !has_successor {
         draft.delayed_repairs.insert(worker);
-    } else if (is_masked || is_unusable) && !draft.view.is_up(copy) {
+    } else if (is_masked || is_unusable)
+        && !draft.view.is_up(copy)
+        && !is_successor_awaited(draft, worker)
+    {
         draft.place_worker(worker, primary, None);
     }
 }
@@ -132,7 +158,9 @@ fn start_successor(draft: &mut Draft, worker: usize) {
         return;
     };
     let placement = &draft.view.workers[worker];
+    // One that has started replays past the later commits, and holds none of them until it has.
     let has_checkpoint = draft.view.committed_checkpoint.is_none()
+        || draft.state.view.workers[worker].successor == Some(successor)
         || draft.view.committed_holders(worker).contains(&successor);
     let is_copy_dispensable = draft.is_healthy(placement.primary, worker)
         || placement.copy.is_none_or(|copy| !draft.view.is_live(copy));
@@ -142,9 +170,10 @@ fn start_successor(draft: &mut Draft, worker: usize) {
         && estimate_copy_fit(draft, worker)(successor) != MemoryFit::Impossible
     {
         let keeps_copy = draft.view.get_role() == DeploymentRole::Active
-            && placement
-                .copy
-                .is_some_and(|copy| draft.is_healthy(copy, worker))
+            && placement.copy.is_some_and(|copy| {
+                draft.is_healthy(copy, worker)
+                    || is_copy_needed(draft, copy, worker, Some(successor))
+            })
             && !draft.is_caught_up(successor, worker);
         match keeps_copy {
             true => _ = draft.replace_successor(worker, Some(successor)),

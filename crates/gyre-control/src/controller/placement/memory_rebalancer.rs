@@ -46,7 +46,7 @@ fn list_paused_nodes(draft: &Draft) -> Vec<(NodeId, MemoryUsage)> {
 }
 
 /// Returns whether the workers of `node`, which has `usage`, wait for memory or for space to spill.
-fn is_paused(draft: &Draft, node: NodeId, usage: MemoryUsage) -> bool {
+pub(super) fn is_paused(draft: &Draft, node: NodeId, usage: MemoryUsage) -> bool {
     usage.is_exhausted() || compute_required_disk_bytes(draft, node, usage).is_some()
 }
 

@@ -5,6 +5,7 @@ pub(super) mod departures;
 pub(super) mod memory_rebalancer;
 mod primaries;
 pub(super) mod rebuild_hosts;
+pub(super) mod removals;
 pub(super) mod replicas;
 pub(super) mod returns;
 pub(super) mod roles;

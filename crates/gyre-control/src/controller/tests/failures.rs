@@ -257,6 +257,25 @@ fn holder_that_returns_during_the_recomputation_ends_it() {
     model.run_until(|model| model.view.checkpoint_epoch() > checkpoint_epoch);
 }
 
+/// Worker 0 may not have compared the epochs up to such a checkpoint.
+#[test]
+fn former_generation_is_not_resumed_from_a_checkpoint_that_it_never_committed() {
+    let mut model = Model::start(9, 3, 9);
+    let holders = model.view.committed_holders(4).to_vec();
+    model.run_until(|model| model.complete_epoch > model.view.checkpoint_epoch().map(|it| it + 5));
+    let (committed_epoch, saved_epoch) = (model.view.checkpoint_epoch(), model.complete_epoch);
+    model.stopped_nodes.extend(&holders);
+    model.run_for_seconds(60);
+    model.run_until(|model| model.view.generation > 0);
+    model.stuck_nodes.extend(model.view.nodes.keys());
+    for epochs in model.former_stored.get_mut(&0).unwrap().values_mut() {
+        epochs.extend(saved_epoch);
+    }
+    model.stopped_nodes.clear();
+    model.run_until(|model| model.view.generation == 0);
+    assert_eq!(model.view.checkpoint_epoch(), committed_epoch);
+}
+
 #[test]
 fn checkpoint_that_every_holder_has_lost_restarts_the_job_from_the_log() {
     let mut model = Model::start(4, 0, 4);

@@ -10,6 +10,7 @@ mod membership;
 mod memory;
 mod model;
 mod rebuilds;
+mod removals;
 mod repair_delays;
 mod required_history;
 mod roles;
