@@ -27,6 +27,8 @@ pub struct Session {
     has_panicked: bool,
     /// The report of that panic, until it is sent to the instance.
     pub panic_event: Option<StoreEvent>,
+    /// Whether [`StoreEvent::CheckpointLost`] has been sent since the last full checkpoint.
+    pub is_loss_reported: bool,
 }
 
 impl Session {
@@ -41,6 +43,7 @@ impl Session {
             writer: None,
             has_panicked: false,
             panic_event: None,
+            is_loss_reported: false,
         }
     }
 
@@ -107,7 +110,7 @@ impl Session {
             Some(writer) => writer,
             None => {
                 let file = directory.create_file("delta", count_bytes(delta) as u64)?;
-                DeltaWriter::new(file, self.head, delta)
+                DeltaWriter::new(file, delta.previous_epoch.and(self.head), delta)
             }
         };
         if !writer.write_slice(delta, SLICE_LENGTH)? {
@@ -121,6 +124,7 @@ impl Session {
     pub fn commit_delta(&mut self, run: SealedRun) -> io::Result<RunInfo> {
         let run = run.commit()?;
         self.head = Some(run.id.checkpoint);
+        self.is_loss_reported &= run.id.parent.is_some();
         self.deltas.pop_front();
         Ok(run)
     }

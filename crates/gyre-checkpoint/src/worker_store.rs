@@ -420,6 +420,7 @@ impl WorkerStore {
             if self.is_assigned(view) && (!is_lagging || is_needed) {
                 request_deadline = self.replicator.request_checkpoint(now, epoch, view, outbox);
             }
+            self.report_lost_checkpoint(view, outbox);
         } else if let Some(session) = self.pending_session.take() {
             let runs = committed
                 .map(|id| self.catalog.find_path(id))
@@ -446,6 +447,25 @@ impl WorkerStore {
                     .offer_checkpoint(now, head, view, &self.catalog, outbox)
             });
         request_deadline.into_iter().chain(offer_deadline).min()
+    }
+
+    /// Asks the instance for a full checkpoint if its runs are broken, and no live node can repair them.
+    fn report_lost_checkpoint(&mut self, view: &ClusterView, outbox: &mut Outbox) {
+        let mut holders = view.committed_holders(self.worker).iter();
+        if !holders.any(|&node| node != self.node && view.is_live(node))
+            && let Some(session) = &mut self.session
+            && !self.catalog.is_extensible(session.head())
+            && !std::mem::replace(&mut session.is_loss_reported, true)
+        {
+            let (session, byte_count) = (session.id(), self.catalog.count_bytes());
+            self.send_event(
+                StoreEvent::CheckpointLost {
+                    session,
+                    byte_count,
+                },
+                outbox,
+            );
+        }
     }
 
     /// Removes unneeded runs, or returns when to retry if another node is reading.

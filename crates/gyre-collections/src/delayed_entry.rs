@@ -71,8 +71,12 @@ impl<T: Data, L: Time, F: Fn(&T) -> u32 + 'static> Operator for DelayedEntry<T, 
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter<'_>) {
+        let table = writer.table(0);
+        if table.start_rewrite() && self.marker == LimitMarker::Saved {
+            self.marker = LimitMarker::Unsaved;
+        }
         if self.last_counter.is_some() && self.marker == LimitMarker::Unsaved {
-            writer.table(0).put(b"is_limited", &[1]);
+            table.put(b"is_limited", &[1]);
             self.marker = LimitMarker::Saved;
         }
     }

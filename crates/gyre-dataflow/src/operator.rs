@@ -35,7 +35,8 @@ pub trait Operator: 'static {
     /// Writes the records of `iteration`'s state that changed since its last checkpoint.
     ///
     /// The worker calls this after the last run of `iteration` in or before a checkpoint epoch
-    /// and before its first later run, so the state needs no copy.
+    /// and before its first later run, so the state needs no copy. A
+    /// [full checkpoint](crate::TableDelta::start_rewrite) also calls it if there was no run.
     fn checkpoint(&mut self, iteration: Iteration, writer: &mut StateWriter<'_>) {}
 
     /// Loads one checkpointed record.

@@ -4,8 +4,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use gyre_dataflow::testing::{TestCluster, ThreadedCluster, job_from_fn};
 use gyre_dataflow::{
-    Batch, Context, Dataflow, DecodeError, EpochInput, Grid, InputBatch, Job, Message, Route,
-    Stream, Worker, WorkerConfig, WorkerError, WorkerEvent, WorkerLayout, codec,
+    Batch, CheckpointPolicy, Context, Dataflow, DecodeError, EpochInput, Grid, InputBatch,
+    Iteration, Job, Message, Operator, Route, StateDelta, StateWriter, Stream, Worker,
+    WorkerConfig, WorkerError, WorkerEvent, WorkerLayout, codec,
 };
 use proptest::prelude::*;
 
@@ -305,4 +306,85 @@ fn operator_can_send_4_gib_to_one_worker_in_one_round() {
     });
     let mut worker = start_worker(&*job, 0, 2);
     while worker.step().unwrap() {}
+}
+
+/// Runs in epoch 0 only, and passes each of its checkpoints to a function.
+struct Checkpointer<F>(gyre_dataflow::Input<u8>, F);
+
+impl<F: FnMut(&mut StateWriter) + 'static> Operator for Checkpointer<F> {
+    fn run(&mut self, context: &mut Context) {
+        self.0.take(context);
+    }
+
+    fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter) {
+        self.1(writer);
+    }
+}
+
+fn start_checkpointer(write: fn(&mut StateWriter)) -> Worker {
+    let job = job_from_fn(move |dataflow| {
+        let bytes = read_bytes(dataflow);
+        let mut builder = bytes.scope().new_operator("checkpointer");
+        let input = builder.new_input(&bytes);
+        builder.build(Checkpointer(input, write));
+    });
+    start_worker(&*job, 0, 1)
+}
+
+/// Runs an epoch with `payload` and a checkpoint, and returns that.
+fn run_checkpoint(worker: &mut Worker, payload: &[u8]) -> StateDelta {
+    worker.push_input(EpochInput {
+        epoch: worker.next_input_epoch(),
+        batches: build_input(payload),
+        checkpoint: true,
+    });
+    while worker.step().unwrap() {}
+    let deltas = std::iter::from_fn(|| worker.poll_event()).filter_map(|event| match event {
+        WorkerEvent::Checkpoint(delta) => Some(delta),
+        _ => None,
+    });
+    deltas.last().expect("the epoch has a checkpoint")
+}
+
+#[test]
+fn checkpoints_become_complete_although_spread_writes_keep_starting() {
+    let mut worker = start_checkpointer(|writer| {
+        if writer.table(0).may_spread(3) {
+            writer.table(0).mark_incomplete();
+        }
+    });
+    let mut run_checkpoints = |committed_epoch| {
+        worker.set_checkpoint_policy(CheckpointPolicy {
+            allows_spreading: true,
+            committed_epoch,
+        });
+        [(); 4].map(|()| run_checkpoint(&mut worker, &[1]).is_complete())
+    };
+    assert_eq!(run_checkpoints(None), [false, false, true, true]);
+    assert_eq!(run_checkpoints(Some(4)), [false, false, true, true]);
+    assert_eq!(run_checkpoints(Some(7)), [false, true, true, true]);
+}
+
+#[test]
+fn full_checkpoint_includes_an_idle_operator() {
+    let mut worker = start_checkpointer(|writer| writer.table(0).set_sole_record(&7));
+    run_checkpoint(&mut worker, &[]);
+    assert!(run_checkpoint(&mut worker, &[]).tables.is_empty());
+    worker.request_full_checkpoint();
+    let delta = run_checkpoint(&mut worker, &[]);
+    assert_eq!((delta.previous_epoch, delta.tables.len()), (None, 1));
+    assert_eq!(run_checkpoint(&mut worker, &[]).previous_epoch, Some(3));
+}
+
+#[test]
+fn table_without_a_rewrite_prevents_a_full_checkpoint() {
+    let mut worker = start_checkpointer(|writer| {
+        if writer.epoch() == 1 {
+            writer.table(4).put(b"key", b"value");
+        }
+    });
+    run_checkpoint(&mut worker, &[]);
+    worker.request_full_checkpoint();
+    assert_eq!(run_checkpoint(&mut worker, &[]).previous_epoch, Some(1));
+    assert_eq!(worker.take_unrewritable_table().unwrap().table, 4);
 }

@@ -331,6 +331,21 @@ impl Instance {
         self.unsaved_checkpoint_count -= 1;
     }
 
+    /// Makes the next checkpoint a full one, if its `byte_count` bytes fit in memory.
+    pub fn replace_lost_checkpoint(&mut self, byte_count: u64, limit: MemoryLimit) {
+        let (worker, usage) = (self.index, limit.measure_usage());
+        if usage.is_some_and(|usage| usage.resident_bytes + byte_count > usage.threshold_bytes()) {
+            tracing::warn!(
+                worker,
+                byte_count,
+                "the checkpoint is lost, and a full one does not fit in memory"
+            );
+        } else {
+            tracing::warn!(worker, "the checkpoint is lost; writing a full one");
+            self.worker.request_full_checkpoint();
+        }
+    }
+
     /// Moves the spilled batches to memory if they fit, because the store cannot write a checkpoint.
     pub fn handle_full_disk(&mut self, now: Instant, view: &ClusterView) -> Result<(), Fatal> {
         self.spill_resume_time = now + SPILL_SUSPENSION;
@@ -779,6 +794,13 @@ impl Instance {
             WorkerEvent::Checkpoint(mut delta) => {
                 if let Some(writer) = &mut self.resume_point_writer {
                     writer.update_delta(&mut delta);
+                }
+                if let Some(table) = self.worker.take_unrewritable_table() {
+                    tracing::warn!(
+                        worker = self.index,
+                        ?table,
+                        "a table prevents a full checkpoint"
+                    );
                 }
                 self.unsaved_checkpoint_count += 1;
                 self.store.save_delta(delta, outbox);

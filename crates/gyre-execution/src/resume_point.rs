@@ -56,6 +56,7 @@ impl ResumePointWriter {
 
     /// Makes the instance's next `delta` add or remove the point, if that is due.
     pub fn update_delta(&mut self, delta: &mut StateDelta) {
+        self.is_stored &= delta.previous_epoch.is_some();
         let is_needed = delta.epoch < self.point.first_exact_epoch;
         if std::mem::replace(&mut self.is_stored, is_needed) != is_needed {
             let record = is_needed.then(|| self.point.encode_record());

@@ -319,6 +319,15 @@ impl WorkerService {
                 };
                 self.record_failure(now, error.into(), outbox)?;
             }
+            (
+                StoreEvent::CheckpointLost {
+                    session,
+                    byte_count,
+                },
+                Some(instance),
+            ) if session == current => {
+                instance.replace_lost_checkpoint(byte_count, self.memory_limit);
+            }
             (StoreEvent::DiskFull, Some(instance)) => instance.handle_full_disk(now, &self.view)?,
             (StoreEvent::Closed { session }, _) if session == current => {
                 self.discard_instance(outbox)

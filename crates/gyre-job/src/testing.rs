@@ -153,6 +153,11 @@ impl TestJob {
         self.cluster.run_until_complete();
     }
 
+    /// See [`TestCluster::set_full_checkpoint_interval`].
+    pub fn set_full_checkpoint_interval(&mut self, interval: Epoch) {
+        self.cluster.set_full_checkpoint_interval(interval);
+    }
+
     /// Discards worker `index`, and restores it from its last checkpoint. The others continue.
     pub fn fail_worker(&mut self, index: usize) {
         self.cluster.fail_worker(index);

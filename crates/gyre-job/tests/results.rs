@@ -45,6 +45,7 @@ proptest! {
         let application = Application::new("test", publish_updates);
         let options = TestOptions { worker_count, seed, ..Default::default() };
         let mut job = TestJob::with_options(application.clone(), options);
+        job.set_full_checkpoint_interval(5);
         for (index, updates) in epochs.iter().enumerate() {
             job.push_epoch(updates);
             job.run_actions(seed as usize % 200);
@@ -103,6 +104,7 @@ proptest! {
             job.publish("map", upsert::<u8, bool>(&assignments));
         });
         let mut job = TestJob::with_options(application, TestOptions { worker_count: 20, ..Default::default() });
+        job.set_full_checkpoint_interval(5);
         let mut expected = BTreeMap::new();
         for assignments in epochs {
             let epoch = job.push_epoch(&assignments);

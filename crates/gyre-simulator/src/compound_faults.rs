@@ -288,9 +288,8 @@ mod tests {
         });
     }
 
-    /// See `journal/bugs/corrupt-twin-loses-its-checkpoint.md`.
+    /// The surviving instance writes a full checkpoint.
     #[test]
-    #[should_panic(expected = "restarts all workers")]
     fn recovery_of_a_copy_is_confined_if_its_twin_has_a_corrupt_checkpoint() {
         assert_confined_recovery(2, async |handle| {
             crash_copy_beside_corrupt_twin(handle, Duration::from_secs(300)).await

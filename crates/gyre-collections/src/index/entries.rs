@@ -88,6 +88,15 @@ impl<V: Data, L: Time> EntryList<V, L> {
         }
     }
 
+    /// Makes the next [`Self::checkpoint`] pass every chunk.
+    pub(crate) fn mark_all_dirty(&mut self) {
+        if let Self::Long(list) = self {
+            list.chunks
+                .iter_mut()
+                .for_each(|chunk| chunk.is_dirty = true);
+        }
+    }
+
     /// Passes each chunk that may have changed since the last call to `write`, with `None` as the
     /// entries of a removed one.
     pub(crate) fn checkpoint(&mut self, mut write: impl FnMut(u32, Option<&Run<V, L>>)) {

@@ -144,6 +144,14 @@ impl<K: Data, V: Data, L: Time> Index<K, V, L> {
 
     /// Writes the changed chunks, one record each, and frees the slots without entries.
     pub(crate) fn checkpoint(&mut self, table: &mut TableDelta) {
+        if table.start_rewrite() {
+            for (id, slot) in (0..).zip(&mut self.slots) {
+                slot.entries.mark_all_dirty();
+                if !slot.entries.is_empty() && !std::mem::replace(&mut slot.is_dirty, true) {
+                    self.dirty_slots.push(id);
+                }
+            }
+        }
         let dirty_slots = std::mem::take(&mut self.dirty_slots);
         let mut buffer = Vec::new();
         for (position, &slot) in dirty_slots.iter().enumerate() {

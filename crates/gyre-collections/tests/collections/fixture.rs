@@ -57,6 +57,7 @@ pub fn run_with_failures<T: Data, U: Data>(
     let mut healthy = TestCluster::new(job.clone(), grid.clone(), !seed);
     let mut failing = TestCluster::new(job, grid, seed);
     failing.set_checkpoint_interval(2);
+    failing.set_full_checkpoint_interval(3 + seed / 4 % 8);
     healthy.set_checkpoint_interval(2);
     for (epoch, updates) in epochs.iter().enumerate() {
         healthy.push_epoch(encode_input(updates, worker_count));

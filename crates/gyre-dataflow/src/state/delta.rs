@@ -39,6 +39,10 @@ pub struct TableDelta {
     epoch: Epoch,
     mode: CheckpointMode,
     is_complete: bool,
+    /// Whether the checkpoint is a full one.
+    is_rewrite_requested: bool,
+    /// Whether the table's writer honors that.
+    is_rewritable: bool,
     first_live_epoch: Option<Epoch>,
     /// For each change: the key's length, the value's length plus 1 or 0 for a deletion, the key
     /// and the value.
@@ -64,6 +68,8 @@ impl TableDelta {
             epoch,
             mode,
             is_complete: true,
+            is_rewrite_requested: false,
+            is_rewritable: false,
             first_live_epoch: None,
             bytes: Vec::new(),
             entry_count: 0,
@@ -75,6 +81,26 @@ impl TableDelta {
     /// Returns the epoch of the checkpoint.
     pub fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    /// Returns whether the checkpoint is a [full one](crate::Worker::request_full_checkpoint). The
+    /// caller, which must be the table's only writer, then puts every live record besides making its
+    /// usual changes. It may [spread](Self::may_spread) that.
+    #[must_use]
+    pub fn start_rewrite(&mut self) -> bool {
+        self.is_rewritable = true;
+        self.is_rewrite_requested
+    }
+
+    pub(crate) fn is_rewritable(&self) -> bool {
+        self.is_rewritable
+    }
+
+    /// Sets the record of a table that has no other, at the empty key, to the
+    /// [encoding](crate::codec) of `value`.
+    pub fn set_sole_record<V: Serialize + ?Sized>(&mut self, value: &V) {
+        self.is_rewritable = true;
+        self.set_encoded(&(), Some(value));
     }
 
     /// Returns whether a write that is spread over `checkpoint_count` checkpoints may be left
@@ -252,7 +278,8 @@ fn split_entry<'a>(bytes: &mut &'a [u8]) -> (&'a [u8], Option<&'a [u8]>) {
 pub struct StateDelta {
     /// The checkpoint that results from applying the changes.
     pub epoch: Epoch,
-    /// The checkpoint that the changes apply to, or `None` for the empty state.
+    /// The checkpoint that the changes apply to, or `None` for the empty state, as in the first
+    /// checkpoint and in a full one.
     pub previous_epoch: Option<Epoch>,
     /// The tables that have changes, each once.
     pub tables: Vec<TableDelta>,
@@ -270,6 +297,7 @@ pub struct StateWriter<'a> {
     pub(crate) operator: &'a str,
     pub(crate) epoch: Epoch,
     pub(crate) mode: CheckpointMode,
+    pub(crate) is_full: bool,
     pub(crate) iteration: Iteration,
     pub(crate) tables: Vec<TableDelta>,
 }
@@ -289,7 +317,10 @@ impl StateWriter<'_> {
                 iteration: self.iteration,
                 table,
             };
-            (self.tables).push(TableDelta::for_checkpoint(id, self.epoch, self.mode));
+            self.tables.push(TableDelta {
+                is_rewrite_requested: self.is_full,
+                ..TableDelta::for_checkpoint(id, self.epoch, self.mode)
+            });
             self.tables.len() - 1
         });
         &mut self.tables[index]

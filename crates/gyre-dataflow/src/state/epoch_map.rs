@@ -78,6 +78,9 @@ impl<T> EpochMap<T> {
         table: &mut TableDelta,
         mut encode: impl FnMut(&T, &mut Vec<u8>),
     ) {
+        if table.start_rewrite() {
+            self.dirty_epochs.extend(self.values.keys());
+        }
         self.dirty_epochs.sort_unstable();
         self.dirty_epochs.dedup();
         let mut buffer = Vec::new();

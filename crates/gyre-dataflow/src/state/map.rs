@@ -92,6 +92,11 @@ impl<K: Record + Eq + Hash, V: Record> StateMap<K, V> {
 
     /// Writes the entries that changed since the last call, and releases unused memory.
     pub fn checkpoint(&mut self, table: &mut TableDelta) {
+        if table.start_rewrite() {
+            for (key, slot) in self.slots.iter().filter(|(_, slot)| !slot.is_dirty) {
+                table.set_encoded(key, Some(&slot.value));
+            }
+        }
         for key in std::mem::take(&mut self.dirty_keys) {
             match self.slots.get_mut(&key) {
                 Some(slot) if slot.is_dirty => {

@@ -50,6 +50,9 @@ impl MemoryCheckpoint {
     ///
     /// Panics if `delta` [expires](crate::TableDelta::expire_before) a live record.
     pub fn apply(&mut self, delta: &StateDelta) {
+        if delta.previous_epoch.is_none() {
+            *self = Self::default();
+        }
         assert_eq!(
             delta.previous_epoch, self.epoch,
             "delta {} is out of order",

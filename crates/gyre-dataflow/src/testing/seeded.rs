@@ -46,6 +46,7 @@ pub struct TestCluster {
     sent_batches: BTreeMap<BatchId, Batch>,
     outputs: Vec<Vec<u8>>,
     checkpoint_interval: Epoch,
+    full_checkpoint_interval: Option<Epoch>,
 }
 
 impl TestCluster {
@@ -60,6 +61,7 @@ impl TestCluster {
             sent_batches: BTreeMap::new(),
             outputs: Vec::new(),
             checkpoint_interval: 3,
+            full_checkpoint_interval: None,
         };
         for index in 0..cluster.layout.worker_count() {
             let slot = Slot {
@@ -81,6 +83,12 @@ impl TestCluster {
         self.checkpoint_interval = interval;
     }
 
+    /// Requests a full checkpoint of every worker whenever a multiple of `interval` is pushed. A table
+    /// that cannot be rewritten causes a panic.
+    pub fn set_full_checkpoint_interval(&mut self, interval: Epoch) {
+        self.full_checkpoint_interval = Some(interval);
+    }
+
     /// Delivers to worker `index` only the link batches that flow control must never withhold, as if
     /// its window were always full.
     pub fn exhaust_link_credit(&mut self, index: usize) {
@@ -98,6 +106,11 @@ impl TestCluster {
         let mut batches = batches.into_iter();
         for (index, slot) in self.slots.iter_mut().enumerate() {
             let checkpoint = index == 0 && epoch.is_multiple_of(self.checkpoint_interval);
+            if (self.full_checkpoint_interval)
+                .is_some_and(|interval| epoch.is_multiple_of(interval))
+            {
+                slot.worker.get_mut().request_full_checkpoint();
+            }
             slot.inputs.push(EpochInput {
                 epoch,
                 batches: batches.next().unwrap_or_default(),
@@ -335,6 +348,8 @@ impl TestCluster {
     }
 
     fn store_checkpoint(&mut self, index: usize, delta: StateDelta) {
+        let table = self.slots[index].worker.get_mut().take_unrewritable_table();
+        assert!(table.is_none(), "{table:?} prevents a full checkpoint");
         self.slots[index].uncommitted.push_back(delta);
         if self.slots.iter().all(|slot| !slot.uncommitted.is_empty()) {
             for slot in &mut self.slots {

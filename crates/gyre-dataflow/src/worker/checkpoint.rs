@@ -3,6 +3,8 @@
 //! A *stage* is one operator at one iteration. A stage runs its epochs in order, so between its
 //! last run at or before epoch C and its first run after C, its state is exactly as of C. All
 //! iterations of a serial operator form one stage.
+//!
+//! A *full* checkpoint visits every stage that has records, and depends on no earlier checkpoint.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
@@ -13,7 +15,7 @@ use crate::growth::limit_restored_arrays;
 use crate::progress::{Location, Pointstamp};
 use crate::{
     CheckpointMode, CheckpointPolicy, CheckpointReader, Epoch, Iteration, StateDelta, StateWriter,
-    TableDelta, Timestamp,
+    TableDelta, TableId, Timestamp,
 };
 
 struct Stage {
@@ -25,7 +27,12 @@ struct Stage {
 struct OpenCheckpoint {
     delta: StateDelta,
     mode: CheckpointMode,
+    /// Whether it was opened as a full one, and no table has prevented that so far.
+    is_full: bool,
 }
+
+/// An operator and an iteration.
+type StageKey = (Location, Iteration);
 
 /// The run history of every stage, and the checkpoints being written.
 pub(super) struct Stages {
@@ -33,7 +40,13 @@ pub(super) struct Stages {
     stages: Vec<BTreeMap<Iteration, Stage>>,
     /// The stages that ran since they were last written, with the epoch of their last run. A stage
     /// that has left a checkpoint incomplete counts as having run in the epoch after it.
-    dirty_stages: BTreeMap<(Location, Iteration), Epoch>,
+    dirty_stages: BTreeMap<StageKey, Epoch>,
+    /// The numbers of each stage's tables that may have records.
+    stored_tables: BTreeMap<StageKey, BTreeSet<u8>>,
+    /// Whether the next checkpoint that is opened is a full one.
+    pub(super) is_full_requested: bool,
+    /// The last table that has prevented a full checkpoint.
+    pub(super) unrewritable_table: Option<TableId>,
     /// Oldest first.
     open_checkpoints: VecDeque<OpenCheckpoint>,
     newest_checkpoint: Option<Epoch>,
@@ -49,6 +62,9 @@ impl Stages {
         Self {
             stages: (0..vertex_count).map(|_| BTreeMap::new()).collect(),
             dirty_stages: BTreeMap::new(),
+            stored_tables: BTreeMap::new(),
+            is_full_requested: false,
+            unrewritable_table: None,
             open_checkpoints: VecDeque::new(),
             newest_checkpoint: None,
             end_epoch: Epoch::MAX,
@@ -87,8 +103,23 @@ impl Stages {
             previous_epoch: None,
             tables: Vec::new(),
         };
+        let is_full = std::mem::take(&mut self.is_full_requested);
+        if is_full {
+            // The write may be spread however old the committed checkpoint is.
+            self.uncommitted_epochs.clear();
+            for &key in self.stored_tables.keys() {
+                self.dirty_stages.entry(key).or_insert(epoch);
+            }
+        }
         let mode = self.select_mode(epoch);
-        (self.open_checkpoints).insert(index, OpenCheckpoint { delta, mode });
+        (self.open_checkpoints).insert(
+            index,
+            OpenCheckpoint {
+                delta,
+                mode,
+                is_full,
+            },
+        );
     }
 
     pub(super) fn oldest_open_checkpoint(&self) -> Option<Epoch> {
@@ -106,9 +137,10 @@ impl Stages {
         if !self.open_checkpoints.is_empty()
             && let Some(&last_epoch) = self.dirty_stages.get(&key)
         {
-            for open in &mut self.open_checkpoints {
-                if (last_epoch..timestamp.epoch).contains(&open.delta.epoch)
-                    && write_stage(vertex, key.1, open)?
+            for index in 0..self.open_checkpoints.len() {
+                let epoch = self.open_checkpoints[index].delta.epoch;
+                if (last_epoch..timestamp.epoch).contains(&epoch)
+                    && self.write_stage(key, vertex, index)?
                 {
                     break;
                 }
@@ -175,11 +207,11 @@ impl Stages {
         stage: Pointstamp,
         vertices: &mut [Vertex],
     ) -> Result<(), WorkerError> {
-        let open = (self.open_checkpoints.front_mut()).expect("a checkpoint is open");
+        let epoch = self.oldest_open_checkpoint().expect("a checkpoint is open");
         let key = (stage.location, stage.iteration);
         self.dirty_stages.remove(&key);
-        if !write_stage(&mut vertices[stage.location], stage.iteration, open)? {
-            self.dirty_stages.insert(key, open.delta.epoch + 1);
+        if !self.write_stage(key, &mut vertices[stage.location], 0)? {
+            self.dirty_stages.insert(key, epoch + 1);
         }
         Ok(())
     }
@@ -188,7 +220,8 @@ impl Stages {
     pub(super) fn close_checkpoint(&mut self) -> StateDelta {
         let open = (self.open_checkpoints.pop_front()).expect("a checkpoint is open");
         let mut delta = open.delta;
-        delta.previous_epoch = self.newest_checkpoint.replace(delta.epoch);
+        delta.previous_epoch =
+            (self.newest_checkpoint.replace(delta.epoch)).filter(|_| !open.is_full);
         delta
     }
 
@@ -209,13 +242,19 @@ impl Stages {
         let mut tables = reader.list_tables();
         tables.sort_unstable();
         let byte_count = reader.count_bytes();
-        for Vertex { name, operator, .. } in vertices {
+        for (location, Vertex { name, operator, .. }) in vertices.iter_mut().enumerate() {
             let restore_operator = || {
                 for id in tables.extract_if(.., |id| id.operator == *name) {
+                    let mut has_records = false;
                     reader.read_table(&id, &mut |key, value| {
+                        has_records = true;
                         (operator.restore(id.iteration, id.table, key, value))
                             .map_err(|error| reject(name, format!("table {}: {error}", id.table)))
                     })?;
+                    if has_records {
+                        let key = (location, id.iteration);
+                        self.stored_tables.entry(key).or_default().insert(id.table);
+                    }
                 }
                 operator.finish_restore(epoch);
                 Ok::<_, io::Error>(())
@@ -230,31 +269,47 @@ impl Stages {
         self.newest_checkpoint = Some(epoch);
         Ok(())
     }
-}
 
-/// Returns whether the stage's tables are complete.
-fn write_stage(
-    vertex: &mut Vertex,
-    iteration: Iteration,
-    OpenCheckpoint { delta, mode }: &mut OpenCheckpoint,
-) -> Result<bool, WorkerError> {
-    let mut writer = StateWriter {
-        operator: &vertex.name,
-        epoch: delta.epoch,
-        mode: *mode,
-        iteration,
-        tables: Vec::new(),
-    };
-    let write_state = || vertex.operator.checkpoint(iteration, &mut writer);
-    (JobPhase::Checkpoint(delta.epoch).catch_panic(write_state)).map_err(|message| {
-        WorkerError::CheckpointFailed {
-            operator: vertex.name.clone(),
-            epoch: delta.epoch,
-            message,
+    /// Writes the stage `key` to `open_checkpoints[index]`, and returns whether later checkpoints
+    /// can omit it until it runs again.
+    fn write_stage(
+        &mut self,
+        key: StageKey,
+        vertex: &mut Vertex,
+        index: usize,
+    ) -> Result<bool, WorkerError> {
+        let precedes_full = (self.open_checkpoints.range(index + 1..)).any(|open| open.is_full);
+        let (open, iteration) = (&mut self.open_checkpoints[index], key.1);
+        let epoch = open.delta.epoch;
+        let mut writer = StateWriter {
+            operator: &vertex.name,
+            epoch,
+            mode: open.mode,
+            is_full: open.is_full,
+            iteration,
+            tables: Vec::new(),
+        };
+        let write_state = || vertex.operator.checkpoint(iteration, &mut writer);
+        (JobPhase::Checkpoint(epoch).catch_panic(write_state)).map_err(|message| {
+            WorkerError::CheckpointFailed {
+                operator: vertex.name.clone(),
+                epoch,
+                message,
+            }
+        })?;
+        if open.is_full {
+            let mut numbers = self.stored_tables.get(&key).into_iter().flatten();
+            if let Some(&number) = numbers.find(|&&number| !writer.table(number).is_rewritable()) {
+                self.unrewritable_table = Some(writer.table(number).id.clone());
+                open.is_full = false;
+            }
         }
-    })?;
-    let is_complete = writer.tables.iter().all(TableDelta::is_complete);
-    (writer.tables).retain(|table| !table.is_empty() || !table.is_complete());
-    delta.tables.append(&mut writer.tables);
-    Ok(is_complete)
+        let is_complete = writer.tables.iter().all(TableDelta::is_complete);
+        (writer.tables).retain(|table| !table.is_empty() || !table.is_complete());
+        for table in &writer.tables {
+            (self.stored_tables.entry(key).or_default()).insert(table.id.table);
+        }
+        open.delta.tables.append(&mut writer.tables);
+        Ok(is_complete && !precedes_full)
+    }
 }

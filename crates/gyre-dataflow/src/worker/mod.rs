@@ -283,6 +283,20 @@ impl Worker {
         self.stages.set_policy(policy);
     }
 
+    /// Makes the next checkpoint a *full* one, whose delta has no `previous_epoch`. The batches stay
+    /// the same.
+    ///
+    /// That needs a writer that [can rewrite](crate::TableDelta::start_rewrite) each table with
+    /// records. Otherwise the delta is an ordinary one; see [`Self::take_unrewritable_table`].
+    pub fn request_full_checkpoint(&mut self) {
+        self.stages.is_full_requested = true;
+    }
+
+    /// Returns a table that has prevented a full checkpoint since the last call.
+    pub fn take_unrewritable_table(&mut self) -> Option<crate::TableId> {
+        self.stages.unrewritable_table.take()
+    }
+
     /// Returns the oldest epoch that takes part in the group's rounds now, and does not wait for a link.
     pub fn find_exchanging_epoch(&self) -> Option<Epoch> {
         let is_exchanging = |state: &&EpochState| match state.phase {

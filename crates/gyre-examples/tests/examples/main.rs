@@ -103,6 +103,7 @@ fn check_in_process(example: &Example) {
             ..TestOptions::default()
         };
         let mut job = TestJob::with_options((example.define)(), options);
+        job.set_full_checkpoint_interval(7);
         let epochs = generate_epochs(example, 12 + 5 * seed, seed);
         for (epoch, (events, _)) in epochs.iter().enumerate() {
             job.push_epoch(events);

@@ -162,7 +162,7 @@ impl Operator for Summarize {
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter) {
         if self.is_publisher {
-            writer.table(0).put(&[], &codec::encode(&self.totals));
+            writer.table(0).set_sole_record(&self.totals);
         }
     }
 

@@ -186,6 +186,12 @@ impl<K: Data, V: Data> Table<K, V> {
         for (row, count) in std::mem::take(&mut self.unsaved_rows) {
             rows.set_encoded(&row, (count != 0).then_some(&count));
         }
+        if rows.start_rewrite() {
+            for ((key, value), count) in &self.multiplicities {
+                let value = value.as_ref().expect("a stored position is a row");
+                rows.set_encoded(&(key, value), Some(count));
+            }
+        }
         self.history.checkpoint(writer.table(HISTORY_TABLE));
     }
 

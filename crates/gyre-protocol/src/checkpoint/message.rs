@@ -95,6 +95,14 @@ pub enum StoreEvent {
     /// The disk has no space for some worker's checkpoint, which retained batches may be the cause
     /// of: they are released only when that checkpoint has been committed.
     DiskFull,
+    /// A run of the session was corrupt, and no live node has the committed checkpoint. Only a
+    /// [full checkpoint](gyre_dataflow::Worker::request_full_checkpoint) can save the instance's state.
+    CheckpointLost {
+        /// The session.
+        session: u64,
+        /// The length of the remaining runs.
+        byte_count: u64,
+    },
     /// A run of the session was corrupt, so its deltas no longer add up to a checkpoint. The
     /// store holds the committed checkpoint again, and the instance must open a new session.
     Closed {

@@ -115,7 +115,7 @@ impl Operator for Edit {
         if let EdgeStore::Replica(replica) = &mut self.graph.borrow_mut().store {
             replica.write(writer.table(REPLICA_TABLE));
         }
-        writer.table(HAS_RUN_TABLE).put(&[], &[]);
+        writer.table(HAS_RUN_TABLE).set_sole_record(&());
     }
 
     fn restore(

@@ -47,6 +47,9 @@ impl RankHistory {
         while let Some(epoch) = self.saved_epochs.pop_front_if(|epoch| *epoch < first_epoch) {
             table.delete(&epoch.to_be_bytes());
         }
+        if table.start_rewrite() {
+            self.saved_epochs.clear();
+        }
         let first_unsaved_epoch = self.saved_epochs.back().map_or(0, |epoch| epoch + 1);
         for (&epoch, changes) in self.epochs.range(first_unsaved_epoch..) {
             let list = changes.list.clone();

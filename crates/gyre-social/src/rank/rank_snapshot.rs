@@ -22,6 +22,9 @@ impl RankSnapshot {
     pub fn write(&mut self, table: &mut TableDelta, epoch: Epoch, ranks: &NarrowArray<u32>) {
         // After a restore, `ranks` ends at the last nonzero rank. Later blocks still expire.
         let block_count = (ranks.len().div_ceil(BLOCK_LENGTH)).max(self.block_epochs.len());
+        if table.start_rewrite() {
+            self.block_epochs.truncate(0);
+        }
         for number in 0..block_count {
             // The offset spreads the rewrites evenly over the checkpoints.
             let get_period = |epoch: Epoch| (epoch + 37 * number as Epoch) / REWRITE_INTERVAL;

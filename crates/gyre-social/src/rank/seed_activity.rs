@@ -104,7 +104,7 @@ impl Operator for FindActivity {
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter) {
         if let Some(detector) = &self.detector {
-            writer.table(0).put(&[], &codec::encode(&detector.state));
+            writer.table(0).set_sole_record(&detector.state);
         }
     }
 

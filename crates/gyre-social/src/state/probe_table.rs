@@ -101,6 +101,13 @@ impl<T> ProbeTable<T> {
     /// The number of independently resized parts.
     pub const SHARD_COUNT: usize = SHARD_COUNT;
 
+    /// Iterates over the elements, in an order that depends on their hashes.
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.shards
+            .iter()
+            .flat_map(|shard| shard.slots.iter().flatten())
+    }
+
     /// Creates a table with room for about `element_count` elements.
     pub fn with_capacity(element_count: usize) -> Self {
         let slot_count = element_count / SHARD_COUNT * 7 / 4 + 1;

@@ -212,16 +212,17 @@ impl RollingSnapshot {
         put_log: impl FnOnce(&mut TableDelta, Vec<u8>) -> usize,
         mut put_block: impl FnMut(&mut TableDelta, [u8; 9], usize) -> usize,
     ) {
-        if self.change_count == 0 && self.progress.full_rewrite_epoch.is_none() {
+        let is_rewrite = table.start_rewrite() && block_count > 0;
+        if !is_rewrite && self.change_count == 0 && self.progress.full_rewrite_epoch.is_none() {
             return;
         }
         let has_changes = std::mem::take(&mut self.change_count) > 0;
         let progress = &mut self.progress;
         let pace = self.pace;
         let mut may_spread = table.may_spread(pace.checkpoint_count);
-        if std::mem::take(&mut self.is_log_abandoned) {
+        if std::mem::take(&mut self.is_log_abandoned) || is_rewrite {
             // An array that abandons every log would otherwise never be complete.
-            may_spread &= progress.cursor.cycle == 0;
+            may_spread &= is_rewrite || progress.cursor.cycle == 0;
             progress.cursor.start_cycle();
             progress.full_rewrite_epoch = Some(table.epoch());
         } else if has_changes {

@@ -42,7 +42,7 @@ where
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter) {
-        writer.table(0).put(&[], &codec::encode(&self.state));
+        writer.table(0).set_sole_record(&self.state);
     }
 
     fn restore(&mut self, _: Iteration, _: u8, _: &[u8], value: &[u8]) -> Result<(), DecodeError> {

@@ -64,6 +64,11 @@ impl AuthorTable {
         author.map(Author::get_newest_position)
     }
 
+    /// Iterates over the accounts with the positions of their newest mentions, in arbitrary order.
+    pub fn iterate_newest_positions(&self) -> impl Iterator<Item = (AccountId, Position)> {
+        (self.authors.iter()).map(|author| (author.account, author.get_newest_position()))
+    }
+
     /// Makes `position` that of the newest mention of `account`, and returns its previous entry.
     #[inline]
     pub fn replace_position(&mut self, account: AccountId, position: Position) -> Option<Author> {

@@ -235,7 +235,9 @@ impl<S: GroupSource> Operator for Authors<S> {
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter<'_>) {
-        self.records.checkpoint(writer.table(WINDOW_TABLE));
+        let list_records = || self.window.borrow().encode_segments();
+        self.records
+            .checkpoint(writer.table(WINDOW_TABLE), list_records);
         self.groups.checkpoint(writer.table(GROUP_TABLE));
     }
 

@@ -124,6 +124,11 @@ impl CountTable {
     }
 
     pub fn checkpoint(&mut self, table: &mut TableDelta) {
+        if table.start_rewrite() {
+            for (key, count) in &self.other_counts {
+                table.set_encoded(&key.split(), Some(count));
+            }
+        }
         let mut counts = std::mem::take(&mut self.unsaved_counts).into_iter();
         while counts.len() > 0 {
             let chunk = Vec::from_iter(counts.by_ref().take(CHUNK_LENGTH));

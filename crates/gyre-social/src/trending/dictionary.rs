@@ -246,6 +246,13 @@ impl Dictionary {
     }
 
     pub fn checkpoint(&mut self, table: &mut TableDelta) {
+        if table.start_rewrite() {
+            for index in 0..self.entries.index_count {
+                if let Some(topic) = self.find_topic(index) {
+                    table.put(&index.to_be_bytes(), topic.as_bytes());
+                }
+            }
+        }
         let mut topics = std::mem::take(&mut self.unsaved_topics).into_iter();
         while topics.len() > 0 {
             let chunk = Vec::from_iter(topics.by_ref().take(CHUNK_LENGTH));

@@ -38,10 +38,23 @@ impl ExpiringRecords {
         self.unsaved_records.drain(..expired_count);
     }
 
-    pub fn checkpoint(&mut self, table: &mut TableDelta) {
+    /// Writes the changes. A full checkpoint calls `list_records` for all unexpired records, in the
+    /// order in which they were appended.
+    pub fn checkpoint(
+        &mut self,
+        table: &mut TableDelta,
+        list_records: impl FnOnce() -> Vec<(Epoch, Bytes)>,
+    ) {
         table.expire_before(self.start_epoch);
         while let Some(key) = (self.saved_keys).pop_front_if(|key| key.0 < self.start_epoch) {
             table.delete(&encode_key(key));
+        }
+        if table.start_rewrite() {
+            self.saved_keys.clear();
+            self.unsaved_records.clear();
+            for (epoch, value) in list_records() {
+                self.append(epoch, value);
+            }
         }
         for (key, value) in self.unsaved_records.drain(..) {
             self.saved_keys.push_back(key);

@@ -196,7 +196,7 @@ impl Operator for Lists {
         store.history.checkpoint(writer.table(HISTORY_TABLE));
         writer
             .table(TOP_NAMES_TABLE)
-            .put(&[], &codec::encode(&self.top_names));
+            .set_sole_record(&self.top_names);
     }
 
     fn restore(

@@ -1,5 +1,6 @@
 //! Replaces the topics of mentions by their ids, and sends the mentions to their authors' workers.
 
+use bytes::Bytes;
 use gyre_dataflow::{Context, DecodeError, Stream};
 use gyre_model::AccountId;
 
@@ -38,18 +39,29 @@ impl PacketContent {
         self.headers.push(topic.0 << 1 | u64::from(is_run_start));
     }
 
-    fn take_packet(&mut self, sender: usize, receiver: usize) -> Packet {
+    fn take_bytes(&mut self) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(12 * self.headers.len() + 32);
         write_column(&self.authors, &mut bytes);
         write_column(&self.headers, &mut bytes);
         self.authors.clear();
         self.headers.clear();
+        bytes
+    }
+
+    fn take_packet(&mut self, sender: usize, receiver: usize) -> Packet {
         Packet {
             sender,
             receiver,
-            bytes: bytes.into(),
+            bytes: self.take_bytes().into(),
         }
     }
+}
+
+/// Returns the bytes from which [`read_mentions`] reads `mentions`.
+pub(super) fn encode_mentions(mentions: impl Iterator<Item = Mention>) -> Bytes {
+    let mut content = PacketContent::default();
+    mentions.for_each(|mention| content.push(mention));
+    Bytes::copy_from_slice(&content.take_bytes())
 }
 
 /// Appends the mentions of the concatenated packets in `bytes` to `mentions`.

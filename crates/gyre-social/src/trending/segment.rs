@@ -89,6 +89,14 @@ impl Segment {
         (TopicId(topics.get(offset)), distances.get(offset))
     }
 
+    /// Returns the topics and the distances of the first `count` mentions.
+    pub fn list_mentions(&self, count: usize) -> Vec<(TopicId, u64)> {
+        let [topics, distances] = self.read_columns();
+        Vec::from_iter(
+            (0..count).map(|offset| (TopicId(topics.get(offset)), distances.get(offset))),
+        )
+    }
+
     /// Passes the mentions outside [`DEFAULT_GROUP`] to `visit`.
     pub fn visit_labeled_mentions(&self, mut visit: impl FnMut(Group, TopicId)) {
         let [topics, _] = self.read_columns();

@@ -215,7 +215,9 @@ impl Operator for TotalsOperator {
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter<'_>) {
         (self.store.borrow_mut().dictionary).checkpoint(writer.table(DICTIONARY_TABLE));
-        self.records.checkpoint(writer.table(LOG_TABLE));
+        let list_records = || self.store.borrow().log.iter().cloned().collect();
+        self.records
+            .checkpoint(writer.table(LOG_TABLE), list_records);
     }
 
     fn restore(

@@ -2,11 +2,12 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use gyre_dataflow::Epoch;
 use gyre_model::AccountId;
 
 use super::author_table::AuthorTable;
-use super::resolve::Mention;
+use super::resolve::{Mention, encode_mentions};
 use super::segment::{Position, Segment};
 use super::topic::TopicId;
 use crate::communities::{DEFAULT_GROUP, Group};
@@ -123,6 +124,33 @@ impl Window {
                 topic,
             ))
         })
+    }
+
+    /// Returns the epoch and the [encoded mentions](encode_mentions) of each segment, oldest first.
+    pub fn encode_segments(&self) -> Vec<(Epoch, Bytes)> {
+        let start = self.get_start();
+        // Each author is passed down its list, from the newest mention.
+        let mut authors = vec![0; (self.end - start) as usize];
+        for (account, position) in self.authors.iterate_newest_positions() {
+            if let Some(offset) = position.checked_sub(start) {
+                authors[offset as usize] = account;
+            }
+        }
+        let mut records = Vec::with_capacity(self.segments.len());
+        for segment in self.segments.iter().rev() {
+            let first_offset = (segment.start - start) as usize;
+            let entries = segment.list_mentions(authors.len() - first_offset);
+            for (offset, &(_, distance)) in (first_offset..authors.len()).zip(&entries).rev() {
+                if let Some(previous_offset) = offset.checked_sub(distance as usize) {
+                    authors[previous_offset] = authors[offset];
+                }
+            }
+            let mentions = (authors.drain(first_offset..).zip(entries))
+                .map(|(author, (topic, _))| Mention { author, topic });
+            records.push((segment.epoch, encode_mentions(mentions)));
+        }
+        records.reverse();
+        records
     }
 
     /// Records that `account` is in `group`, and returns the cursor for [`Self::move_mention`].

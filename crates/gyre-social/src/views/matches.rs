@@ -359,11 +359,12 @@ impl Operator for Match {
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter) {
+        self.is_catalog_saved &= !writer.table(0).start_rewrite();
         if !std::mem::replace(&mut self.is_catalog_saved, true) {
             let matches = self.matches.borrow();
             let definitions =
                 (matches.views.each_ref()).map(|view| Some(&view.as_ref()?.definition));
-            (writer.table(0)).put(&[], &codec::encode(&(matches.catalog_version, definitions)));
+            (writer.table(0)).set_sole_record(&(matches.catalog_version, definitions));
         }
     }
 

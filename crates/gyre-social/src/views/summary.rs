@@ -68,7 +68,7 @@ impl Operator for Summarize {
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter) {
-        writer.table(0).put(&[], &codec::encode(&self.views));
+        writer.table(0).set_sole_record(&self.views);
     }
 
     fn restore(&mut self, _: Iteration, _: u8, _: &[u8], value: &[u8]) -> Result<(), DecodeError> {

@@ -196,6 +196,9 @@ impl<K: Record + Ord + Copy, V: Record + PartialEq> VersionedMap<K, V> {
     }
 
     pub fn checkpoint(&mut self, writer: &mut StateWriter) {
+        if writer.table(PAGE_TABLE).start_rewrite() {
+            self.unsaved_keys.extend(self.pages.keys());
+        }
         for key in std::mem::take(&mut self.unsaved_keys) {
             (writer.table(PAGE_TABLE)).set_encoded(&key, self.pages.get(&key));
         }

@@ -81,6 +81,7 @@ fn standard_load_survives_restores_from_blocks_and_logs() {
     let mut settings = create_settings();
     settings.rank.units_per_seed = Some(4096);
     let mut fixture = Fixture::new(&settings, &[2], 2);
+    fixture.cluster.set_full_checkpoint_interval(97);
     fixture.push_epoch(&workload.initial_events().collect::<Vec<_>>());
     for epoch in 1..=400 {
         let events = workload.generate_epoch(epoch);

@@ -90,6 +90,9 @@ fn run_case(
         case.part_bytes,
     );
     fixture.cluster.set_checkpoint_interval(2);
+    if has_failures && random.random_bool(0.5) {
+        fixture.cluster.set_full_checkpoint_interval(3);
+    }
     for events in &case.epochs {
         fixture.push_epoch(events);
         fixture

@@ -74,6 +74,9 @@ proptest! {
         let [undisturbed, fixture] = [0.0, 0.3].map(|failure_probability| {
             let mut fixture =
                 Fixture::with_part_bytes(&settings, layout.clone(), random.random(), part_bytes);
+            if failure_probability > 0.0 && seed.is_multiple_of(2) {
+                fixture.cluster.set_full_checkpoint_interval(5);
+            }
             fixture.cluster.set_checkpoint_interval(checkpoint_interval);
             for (events, hints) in &epochs {
                 fixture.seed_hints = hints.clone();

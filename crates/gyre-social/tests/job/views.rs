@@ -184,6 +184,10 @@ fn views_match_the_reference_while_definitions_change_and_workers_fail() {
         let (mut random, mut edges) = (StdRng::seed_from_u64(seed), Vec::new());
         let layout = list_layouts()[seed as usize % 4].clone();
         let mut views = ViewFixture::new(layout, seed, [0, 0, 64][seed as usize % 3]);
+        views
+            .fixture
+            .cluster
+            .set_full_checkpoint_interval(5 + seed % 8);
         views.fixture.cluster.set_checkpoint_interval(5);
         for _ in 0..70 {
             while random.random_bool(0.2) {

@@ -313,9 +313,7 @@ fn lost_checkpoint_is_fetched_from_a_node_that_is_no_longer_its_holder() {
     }
 }
 
-/// See `journal/bugs/corrupt-twin-loses-its-checkpoint.md`.
 #[test]
-#[should_panic(expected = "the state is recomputed")]
 fn lagging_copy_continues_when_the_only_holder_loses_its_disk() {
     let mut model = start_model(&build_grouped_cluster());
     model.backlog_epoch_count = 16;

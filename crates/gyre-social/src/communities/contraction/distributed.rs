@@ -159,7 +159,7 @@ impl Operator for LevelOperator {
         let position = iteration.counter() as usize;
         self.levels.borrow_mut()[position].checkpoint(0, writer);
         let LevelVolume { volume, is_large } = self.volumes[position];
-        (writer.table(VOLUME_TABLE)).set_encoded(&(), Some(&(volume, is_large)));
+        (writer.table(VOLUME_TABLE)).set_sole_record(&(volume, is_large));
     }
 
     fn restore(

@@ -335,9 +335,7 @@ impl Stage {
     pub fn checkpoint(&mut self, writer: &mut StateWriter<'_>) {
         self.slots.checkpoint(writer.table(SLOT_TABLE));
         let decisions = (self.rule, &self.nominations, self.is_residual_large);
-        writer
-            .table(DECISION_TABLE)
-            .set_encoded(&(), Some(&decisions));
+        writer.table(DECISION_TABLE).set_sole_record(&decisions);
         self.candidates.checkpoint(writer.table(CANDIDATE_TABLE));
     }
 

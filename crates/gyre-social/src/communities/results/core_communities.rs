@@ -131,7 +131,7 @@ impl CoreCommunities {
     }
 
     pub fn checkpoint(&mut self, writer: &mut StateWriter<'_>) {
-        (writer.table(NEWEST_TABLE)).set_encoded(&(), Some(&(self.newest, &self.contacts)));
+        (writer.table(NEWEST_TABLE)).set_sole_record(&(self.newest, &self.contacts));
         self.history.checkpoint(writer.table(HISTORY_TABLE));
         self.history.declare_expiry(writer.table(HISTORY_TABLE));
     }
