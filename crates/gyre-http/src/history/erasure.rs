@@ -140,6 +140,14 @@ impl HistoryAccess {
                 "the leader of partition {partition} to remove its pruned input from the archive"
             ))
         });
+        // The view does not name that snapshot yet, so it would count as an earlier one.
+        let waiting_for = waiting_for.or_else(|| {
+            let rollout = view.get_pending_rollout().filter(|it| it.other.is_none())?;
+            Some(format!(
+                "the snapshot of deployment {}",
+                rollout.request.number
+            ))
+        });
         let window_epochs = self.find_longest_window(&view).await?;
         let before_epoch = (request.first_log_epoch.saturating_sub(MAX_DELTA_BASE_AGE))
             .min(compute_erasure_bound(
@@ -151,7 +159,9 @@ impl HistoryAccess {
         let has_deletions =
             (view.get_unerased_epochs()).is_some_and(|epochs| epochs.first < before_epoch);
         let part_epoch = (replies.iter())
-            .filter_map(|reply| reply.log.superseded_part_epoch)
+            .flat_map(|reply| &reply.log.snapshot_parts)
+            .filter(|&&(id, _)| !view.is_covered_by_snapshot(id, before_epoch))
+            .map(|&(_, epoch)| epoch)
             .max()
             .filter(|&epoch| epoch >= request.first_log_epoch && has_deletions);
         if waiting_for.is_none() && exceptions.is_empty() && has_deletions {

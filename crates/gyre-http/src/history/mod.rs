@@ -1,6 +1,7 @@
 //! Finds the workers that answer an epoch, and has the cluster rebuild it if there are none.
 
 mod automatic_erasure;
+mod deletion_scan;
 mod erasure;
 mod rebuilds;
 mod replay;

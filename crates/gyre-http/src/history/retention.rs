@@ -10,7 +10,7 @@ use gyre_dataflow::codec::encode;
 use gyre_model::api::{ErrorCode, PruneProgress, SnapshotState};
 use gyre_model::{Epoch, EventBatch, EventFormat};
 use gyre_protocol::Instant;
-use gyre_protocol::control::{AdminCommand, ClusterView, DeletionEpochs, ErasureCommand};
+use gyre_protocol::control::{ClusterView, DeletionEpochs};
 use gyre_protocol::input::{BatchKind, ReadRequest, SavedBatch};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -43,10 +43,10 @@ enum Request {
 }
 
 #[derive(Serialize, Deserialize)]
-struct PageCount {
+pub(super) struct PageCount {
     event_bytes: u64,
-    deletion_epochs: Option<DeletionEpochs>,
-    next_cursor: Option<u64>,
+    pub deletion_epochs: Option<DeletionEpochs>,
+    pub next_cursor: Option<u64>,
 }
 
 impl Call for Request {
@@ -80,6 +80,7 @@ impl HistoryAccess {
     pub(super) fn start_pruner(self: &Arc<Self>, calls: &CallRouter) {
         tokio::spawn(Arc::clone(self).run_pruner());
         tokio::spawn(Arc::clone(self).prune_unused_summaries());
+        tokio::spawn(Arc::clone(self).run_deletion_scans());
         tokio::spawn(Arc::clone(self).run_erasures());
         tokio::spawn(Arc::clone(self).poll_pruner_issues());
         let history = Arc::clone(self);
@@ -259,14 +260,7 @@ impl HistoryAccess {
             }
             PruneAction::GetStatus => PruneReply::Nodes(node.get_status().await?.nodes),
             PruneAction::CountInput(request) => {
-                let target = find_reader(node, request.partition);
-                let count: PageCount =
-                    call_node(node, target, &Request::CountInput(request)).await?;
-                // No snapshot may be due for a long time, whose merge would find them.
-                if let Some(epochs) = count.deletion_epochs {
-                    let command = ErasureCommand::RecordDeletions(epochs);
-                    node.administer(AdminCommand::Erasure(command)).await?;
-                }
+                let count = self.request_page_count(request).await?;
                 PruneReply::InputBytes(count.event_bytes, count.next_cursor)
             }
             PruneAction::GetRebuildReport(generation) => {
@@ -279,12 +273,19 @@ impl HistoryAccess {
         })
     }
 
+    /// Counts one page of the log on a node that stores it.
+    pub(super) async fn request_page_count(
+        &self,
+        request: ReadRequest,
+    ) -> Result<PageCount, ApiError> {
+        let target = find_reader(&self.node, request.partition);
+        call_node(&self.node, target, &Request::CountInput(request)).await
+    }
+
     async fn count_page(&self, request: ReadRequest) -> Result<PageCount, ApiError> {
         let page = (self.node.read_epochs(request).await).map_err(ApiError::from_log_read)?;
-        let is_social = matches!(self.jobs.get_event_format(), EventFormat::Social);
         let find_deletion = |batch: &SavedBatch| {
-            let has_deletions = is_social
-                && batch.kind == BatchKind::Events
+            let has_deletions = batch.kind == BatchKind::Events
                 && EventBatch::new(&batch.payload).is_ok_and(|events| events.has_deletions());
             has_deletions.then(|| DeletionEpochs::new(batch.epoch))
         };

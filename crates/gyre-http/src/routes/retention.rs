@@ -15,6 +15,7 @@ use super::command_fences::{FenceQuery, commit_command};
 use crate::access::AccessGrant;
 use crate::epoch_request::{EpochPath, WaitParameters};
 use crate::extract::{Path, Query};
+use crate::settings::wait_for_condition;
 use crate::{ApiError, CompleteEpoch};
 
 fn describe_retention(view: &ClusterView) -> Json<Retention> {
@@ -22,7 +23,7 @@ fn describe_retention(view: &ClusterView) -> Json<Retention> {
         oldest_epoch: view.oldest_epoch,
         pins: view.pins.iter().copied().collect(),
         first_log_epoch: view.get_first_log_epoch(),
-        first_unerased_epoch: view.get_unerased_epochs().map(|epochs| epochs.first),
+        first_unerased_epoch: view.get_first_unerased_epoch(view.oldest_epoch),
     })
 }
 
@@ -38,7 +39,15 @@ pub(super) async fn list_pins(
         let message = "this node has not reached the metadata group yet";
         ApiError::new(ErrorCode::Unavailable, message)
     })?;
-    Ok(describe_retention(&view))
+    // Until the pruned input is scanned, `first_unerased_epoch` must assume that it has a deletion.
+    let is_scanned = |next: &ClusterView| next.get_first_unscanned_epoch() >= view.oldest_epoch;
+    let scanned_view = wait_for_condition(&server.node, is_scanned).await;
+    let Json(retention) = describe_retention(&view);
+    Ok(Json(Retention {
+        first_unerased_epoch: (scanned_view.as_ref().unwrap_or(&view))
+            .get_first_unerased_epoch(view.oldest_epoch),
+        ..retention
+    }))
 }
 
 /// Keep a complete epoch ready for queries and exempt from pruning.

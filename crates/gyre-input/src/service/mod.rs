@@ -363,12 +363,10 @@ impl Service for LogService {
             ) => {
                 let is_append = matches!(request, LogRequest::Append(_));
                 let action = if let LogRequest::EraseBefore(epoch) = request {
-                    let snapshot = self.view.input_snapshot.unwrap_or_default();
                     let is_finished = self.partitions.erase_before(epoch);
                     Action::Reply(Ok(LogResponse::Erasure(LogErasure {
                         is_finished,
-                        superseded_part_epoch: (self.partitions)
-                            .find_last_superseded_part(snapshot.id, snapshot.last_part_epoch),
+                        snapshot_parts: self.partitions.list_snapshot_parts(),
                         archive_results: match is_finished {
                             true => self.archive_writer.erase_before(
                                 now,

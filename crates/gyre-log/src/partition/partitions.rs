@@ -204,19 +204,13 @@ impl<Ticket> Partitions<Ticket> {
         are_all_pruned && groups.erase_pruned_entries(epoch)
     }
 
-    /// Returns the last epoch in which a local partition has a part of another snapshot than
-    /// `snapshot_id`. Snapshots that start after `last_part_epoch` do not count.
-    pub fn find_last_superseded_part(
-        &self,
-        snapshot_id: u64,
-        last_part_epoch: Epoch,
-    ) -> Option<Epoch> {
+    /// Returns the id of each snapshot in each local partition, and the last epoch with a part of it.
+    pub fn list_snapshot_parts(&self) -> Vec<(u64, Epoch)> {
         let groups = &self.context.groups;
-        (groups
-            .iterate_groups()
-            .filter_map(|partition| groups.get_state(partition)))
-        .filter_map(|state| (state.saved_parts).find_last_other_epoch(snapshot_id, last_part_epoch))
-        .max()
+        (groups.iterate_groups())
+            .filter_map(|partition| groups.get_state(partition))
+            .flat_map(|state| state.saved_parts.iterate_last_epochs())
+            .collect()
     }
 
     /// Returns the archive of each partition that this node leads.

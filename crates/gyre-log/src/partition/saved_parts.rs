@@ -94,19 +94,12 @@ impl SavedParts {
         }
     }
 
-    /// Returns the last epoch with a part of a snapshot other than `snapshot_id`, among those that
-    /// have a part by `last_start_epoch`.
-    pub fn find_last_other_epoch(
-        &self,
-        snapshot_id: u64,
-        last_start_epoch: Epoch,
-    ) -> Option<Epoch> {
-        let snapshots = self.0.iter().filter(|(id, _)| *id != snapshot_id);
-        let last_epochs = snapshots.filter_map(|(_, parts)| {
+    /// Iterates over the id of each snapshot and the last epoch with a part of it.
+    pub fn iterate_last_epochs(&self) -> impl Iterator<Item = (u64, Epoch)> {
+        self.0.iter().filter_map(|(id, parts)| {
             let epochs = parts.values().map(|(_, position)| position.epoch);
-            (epochs.clone().max()).filter(|_| epochs.min() <= Some(last_start_epoch))
-        });
-        last_epochs.max()
+            Some((*id, epochs.max()?))
+        })
     }
 
     /// Returns the position of `request` if it is a saved part. It fails if their payloads differ.
@@ -145,7 +138,7 @@ mod tests {
     #[test]
     fn earlier_snapshot_is_found_after_any_number_of_later_ones() {
         let mut saved_parts = SavedParts::default();
-        // Snapshot N has its parts in the epochs 10 N to 10 N + 2, and snapshot 2 is the committed one.
+        // Snapshot N has its parts in the epochs 10 N to 10 N + 2.
         for snapshot_id in 1..100 {
             for index in 0..3 {
                 let epoch = 10 * snapshot_id + Epoch::from(index);
@@ -153,7 +146,7 @@ mod tests {
                 let part = create_part(snapshot_id, index);
                 saved_parts.record_batch(part.kind, &part.payload, position);
             }
-            let epoch = saved_parts.find_last_other_epoch(2, 22);
+            let epoch = saved_parts.iterate_last_epochs().next().map(|it| it.1);
             match snapshot_id as usize <= TRACKED_SNAPSHOT_COUNT {
                 true => assert_eq!(epoch, Some(12), "after snapshot {snapshot_id}"),
                 false => assert!(epoch >= Some(12), "after snapshot {snapshot_id}"),

@@ -67,7 +67,7 @@ pub struct Retention {
     /// The input of earlier epochs has been replaced by a snapshot.
     pub first_log_epoch: Epoch,
     /// The accounts that were deleted before this epoch are erased. It is absent if all whose deletion
-    /// precedes `first_log_epoch` are.
+    /// precedes `oldest_epoch` are.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_unerased_epoch: Option<Epoch>,
 }

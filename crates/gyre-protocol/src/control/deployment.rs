@@ -48,6 +48,9 @@ pub struct Deployments {
     /// The pruned deletions that are not erased yet. Their erasure needs a deployment.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub erasure: Option<super::PendingErasure>,
+    /// See [`ClusterView::get_first_unscanned_epoch`].
+    #[serde(skip_serializing_if = "crate::tagged::is_default")]
+    pub first_unscanned_epoch: Epoch,
     /// Whether `current` is not the active deployment.
     #[serde(skip)]
     pub is_projection: bool,

@@ -77,8 +77,13 @@ pub struct RetainedSnapshot {
 /// A change of the [`PendingErasure`]. A repeated or delayed one is harmless.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ErasureCommand {
-    /// Adds deletions in pruned input that no snapshot has replaced yet.
-    RecordDeletions(DeletionEpochs),
+    /// Reports a scan of pruned input that no snapshot has replaced yet.
+    RecordDeletions {
+        /// The deletions that it has found.
+        epochs: Option<DeletionEpochs>,
+        /// The next [`ClusterView::get_first_unscanned_epoch`].
+        next_epoch: Epoch,
+    },
     /// Sets `timer_start`, unless it is set.
     StartTimer(u64),
     /// Starts an attempt.
@@ -120,6 +125,30 @@ impl ClusterView {
         start.map_or(0, |start| start.snapshot.next_epoch)
     }
 
+    /// Returns the first epoch whose deletions may be unrecorded. A snapshot records those that it replaces.
+    pub fn get_first_unscanned_epoch(&self) -> Epoch {
+        (self.deployments.first_unscanned_epoch).max(self.get_first_log_epoch())
+    }
+
+    /// Returns the epoch before which all deletions are erased, unless none before `oldest_epoch` can be left.
+    pub fn get_first_unerased_epoch(&self, oldest_epoch: Epoch) -> Option<Epoch> {
+        let unscanned_epoch =
+            Some(self.get_first_unscanned_epoch()).filter(|&epoch| epoch < oldest_epoch);
+        let recorded_epoch = self.get_unerased_epochs().map(|epochs| epochs.first);
+        recorded_epoch.into_iter().chain(unscanned_epoch).min()
+    }
+
+    /// Returns whether the snapshot `id` is known to replace the input of all epochs before `epoch`.
+    ///
+    /// A part does not name the epochs of its snapshot, and one that is written later can replace fewer.
+    pub fn is_covered_by_snapshot(&self, id: u64, epoch: Epoch) -> bool {
+        let other = (self.get_other_computation()).and_then(|other| other.deployment.as_ref());
+        let starts = (self.deployments.current.iter().chain(other)).filter_map(|it| it.start);
+        (starts.map(|start| start.snapshot))
+            .chain(self.input_snapshot)
+            .any(|snapshot| snapshot.id == id && snapshot.next_epoch >= epoch)
+    }
+
     /// Returns whether `max_age` will raise the first stored epoch to `epoch`.
     pub fn will_prune_before(&self, epoch: Epoch) -> bool {
         (self.settings.as_ref()).is_some_and(|settings| settings.get_max_age().is_some())
@@ -151,18 +180,22 @@ impl ClusterView {
         command: &ErasureCommand,
         complete_epoch: Option<Epoch>,
     ) -> Result<(), ControlError> {
-        if let &ErasureCommand::RecordDeletions(epochs) = command {
-            // The commit of a snapshot has recorded the earlier ones, which may be erased by now.
-            let first = epochs.first.max(self.get_first_log_epoch());
-            self.record_deletions(
-                (first <= epochs.last).then_some(DeletionEpochs { first, ..epochs }),
-            );
+        if let ErasureCommand::RecordDeletions { epochs, next_epoch } = *command {
+            // The earlier ones are recorded already, and may be erased by now.
+            let first_epoch = self.get_first_unscanned_epoch();
+            self.record_deletions(epochs.and_then(|epochs| {
+                let first = epochs.first.max(first_epoch);
+                (first <= epochs.last).then_some(DeletionEpochs { first, ..epochs })
+            }));
+            if next_epoch > first_epoch {
+                Arc::make_mut(&mut self.deployments).first_unscanned_epoch = next_epoch;
+            }
         }
         let Some(mut erasure) = self.deployments.erasure else {
             return Ok(());
         };
         match *command {
-            ErasureCommand::RecordDeletions(_) => {}
+            ErasureCommand::RecordDeletions { .. } => {}
             ErasureCommand::StartTimer(time) => _ = erasure.timer_start.get_or_insert(time),
             ErasureCommand::StartAttempt { timer_start, time } => {
                 if erasure.timer_start == Some(timer_start) {

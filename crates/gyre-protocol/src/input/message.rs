@@ -187,8 +187,8 @@ pub enum LogResponse {
 pub struct LogErasure {
     /// Whether the node's files hold none.
     pub is_finished: bool,
-    /// The last epoch with a part of a snapshot that the committed one has superseded.
-    pub superseded_part_epoch: Option<Epoch>,
+    /// The id of each snapshot in each local partition, and the last epoch with a part of it.
+    pub snapshot_parts: Vec<(u64, Epoch)>,
     /// Each partition that the node leads and whose archive holds none, or why they cannot be erased.
     pub archive_results: Vec<(usize, Result<(), String>)>,
 }

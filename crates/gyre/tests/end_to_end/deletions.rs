@@ -281,6 +281,50 @@ fn erasure_fails_while_the_log_holds_an_earlier_snapshot() {
 }
 
 #[test]
+fn erasure_finds_an_earlier_snapshot_if_the_last_one_has_no_parts() {
+    let job = [(
+        "job.toml",
+        "[epochs]\ninterval_ms = 0\n[trending]\nwindow_epochs = 3\n",
+    )];
+    let cluster = Cluster::start_with_files(1, &job, "--job job.toml");
+    let api = cluster.get_api(0);
+    api.send_epoch([json!({"type": "follow", "source": DELETED_ACCOUNT, "target": 1})]);
+    let early_epoch = api.complete_epochs(5);
+    api.send_epoch([json!({"type": "delete_account", "source": DELETED_ACCOUNT})]);
+    let epoch = api.complete_epochs(140);
+    commit_snapshot(&cluster, early_epoch);
+    let error = run_prune(&cluster, &format!("--before-epoch {epoch} --erase")).unwrap_err();
+    assert!(
+        error.contains("the log holds an earlier snapshot in epoch"),
+        "{error}"
+    );
+}
+
+#[test]
+fn pruned_deletion_is_reported_although_the_log_keeps_its_input() {
+    let cluster = start_cluster("");
+    let api = cluster.get_api(0);
+    let pin_path = format!("/v1/pins/{}", api.complete_epochs(2));
+    api.send_with_retries(Method::PUT, &pin_path).expect_json();
+    let epoch = api.send_epoch([json!({"type": "delete_account", "source": DELETED_ACCOUNT})]);
+    api.complete_epoch();
+    let prune_epochs = |before_epoch: u64| {
+        let path = format!("/v1/prune?before_epoch={before_epoch}");
+        api.send_with_retries(Method::POST, &path).expect_json()["first_unerased_epoch"].as_u64()
+    };
+    let wait_for_report = |expected: Option<u64>| {
+        wait_until("first_unerased_epoch", || {
+            let retention = api.get_with_retries("/v1/pins").expect_json();
+            retention["first_unerased_epoch"].as_u64() == expected
+        })
+    };
+    prune_epochs(epoch);
+    wait_for_report(None);
+    assert_eq!(prune_epochs(epoch + 1), Some(epoch));
+    wait_for_report(Some(epoch));
+}
+
+#[test]
 fn erased_account_is_in_no_archived_object() {
     let directory = tempfile::tempdir().unwrap();
     let bucket = Bucket::serve(directory.path().to_owned());

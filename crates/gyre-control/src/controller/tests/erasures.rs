@@ -37,6 +37,13 @@ fn commit_step(model: &mut Model, time: u64) {
     }
 }
 
+fn create_deletion_record(epoch: Epoch) -> ErasureCommand {
+    ErasureCommand::RecordDeletions {
+        epochs: Some(DeletionEpochs::new(epoch)),
+        next_epoch: epoch + 1,
+    }
+}
+
 fn create_request(number: u64) -> DeploymentRequest {
     DeploymentRequest {
         number,
@@ -73,7 +80,7 @@ fn start_attempt(spare_count: u32) -> Model {
     model.view.oldest_epoch = DUE_EPOCH;
     assert_eq!(plan_step(&model, 0), ErasureStep::Idle);
     model.view.oldest_epoch = DUE_EPOCH - 1;
-    let command = ErasureCommand::RecordDeletions(DeletionEpochs::new(DELETION_EPOCH));
+    let command = create_deletion_record(DELETION_EPOCH);
     administer(&mut model, command).unwrap();
     assert_eq!(plan_step(&model, 0), ErasureStep::Idle);
     model.view.oldest_epoch = DUE_EPOCH;
@@ -272,7 +279,7 @@ fn erasure_waits_only_for_the_snapshots_that_preceded_it() {
     assert_eq!(model.view.deployments.erasure, None);
 
     // A former pruner's command arrives late.
-    let command = ErasureCommand::RecordDeletions(DeletionEpochs::new(DELETION_EPOCH));
+    let command = create_deletion_record(DELETION_EPOCH);
     administer(&mut model, command).unwrap();
     assert_eq!(model.view.deployments.erasure, None);
 }
@@ -280,7 +287,7 @@ fn erasure_waits_only_for_the_snapshots_that_preceded_it() {
 #[test]
 fn later_deletion_stays_pending_after_an_erasure() {
     let mut model = start_attempt(0);
-    let command = ErasureCommand::RecordDeletions(DeletionEpochs::new(DUE_EPOCH));
+    let command = create_deletion_record(DUE_EPOCH);
     administer(&mut model, command).unwrap();
     let command = ErasureCommand::RecordErasure {
         first_log_epoch: model.view.get_first_log_epoch(),
@@ -294,4 +301,20 @@ fn later_deletion_stays_pending_after_an_erasure() {
         plan_step(&model, 7),
         ErasureStep::Administer(ErasureCommand::StartTimer(7))
     );
+}
+
+#[test]
+fn unscanned_pruned_input_counts_as_unerased() {
+    let mut model = Model::start(3, 0, 3);
+    assert_eq!(model.view.get_first_unerased_epoch(10), Some(0));
+    let (epochs, next_epoch) = (None, 4);
+    administer(
+        &mut model,
+        ErasureCommand::RecordDeletions { epochs, next_epoch },
+    )
+    .unwrap();
+    assert_eq!(model.view.get_first_unerased_epoch(4), None);
+    assert_eq!(model.view.get_first_unerased_epoch(10), Some(4));
+    administer(&mut model, create_deletion_record(DELETION_EPOCH)).unwrap();
+    assert_eq!(model.view.get_first_unerased_epoch(6), Some(DELETION_EPOCH));
 }
