@@ -102,7 +102,14 @@ pub fn build(
     let resumed_epoch = resumed_scale.map(|resumed| resumed.last_epoch);
     let local_activity = seed_activity::build(dataflow, graph, settings, resumed_epoch);
     let activity = local_activity.all_reduce(SeedActivity::merge);
-    let plans = units::build(&graph.totals, &activity, settings, resumed_scale);
+    let results = Rc::new(RefCell::new(RankResults::new(top_k)));
+    let plans = units::build(
+        &graph.totals,
+        &activity,
+        settings,
+        resumed_scale,
+        results.clone(),
+    );
     let trigger = graph.changes.map(drop).concat(&local_activity.map(drop));
     let region = dataflow.new_region(REGION_NAME);
     let placement = Placement::new(dataflow, &region);
@@ -120,7 +127,7 @@ pub fn build(
         placement,
         settings,
     );
-    let (results, summaries) = sum::build(dataflow, &graph.graph, &plans, &reports, top_k);
+    let summaries = sum::build(dataflow, &graph.graph, &plans, &reports, &results);
     RankOutput {
         results,
         units_per_seed: plans.map(|plan| plan.units.current),

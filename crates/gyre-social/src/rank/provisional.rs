@@ -168,11 +168,20 @@ fn list_top_accounts(
 }
 
 impl RankResults {
-    /// Returns the first epoch in flight that has reported only shadows. It may promote one, and the
-    /// changes of later epochs then do not apply to the finished ranks.
-    fn find_promoting_epoch(&self) -> Epoch {
-        let mut epochs = self.shadows.pending_epochs.keys().map(|key| key.0);
-        (epochs.find(|epoch| !self.pending_epochs.contains_key(epoch))).unwrap_or(Epoch::MAX)
+    /// Returns the first epoch in flight whose changes do not apply to the ranks known so far, because
+    /// an earlier epoch has not reported one of its iterations.
+    ///
+    /// The report of a large iteration overtakes those of small ones, and an epoch that promotes a
+    /// shadow reports none.
+    fn find_overtaking_epoch(&self) -> Epoch {
+        let mut previous: Option<&PendingEpoch> = None;
+        for (&epoch, pending) in &self.pending_epochs {
+            if !pending.is_planned || previous.is_some_and(|it| !it.covers_iterations_of(pending)) {
+                return epoch;
+            }
+            previous = Some(pending);
+        }
+        Epoch::MAX
     }
 
     /// Estimates the `rank_units` of the account at `index`, or of an unknown account.
@@ -181,7 +190,7 @@ impl RankResults {
         let mut value = finished;
         let pending = self
             .pending_epochs
-            .range(..self.find_promoting_epoch())
+            .range(..self.find_overtaking_epoch())
             .filter_map(|(&epoch, pending)| {
                 let difference = index.map_or(0, |index| sum_changes_at(&pending.lists, index));
                 value = value.wrapping_add_signed(difference);
@@ -227,11 +236,10 @@ impl RankResults {
     /// Estimates this worker's total and top ranks, among the accounts that were near the top or
     /// have gained much, or among all if too few of those remain there. The digests are 0.
     pub fn estimate_summary(&mut self, graph: &Graph) -> Estimates<RankSummary> {
-        let end_epoch = self.find_promoting_epoch();
+        let end_epoch = self.find_overtaking_epoch();
         self.update_samples(end_epoch);
         let (finished, pending_epochs) = (&self.finished, &self.pending_epochs);
         let (candidates, mut total) = (&finished.top_candidates, finished.total_rank_units);
-        // A sum is negative while a loss has been reported before its gain.
         let mut ranks: HashMap<u32, i64> = (self.sampled_accounts.indexes.iter())
             // A report can precede its epoch on a worker that is catching up.
             .filter(|&&index| (index as usize) < graph.index_count())
@@ -273,6 +281,47 @@ impl RankResults {
         Estimates {
             pending: pending.collect(),
             finished: summarize(finished.total_rank_units, candidates.list_top_candidates()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rank::changes::ChangeEncoder;
+    use crate::rank::messages::MassReport;
+
+    #[test]
+    fn epoch_has_no_estimate_until_the_previous_one_has_reported_its_iterations() {
+        let mut results = RankResults::new(1);
+        [1, 3]
+            .into_iter()
+            .for_each(|epoch| results.record_plan(epoch));
+        for (epoch, iterations, difference, expected_estimates) in [
+            (3, 0..2, -5, &[][..]),
+            (1, 0..4, 5, &[(1, 5), (3, 0)]),
+            (3, 8..9, -2, &[(1, 5)]),
+            (1, 8..12, 2, &[(1, 7), (3, 0)]),
+            // This worker has not planned the epochs after 3.
+            (5, 0..1, -1, &[(1, 7), (3, 0)]),
+        ] {
+            let mut encoder = ChangeEncoder::default();
+            encoder.extend([Change {
+                index: 0,
+                difference,
+            }]);
+            let report = MassReport {
+                base_worker: 0,
+                shadow_slot: None,
+                iterations,
+                lists: vec![encoder.take_list()],
+            };
+            results.add_report(epoch, &report);
+            let estimates = results.estimate_account(Some(0)).pending.into_iter();
+            assert_eq!(
+                Vec::from_iter(estimates.map(|it| (it.epoch, it.value))),
+                expected_estimates
+            );
         }
     }
 }

@@ -56,6 +56,8 @@ impl RankSummary {
 /// An epoch that has entered the loop and not left it.
 #[derive(Debug, Default)]
 pub(super) struct PendingEpoch {
+    /// Whether this worker has planned the epoch, and therefore knows all earlier ones in flight.
+    pub is_planned: bool,
     /// The number of leading iterations that have been reported.
     reported_count: u32,
     /// The start and the end of each reported range of iterations that follows an unreported one.
@@ -71,6 +73,21 @@ impl PendingEpoch {
     /// Returns the last iteration through which `lists` lacks none, since groups report independently.
     pub fn get_reported_iteration(&self) -> Option<u32> {
         self.reported_count.checked_sub(1)
+    }
+
+    /// Returns whether every iteration in the `lists` of `other` is in those of `self`.
+    pub fn covers_iterations_of(&self, other: &Self) -> bool {
+        let is_reported = |iteration: u32| {
+            let early_report = self.early_reports.range(..=iteration).next_back();
+            iteration < early_report.map_or(self.reported_count, |(_, &end)| end)
+        };
+        let early_iterations = other
+            .early_reports
+            .iter()
+            .flat_map(|(&start, &end)| start..end);
+        (0..other.reported_count)
+            .chain(early_iterations)
+            .all(is_reported)
     }
 
     fn add_report(&mut self, report: &MassReport, sums: &mut ChangeSums) {
@@ -212,6 +229,11 @@ impl RankResults {
         for changes in self.history.iterate_after(epoch) {
             changes.add_multiple(-1, start_index, ranks);
         }
+    }
+
+    /// Records that `epoch` will have reports. The calls must be in order of `epoch`.
+    pub(super) fn record_plan(&mut self, epoch: Epoch) {
+        self.pending_epochs.entry(epoch).or_default().is_planned = true;
     }
 
     /// Adds `report` to the changes of `epoch`, which is in flight.

@@ -13,15 +13,14 @@ use super::plan::RankPlan;
 use super::{RankResults, RankSummary};
 use crate::graph::SharedGraph;
 
-/// Returns the ranks that `reports` maintain, and each worker's part of their summary.
+/// Maintains `results` from `reports`, and returns each worker's part of their summary.
 pub(super) fn build(
     dataflow: &Dataflow,
     graph: &SharedGraph,
     plans: &Stream<RankPlan>,
     reports: &Stream<MassReport>,
-    top_k: usize,
-) -> (Rc<RefCell<RankResults>>, Stream<RankSummary>) {
-    let results = Rc::new(RefCell::new(RankResults::new(top_k)));
+    results: &Rc<RefCell<RankResults>>,
+) -> Stream<RankSummary> {
     let inspected_results = results.clone();
     // The order of arrival does not affect the sums, and provisional results need the reports early.
     let route = Route::nested(|report: &MassReport| report.base_worker).inspect_arrivals(
@@ -39,7 +38,7 @@ pub(super) fn build(
         graph: graph.clone(),
         results: results.clone(),
     });
-    (results, summaries)
+    summaries
 }
 
 struct Sum {

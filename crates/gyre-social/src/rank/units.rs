@@ -4,10 +4,14 @@
 //! *rescale*, which changes every mass. The proportional rule has a fixed band, and multiplies the seed
 //! scale by the graph's size. The stepwise rule multiplies the band instead.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use gyre_dataflow::{Context, Epoch, Stream};
 use gyre_model::{RankScale, RankSettings};
 use serde::{Deserialize, Serialize};
 
+use super::RankResults;
 use super::plan::{Planner, RankPlan};
 use super::seed_activity::SeedActivity;
 use crate::graph::GraphTotals;
@@ -99,6 +103,7 @@ pub(super) fn build(
     activity: &Stream<SeedActivity>,
     settings: RankSettings,
     resumed_scale: Option<ResumedScale>,
+    results: Rc<RefCell<RankResults>>,
 ) -> Stream<RankPlan> {
     let mut builder = totals.scope().new_operator("rank.epoch_totals");
     let (totals, activity) = (builder.new_input(totals), builder.new_input(activity));
@@ -134,6 +139,7 @@ pub(super) fn build(
                 is_rescale: seed_scale != state.seed_scale,
             };
             (state.totals, state.seed_scale) = (totals, seed_scale);
+            results.borrow_mut().record_plan(epoch);
             state.planner.plan_epoch(epoch, units, &activity)
         },
     )

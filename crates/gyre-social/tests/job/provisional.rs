@@ -1,6 +1,7 @@
 //! Estimates and progress of the epochs in flight.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZero;
 
 use futures::executor::block_on;
 use gyre_dataflow::{Grid, WorkerLayout};
@@ -159,4 +160,95 @@ fn last_estimate_lists_the_top_accounts_after_their_ranks_fall() {
         Vec::from_iter(accounts[..10].iter().map(|row| row.account)),
         "the last estimate omits top accounts"
     );
+}
+
+/// A large iteration is reported at once, and so can overtake the small one of an earlier epoch.
+#[test]
+fn estimate_never_has_a_loss_without_the_earlier_gain() {
+    const SMALL_SEED: u64 = 1000;
+    const UNITS_PER_SEED: u64 = 1 << 40;
+    let mut settings = JobSettings::default();
+    (settings.rank.units_per_seed, settings.rank.iterations) = (Some(UNITS_PER_SEED), 8);
+    let layout = WorkerLayout::from(Grid::new(&[2])).with_region("rank", 1, 2);
+    let mut estimate_count = 0;
+    for schedule_seed in 90..100 {
+        let part_bytes = NonZero::new(512);
+        let mut fixture =
+            Fixture::with_part_bytes(&settings, layout.clone(), schedule_seed, part_bytes);
+        let edges =
+            (1..100).flat_map(|target| [follow(0, target), follow(target, target % 99 + 1)]);
+        fixture.push_epoch(&Vec::from_iter(edges));
+        fixture.complete_and_assert_summaries();
+        let removal = Event::RemoveSeed { source: SMALL_SEED };
+        for large_event in [add_seed(0), Event::RemoveSeed { source: 0 }]
+            .into_iter()
+            .cycle()
+            .take(8)
+        {
+            fixture.push_epoch(&[add_seed(SMALL_SEED)]);
+            fixture.push_epoch(&[removal.clone(), large_event]);
+        }
+        while fixture.cluster.run_actions(1) {
+            let reply = block_on(fixture.reader().get_provisional_account(SMALL_SEED)).unwrap();
+            for result in reply.results {
+                if let ProvisionalAccountValue::Rank { rank_units } = result.value {
+                    assert_eq!(rank_units, result.epoch % 2 * UNITS_PER_SEED, "{result:?}");
+                    estimate_count += 1;
+                }
+            }
+        }
+        fixture.complete_and_assert_summaries();
+    }
+    assert!(estimate_count > 0);
+}
+
+/// Runs the pushed epochs, and returns the name and size of each community in each estimate.
+fn collect_community_estimates(fixture: &mut Fixture) -> Vec<Vec<(u64, u64)>> {
+    let mut estimates = Vec::new();
+    while fixture.cluster.run_single_step() {
+        let reply = block_on(fixture.reader().get_provisional()).unwrap();
+        for result in reply.results {
+            if let ProvisionalResult::Communities { top_communities } = result.value {
+                let rows = top_communities.iter().map(|row| (row.community, row.size));
+                estimates.push(rows.collect());
+            }
+        }
+    }
+    fixture.complete_and_assert_summaries();
+    assert!(!estimates.is_empty());
+    estimates
+}
+
+#[test]
+fn estimated_community_keeps_its_size_when_its_members_move_to_an_earlier_stage() {
+    const ACCOUNT_COUNT: u64 = 5000;
+    let mut fixture = Fixture::new(&JobSettings::default(), &[2], 5);
+    let tree = (1..ACCOUNT_COUNT).map(|source| follow(source, source / 40));
+    fixture.push_epoch(&Vec::from_iter(tree));
+    fixture.complete_and_assert_summaries();
+    for hub in 0..3 {
+        let sources = 0..ACCOUNT_COUNT;
+        fixture.push_epoch(&Vec::from_iter(sources.map(|source| follow(source, hub))));
+        for estimate in collect_community_estimates(&mut fixture) {
+            assert_eq!(estimate[0], (0, ACCOUNT_COUNT));
+        }
+    }
+}
+
+#[test]
+fn estimates_after_a_restore_omit_no_community() {
+    let mut fixture = Fixture::new(&JobSettings::default(), &[2], 5);
+    fixture.cluster.set_checkpoint_interval(1);
+    let large_star = (1..3000).map(|source| follow(source, 0));
+    fixture.push_epoch(&Vec::from_iter(large_star.chain([follow(9001, 9000)])));
+    fixture.push_epoch(&[]);
+    fixture.complete_and_assert_summaries();
+    (0..2).for_each(|worker| fixture.cluster.fail_worker(worker));
+    for source in 3000..3002 {
+        fixture.push_epoch(&[follow(source, 0)]);
+        for estimate in collect_community_estimates(&mut fixture) {
+            let is_whole = matches!(estimate[..], [(0, size), (9000, 2)] if size >= source);
+            assert!(is_whole, "{estimate:?}");
+        }
+    }
 }

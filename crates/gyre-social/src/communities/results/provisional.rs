@@ -1,8 +1,9 @@
 //! Estimates of the communities of the epochs in flight.
 //!
-//! An estimate is the newest finished result, with each core's members taken from the stages that
-//! the epoch has finished and, for the other stages, from the last epoch that finished them.
+//! An estimate is the newest finished result, in which each core's community is at least the members
+//! that the epoch has found so far. The two are never added, because an account can be in both.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use gyre_dataflow::Epoch;
@@ -33,10 +34,8 @@ struct EpochProgress {
 pub(in crate::communities) struct Progress {
     /// Only the epochs that changed an edge.
     epochs: BTreeMap<Epoch, EpochProgress>,
-    /// The stages of the newest retired epoch that changed an edge.
-    retired_stages: Vec<(u8, Aggregate)>,
-    /// The largest communities of the newest summary.
-    top_communities: Vec<CommunitySize>,
+    /// The largest communities of the newest summary. `None` after a restore, until the next summary.
+    top_communities: Option<Vec<CommunitySize>>,
 }
 
 impl Progress {
@@ -55,39 +54,40 @@ impl Progress {
     }
 
     pub(super) fn record_summary(&mut self, epoch: Epoch, top_communities: &[CommunitySize]) {
-        top_communities.clone_into(&mut self.top_communities);
+        self.top_communities = Some(top_communities.to_vec());
         if let Some(progress) = self.epochs.get_mut(&epoch) {
             progress.top_communities = Some(top_communities.to_vec());
         }
     }
 
     pub(super) fn retire_epoch(&mut self, epoch: Epoch) {
-        if let Some(progress) = self.epochs.remove(&epoch) {
-            self.retired_stages = progress.stages;
-        }
+        self.epochs.remove(&epoch);
     }
 
-    /// Returns the estimated `top_k` largest communities of each epoch.
+    /// Returns the estimated `top_k` largest communities of each epoch, unless a restore has left
+    /// the previous ones unknown.
     pub fn estimate_top_communities(
         &self,
         state: &ResultState,
         top_k: usize,
     ) -> Vec<Labeled<Vec<CommunitySize>>> {
-        self.label_estimates(|_, progress, cores| {
+        if self.top_communities.is_none() && state.newest_epoch.is_some() {
+            return Vec::new();
+        }
+        self.label_estimates(state, |_, progress, estimates| {
             if let Some(top_communities) = &progress.top_communities {
                 return top_communities.clone();
             }
-            let estimates = state.cores.estimate_communities(cores);
             let replaced_names = state
                 .cores
                 .get_newest()
                 .map(|members| members.smallest_account);
-            let mut communities = self.top_communities.clone();
+            let mut communities = self.top_communities.clone().unwrap_or_default();
             communities.retain(|row| !replaced_names.contains(&Some(row.community)));
-            for estimate in estimates.into_iter().filter_map(Aggregate::to_community) {
-                communities.retain(|it| it.community != estimate.community);
-                communities.push(estimate);
-            }
+            communities.extend(estimates.iter().filter_map(|it| it.to_community()));
+            // A new core can be a part of a known community.
+            communities.sort_unstable_by_key(|row| (row.community, Reverse(row.size)));
+            communities.dedup_by_key(|row| row.community);
             retain_largest(&mut communities, top_k);
             communities
         })
@@ -99,16 +99,14 @@ impl Progress {
         state: &ResultState,
         account: AccountId,
     ) -> Vec<Labeled<AccountId>> {
-        self.label_estimates(|epoch, _, cores| match state.newest_epoch {
+        self.label_estimates(state, |epoch, _, estimates| match state.newest_epoch {
             None => account,
             Some(newest_epoch) if epoch <= newest_epoch => state.get_community(account, epoch),
             Some(newest_epoch) => {
                 let group = state.get_group(account, newest_epoch);
                 let name = match state.clusters.find_root_group(group, newest_epoch) {
                     Some(RootGroup::Named(name)) => Some(name),
-                    Some(RootGroup::Core(core)) => {
-                        state.cores.estimate_communities(cores)[core].smallest_account
-                    }
+                    Some(RootGroup::Core(core)) => estimates[core].smallest_account,
                     None => None,
                 };
                 name.map_or(account, |name| name.min(account))
@@ -116,27 +114,34 @@ impl Progress {
         })
     }
 
-    /// Calls `estimate(epoch, progress, estimated_cores)` for each epoch in flight.
+    /// Calls `estimate(epoch, progress, community_of_each_core)` for each epoch in flight.
     fn label_estimates<T>(
         &self,
+        state: &ResultState,
         estimate: impl Fn(Epoch, &EpochProgress, &CoreMembers) -> T,
     ) -> Vec<Labeled<T>> {
-        let mut stages = self.retired_stages.clone();
+        let mut communities = *state.cores.get_newest();
+        let attachments = state.cores.estimate_communities(&CoreMembers::default());
         let label = |(&epoch, progress): (&Epoch, &EpochProgress)| {
-            let replaced_count = if progress.has_finished_cores {
-                usize::MAX
-            } else {
-                progress.stages.len()
-            };
-            stages.splice(
-                ..replaced_count.min(stages.len()),
-                progress.stages.iter().copied(),
-            );
-            let cores = sum_core_members(&stages);
+            if progress.top_communities.is_none() {
+                let found = (state.cores).estimate_communities(&sum_core_members(&progress.stages));
+                for (core, community) in communities.iter_mut().enumerate() {
+                    // The accounts that were attached to a core may have become its members.
+                    let member_count = found[core].size - attachments[core].size;
+                    let bound = match progress.has_finished_cores {
+                        true => found[core],
+                        false => found[core].merge(*community),
+                    };
+                    *community = Aggregate {
+                        size: community.size.clamp(member_count, bound.size),
+                        ..bound
+                    };
+                }
+            }
             // The contraction counts as one iteration after the stages.
             let iteration =
                 progress.stages.len() as u32 - u32::from(progress.top_communities.is_none());
-            (epoch, iteration, estimate(epoch, progress, &cores))
+            (epoch, iteration, estimate(epoch, progress, &communities))
         };
         self.epochs.iter().map(label).collect()
     }
