@@ -91,7 +91,16 @@ def test_events_are_filtered_by_account(client: gyre.Client) -> None:
     ]
 
 
+def test_account_search_skips_heartbeats(proxy: FaultProxy) -> None:
+    event = b'{"epoch":1,"partition":0,"offset":0,"type":"follow","source":"4","target":"5"}'
+    with gyre.Client(proxy.url) as client:
+        proxy.faults.append((200, b"\n\n" + event + b'\n\n{"end":true}\n'))
+        assert [saved.event for saved in client.iter_events(0, 3, account=4)] == [Follow(4, 5)]
+
+
 def test_incomplete_epoch_raises(client: gyre.Client) -> None:
+    with pytest.raises(gyre.ApiError, match="epoch_not_complete"):
+        list(client.iter_events(0, 4))
     with pytest.raises(gyre.ApiError, match="epoch_not_complete"):
         client.get_snapshot(4)
     with pytest.raises(TimeoutError, match="epoch 4"):

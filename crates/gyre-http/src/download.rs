@@ -127,6 +127,15 @@ pub(crate) fn append_end_line(chunks: Chunks, has_end_line: bool) -> Chunks {
     chunks.chain(stream::iter(end_line)).boxed()
 }
 
+/// Adds an empty line to `chunks`, each of which holds whole lines, whenever they are silent for a second.
+pub(crate) fn insert_heartbeats(chunks: Chunks) -> Chunks {
+    let read_chunk = |mut chunks: Chunks| async {
+        let chunk = timeout(Duration::from_secs(1), chunks.next()).await;
+        Some((chunk.unwrap_or_else(|_| Some(Ok(b"\n".to_vec())))?, chunks))
+    };
+    stream::unfold(chunks, read_chunk).boxed()
+}
+
 pub(crate) fn format_json_lines(rows: impl IntoIterator<Item = impl Serialize>) -> Vec<u8> {
     let mut chunk = Vec::new();
     for row in rows {
@@ -142,6 +151,14 @@ mod tests {
     use tokio::time::sleep;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn heartbeats_fill_the_gaps_between_chunks() {
+        let chunks = stream::iter([2500, 500])
+            .then(|delay_ms| sleep(Duration::from_millis(delay_ms)).map(|()| Ok(b"{}\n".to_vec())));
+        let body = insert_heartbeats(chunks.boxed()).try_concat().await;
+        assert_eq!(body.unwrap(), b"\n\n{}\n{}\n");
+    }
 
     #[tokio::test(start_paused = true)]
     async fn canceled_download_keeps_its_permit_until_its_read_has_ended() {

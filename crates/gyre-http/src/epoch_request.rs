@@ -1,5 +1,6 @@
 //! Resolves the epoch that a request names.
 
+use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -70,7 +71,8 @@ where
 impl EpochRequest {
     /// Returns the result of the cheap query `read` for the summary of the epoch.
     ///
-    /// `latest` is usually the last announced epoch, so that is read while a quorum confirms it.
+    /// `latest` is usually the last announced epoch, and a recent epoch is usually not pruned, so
+    /// either is read while a quorum confirms that.
     pub async fn read_epoch<T, Reply>(
         self,
         read: impl Fn(EncodedSummary) -> Reply,
@@ -78,6 +80,11 @@ impl EpochRequest {
     where
         Reply: Future<Output = Result<T, ApiError>>,
     {
+        if let Ok(epoch) = self.path.epoch.parse()
+            && let Some(predicted) = self.epochs.find_cached_summary(epoch)
+        {
+            return read_speculatively(predicted, pending(), self.resolve_summary(), read).await;
+        }
         match self
             .epochs
             .predict_latest()
@@ -117,27 +124,21 @@ impl EpochRequest {
     async fn resolve_epoch(&self, epoch: Option<Epoch>) -> Result<EncodedSummary, ApiError> {
         let (epochs, options) = (&self.epochs, &self.options);
         let awaited_epoch = epoch.unwrap_or(0);
-        let is_announced = || {
-            epochs
-                .get_last_announced()
-                .is_some_and(|last| last.epoch >= awaited_epoch)
-        };
         if options.wait_ms > 0 {
             let wait = Duration::from_millis(options.wait_ms.min(MAX_WAIT_MS));
             _ = timeout(wait, epochs.wait_until_announced(awaited_epoch)).await;
         }
+        // Only the metadata group can prove that an epoch is incomplete, or not pruned.
+        let latest = epochs.get_latest(options.allow_stale).await?;
         let Some(epoch) = epoch else {
-            return epochs.get_latest(options.allow_stale).await;
+            return Ok(latest);
         };
-        // Only the metadata group can prove that an epoch is incomplete.
-        if !is_announced() {
-            let latest_epoch = epochs.get_latest(options.allow_stale).await?.epoch;
-            if latest_epoch < epoch {
-                let message = format!(
-                    "epoch {epoch} is not complete: complete_epoch is {latest_epoch}; retry, or pass wait_ms"
-                );
-                return Err(ApiError::new(ErrorCode::EpochNotComplete, message));
-            }
+        if latest.epoch < epoch {
+            let message = format!(
+                "epoch {epoch} is not complete: complete_epoch is {}; retry, or pass wait_ms",
+                latest.epoch
+            );
+            return Err(ApiError::new(ErrorCode::EpochNotComplete, message));
         }
         epochs.get_summary(epoch).await
     }

@@ -151,9 +151,7 @@ impl EpochTracker {
     /// Unless `allow_stale` is set, the epoch is at least the last one that any node has announced.
     pub async fn get_latest(&self, allow_stale: bool) -> Result<EncodedSummary, ApiError> {
         let latest = self.node.get_latest(allow_stale).await?;
-        latest.ok_or_else(|| {
-            ApiError::new(ErrorCode::EpochNotComplete, "epoch 0 is not complete yet")
-        })
+        latest.ok_or_else(create_no_epoch_error)
     }
 
     /// Returns the summary of the last epoch up to `latest` that was sealed by `time`.
@@ -234,6 +232,12 @@ impl EpochTracker {
         })
     }
 
+    /// Returns the summary of `epoch` if it is recent and not known to be pruned.
+    pub(crate) fn find_cached_summary(&self, epoch: Epoch) -> Option<EncodedSummary> {
+        self.check_retained(epoch).ok()?;
+        self.get_cached_summaries(epoch, epoch, 1)?.pop()
+    }
+
     fn get_cached_summaries(
         &self,
         from: Epoch,
@@ -253,6 +257,10 @@ impl EpochTracker {
                 .collect(),
         )
     }
+}
+
+pub(crate) fn create_no_epoch_error() -> ApiError {
+    ApiError::new(ErrorCode::EpochNotComplete, "epoch 0 is not complete yet")
 }
 
 async fn follow_announcements(

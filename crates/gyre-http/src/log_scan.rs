@@ -13,6 +13,7 @@ use gyre_protocol::input::{BatchKind, ReadRequest, SavedBatch};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::connection::HeldBytes;
+use crate::epochs::create_no_epoch_error;
 use crate::limited_work::run_with_permit;
 use crate::{ApiError, JobContext, ReplyBudget};
 
@@ -280,24 +281,33 @@ impl<Source: PageSource> LogScan<Source> {
     }
 }
 
-/// Returns the requested epochs that every partition has sealed, so that none is read in part.
+/// Returns the requested epochs. Fails unless every partition has sealed them, so that none is
+/// omitted or read in part.
 pub(crate) async fn resolve_epochs(
     JobContext { node, epochs, .. }: &JobContext,
     from_epoch: Option<Epoch>,
     to_epoch: Option<Epoch>,
     allow_stale: bool,
 ) -> Result<RangeInclusive<Epoch>, ApiError> {
+    // The quorum also confirms that this node knows which epochs are pruned.
+    let complete_epoch = node
+        .get_latest(allow_stale)
+        .await?
+        .map(|summary| summary.epoch);
     let from_epoch = from_epoch.unwrap_or_else(|| epochs.get_default_start(to_epoch));
     epochs.check_retained(from_epoch)?;
-    let announced_epoch = epochs.get_last_announced().map(|summary| summary.epoch);
-    let to_epoch = match to_epoch {
-        None => epochs.get_latest(allow_stale).await?.epoch,
-        Some(epoch) if to_epoch <= announced_epoch => epoch,
-        Some(epoch) => match (node.count_sealed_epochs().await).map_err(ApiError::from_log_read)? {
-            0 => return Ok(RangeInclusive::new(1, 0)),
-            sealed_count => epoch.min(sealed_count - 1),
-        },
-    };
+    let to_epoch = to_epoch
+        .or(complete_epoch)
+        .ok_or_else(create_no_epoch_error)?;
+    if Some(to_epoch) > complete_epoch {
+        let open_epoch = (node.count_sealed_epochs().await).map_err(ApiError::from_log_read)?;
+        if to_epoch >= open_epoch {
+            let message = format!(
+                "to_epoch {to_epoch} is not sealed: open_epoch is {open_epoch}; wait for that epoch, or omit to_epoch"
+            );
+            return Err(ApiError::new(ErrorCode::EpochNotComplete, message));
+        }
+    }
     // The epochs after a pinned one may be pruned.
     (from_epoch..=to_epoch.min(epochs.get_oldest_epoch()))
         .try_for_each(|epoch| epochs.check_retained(epoch))?;

@@ -97,7 +97,9 @@ def _iter_until_end_line(response: httpx.Response, subject: str) -> Generator[by
     for line in iter_lines(response):
         if line == b'{"end":true}':
             return
-        yield line
+        # An empty line is a heartbeat.
+        if line:
+            yield line
     raise TransientError(f"the {subject} lack their last line")
 
 
@@ -108,7 +110,9 @@ def _read_changes(response: httpx.Response) -> list[Change]:
 def stream_events(
     transport: Transport, parameters: Parameters
 ) -> Generator[SavedEvent, None, None]:
-    """Yields the saved events that `parameters` select, which must include `to_epoch`."""
+    """Yields the saved events that `parameters` select, or none if their `to_epoch` is `None`."""
+    if parameters["to_epoch"] is None:
+        return
     attempts = Attempts(transport)
     parameters = {**parameters, "end_line": "true"}
     # A retry starts at the last event's epoch and skips the events already yielded from it.

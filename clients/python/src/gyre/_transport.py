@@ -137,14 +137,18 @@ class _HistoryPin:
     def __init__(self) -> None:
         self._expected_id: str | None = None
 
-    def check_response(self, response: httpx.Response) -> None:
-        """Raises if `response` has another id. Errors of proxies and starting nodes have none."""
+    def check_response(self, response: httpx.Response, is_required: bool) -> None:
+        """Raises if `response` has another id and the first one `is_required`.
+
+        Errors of proxies and starting nodes have no id.
+        """
         actual_id = response.headers.get("Gyre-History-Id")
         self._expected_id = self._expected_id or actual_id
-        if actual_id not in (None, self._expected_id):
+        if is_required and actual_id not in (None, self._expected_id):
             raise HistoryChangedError(
                 f"the cluster was restored or replaced: its history id is {actual_id}, and "
-                f"earlier replies had {self._expected_id}; discard their results and read again"
+                f"earlier replies had {self._expected_id}; discard their results, and read again "
+                "with a new Client"
             )
 
 
@@ -165,7 +169,9 @@ class Transport:
             raise ValueError(f"urls must be one or more http:// or https:// URLs, got {urls!r}")
         self.urls = [url.rstrip("/") for url in urls]
         self.node_selection = _NodeSelection()
-        self.history_pin: _HistoryPin | None = None
+        # Copies share the pin, so that a producer's receipts are of the history of later reads.
+        self.history_pin = _HistoryPin()
+        self.requires_history = False
         self.request_timeout = request_timeout
         self.retry_timeout = retry_timeout
         self._token = token
@@ -189,9 +195,9 @@ class Transport:
         return transport
 
     def pin_history(self) -> "Transport":
-        """Returns a view of this transport that accepts only the history of its first reply."""
+        """Returns a view that accepts only the history of the first reply to any copy."""
         transport = copy.copy(self)
-        transport.history_pin = _HistoryPin()
+        transport.requires_history = True
         return transport
 
     def close(self) -> None:
@@ -308,8 +314,9 @@ class Attempts:
                     extensions={"trace": monitor.record_trace_event},
                 ) as response,
             ):
-                if self._transport.history_pin:
-                    self._transport.history_pin.check_response(response)
+                self._transport.history_pin.check_response(
+                    response, self._transport.requires_history
+                )
                 if response.status_code == httpx.codes.OK:
                     yield response
                     return

@@ -44,6 +44,8 @@ class _Estimates(msgspec.Struct):
 class Client:
     """A thread-safe connection to a cluster. Requests leave a failed node for a healthy one.
 
+    All of its results are of one history: after a restore, each read raises `HistoryChangedError`.
+
     Args:
         urls: The nodes, as a list or comma-separated. Defaults to `GYRE_URL`, then to `gyre up`.
         token: The bearer token. Defaults to `GYRE_TOKEN`.
@@ -220,7 +222,9 @@ class Client:
             "provisional": provisional,
         }
         transport = self._transport.pin_history()
-        first_epoch = self._get_latest_epoch(transport) if from_epoch is None else from_epoch
+        first_epoch = (
+            (self._find_latest_epoch(transport) or 0) if from_epoch is None else from_epoch
+        )
         return stream_results(transport, first_epoch, parameters, Summary)
 
     def subscribe_changes(
@@ -238,7 +242,9 @@ class Client:
             min_rank_change: Include the ranks that change by at least this many units in an epoch.
         """
         transport = self._transport.pin_history()
-        first_epoch = self._get_latest_epoch(transport) if from_epoch is None else from_epoch
+        first_epoch = (
+            (self._find_latest_epoch(transport) or 0) if from_epoch is None else from_epoch
+        )
         return stream_changes(transport, first_epoch, _select_changes(results, min_rank_change))
 
     def get_changes(
@@ -246,7 +252,8 @@ class Client:
     ) -> list[Change]:
         """Returns the changes of the complete `epoch`, selected as in `subscribe_changes`."""
         selection = _select_changes(results, min_rank_change)
-        return download_changes(self._transport, validate_id("epoch", epoch), selection)
+        transport = self._transport.pin_history()
+        return download_changes(transport, validate_id("epoch", epoch), selection)
 
     def iter_events(
         self,
@@ -258,32 +265,34 @@ class Client:
         """Yields the saved events in the order of application, once each, across node failures.
 
         The bounds are inclusive, and default to the oldest and the latest complete epoch.
+        An unsealed `to_epoch` raises `ApiError`, so call `wait_for_epoch` first for a receipt's.
         `account` selects the events with that source or target.
         """
         transport = self._transport.pin_history()
         parameters = {
             "from_epoch": from_epoch,
-            "to_epoch": self._get_latest_epoch(transport) if to_epoch is None else to_epoch,
+            "to_epoch": self._find_latest_epoch(transport) if to_epoch is None else to_epoch,
             "account": None if account is None else validate_id("account", account),
+            "heartbeats": None if account is None else True,
         }
         return stream_events(transport, parameters)
 
     def get_estimates(self) -> list[Estimate]:
         """Returns the provisional results of the epochs in flight, and none for an idle job."""
-        return self._transport.request("provisional", _Estimates).results
+        return self._transport.pin_history().request("provisional", _Estimates).results
 
     def get_status(self) -> Status:
         """Returns the state of the cluster."""
         return self._transport.request("status", Status)
 
-    def _get_latest_epoch(self, transport: Transport) -> int:
-        """Returns 0 during the initial load."""
+    def _find_latest_epoch(self, transport: Transport) -> int | None:
+        """Returns `None` during the initial load."""
         try:
             return transport.request("epochs/latest", _EpochReply).epoch
         except ApiError as error:
             if error.code != "epoch_not_complete":
                 raise
-            return 0
+            return None
 
 
 def _join_ids(name: str, ids: Iterable[int]) -> str | None:

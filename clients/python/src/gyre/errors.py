@@ -18,7 +18,7 @@ class ApiError(GyreError):
 
 
 class HistoryChangedError(GyreError):
-    """The cluster was restored or replaced during a read, so its epochs may have other results."""
+    """The cluster was restored or replaced since the client's first reply. Create a new client."""
 
 
 class UnavailableError(GyreError):

@@ -116,18 +116,20 @@ pub(crate) async fn enforce_revocations(
     if !grant.is_revocable() {
         return Ok(next.run(request).await);
     }
-    let response = match get_confirmation(request.method(), route.as_str(), request.uri()) {
-        Confirmation::InHandler => return Ok(next.run(request).await),
-        Confirmation::BeforeHandler => {
-            (grant.confirm_validity().await).map_err(create_refusal_converter(&request))?;
-            return Ok(next.run(request).await);
-        }
-        Confirmation::Never => grant.run_until_revoked(next.run(request)).await?,
-        Confirmation::BeforeReply => {
-            let read = next.run(request).map(Ok);
-            let read = futures::future::try_join(grant.confirm_validity(), read);
-            grant.run_until_revoked(read).await??.1
-        }
-    };
+    let has_token = grant.token_key.is_some();
+    let response =
+        match get_confirmation(request.method(), route.as_str(), request.uri(), has_token) {
+            Confirmation::InHandler => return Ok(next.run(request).await),
+            Confirmation::BeforeHandler => {
+                (grant.confirm_validity().await).map_err(create_refusal_converter(&request))?;
+                return Ok(next.run(request).await);
+            }
+            Confirmation::Never => grant.run_until_revoked(next.run(request)).await?,
+            Confirmation::BeforeReply => {
+                let read = next.run(request).map(Ok);
+                let read = futures::future::try_join(grant.confirm_validity(), read);
+                grant.run_until_revoked(read).await??.1
+            }
+        };
     Ok(grant.guard_stream(response))
 }

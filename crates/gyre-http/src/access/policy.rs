@@ -56,7 +56,15 @@ pub(super) fn get_required_source(route: &str) -> SettingsSource {
 }
 
 /// Returns when the token of a request is confirmed. `uri` must have only parameters of `route`.
-pub(super) fn get_confirmation(method: &Method, route: &str, uri: &Uri) -> Confirmation {
+///
+/// `allow_stale` spares only a request without a token the quorum. A node that reaches none cannot
+/// tell whether it has been removed, after which a revocation does not wait for it.
+pub(super) fn get_confirmation(
+    method: &Method,
+    route: &str,
+    uri: &Uri,
+    has_token: bool,
+) -> Confirmation {
     if !is_read(method, route) {
         return match route {
             // A removal, a join or an activation may be what restores the quorum.
@@ -78,7 +86,8 @@ pub(super) fn get_confirmation(method: &Method, route: &str, uri: &Uri) -> Confi
             | "/v1/membership-fence"
     );
     let parameters = Query::<StalenessParameters>::try_from_uri(uri);
-    match describes_cluster || parameters.is_ok_and(|parameters| parameters.allow_stale) {
+    let allows_stale = parameters.is_ok_and(|parameters| parameters.allow_stale);
+    match describes_cluster || allows_stale && !has_token {
         true => Confirmation::Never,
         false => Confirmation::BeforeReply,
     }

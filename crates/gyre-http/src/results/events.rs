@@ -24,7 +24,7 @@ const CHUNK_BYTES: usize = 256 << 10;
 pub(super) struct EpochRange {
     /// The first epoch. The default is the oldest.
     from_epoch: Option<Epoch>,
-    /// The last epoch, inclusive. The default is the latest complete one. Unsealed epochs are omitted.
+    /// The last epoch, inclusive. It must be sealed. The default is the latest complete one.
     to_epoch: Option<Epoch>,
     /// End JSON Lines with `{"end":true}`, which shows that no proxy has hidden a truncation.
     #[serde(default)]

@@ -29,6 +29,7 @@ use crate::access::AccessGrant;
 use crate::extract::{Path, Query};
 use crate::job_catalog::{JobCatalog, JobDescription, JobRequest};
 use crate::settings::{wait_for_condition, wait_for_view};
+use crate::social::check_result_names;
 
 /// Returns the regions of `layout`, as the API shows them.
 pub fn describe_regions(layout: &WorkerLayout) -> Vec<RegionShape> {
@@ -306,6 +307,9 @@ async fn build_request(
     let has_automatic_units = is_social && settings.rank.units_per_seed.is_none();
     if is_new_job && has_automatic_units {
         check_automatic_units(jobs, view, &job, complete_epoch)?;
+    }
+    if is_new_job && is_social {
+        check_result_names(node, &job.identity).await?;
     }
     let required_history = match is_social {
         _ if !is_new_job || deployment.is_snapshot_sufficient => RequiredHistory::None,

@@ -53,7 +53,7 @@ pub(super) struct SubscribeParameters {
     /// Add the epoch's `changes` to each `complete` event, or `changes_omitted` if they exceed 4 MiB.
     #[serde(default)]
     changes: bool,
-    /// Choose the default `from_epoch` and send heartbeats without consulting a quorum.
+    /// Start the subscription and send heartbeats without consulting a quorum.
     #[serde(default)]
     allow_stale: bool,
 }
@@ -108,14 +108,10 @@ async fn subscribe(
         Some(_) => format!("@{history_id}"),
         None => String::new(),
     };
-    let next_epoch = match get_resumed_epoch(&headers, &id_suffix)?.or(parameters.from_epoch) {
-        Some(epoch) => epoch,
-        None => server
-            .node
-            .get_latest(parameters.allow_stale)
-            .await?
-            .map_or(0, |summary| summary.epoch),
-    };
+    let next_epoch = get_resumed_epoch(&headers, &id_suffix)?.or(parameters.from_epoch);
+    // The quorum also confirms that this node knows which epochs are pruned.
+    let latest = server.node.get_latest(parameters.allow_stale).await?;
+    let next_epoch = next_epoch.unwrap_or(latest.map_or(0, |summary| summary.epoch));
     server.epochs.check_retained(next_epoch)?;
     let subscriber = Subscriber {
         epochs: server.epochs.clone(),

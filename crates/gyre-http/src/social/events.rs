@@ -16,7 +16,8 @@ use utoipa::{IntoParams, ToSchema};
 use super::account_events::AccountSearch;
 use super::{SocialApi, decode_batch};
 use crate::download::{
-    append_end_line, check_framing, format_json_lines, reserve_download, stream_chunks,
+    append_end_line, check_framing, format_json_lines, insert_heartbeats, reserve_download,
+    stream_chunks,
 };
 use crate::extract::Query;
 use crate::log_scan::{LogScan, PageSource, resolve_epochs};
@@ -38,7 +39,7 @@ enum EventFormat {
 pub(super) struct EventParameters {
     /// The first epoch. The default is the oldest.
     from_epoch: Option<Epoch>,
-    /// The last epoch, inclusive. The default is the latest complete one. Unsealed epochs are omitted.
+    /// The last epoch, inclusive. It must be sealed. The default is the latest complete one.
     to_epoch: Option<Epoch>,
     /// Keep only the events whose source or target is this account.
     #[param(value_type = Option<String>)]
@@ -50,6 +51,9 @@ pub(super) struct EventParameters {
     /// End JSON Lines with `{"end":true}`, which shows that no proxy has hidden a truncation.
     #[serde(default)]
     end_line: bool,
+    /// With `account`, send an empty line after each second without a match.
+    #[serde(default)]
+    heartbeats: bool,
     /// Answer from this node's own knowledge, which may lag behind other nodes.
     #[serde(default)]
     allow_stale: bool,
@@ -75,6 +79,7 @@ pub(super) async fn read_events(
         account,
         format,
         end_line,
+        heartbeats,
         allow_stale,
     } = parameters;
     if account.is_some() && matches!(format, EventFormat::Batches) {
@@ -103,9 +108,13 @@ pub(super) async fn read_events(
                 matches.payload,
             )
         });
+        let mut chunks = chunks.try_flatten().boxed();
+        if heartbeats {
+            chunks = insert_heartbeats(chunks);
+        }
         return stream_chunks(
             JSON_LINES_CONTENT_TYPE,
-            append_end_line(chunks.try_flatten().boxed(), end_line),
+            append_end_line(chunks, end_line),
             permit,
             budget,
         )

@@ -33,6 +33,7 @@ use utoipa_axum::routes;
 
 use self::provisional::ProvisionalFeed;
 pub(crate) use self::subscription::SocialSubscription;
+pub(crate) use self::view_definitions::check_result_names;
 pub(crate) use self::views::decode_views;
 use crate::extract::Query;
 use crate::job::{convert_seal_time, reject_event};

@@ -11,6 +11,7 @@ use axum::{Extension, Json};
 use gyre_job::list_result_names;
 use gyre_model::api::{ErrorCode, ErrorReply, FenceReply, NamedView, ViewList, ViewReceipt};
 use gyre_model::{MAX_VIEW_COUNT, ViewCatalog, ViewDefinition, ViewRule};
+use gyre_node::NodeHandle;
 use gyre_protocol::input::{AppendRequest, BatchKind, LogError, ProducerSequence, ProducerStatus};
 use gyre_social::views::get_view_id;
 use serde::Deserialize;
@@ -33,18 +34,36 @@ pub(super) struct ViewFenceQuery {
     fence: Option<u64>,
 }
 
-impl SocialApi {
-    /// Returns the catalog after every acknowledged change, and the status of its producer.
-    async fn read_catalog(&self) -> Result<(ViewCatalog, ProducerStatus), ApiError> {
-        let status = self.context.node.get_producer(String::new()).await;
-        let status = status.map_err(ApiError::from_log_read)?;
-        let catalog = (status.cursor.as_deref())
-            .map(serde_json::from_str)
-            .transpose();
-        let catalog = catalog.map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
-        Ok((catalog.unwrap_or_default(), status))
-    }
+/// Returns the catalog after every acknowledged change, and the status of its producer.
+async fn read_catalog(node: &NodeHandle) -> Result<(ViewCatalog, ProducerStatus), ApiError> {
+    let status = node.get_producer(String::new()).await;
+    let status = status.map_err(ApiError::from_log_read)?;
+    let catalog = (status.cursor.as_deref())
+        .map(serde_json::from_str)
+        .transpose();
+    let catalog = catalog.map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
+    Ok((catalog.unwrap_or_default(), status))
+}
 
+/// Fails if a view has the name of a result of the job with `identity`, which is to be deployed.
+pub(crate) async fn check_result_names(
+    node: &NodeHandle,
+    identity: &[(String, String)],
+) -> Result<(), ApiError> {
+    let names = list_result_names(identity).unwrap_or_default();
+    if names.is_empty() {
+        return Ok(());
+    }
+    let (catalog, _) = read_catalog(node).await?;
+    match (catalog.views.iter()).find(|view| names.contains(&view.name.as_str())) {
+        None => Ok(()),
+        Some(ViewDefinition { name, .. }) => Err(ApiError::invalid_request(format!(
+            "the job's result {name:?} has the name of a view; define the view under another name, and run `gyre view drop {name}`"
+        ))),
+    }
+}
+
+impl SocialApi {
     /// Sets the rule of the view `name`, or deletes the view, unless a change has followed `fence`.
     async fn replace_rule(
         &self,
@@ -55,8 +74,9 @@ impl SocialApi {
     ) -> Result<Json<ViewReceipt>, ApiError> {
         (grant.confirm_validity().await).map_err(ApiError::into_refusal)?;
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let (mut catalog, status) =
-                self.read_catalog().await.map_err(ApiError::into_refusal)?;
+            let (mut catalog, status) = read_catalog(&self.context.node)
+                .await
+                .map_err(ApiError::into_refusal)?;
             if let Some(fence) = fence.filter(|&fence| fence != status.next_sequence) {
                 let message = format!(
                     "the views have changed since fence {fence}; nothing was changed; get a new one from /v1/view-fence"
@@ -120,7 +140,7 @@ fn check_catalog(catalog: &ViewCatalog, name: &str) -> Result<(), ApiError> {
 pub(super) async fn list_definitions(
     State(social): State<Arc<SocialApi>>,
 ) -> Result<Json<ViewList>, ApiError> {
-    let (catalog, _) = social.read_catalog().await?;
+    let (catalog, _) = read_catalog(&social.context.node).await?;
     let views = catalog.views.into_iter().map(NamedView::from).collect();
     Ok(Json(ViewList { views }))
 }
@@ -133,7 +153,7 @@ pub(super) async fn list_definitions(
 pub(super) async fn get_view_fence(
     State(social): State<Arc<SocialApi>>,
 ) -> Result<Json<FenceReply>, ApiError> {
-    let (_, status) = social.read_catalog().await?;
+    let (_, status) = read_catalog(&social.context.node).await?;
     let fence = status.next_sequence.to_string();
     Ok(Json(FenceReply { fence }))
 }
@@ -159,8 +179,11 @@ pub(super) async fn apply_view(
     let definition = ViewDefinition { name, rule };
     definition.validate().map_err(ApiError::invalid_request)?;
     let (jobs, view) = (&social.context.jobs, social.context.jobs.get_view());
-    let identity = jobs.get_identity(&view, view.get_current_job_version());
-    if (list_result_names(identity).into_iter().flatten()).any(|name| name == definition.name) {
+    let rollout = view.get_pending_rollout();
+    let pending_job = rollout.and_then(|rollout| rollout.request.job.as_ref());
+    let identities = std::iter::once(jobs.get_identity(&view, view.get_current_job_version()))
+        .chain(pending_job.map(|job| &job.identity[..]));
+    if (identities.filter_map(list_result_names).flatten()).any(|name| name == definition.name) {
         let message = format!("name {:?} is that of a result of the job", definition.name);
         return Err(ApiError::invalid_request(message));
     }

@@ -1,6 +1,6 @@
 //! The epochs of an extension of the social job whose binary no node runs any more.
 
-use gyre_testing::{Api, Cluster, wait_until};
+use gyre_testing::{Api, Cluster, run_program, wait_until};
 use serde_json::json;
 
 use crate::MUTUAL_FOLLOWS;
@@ -87,4 +87,22 @@ fn built_in_binary_answers_the_built_in_queries() {
 #[test]
 fn other_extension_answers_the_built_in_queries() {
     check_replacement(env!("CARGO_BIN_EXE_rank-gains"));
+}
+
+#[test]
+fn upgrade_is_refused_while_a_view_has_the_name_of_its_result() {
+    let cluster = Cluster::start_program(MUTUAL_FOLLOWS, 1, "epochs.interval_ms = 0");
+    let api = cluster.get_api(0);
+    api.complete_epoch();
+    let status = api.get_with_retries("/v1/status").expect_json();
+    let build = status["nodes"][0]["job_build"].as_str().unwrap();
+    cluster.run_client(0, "deploy --upgrade built-in --yes");
+    cluster.run_client(0, "view apply mutual --where in_degree>0");
+
+    let arguments = format!("deploy --upgrade {build} --yes --url {}", api.url);
+    let upgrade_job = || run_program(MUTUAL_FOLLOWS.as_ref(), cluster.path(), &arguments);
+    let error = upgrade_job().unwrap_err();
+    assert!(error.contains("gyre view drop mutual"), "{error}");
+    cluster.run_client(0, "view drop mutual");
+    upgrade_job().unwrap();
 }

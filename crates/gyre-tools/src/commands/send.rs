@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use gyre_client::Producer;
-use gyre_model::EventFormat;
+use gyre_client::{Client, Producer};
 use gyre_model::api::ErrorCode;
+use gyre_model::{Epoch, EventFormat};
 
 use crate::connection::ConnectionArgs;
 use crate::input::{EventReader, TextPosition, can_read_twice};
@@ -73,13 +73,18 @@ impl SendArgs {
             if client.get_job_settings().await?.epochs.interval().is_none() {
                 client.seal_epoch(epoch).await?;
             }
-            match client.wait_for_job_summary(epoch.into()).await {
-                // Only complete epochs are pruned.
-                Err(error) if error.code() == Some(ErrorCode::EpochPruned) => {}
-                result => _ = result?,
-            }
+            wait_until_complete(&client, epoch).await?;
         }
         Ok(print_report(self.json, &totals, totals)?)
+    }
+}
+
+/// Waits until `epoch` is complete, however long that takes.
+pub(super) async fn wait_until_complete(client: &Client, epoch: Epoch) -> Result<()> {
+    match client.wait_for_job_summary(epoch.into()).await {
+        // Only complete epochs are pruned.
+        Err(error) if error.code() == Some(ErrorCode::EpochPruned) => Ok(()),
+        result => Ok(result.map(drop)?),
     }
 }
 

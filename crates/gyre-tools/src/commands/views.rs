@@ -8,6 +8,7 @@ use gyre_model::api::{GroupRow, NamedView, ViewReceipt};
 use gyre_model::{AccountId, ViewRule};
 use serde::Serialize;
 
+use super::send::wait_until_complete;
 use crate::connection::ConnectionArgs;
 use crate::output::{escape_text, format_table, print_json, print_line};
 
@@ -31,7 +32,7 @@ pub struct ViewArgs {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Define or replace a view
+    /// Define or replace a view, and wait for its first epoch if a timer seals epochs
     Apply {
         /// The view
         name: String,
@@ -45,7 +46,7 @@ enum Action {
         #[arg(long, value_name = "COUNT", default_value_t = ViewRule::new("").max_degree_sum)]
         max_degree_sum: u64,
     },
-    /// Delete a view
+    /// Delete a view, and wait likewise
     Drop {
         /// The view
         name: String,
@@ -64,9 +65,14 @@ fn print_reply(is_json: bool, reply: &impl Serialize, text: impl Display) -> Res
 impl ViewArgs {
     pub(super) async fn run(self) -> Result<()> {
         let client = self.connection.connect()?;
-        let print_receipt = |name, outcome, receipt: ViewReceipt| {
+        let finish_change = async |name: &str, outcome: &str, receipt: ViewReceipt| {
             let text = format!("view {name} is {outcome} from epoch {}", receipt.epoch);
-            print_reply(self.json, &receipt, text)
+            print_reply(self.json, &receipt, text)?;
+            // No epoch precedes epoch 0, and without a timer only the user's seal completes one.
+            if receipt.epoch > 0 && client.get_job_settings().await?.epochs.interval().is_some() {
+                wait_until_complete(&client, receipt.epoch).await?;
+            }
+            Ok(())
         };
         match self.action {
             Action::Apply {
@@ -80,10 +86,10 @@ impl ViewArgs {
                     min_size,
                     max_degree_sum,
                 };
-                print_receipt(&name, "defined", client.apply_view(&name, &rule).await?)
+                finish_change(&name, "defined", client.apply_view(&name, &rule).await?).await
             }
             Action::Drop { name } => {
-                print_receipt(&name, "deleted", client.drop_view(&name).await?)
+                finish_change(&name, "deleted", client.drop_view(&name).await?).await
             }
             Action::List => {
                 let list = client.list_view_definitions().await?;

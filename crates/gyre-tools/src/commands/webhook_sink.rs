@@ -31,6 +31,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// How often the position is saved while no epoch has changes.
 const IDLE_SAVE_INTERVAL: Duration = Duration::from_secs(5);
 
+const DEFAULT_FILE_PREFIX: &str = "gyre-webhook-";
+
 /// The arguments of `gyre webhook-sink`.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -74,6 +76,22 @@ struct EpochChanges {
     changes: Vec<Change>,
 }
 
+impl EpochChanges {
+    /// Returns the body of the request. The order of the cluster's rows depends on its layout, so
+    /// they are sorted, because an `Idempotency-Key` must have one body.
+    fn encode_body(&mut self) -> serde_json::Result<Vec<u8>> {
+        self.changes.sort_by_cached_key(|change| {
+            let precedence = match change {
+                Change::Reset | Change::Rename { .. } => 0,
+                Change::ResultRemoved(_) => 1,
+                _ => 2,
+            };
+            (precedence, serde_json::to_vec(change).ok())
+        });
+        serde_json::to_vec(self)
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct Position {
     /// Identifies the cluster's history and the selection. It starts each `Idempotency-Key`.
@@ -98,6 +116,22 @@ impl Position {
         write_atomically()
             .with_context(|| format!("cannot write --position-file {}", path.display()))
     }
+}
+
+/// Fails if the working directory has any default position file. The name of that depends on the
+/// history, the selection and the URL, so it may be this sink's from before a change of those.
+fn check_no_default_file_exists() -> Result<()> {
+    for entry in fs::read_dir(".").context("cannot list the working directory")? {
+        let name = entry?.file_name().to_string_lossy().into_owned();
+        let hash = (name.strip_prefix(DEFAULT_FILE_PREFIX)).and_then(|it| it.strip_suffix(".json"));
+        ensure!(
+            hash.is_none_or(|hash| hash.len() != 16 || u64::from_str_radix(hash, 16).is_err()),
+            "{name} is from another cluster, selection or URL. After a restore, discard what the \
+             receiver has, and delete that file; after a change of the URL, pass it as \
+             --position-file; for a further sink, pass a new --position-file"
+        );
+    }
+    Ok(())
 }
 
 /// Repeats `attempt` until it does not fail with an error that `is_transient`.
@@ -139,10 +173,13 @@ impl WebhookSinkArgs {
         let feed = format!("{:016x}", xxh3_64(&serde_json::to_vec(&feed)?));
         let path = self.position_file.clone().unwrap_or_else(|| {
             let hash = xxh3_64(format!("{feed}{}", self.destination).as_bytes());
-            format!("gyre-webhook-{hash:016x}.json").into()
+            format!("{DEFAULT_FILE_PREFIX}{hash:016x}.json").into()
         });
         let position = Position::read_file(&path)
             .with_context(|| format!("cannot read --position-file {}", path.display()))?;
+        if position.is_none() && self.position_file.is_none() {
+            check_no_default_file_exists()?;
+        }
         let position = position.unwrap_or_else(|| Position {
             feed: feed.clone(),
             next_epoch: self.from_epoch.unwrap_or(latest_epoch),
@@ -192,7 +229,7 @@ impl WebhookSinkArgs {
                     .read_next_as::<EpochChanges, IgnoredAny>()
                     .await
             };
-            let SubscriptionEvent::Complete(event) =
+            let SubscriptionEvent::Complete(mut event) =
                 retry_request(read_event, ClientError::is_transient).await?
             else {
                 continue;
@@ -204,7 +241,7 @@ impl WebhookSinkArgs {
                         "idempotency-key",
                         format!("{}-{}", position.feed, event.epoch),
                     )
-                    .body(serde_json::to_vec(&event)?);
+                    .body(event.encode_body()?);
                 let post_epoch = async || {
                     let reply =
                         send_request(request.try_clone().expect("the body is no stream")).await;
@@ -230,4 +267,25 @@ async fn send_request(request: reqwest::RequestBuilder) -> Result<()> {
         .status();
     ensure!(status.is_success(), "the reply has status {status}");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn body_does_not_depend_on_the_order_of_rows_and_starts_with_renames() {
+        let rename = Change::Rename {
+            previous_community: 7,
+            community: 1,
+        };
+        let bodies = [[2, 3], [3, 2]].map(|accounts| {
+            let rows = accounts.map(|account| Change::Added { account });
+            let changes = std::iter::once(rename.clone()).chain(rows).collect();
+            EpochChanges { epoch: 1, changes }.encode_body().unwrap()
+        });
+        assert_eq!(bodies[0], bodies[1]);
+        let body: EpochChanges = serde_json::from_slice(&bodies[0]).unwrap();
+        assert_eq!(body.changes[0], rename);
+    }
 }

@@ -183,7 +183,7 @@ fn overload_is_refused_until_the_backlog_has_completed() {
 }
 
 #[test]
-fn download_beyond_the_sealed_epochs_has_only_whole_epochs() {
+fn download_has_only_whole_epochs_and_is_refused_for_an_unsealed_one() {
     // A batch must exceed the socket buffers, so that the node is still reading at the next seal.
     const BATCH_LENGTH: usize = 40_000;
     let cluster = Cluster::start(MANUAL_SEAL_JOB);
@@ -199,13 +199,17 @@ fn download_beyond_the_sealed_epochs_has_only_whole_epochs() {
     (0..3).for_each(|sequence| send_batch(1, sequence, &messages));
     api.complete_epoch();
 
-    let request = api.create_request(Method::GET, "/v1/events?to_epoch=1000");
-    let download = request.send().unwrap();
     send_batch(0, 0, FOLLOW);
+    for to_epoch in [2, 1000] {
+        (api.get(&format!("/v1/events?to_epoch={to_epoch}")))
+            .expect_error(404, "epoch_not_complete");
+    }
+    let request = api.create_request(Method::GET, "/v1/events");
+    let download = request.send().unwrap();
     send_batch(1, 3, FOLLOW);
     api.complete_epoch();
     assert_eq!(download.text().unwrap().lines().count(), 3 * BATCH_LENGTH);
-    let reply = api.get("/v1/events?from_epoch=2&to_epoch=1000");
+    let reply = api.get("/v1/events?from_epoch=2&to_epoch=2");
     assert_eq!(reply.expect_json_lines().len(), 2);
 }
 

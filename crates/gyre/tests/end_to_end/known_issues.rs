@@ -1,47 +1,12 @@
 //! Expected failures. Each test asserts the promised behavior for a known issue of the README.
 
+use std::io::{BufRead, BufReader};
+
 use gyre_fs::{FileSystem, OsFileSystem};
 use reqwest::Method;
 use serde_json::json;
 
 use crate::support::*;
-
-/// A read of an announced epoch by its number needs no quorum, so that it outlasts an outage.
-#[test]
-#[should_panic(expected = "the cut-off node has answered for the pruned epoch")]
-fn cut_off_node_does_not_answer_for_a_pruned_epoch() {
-    // In one attempt, the paused node may still receive the prune from its socket buffers.
-    (0..5).for_each(|_| check_pruned_epoch_on_cut_off_node());
-}
-
-fn check_pruned_epoch_on_cut_off_node() {
-    let cluster = Cluster::start(MANUAL_SEAL_JOB);
-    let (api, cut_off_api) = (cluster.get_api(0), cluster.get_api(2));
-    api.wait_until_healthy(3);
-    let epoch = api.complete_epochs(2);
-    cut_off_api.wait_for_summary(epoch);
-    let pids = [0, 1, 2].map(|index| cluster.get_pid(index));
-    pause_process(pids[2]);
-    wait_until("node 2 to be down", || {
-        api.get_with_retries("/v1/status").expect_json()["nodes"][2]["state"] == "down"
-    });
-    // After the failover, the leader has stopped sending to the socket of node 2.
-    api.complete_epochs(EXPIRY_EPOCH_COUNT);
-    (api.send_with_retries(
-        Method::POST,
-        &format!("/v1/prune?before_epoch={}", epoch + 1),
-    ))
-    .expect_json();
-    pids[..2]
-        .iter()
-        .for_each(|&pid| send_signal(pid, libc::SIGKILL));
-    send_signal(pids[2], libc::SIGCONT);
-    let reply = cut_off_api.get(&format!("/v1/epochs/{epoch}"));
-    assert_ne!(
-        reply.status, 200,
-        "the cut-off node has answered for the pruned epoch"
-    );
-}
 
 /// The snapshot is written before the input that it replaces is deleted.
 #[test]
@@ -70,4 +35,28 @@ fn prune_frees_a_disk_that_other_files_have_filled() {
         reply.text.contains("is nearly full")
     });
     cluster.run_client(0, &format!("prune --before-epoch {epoch}"));
+}
+
+/// The id of an event is its bare epoch, unless the cluster was restored.
+#[test]
+#[should_panic(expected = "the other cluster has resumed the subscription")]
+fn event_id_of_another_new_cluster_is_refused() {
+    let clusters = [(); 2].map(|()| Cluster::start_with_files(1, &[], ""));
+    let [api, other_api] = clusters.each_ref().map(|cluster| cluster.get_api(0));
+    for api in [&api, &other_api] {
+        api.wait_for_summary(1);
+    }
+    let events = api
+        .create_request(Method::GET, "/v1/subscribe?from_epoch=0")
+        .send()
+        .unwrap();
+    let mut lines = BufReader::new(events).lines().map(Result::unwrap);
+    let id = lines.find_map(|line| Some(line.strip_prefix("id:")?.trim().to_owned()));
+    let request = other_api.create_request(Method::GET, "/v1/subscribe");
+    let reply = request.header("Last-Event-ID", id.unwrap()).send().unwrap();
+    assert_ne!(
+        reply.status(),
+        200,
+        "the other cluster has resumed the subscription"
+    );
 }

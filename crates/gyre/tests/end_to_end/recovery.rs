@@ -115,6 +115,7 @@ fn node_without_a_quorum_refuses_latest_but_stays_ready() {
         "/v1/epochs/1",
         "/v1/epochs/latest?allow_stale=true",
         "/v1/epochs/0",
+        "/v1/epochs/0?allow_stale=true",
         "/readyz",
         "/v1/status",
     ];
@@ -127,7 +128,7 @@ fn node_without_a_quorum_refuses_latest_but_stays_ready() {
 
     assert_eq!(
         replies.map(|reply| reply.unwrap().status),
-        [503, 503, 200, 200, 200, 200]
+        [503, 503, 200, 503, 200, 200, 200]
     );
     wait_until("a seal", || {
         api.post("/v1/epochs/seal?epoch=1", "").status == 200
@@ -172,4 +173,15 @@ fn latest_epoch_stays_readable_after_many_seals_without_a_quorum() {
         "the latest complete epoch is unreadable: {}",
         reply.text
     );
+    (api.get_with_retries("/v1/events?allow_stale=true")).expect_text();
+    for command in [
+        "export",
+        "export --format edges",
+        "query",
+        "query account 2",
+        "query provisional",
+        "query provisional 2",
+    ] {
+        (deployment.run_client(&format!("{command} --allow-stale"))).unwrap();
+    }
 }

@@ -316,10 +316,61 @@ fn webhook_sink_posts_each_epoch_in_order_across_refusals_and_a_restart() {
     let request_count = requests.len();
     requests.dedup_by_key(|request| request.headers["idempotency-key"].clone());
     assert!((2..=3).contains(&(request_count - requests.len())));
-    let expected_bodies =
-        (2..=7).map(|epoch| json!({"epoch": epoch, "changes": expected.list_changes(epoch)}));
+    let expected_bodies = (2..=7).map(|epoch| {
+        let mut changes = expected.list_changes(epoch);
+        changes.sort_by_cached_key(|change| serde_json::to_string(change).unwrap());
+        json!({"epoch": epoch, "changes": changes})
+    });
     let bodies = requests.into_iter().map(|request| request.body);
     assert_eq!(Vec::from_iter(bodies), Vec::from_iter(expected_bodies));
+}
+
+#[test]
+fn webhook_sink_without_its_default_position_file_does_not_start_beside_another() {
+    let start_cluster = || Cluster::start_with_files(1, &[], "");
+    let (cluster, other_cluster) = (start_cluster(), start_cluster());
+    let receiver = WebhookReceiver::start(0);
+    let spawn_sink = |source: &Cluster, suffix: &str| {
+        let address = source.ports.get_address(0);
+        let arguments = format!("webhook-sink --url {address} {}{suffix}", receiver.url);
+        Process::spawn(cluster.path(), &arguments)
+    };
+    for suffix in ["", "", "?secret=2 --position-file other.json"] {
+        let mut sink = spawn_sink(&cluster, suffix);
+        sink.wait_for_output("posting from epoch");
+        assert!(sink.stop(libc::SIGTERM).success());
+    }
+    for (source, suffix) in [
+        (&other_cluster, ""),
+        (&other_cluster, " --from-epoch 0"),
+        (&cluster, "?secret=2"),
+        (&cluster, " --results views"),
+    ] {
+        let (status, output) = spawn_sink(source, suffix).wait_for_exit();
+        assert!(
+            !status.success() && output.contains("another cluster"),
+            "{output}"
+        );
+    }
+}
+
+#[test]
+fn view_commands_return_once_the_latest_epoch_reflects_them() {
+    let files = [("job.toml", "epochs.interval_ms = 1000")];
+    let cluster = Cluster::start_with_files(1, &files, "--job job.toml");
+    let api = cluster.get_api(0);
+    api.wait_for_summary(0);
+    for (command, expected_condition) in [
+        ("apply rings --where in_degree>0", json!("in_degree>0")),
+        ("apply rings --where in_degree>9", json!("in_degree>9")),
+        ("drop rings", Value::Null),
+    ] {
+        cluster.run_client(0, &format!("view {command}"));
+        let reply = api
+            .get_with_retries("/v1/epochs/latest/views")
+            .expect_json();
+        assert_eq!(reply["views"][0]["where"], expected_condition);
+    }
 }
 
 #[test]

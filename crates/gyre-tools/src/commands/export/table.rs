@@ -1,6 +1,6 @@
 //! The columns of each table, and the download of its rows.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use gyre_client::{Client, EpochSelector, ExportFormat, Method, encode_path};
 use gyre_model::api::ResultRow;
 use gyre_model::{Epoch, TopicCount};
@@ -66,6 +66,15 @@ impl<'a> Table<'a> {
         };
         let summary = client.get_summary(epoch).await?;
         let is_result = summary.results.contains_key(name);
+        if is_result {
+            let views = client.list_views(summary.epoch.into()).await?.value.views;
+            ensure!(
+                views.iter().all(|view| view.definition.name != name),
+                "{name:?} is both a view and a result at epoch {}; define the view under another name, \
+                 and run `gyre view drop {name}`",
+                summary.epoch
+            );
+        }
         Ok((
             if is_result { self } else { Self::View(name) },
             summary.epoch.into(),

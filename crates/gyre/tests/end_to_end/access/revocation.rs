@@ -55,6 +55,12 @@ fn revoke_token_without_node_0(api: &Api) {
     .expect_error(503, "revocation_incomplete");
 }
 
+fn remove_node_0(api: &Api) {
+    wait_until("the removal of node 0", || {
+        api.send_with_retries(Method::DELETE, "/v1/nodes/0").status < 300
+    });
+}
+
 /// Sends node 0 the header of `request`, a method and a path, with [`REVOKED_TOKEN`].
 fn start_request(deployment: &Deployment, request: &str, body_bytes: usize) -> TcpStream {
     let address = deployment.ports.get_address(0);
@@ -158,8 +164,9 @@ fn revocation_refuses_the_requests_that_are_waiting() {
     assert_no_effect(&apis[1]);
 }
 
+/// Such a node cannot tell whether it has been removed, and the token revoked afterwards.
 #[test]
-fn node_without_a_metadata_quorum_refuses_writes_and_answers_stale_reads() {
+fn node_without_a_metadata_quorum_shows_a_token_only_its_status() {
     let job_file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&job_file, MANUAL_SEAL_JOB).unwrap();
     let options = format!("--spares 3 --job {}", job_file.path().display());
@@ -167,32 +174,27 @@ fn node_without_a_metadata_quorum_refuses_writes_and_answers_stale_reads() {
     let api = deployment.get_api(0);
     api.complete_epoch();
     api.wait_until_healthy(6);
+    let stale_paths = [
+        "epochs/latest",
+        "epochs/1/accounts/2",
+        "epochs/1/export",
+        "events",
+        "provisional",
+    ]
+    .map(|path| format!("/v1/{path}?allow_stale=true"));
+    (stale_paths.iter()).for_each(|path| _ = api.get_with_retries(path).expect_text());
     // The spares hold the metadata, so the log and the workers stay healthy.
     (4..6).for_each(|index| deployment.kill_node(index));
 
-    let path = "/v1/epochs/latest/accounts/2?allow_stale=true";
-    assert_eq!(api.get_with_retries(path).expect_json()["account"], "2");
-    (api.get_with_retries("/v1/events?allow_stale=true")).expect_text();
-    for command in [
-        "export",
-        "export --format edges",
-        "query",
-        "query account 2",
-        "query provisional",
-        "query provisional 2",
-    ] {
-        deployment
-            .run_client(&format!("{command} --allow-stale"))
-            .unwrap();
-    }
     std::thread::scope(|scope| {
-        for (method, path, code) in [
+        let stale_reads = (stale_paths.iter()).map(|path| (Method::GET, &**path, "unavailable"));
+        for (method, path, code) in stale_reads.chain([
             (Method::POST, "/v1/epochs/seal", "refused"),
             (Method::POST, "/v1/events", "refused"),
             (Method::PUT, "/v1/producers/a", "refused"),
             (Method::DELETE, "/v1/producers/a", "refused"),
             (Method::GET, "/v1/producers/a", "unavailable"),
-        ] {
+        ]) {
             let request = api.create_request(method, path);
             scope.spawn(move || Reply::receive(request).expect_error(503, code));
         }
@@ -232,14 +234,29 @@ fn revocation_succeeds_once_the_missing_member_is_removed() {
     let (mut deployment, apis) = start_nodes();
     deployment.kill_node(0);
     revoke_token_without_node_0(&apis[1]);
-    wait_until("the removal of node 0", || {
-        apis[1]
-            .send_with_retries(Method::DELETE, "/v1/nodes/0")
-            .status
-            < 300
-    });
+    remove_node_0(&apis[1]);
     revoke_token(&apis[1]);
     apis[1]
         .send_with_retries(Method::DELETE, "/v1/tokens/0000000000000000")
         .expect_error(404, "not_found");
+}
+
+/// The status must answer without a quorum, and the node cannot tell its removal from an outage.
+#[test]
+#[should_panic(expected = "the revoked token has read the status")]
+fn removed_node_refuses_its_status_to_a_revoked_token() {
+    let (mut deployment, apis) = start_nodes();
+    let revoked_api = apis[0].with_token(REVOKED_TOKEN);
+    revoked_api.get_with_retries("/v1/tokens").expect_json();
+    // A revocation, even of an unknown id, waits until each member has stored the current settings.
+    (apis[1].send_with_retries(Method::DELETE, "/v1/tokens/0000000000000000"))
+        .expect_error(404, "not_found");
+    deployment.kill_node(0);
+    remove_node_0(&apis[1]);
+    revoke_token(&apis[1]);
+    (1..3).for_each(|index| deployment.kill_node(index));
+    deployment.start_node(0);
+    apis[0].get_with_retries("/v1/status").expect_json();
+    let reply = revoked_api.get("/v1/status");
+    assert_ne!(reply.status, 200, "the revoked token has read the status");
 }

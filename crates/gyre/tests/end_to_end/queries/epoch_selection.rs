@@ -5,7 +5,7 @@ use std::time::Duration;
 use reqwest::Method;
 use serde_json::json;
 
-use crate::support::{Api, Cluster, MANUAL_SEAL_JOB, wait_until};
+use crate::support::*;
 
 fn list_epochs(api: &Api, query: &str) -> Vec<u64> {
     let series = api.get(&format!("/v1/epochs?{query}")).expect_json();
@@ -109,4 +109,50 @@ fn series_through_a_pinned_epoch_includes_the_earlier_pins() {
     assert_eq!(api.get("/v1/epochs?to=4").status, 410);
     assert_eq!(api.get_with_retries("/v1/events?to_epoch=2").status, 200);
     assert_eq!(api.get("/v1/events?to_epoch=5").status, 410);
+}
+
+#[test]
+fn cut_off_node_does_not_answer_for_a_pruned_epoch() {
+    // In one attempt, the paused node may still receive the prune from its socket buffers.
+    std::thread::scope(|scope| {
+        (0..5).for_each(|_| _ = scope.spawn(check_pruned_epoch_on_cut_off_node))
+    });
+}
+
+fn check_pruned_epoch_on_cut_off_node() {
+    let cluster = Cluster::start(MANUAL_SEAL_JOB);
+    let (api, cut_off_api) = (cluster.get_api(0), cluster.get_api(2));
+    api.wait_until_healthy(3);
+    let epoch = api.complete_epochs(2);
+    cut_off_api.wait_for_summary(epoch);
+    let pids = [0, 1, 2].map(|index| cluster.get_pid(index));
+    pause_process(pids[2]);
+    wait_until("node 2 to be down", || {
+        api.get_with_retries("/v1/status").expect_json()["nodes"][2]["state"] == "down"
+    });
+    // After the failover, the leader has stopped sending to the socket of node 2.
+    api.complete_epochs(EXPIRY_EPOCH_COUNT);
+    (api.send_with_retries(
+        Method::POST,
+        &format!("/v1/prune?before_epoch={}", epoch + 1),
+    ))
+    .expect_json();
+    pids[..2]
+        .iter()
+        .for_each(|&pid| send_signal(pid, libc::SIGKILL));
+    send_signal(pids[2], libc::SIGCONT);
+    std::thread::scope(|scope| {
+        for path in [
+            format!("/v1/epochs/{epoch}"),
+            format!("/v1/epochs/{epoch}/accounts/1"),
+            format!("/v1/events?from_epoch={epoch}&to_epoch={epoch}"),
+            format!("/v1/subscribe?from_epoch={epoch}"),
+        ] {
+            let request = cut_off_api.create_request(Method::GET, &path);
+            scope.spawn(move || {
+                let status = request.send().unwrap().status().as_u16();
+                assert!(matches!(status, 410 | 503), "{path} has status {status}");
+            });
+        }
+    });
 }
