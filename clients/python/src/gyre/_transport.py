@@ -228,7 +228,7 @@ class Transport:
     def request_with_fence(
         self, path: str, reply_type: type[T], fence_path: str, *, method: str, body: bytes | None
     ) -> T:
-        """Like `request`. Each attempt has a new fence, so a late one cannot undo a later change."""
+        """Like `request`. Each attempt has a new fence, so a late one undoes no later change."""
         attempts = Attempts(self)
         while True:
             with attempts.catch_failure():
