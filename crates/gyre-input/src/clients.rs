@@ -193,6 +193,7 @@ impl Clients {
             }
             LogRequest::Read(ReadRequest { partition, .. })
             | LogRequest::ReadCommands(ReadRequest { partition, .. })
+            | LogRequest::CountParts { partition, .. }
             | LogRequest::CaptureState { partition }
                 if partition >= partition_count =>
             {
@@ -202,6 +203,10 @@ impl Clients {
             }
             LogRequest::EraseBefore(_) => unreachable!("the service answers an erasure itself"),
             LogRequest::CaptureState { partition } => (partition, PartitionRequest::CaptureState),
+            LogRequest::CountParts {
+                partition,
+                selection,
+            } => (partition, PartitionRequest::CountParts(selection)),
             LogRequest::Read(read) | LogRequest::ReadCommands(read) => {
                 let range = RecordRange {
                     from_epoch: read.from_epoch,
@@ -243,6 +248,9 @@ impl Clients {
             }
             Ok(PartitionResponse::Producer(status)) => {
                 Action::Reply(Ok(LogResponse::Producer(status)))
+            }
+            Ok(PartitionResponse::PartCount(count)) => {
+                Action::Reply(Ok(LogResponse::PartCount(count)))
             }
             Ok(PartitionResponse::State(state)) => Action::Reply(Ok(LogResponse::State(state))),
             Ok(PartitionResponse::Records(page)) if page.commands.is_some() => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gyre_log::partition::{PartitionRequest, PartitionResponse};
+use gyre_log::partition::PartitionResponse;
 use gyre_protocol::control::ClusterView;
 use gyre_protocol::execution::WorkerMessage;
 use gyre_protocol::input::{LogError, LogMessage, REQUEST_TIMEOUT};
@@ -79,10 +79,9 @@ impl LogService {
             let read_id = self.next_read_id;
             let leader = self.partitions.groups().get_leader(key.partition);
             let is_follower = leader.is_some_and(|leader| leader != self.context.node_id.0);
-            if let Some(range) = feed.start_read(read_id, is_follower) {
+            if let Some(request) = feed.start_read(read_id, is_follower) {
                 self.next_read_id += 1;
-                let (owner, request) =
-                    (Owner::Feed { key, read_id }, PartitionRequest::Read(range));
+                let owner = Owner::Feed { key, read_id };
                 self.router.submit(
                     now,
                     now + REQUEST_TIMEOUT,
@@ -118,6 +117,10 @@ impl LogService {
                         .charge_bytes(now, count_payload_bytes(&page));
                 }
                 feed.consume_page(page)
+            }
+            PartitionResponse::PartCount(part_count) => {
+                feed.record_part_count(part_count);
+                Ok(Vec::new())
             }
             _ => Ok(Vec::new()),
         });

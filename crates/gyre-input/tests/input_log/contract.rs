@@ -447,6 +447,18 @@ fn snapshot_part_is_saved_once_across_attempts_nodes_and_restarts() {
         }
     }
     assert_eq!(receipts.map(|it| it.partition), [0, 1, 2]);
+    for (snapshot_id, expected_count) in [(1, 1), (2, 0)] {
+        let selection = gyre_protocol::input::PartSelection {
+            snapshot_id,
+            epochs: 0..=receipts[1].epoch,
+        };
+        let request = LogRequest::CountParts {
+            partition: 1,
+            selection,
+        };
+        let expected = Ok(LogResponse::PartCount(expected_count));
+        assert_eq!(cluster.call(0, request), expected);
+    }
     let result = cluster.append(0, create_part(0, b"b"));
     assert!(matches!(result, Err(LogError::Invalid(_))), "{result:?}");
 }

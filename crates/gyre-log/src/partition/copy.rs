@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::record::Header;
-use super::{PartitionState, RecordPage, Seal};
+use super::{OffsetVerifier, PartitionState, RecordPage, SavedRecord, Seal};
 use crate::{Epoch, StateMachine};
 
 /// A partition's state, including every batch that was acknowledged before it was requested.
@@ -29,6 +29,7 @@ pub struct PartitionCopy {
     first_epoch: Epoch,
     open_epoch: Epoch,
     cursor: Option<u64>,
+    offsets: OffsetVerifier,
     is_finished: bool,
 }
 
@@ -54,6 +55,7 @@ impl PartitionCopy {
             first_epoch,
             open_epoch,
             cursor: None,
+            offsets: OffsetVerifier::new(first_epoch),
             is_finished: false,
         })
     }
@@ -85,6 +87,12 @@ impl PartitionCopy {
             ) {
                 continue;
             }
+            if let Some(SavedRecord::Batch(batch)) =
+                Header::decode(&command)?.0.into_saved_record(Bytes::new())
+            {
+                (self.offsets.verify_batch(&batch))
+                    .map_err(|message| io::Error::new(io::ErrorKind::InvalidData, message))?;
+            }
             if index > self.state_index {
                 if header.epoch() == self.open_epoch {
                     self.is_finished = true;
@@ -107,6 +115,24 @@ impl PartitionCopy {
 mod tests {
     use super::*;
     use crate::partition::{LogPosition, ObjectId};
+
+    #[test]
+    fn copy_without_a_batch_fails() {
+        let captured = CapturedState {
+            open_epoch: 0,
+            index: 9,
+            state: PartitionState::default().encode_state().into(),
+        };
+        // The variant, `epoch`, `offset`, `event_count`, and the first batch of the producer "p".
+        let create_batch = |offset| vec![0, 0, offset, 5, 0, 1, b'p', 0, 0, 0, 0].into();
+        let mut copy = PartitionCopy::new(&captured, 0, 1).unwrap();
+        let page = RecordPage {
+            commands: Some((2..).zip([0, 5, 15].map(create_batch)).collect()),
+            ..RecordPage::default()
+        };
+        let message = copy.consume_page(page).unwrap_err().to_string();
+        assert!(message.ends_with("offset 15 instead of 10"), "{message}");
+    }
 
     #[test]
     fn final_state_is_that_of_the_copied_commands_for_every_capture() {

@@ -192,6 +192,11 @@ impl<Ticket> Leader<Ticket> {
                 self.answer_after_commit(ticket, Ok(PartitionResponse::Sealed), context);
             }
             PartitionRequest::CaptureState => self.start_query(ticket, LeaderQuery::State, context),
+            PartitionRequest::CountParts(selection) => {
+                let count = self.projected_state.saved_parts.count_parts(&selection);
+                let response = PartitionResponse::PartCount(count);
+                self.answer_after_confirmation(ticket, Ok(response), context);
+            }
             PartitionRequest::GetOpenEpoch => {
                 let response = PartitionResponse::OpenEpoch(self.open_epoch());
                 self.answer_after_confirmation(ticket, Ok(response), context);

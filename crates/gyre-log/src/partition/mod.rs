@@ -13,6 +13,7 @@ mod fair_shares;
 mod group_commit;
 mod leader;
 mod offload;
+mod offsets;
 mod partitions;
 mod producers;
 mod protocol;
@@ -29,6 +30,7 @@ pub use admission::{
 pub use copy::{CapturedState, PartitionCopy};
 pub use leader::SealClaim;
 pub use offload::{ArchiveChain, ArchivePage, LedArchive, LogPosition, ObjectBuilder, ObjectId};
+pub use offsets::OffsetVerifier;
 pub use partitions::Partitions;
 pub use producers::{
     PRODUCER_PAGE_LENGTH, ProducerRange, ProducerSelection, TEMPORARY_PRODUCER_PREFIX,
@@ -37,6 +39,7 @@ pub use protocol::{
     ArchivedRange, Outcome, PartitionRequest, PartitionResponse, RecordPage, RecordRange,
     RequestOrigin, SavedRecord, Seal,
 };
+pub use saved_parts::PartSelection;
 pub use state::PartitionState;
 pub use types::*;
 

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AppendRequest, ArchiveChain, CapturedState, LogError, ProducerRange, ProducerSelection,
-    ProducerStatus, Receipt, SavedBatch,
+    AppendRequest, ArchiveChain, CapturedState, LogError, PartSelection, ProducerRange,
+    ProducerSelection, ProducerStatus, Receipt, SavedBatch,
 };
 use crate::{Epoch, NodeId};
 
@@ -53,6 +53,8 @@ pub enum PartitionRequest {
         /// commits no further object to an earlier location.
         generation: u64,
     },
+    /// Returns [`PartitionResponse::PartCount`].
+    CountParts(PartSelection),
 }
 
 impl PartitionRequest {
@@ -70,6 +72,7 @@ impl PartitionRequest {
             | Self::GetGeneration
             | Self::Read(_)
             | Self::GetArchiveChain { .. }
+            | Self::CountParts(_)
             | Self::CaptureState => false,
         }
     }
@@ -182,6 +185,8 @@ pub enum PartitionResponse {
     State(CapturedState),
     /// The partition's committed objects.
     ArchiveChain(Option<ArchiveChain>),
+    /// The parts of a snapshot that the partition has committed. A reader must receive at least as many.
+    PartCount(usize),
 }
 
 /// How a request ended on the node that it was sent to.

@@ -1,6 +1,7 @@
 //! Recognizes the parts of a snapshot that an interrupted attempt has already saved.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -20,6 +21,15 @@ const MERGED_SNAPSHOT_ID: u64 = u64::MAX;
 
 /// The shard under which a table keeps those two epochs. No worker has this index.
 const BOUNDARY_SHARD: u32 = u32::MAX;
+
+/// Selects the parts of one snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartSelection {
+    /// The id in the header of the parts.
+    pub snapshot_id: u64,
+    /// The epochs that hold them.
+    pub epochs: RangeInclusive<Epoch>,
+}
 
 /// The header of a part.
 struct PartId {
@@ -100,6 +110,17 @@ impl SavedParts {
             let epochs = parts.values().map(|(_, position)| position.epoch);
             Some((*id, epochs.max()?))
         })
+    }
+
+    /// Counts the distinct parts in `selection`. It misses those of a snapshot that
+    /// [`RETAINED_SNAPSHOT_COUNT`] others have followed.
+    pub fn count_parts(&self, selection: &PartSelection) -> usize {
+        let tables = (self.0.iter()).filter(|(id, _)| *id == selection.snapshot_id);
+        (tables.flat_map(|(_, parts)| parts))
+            .filter(|&(&(shard, _), (_, position))| {
+                shard != BOUNDARY_SHARD && selection.epochs.contains(&position.epoch)
+            })
+            .count()
     }
 
     /// Returns the position of `request` if it is a saved part. It fails if their payloads differ.

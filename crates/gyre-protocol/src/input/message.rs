@@ -121,6 +121,13 @@ pub enum LogRequest {
         /// The partition.
         partition: usize,
     },
+    /// Returns [`LogResponse::PartCount`].
+    CountParts {
+        /// The partition.
+        partition: usize,
+        /// The parts.
+        selection: super::PartSelection,
+    },
     /// Returns [`LogResponse::Commands`]. The read may include the open epoch.
     ReadCommands(ReadRequest),
     /// Starts to remove the records before this pruned epoch from the receiving node's files, and returns
@@ -176,6 +183,8 @@ pub enum LogResponse {
     SealedEpochCount(u64),
     /// A partition's state.
     State(CapturedState),
+    /// The parts of a snapshot that a partition has committed.
+    PartCount(usize),
     /// A page with [`RecordPage::commands`].
     Commands(RecordPage),
     /// The progress of an erasure.

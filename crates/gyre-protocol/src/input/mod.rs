@@ -10,9 +10,9 @@ mod snapshot_part;
 pub use assignment::PartitionAssignment;
 pub use gyre_log::partition::{
     AppendRequest, BatchKind, LogError, MAX_CURSOR_LENGTH, MAX_PAYLOAD_LENGTH,
-    MAX_PRODUCER_NAME_LENGTH, MAX_PRODUCER_TABLE_BYTES, PRODUCER_PAGE_LENGTH, ProducerRange,
-    ProducerSelection, ProducerSequence, ProducerStatus, Receipt, SNAPSHOT_PART_PREFIX, SavedBatch,
-    TEMPORARY_PRODUCER_PREFIX,
+    MAX_PRODUCER_NAME_LENGTH, MAX_PRODUCER_TABLE_BYTES, OffsetVerifier, PRODUCER_PAGE_LENGTH,
+    PartSelection, ProducerRange, ProducerSelection, ProducerSequence, ProducerStatus, Receipt,
+    SNAPSHOT_PART_PREFIX, SavedBatch, TEMPORARY_PRODUCER_PREFIX,
 };
 pub use message::{
     InputDelivery, LogErasure, LogMessage, LogReply, LogRequest, LogResponse, REQUEST_TIMEOUT,

@@ -10,7 +10,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 
-use super::{BatchKind, SNAPSHOT_PART_PREFIX, SavedBatch};
+use super::{BatchKind, PartSelection, SNAPSHOT_PART_PREFIX, SavedBatch};
+use crate::control::InputSnapshot;
 
 const FORMAT_VERSION: u8 = 2;
 
@@ -33,19 +34,56 @@ pub fn encode_snapshot_part(snapshot_id: u64, shard: u32, index: u32, payload: &
     fields.concat().into()
 }
 
-/// Selects the parts of one snapshot, each once, from the batches of the log.
+/// Selects the parts of one snapshot, each once, from the batches of one partition.
 pub struct SnapshotPartDecoder {
-    snapshot_id: u64,
+    selection: PartSelection,
+    /// The parts that the partition has committed, once its leader has counted them.
+    expected_count: Option<usize>,
     part_numbers: BTreeSet<[u8; PART_NUMBER_BYTES]>,
 }
 
 impl SnapshotPartDecoder {
-    /// Creates a decoder for the parts of the snapshot `snapshot_id`.
-    pub fn new(snapshot_id: u64) -> Self {
+    /// Creates a decoder for the parts of `snapshot`.
+    pub fn new(snapshot: &InputSnapshot) -> Self {
         Self {
-            snapshot_id,
+            selection: PartSelection {
+                snapshot_id: snapshot.id,
+                epochs: snapshot.get_part_epochs(),
+            },
+            expected_count: None,
             part_numbers: BTreeSet::new(),
         }
+    }
+
+    /// Returns the parts that the leader has to count for [`Self::set_expected_count`], unless it has.
+    pub fn get_uncounted_parts(&self) -> Option<PartSelection> {
+        (self.expected_count.is_none()).then(|| self.selection.clone())
+    }
+
+    /// Records that the partition has committed `part_count` parts.
+    pub fn set_expected_count(&mut self, part_count: usize) {
+        self.expected_count = Some(part_count);
+    }
+
+    /// Ends the snapshot after the last batch of its epochs.
+    ///
+    /// # Errors
+    ///
+    /// Returns a message if a committed part has not been decoded.
+    ///
+    /// # Panics
+    ///
+    /// Panics unless [`Self::set_expected_count`] has been called.
+    pub fn verify_completeness(&self) -> Result<(), String> {
+        let expected_count = self.expected_count.expect("expected_count must be set");
+        let (count, epochs) = (self.part_numbers.len(), &self.selection.epochs);
+        if count < expected_count {
+            return Err(format!(
+                "the input snapshot is incomplete: the epochs {epochs:?} of a partition have {count} \
+                 of its {expected_count} parts"
+            ));
+        }
+        Ok(())
     }
 
     /// Returns the job's payload in `batch`, if that is a part of the snapshot and no duplicate.
@@ -59,7 +97,7 @@ impl SnapshotPartDecoder {
         let Some([version, rest @ ..]) = part else {
             return Ok(None);
         };
-        let rest = rest.strip_prefix(&self.snapshot_id.to_be_bytes());
+        let rest = rest.strip_prefix(&self.selection.snapshot_id.to_be_bytes());
         if rest.is_some() && *version != FORMAT_VERSION {
             return Err(format!(
                 "the input snapshot has format version {version}, but this release reads version {FORMAT_VERSION}"
@@ -75,6 +113,13 @@ impl SnapshotPartDecoder {
 mod tests {
     use super::*;
 
+    fn create_decoder(id: u64) -> SnapshotPartDecoder {
+        SnapshotPartDecoder::new(&InputSnapshot {
+            id,
+            ..InputSnapshot::default()
+        })
+    }
+
     fn create_batch(payload: Bytes) -> SavedBatch {
         SavedBatch {
             epoch: 0,
@@ -87,7 +132,7 @@ mod tests {
 
     #[test]
     fn duplicates_and_parts_of_other_snapshots_are_skipped() {
-        let mut decoder = SnapshotPartDecoder::new(7);
+        let mut decoder = create_decoder(7);
         let parts = [(7, 0, "a"), (8, 1, "b"), (7, 0, "a"), (7, 1, "c")];
         let payloads = parts.iter().filter_map(|&(id, index, payload)| {
             let part = encode_snapshot_part(id, 0, index, payload.as_bytes());
@@ -101,7 +146,7 @@ mod tests {
         let mut part = encode_snapshot_part(7, 0, 0, &[]).to_vec();
         part[SNAPSHOT_PART_PREFIX.len()] = 99;
         let batch = create_batch(part.into());
-        let decode_part = |snapshot_id| SnapshotPartDecoder::new(snapshot_id).decode_part(&batch);
+        let decode_part = |snapshot_id| create_decoder(snapshot_id).decode_part(&batch);
         let message = decode_part(7).unwrap_err().to_string();
         assert!(message.contains("format version 99"), "{message}");
         assert_eq!(decode_part(8), Ok(None));

@@ -42,12 +42,28 @@ pub struct JoinOptions {
     /// Keep the joining node free of workers until another node fails
     #[arg(long, requires = "join")]
     spare: bool,
-    /// The failure domain of the joining node, as in the hosts file
+    /// The failure domain of the joining node, as in the hosts file. A member cannot change it
     #[arg(long, value_name = "NAME", requires = "join")]
     zone: Option<gyre_protocol::Zone>,
 }
 
 impl JoinOptions {
+    /// Fails if `--zone` differs from that of the member `node`, by which its replicas are placed.
+    pub fn check_zone(&self, node: &gyre_protocol::NodeDescriptor) -> Result<()> {
+        let Some(zone) = (self.zone.as_ref()).filter(|&zone| Some(zone) != node.zone.as_ref())
+        else {
+            return Ok(());
+        };
+        let stored_zone =
+            (node.zone.as_ref()).map_or("no zone".to_owned(), |zone| format!("zone {zone}"));
+        anyhow::bail!(
+            "--zone is {zone}, but node {id} has {stored_zone}, which cannot change; to move it, start \
+             it without --zone, run `gyre drain {id}` and `gyre remove {id}`, and join with an empty \
+             data directory",
+            id = node.id
+        )
+    }
+
     /// Becomes a member and creates the new node's data directory at `path`.
     pub async fn join_cluster(
         &self,

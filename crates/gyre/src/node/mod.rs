@@ -155,6 +155,7 @@ impl NodeCommand {
             )?;
         }
         let (mut directory, mut server) = open_data_directory(&self.data_dir).await?;
+        self.join.check_zone(&directory.config().node)?;
         complete_import(&directory, &mut server, self.backup.as_deref()).await?;
         if self.prepare {
             return Ok(());

@@ -73,6 +73,40 @@ fn server_file_of_another_cluster_is_refused() {
 }
 
 #[test]
+fn member_does_not_start_with_another_zone() {
+    #[derive(Parser)]
+    struct NodeArguments {
+        #[command(flatten)]
+        command: super::NodeCommand,
+    }
+
+    let directory = tempfile::tempdir().unwrap();
+    let [bundle_path, node_path] = ["bundle", "node"].map(|name| directory.path().join(name));
+    create_bundle(&bundle_path);
+    create_from_bundle(&node_path, &Bundle(&bundle_path), 0).unwrap();
+    let arguments = [
+        "node".to_owned(),
+        format!("--data-dir={}", node_path.display()),
+        "--join=unused".to_owned(),
+        "--zone=b".to_owned(),
+        // The missing file would end the start before the node listens.
+        format!("--admin-token-file={}", node_path.join("token").display()),
+    ];
+    let (command, application) = (
+        NodeArguments::parse_from(arguments).command,
+        Application::social(),
+    );
+    let result = Runtime::new()
+        .unwrap()
+        .block_on(command.run_node(&application));
+    let error = result.unwrap_err().to_string();
+    assert!(
+        error.starts_with("--zone is b, but node 0 has no zone"),
+        "{error}"
+    );
+}
+
+#[test]
 fn every_flipped_bit_of_a_bundle_or_a_data_directory_is_detected() {
     let directory = tempfile::tempdir().unwrap();
     let [bundle_path, node_path] = ["bundle", "node"].map(|name| directory.path().join(name));

@@ -5,8 +5,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use gyre_protocol::control::InputSnapshot;
 use gyre_protocol::input::{
-    BatchKind, LogError, LogMessage, LogReply, LogRequest, LogResponse, ReadRequest,
-    SnapshotPartDecoder,
+    BatchKind, LogError, LogMessage, LogReply, LogRequest, LogResponse, OffsetVerifier,
+    ReadRequest, SnapshotPartDecoder,
 };
 use gyre_protocol::{Address, Epoch, Instant, Outbox, RateLimiter, RequestId, ServiceContext};
 
@@ -18,6 +18,7 @@ const MAX_FAILED_READS: u32 = 3;
 /// The unread pages of a range of one partition.
 struct Scan {
     request: ReadRequest,
+    offsets: OffsetVerifier,
     /// Set if the range holds the parts of a snapshot, whose position is 0.
     part_decoder: Option<SnapshotPartDecoder>,
     /// No unread batch has an earlier position.
@@ -28,8 +29,8 @@ struct Scan {
 pub(super) struct LogReader {
     log: Address,
     partition_count: usize,
-    /// The start of each scan, and the id of the snapshot whose parts it selects.
-    first_requests: Vec<(ReadRequest, Option<u64>)>,
+    /// The start of each scan, and the snapshot whose parts it selects.
+    first_requests: Vec<(ReadRequest, Option<InputSnapshot>)>,
     scans: Vec<Scan>,
     request_id: RequestId,
     /// The index of the scan with the outstanding read.
@@ -49,9 +50,9 @@ impl LogReader {
         last_epoch: Epoch,
     ) -> Self {
         let event_epochs = snapshot.map_or(0, |snapshot| snapshot.next_epoch)..=last_epoch;
-        let part_range = snapshot.map(|snapshot| (snapshot.get_part_epochs(), Some(snapshot.id)));
+        let part_range = snapshot.map(|snapshot| (snapshot.get_part_epochs(), Some(snapshot)));
         let ranges = part_range.into_iter().chain([(event_epochs, None)]);
-        let requests = ranges.flat_map(|(epochs, snapshot_id)| {
+        let requests = ranges.flat_map(|(epochs, snapshot)| {
             partitions.clone().map(move |partition| {
                 let request = ReadRequest {
                     partition,
@@ -59,7 +60,7 @@ impl LogReader {
                     to_epoch: *epochs.end(),
                     cursor: None,
                 };
-                (request, snapshot_id)
+                (request, snapshot)
             })
         });
         let mut reader = Self {
@@ -81,9 +82,10 @@ impl LogReader {
 
     /// Starts a pass. The previous one must have ended.
     pub fn rewind(&mut self) {
-        let create_scan = |&(request, snapshot_id): &(_, Option<u64>)| Scan {
-            request,
-            part_decoder: snapshot_id.map(SnapshotPartDecoder::new),
+        let create_scan = |(request, snapshot): &(ReadRequest, Option<InputSnapshot>)| Scan {
+            request: *request,
+            offsets: OffsetVerifier::new(request.from_epoch),
+            part_decoder: snapshot.as_ref().map(SnapshotPartDecoder::new),
             position: 0,
         };
         self.scans = self.first_requests.iter().map(create_scan).collect();
@@ -113,9 +115,16 @@ impl LogReader {
         }
         self.active_index = Some(index);
         self.request_id.0 = self.request_id.0.wrapping_add(1);
+        let uncounted_parts = (scan.part_decoder.as_ref()).and_then(|it| it.get_uncounted_parts());
         let message = LogMessage::Request {
             request_id: self.request_id,
-            request: LogRequest::Read(scan.request),
+            request: match uncounted_parts {
+                Some(selection) => LogRequest::CountParts {
+                    partition: scan.request.partition,
+                    selection,
+                },
+                None => LogRequest::Read(scan.request),
+            },
         };
         outbox.send(self.log, message);
         None
@@ -135,6 +144,12 @@ impl LogReader {
         };
         let page = match reply {
             Ok(LogResponse::Page(page)) => page,
+            Ok(LogResponse::PartCount(part_count))
+                if let Some(decoder) = &mut self.scans[index].part_decoder =>
+            {
+                decoder.set_expected_count(part_count);
+                return Ok(Vec::new());
+            }
             Ok(response) => unreachable!("a read was answered with {response:?}"),
             Err(error @ (LogError::Lost(_) | LogError::Invalid(_))) => {
                 return Err(Failure::permanent(error));
@@ -144,6 +159,7 @@ impl LogReader {
         };
         let (scan, mut payloads) = (&mut self.scans[index], Vec::new());
         for batch in page.batches {
+            (scan.offsets.verify_batch(&batch)).map_err(Failure::permanent)?;
             self.limiter.charge_bytes(now, batch.payload.len());
             self.byte_count += batch.payload.len() as u64;
             let payload = match &mut scan.part_decoder {
@@ -158,9 +174,68 @@ impl LogReader {
             payloads.extend(payload.map(|payload| (scan.position, payload)));
         }
         scan.request.cursor = page.next_cursor;
-        if page.next_cursor.is_none() {
-            self.scans.remove(index);
+        if page.next_cursor.is_none()
+            && let Some(decoder) = self.scans.remove(index).part_decoder
+        {
+            decoder.verify_completeness().map_err(Failure::permanent)?;
         }
         Ok(payloads)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use gyre_fs::SimulatedFileSystem;
+    use gyre_protocol::NodeId;
+    use gyre_protocol::input::{ReadPage, SavedBatch, encode_snapshot_part};
+    use gyre_protocol::testing::{build_cluster, create_context};
+
+    use super::*;
+
+    /// Returns whether a reader of `snapshot` and the later input accepts `responses`.
+    fn is_accepted(snapshot: Option<InputSnapshot>, responses: Vec<LogResponse>) -> bool {
+        let (cluster, disk) = (
+            Arc::new(build_cluster(1, 0, 1)),
+            SimulatedFileSystem::new(0),
+        );
+        let context = create_context(NodeId(0), &cluster, &Arc::default(), &disk);
+        let mut reader = LogReader::new(&context, 0..1, snapshot, 9);
+        responses.into_iter().all(|response| {
+            reader.start_read(Instant::ZERO, &mut Outbox::default());
+            reader.handle_reply(Instant::ZERO, Ok(response)).is_ok()
+        })
+    }
+
+    fn create_last_page(kind: BatchKind, offset: u64) -> LogResponse {
+        let batch = SavedBatch {
+            epoch: 0,
+            offset,
+            kind,
+            event_count: 0,
+            payload: encode_snapshot_part(0, 0, 0, b"edges"),
+        };
+        LogResponse::Page(ReadPage {
+            batches: vec![batch],
+            next_cursor: None,
+        })
+    }
+
+    #[test]
+    fn missing_batch_or_part_fails_the_merge() {
+        for is_complete in [true, false] {
+            let missing_count = u64::from(!is_complete);
+            let events = vec![create_last_page(BatchKind::Events, missing_count)];
+            assert_eq!(is_accepted(None, events), is_complete);
+            let parts = vec![
+                LogResponse::PartCount(1 + missing_count as usize),
+                create_last_page(BatchKind::SnapshotPart, 0),
+            ];
+            assert_eq!(
+                is_accepted(Some(InputSnapshot::default()), parts),
+                is_complete
+            );
+        }
     }
 }
