@@ -23,8 +23,10 @@ pub enum InjectedBug {
     TrustWallClockStep,
     /// The metadata leader prunes by the `max_age` in its own files.
     TrustLocalSettings,
-    /// A replica does not compare the terms of the entries that it reads from its segments.
+    /// A replica does not verify the terms of the entries that it reads from its segments.
     TrustSegments,
+    /// Like `TrustSegments`, and a replica appends to a repaired segment before its length is durable.
+    ForgetRepairedLength,
 }
 
 thread_local! {
@@ -44,6 +46,7 @@ fn read_environment() -> Option<InjectedBug> {
         "TrustWallClockStep" => InjectedBug::TrustWallClockStep,
         "TrustLocalSettings" => InjectedBug::TrustLocalSettings,
         "TrustSegments" => InjectedBug::TrustSegments,
+        "ForgetRepairedLength" => InjectedBug::ForgetRepairedLength,
         name => panic!("GYRE_INJECTED_BUG is {name:?}, which is not a variant of InjectedBug"),
     })
 }
@@ -55,5 +58,11 @@ pub fn inject_bug(bug: Option<InjectedBug>) {
 
 /// Returns whether `bug` is selected on the calling thread.
 pub fn is_injected(bug: InjectedBug) -> bool {
-    INJECTED_BUG.get() == Some(bug)
+    let injected_bug = INJECTED_BUG.get();
+    injected_bug == Some(bug)
+        || (bug, injected_bug)
+            == (
+                InjectedBug::TrustSegments,
+                Some(InjectedBug::ForgetRepairedLength),
+            )
 }

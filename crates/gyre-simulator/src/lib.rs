@@ -34,6 +34,7 @@ mod removals;
 mod scale_test;
 mod scenario;
 mod schedule;
+mod segment_faults;
 mod settings;
 mod views;
 mod workload;
@@ -58,6 +59,7 @@ use crate::handle::WorldHandle;
 use crate::operator::wait_until;
 pub use crate::scale_test::{TrafficPhase, run_scale_test};
 pub use crate::scenario::{Profile, Scenario};
+pub use crate::segment_faults::SegmentFault;
 use crate::world::World;
 
 /// A broken promise.

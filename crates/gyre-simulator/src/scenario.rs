@@ -12,6 +12,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use crate::SegmentFault;
 use crate::settings::MAX_AGES;
 
 /// The delay that a tunnel can need to set up the route between two machines.
@@ -65,6 +66,8 @@ pub struct Scenario {
     pub has_investigations: bool,
     /// Whether old input moves to an archive.
     pub has_archive: bool,
+    /// The fault that follows all others if they are sequential, and there are three or more nodes.
+    pub segment_fault: Option<SegmentFault>,
     /// The typical one-way network delay.
     pub network_delay: Duration,
     /// The longest delay of the first connection between two machines.
@@ -181,6 +184,11 @@ impl Scenario {
             has_views: false,
             has_investigations: false,
             has_archive: seed % 3 == 1,
+            segment_fault: match seed % 12 {
+                5 => Some(SegmentFault::StaleSegment),
+                11 => Some(SegmentFault::CrashAfterRepair),
+                _ => None,
+            },
             has_large_batches: random.random_bool(0.1),
             network_delay: Duration::from_micros(choose(random, &[50, 300, 1000])),
             sync_delay: Duration::from_micros(choose(random, &[100, 1000, 5000])),
@@ -237,6 +245,7 @@ impl Scenario {
             has_views: false,
             has_investigations: false,
             has_archive: false,
+            segment_fault: None,
             has_large_batches: false,
             network_delay: Duration::from_micros(300),
             max_first_contact_delay: MAX_FIRST_CONTACT_DELAY,

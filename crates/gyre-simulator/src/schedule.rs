@@ -14,6 +14,7 @@ use crate::faults::{Fault, run_fault};
 use crate::handle::WorldHandle;
 use crate::operator::wait_for_health;
 use crate::scenario::choose;
+use crate::segment_faults::run_segment_fault;
 use crate::world::{Shutdown, World};
 use crate::zone_faults::run_zone_faults;
 use crate::{Profile, Violation};
@@ -119,6 +120,14 @@ pub async fn inject_faults(handle: &WorldHandle) -> Result<(), Violation> {
             true => run_restart_with_unscrubbed_corruption(handle).await?,
             false => run_restart_with_short_disks(handle).await?,
         }
+    }
+    if let Some(fault) = scenario.segment_fault
+        && scenario.profile == Profile::Sequential
+        && scenario.node_count >= 3
+        && !has_failing_disk(&handle.world())
+    {
+        handle.world().checker.faulty_nodes.clear();
+        run_segment_fault(handle, fault).await?;
     }
     if scenario.profile == Profile::Sequential && scenario.fault_count > 0 && handle.draw_bool(0.5)
     {

@@ -5,7 +5,6 @@ use std::convert::Infallible;
 use gyre_protocol::input::{
     AppendRequest, BatchKind, LogError, LogRequest, LogResponse, ProducerSequence,
 };
-use rand::Rng;
 
 use crate::Violation;
 use crate::checker::BatchId;
@@ -154,16 +153,28 @@ fn prepare_batch(
     predecessor: Option<BatchId>,
     producer: Option<ProducerSequence>,
 ) -> PreparedBatch {
-    let world = &mut *handle.world();
-    let random = &mut world.scheduler.random;
-    let is_large = world.scenario.has_large_batches && random.random_bool(0.03);
-    let padding_bytes = if is_large {
-        choose(random, &[50 << 10, 300 << 10, 300 << 10, 3 << 20])
+    let has_large_batches = handle.world().scenario.has_large_batches;
+    let padding_bytes = if has_large_batches && handle.draw_bool(0.03) {
+        choose(
+            &mut handle.random(),
+            &[50 << 10, 300 << 10, 300 << 10, 3 << 20],
+        )
     } else {
         0
     };
+    prepare_padded_batch(handle, (event_count, padding_bytes), predecessor, producer)
+}
+
+/// Returns a batch of `event_count` random events and about `padding_bytes` of topics.
+pub fn prepare_padded_batch(
+    handle: &WorldHandle,
+    (event_count, padding_bytes): (u64, usize),
+    predecessor: Option<BatchId>,
+    producer: Option<ProducerSequence>,
+) -> PreparedBatch {
+    let world = &mut *handle.world();
     let batch = generate_batch(
-        random,
+        &mut world.scheduler.random,
         world.scenario.account_count,
         event_count,
         padding_bytes,

@@ -89,6 +89,11 @@ impl ReplicaLog {
         let result = self.store.continue_repair(entries, &self.terms);
         // A restart cuts the last segment to the recorded length, which must not include later blocks.
         self.has_stale_references = *self.store.applied_extent() != former_extent;
+        #[cfg(feature = "injected-bugs")]
+        {
+            use crate::injected_bugs::{InjectedBug, is_injected};
+            self.has_stale_references &= !is_injected(InjectedBug::ForgetRepairedLength);
+        }
         // A read that has failed meanwhile may succeed now, so the scrub repeats it.
         if let Some((index, _)) = self.read_error.take() {
             self.record_damage(index);
