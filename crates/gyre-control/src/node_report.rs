@@ -401,6 +401,7 @@ mod tests {
                 healthy_voters: [(NodeId(0), 0)].into(),
                 damaged_voters: Vec::new(),
                 has_lost_records: false,
+                has_input: false,
             }],
             ..LogReport::default()
         });

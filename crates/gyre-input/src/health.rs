@@ -1,7 +1,7 @@
 //! What the Log service reports to the controller and to metrics.
 
 use gyre_log::DiskActivity;
-use gyre_log::partition::Partitions;
+use gyre_log::partition::{PartitionState, Partitions};
 use gyre_protocol::control::{LogReport, PartitionReport, ReplicaReport};
 use gyre_protocol::input::{LogError, LogReply, LogResponse};
 use gyre_protocol::metrics::{Metric, Registry};
@@ -99,6 +99,7 @@ impl Health {
             if groups.get_leader_term(partition) == Some(status.term) {
                 report.led_partitions.push(PartitionReport {
                     has_lost_records: partitions.has_lost_records(partition),
+                    has_input: (groups.get_state(partition)).is_some_and(PartitionState::has_input),
                     ..PartitionReport::new(partition, &status)
                 });
             } else if status.leader.is_none() {

@@ -22,6 +22,8 @@ mod full_disks;
 mod handle;
 #[cfg(test)]
 mod layout_changes;
+#[cfg(test)]
+mod lost_partitions;
 mod memory_faults;
 mod operator;
 mod pruners;

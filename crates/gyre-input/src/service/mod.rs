@@ -170,6 +170,9 @@ impl LogService {
         // The control service announces the last complete epoch before its first view.
         let environment = self.partitions.environment_mut();
         environment.is_completion_known = true;
+        environment.nonempty_partitions = (0..view.partitions.len())
+            .filter(|&partition| view.partitions[partition].has_initial_input)
+            .collect();
         environment.first_log_epoch = view.get_first_log_epoch();
         let memory_reason = view.memory_shortage.map(|shortage| shortage.to_string());
         environment.refusal_reason =

@@ -53,6 +53,8 @@ pub struct PartitionEnvironment {
     pub is_completion_known: bool,
     /// The first epoch that no committed snapshot covers. It is confirmed together with that.
     pub first_log_epoch: Epoch,
+    /// The partitions that are known to have saved an event, ascending. They are confirmed together with that.
+    pub nonempty_partitions: Vec<usize>,
     /// The nodes whose disks are nearly full.
     pub full_nodes: Vec<(NodeId, DiskShortage)>,
     /// Why the cluster takes only batches that remove data, if it does.

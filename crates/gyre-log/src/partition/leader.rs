@@ -125,7 +125,7 @@ impl<Ticket> Leader<Ticket> {
         state.map_or(0, PartitionState::open_epoch)
     }
 
-    /// Fails if the log lacks the seal of a complete epoch, or input that no snapshot covers.
+    /// Fails if the log lacks the seal of a complete epoch, input that no snapshot covers, or all of its input.
     ///
     /// Unless this node is out of date, all replicas or the metadata have then been lost or rolled
     /// back, which the replicas cannot notice among themselves. The leader never seals in that
@@ -142,6 +142,10 @@ impl<Ticket> Leader<Ticket> {
             format!("its open_epoch is {open_epoch}, but epoch {epoch} is complete")
         } else if context.environment.is_completion_known && pruned_epoch > first_log_epoch {
             format!("it starts at epoch {pruned_epoch}, but first_log_epoch is {first_log_epoch}")
+        } else if !self.projected_state.has_input()
+            && (context.environment.nonempty_partitions).contains(&self.partition)
+        {
+            "it is empty, but has acknowledged events before".to_owned()
         } else {
             return Ok(());
         };

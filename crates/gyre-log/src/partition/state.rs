@@ -79,6 +79,11 @@ impl PartitionState {
         self.open_epoch
     }
 
+    /// Returns whether the partition has ever saved an event.
+    pub fn has_input(&self) -> bool {
+        self.next_offset > 0
+    }
+
     pub(super) fn is_seal_due(&self) -> bool {
         self.is_seal_due
     }

@@ -234,6 +234,7 @@ pub fn build_initial_view(cluster: &ClusterConfig) -> ClusterView {
         .place_partitions(&storage, cluster.partition_count())
         .into_iter())
     .map(|replicas| PartitionPlacement {
+        has_initial_input: false,
         preferred_leader: replicas[0],
         replicas,
     })

@@ -222,12 +222,14 @@ pub struct PartitionReport {
     pub healthy_voters: BTreeMap<NodeId, u64>,
     /// See [`GroupStatus::damaged_voters`].
     pub damaged_voters: Vec<NodeId>,
-    /// Whether the log lacks a complete epoch, and therefore refuses every request.
+    /// Whether the log lacks saved input, and therefore refuses every request.
     pub has_lost_records: bool,
+    /// Whether the partition has committed an event.
+    pub has_input: bool,
 }
 
 impl PartitionReport {
-    /// Describes the group `partition` by the `status` of its leader, without lost records.
+    /// Describes the group `partition` by the `status` of its leader, without input or lost records.
     pub fn new(partition: usize, status: &GroupStatus) -> Self {
         let mut members: Vec<_> = status.membership.iterate_members().map(NodeId).collect();
         members.sort_unstable();
@@ -241,6 +243,7 @@ impl PartitionReport {
                 .collect(),
             damaged_voters: Vec::from_iter(status.damaged_voters.iter().copied().map(NodeId)),
             has_lost_records: false,
+            has_input: false,
         }
     }
 }

@@ -184,6 +184,10 @@ pub struct PartitionPlacement {
     pub replicas: Vec<NodeId>,
     /// The replica that should lead whenever it is caught up.
     pub preferred_leader: NodeId,
+    /// Whether the partition has saved events before the first epoch was complete. No seal proves until
+    /// then that its replicas have not all lost their disks.
+    #[serde(default)]
+    pub has_initial_input: bool,
 }
 
 /// An epoch that every worker has checkpointed durably.

@@ -57,6 +57,9 @@ impl ReplicaPlanner<'_> {
             .list_partitions(draft.state.now, &draft.view);
         for (partition, report) in reports.iter().enumerate() {
             if let Some(report) = report {
+                if report.has_input && draft.state.complete_epoch.is_none() {
+                    draft.view.partitions[partition].has_initial_input = true;
+                }
                 self.place_partition(draft, partition, report);
             }
             choose_partition_leader(draft, self.health, partition, *report);

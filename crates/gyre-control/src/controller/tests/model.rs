@@ -422,6 +422,7 @@ impl Model {
             healthy_voters,
             damaged_voters: Vec::new(),
             has_lost_records: false,
+            has_input: false,
         }
     }
 

@@ -300,6 +300,7 @@ impl Cluster {
             healthy_voters: [(node, incarnation)].into(),
             damaged_voters: Vec::new(),
             has_lost_records: false,
+            has_input: false,
         };
         let message = ControlMessage::LogReport(LogReport {
             led_partitions: Vec::from_iter(
