@@ -80,6 +80,8 @@ struct Disk {
     capacity_bytes: u64,
     quota_bytes: u64,
     fail_next_sync: bool,
+    /// The files and offsets at which reads fail until the file is emptied.
+    unreadable_offsets: Vec<(InodeId, u64)>,
     /// The number of mutations that succeed before the disk rejects all of them.
     remaining_mutation_count: Option<u64>,
     statistics: DiskStatistics,
@@ -134,6 +136,7 @@ impl SimulatedFileSystem {
             capacity_bytes: 1 << 40,
             quota_bytes: u64::MAX,
             fail_next_sync: false,
+            unreadable_offsets: Vec::new(),
             remaining_mutation_count: None,
             statistics: DiskStatistics::default(),
         };
@@ -208,6 +211,16 @@ impl SimulatedFileSystem {
         let inode = inode_id.and_then(|inode_id| disk.image.inodes.get_mut(inode_id));
         let inode = inode.unwrap_or_else(|| panic!("path {} is not a file", path.display()));
         inode.flip_bit(offset as usize, disk.random.random_range(0..8));
+    }
+
+    /// Makes every read of the byte at `offset` of the file at `path` fail until the file is emptied.
+    ///
+    /// # Panics
+    ///
+    /// Panics if there is no file at `path`.
+    pub fn make_unreadable(&self, path: &Path, offset: u64) {
+        let disk = &mut *self.lock_disk();
+        (disk.unreadable_offsets).push((disk.image.files[path], offset));
     }
 
     /// Returns a copy of the disk, as a block-level snapshot would take it.

@@ -207,8 +207,13 @@ impl SimulatedFile {
 impl File for SimulatedFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let mut disk = self.file_system.lock_disk();
-        let contents = self.find_inode(&mut disk)?.contents();
         let range = offset as usize..offset as usize + buffer.len();
+        if (disk.unreadable_offsets.iter())
+            .any(|&(id, offset)| id == self.inode_id && range.contains(&(offset as usize)))
+        {
+            return Err(create_error(ErrorKind::InvalidData, &self.path));
+        }
+        let contents = self.find_inode(&mut disk)?.contents();
         let bytes = contents.get(range);
         buffer.copy_from_slice(
             bytes.ok_or_else(|| create_error(ErrorKind::UnexpectedEof, &self.path))?,
@@ -234,6 +239,7 @@ impl File for SimulatedFile {
         let mut disk = self.file_system.lock_disk();
         self.reserve_length(&mut disk, length)?;
         self.find_inode(&mut disk)?.resize(length as usize);
+        (disk.unreadable_offsets).retain(|&(id, _)| id != self.inode_id || length > 0);
         Ok(())
     }
 

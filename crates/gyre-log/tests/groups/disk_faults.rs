@@ -74,6 +74,21 @@ fn sole_replica_never_rolls_back_when_a_checkpoint_is_corrupt() {
 }
 
 #[test]
+fn unreadable_sector_of_a_write_ahead_log_stops_only_a_sole_replica() {
+    for replicas in [&[0][..], &[0, 1, 2]] {
+        for path in ["log/wal-0", "log/wal-1"] {
+            let mut network = Network::start(replicas);
+            network.commit_commands(3, 8);
+            network.get_disk(0).make_unreadable(Path::new(path), 0);
+            match network.restart_node(0) {
+                Ok(()) if replicas.len() > 1 => network.wait_until_converged(),
+                result => assert!(replicas.len() == 1 && is_corruption(&result.unwrap_err())),
+            }
+        }
+    }
+}
+
+#[test]
 fn segment_of_another_history_is_repaired() {
     let [mut network, other] = [1, 2].map(|history_id| {
         let owner = LogOwner::default();

@@ -12,7 +12,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use gyre_fs::{File, FileSystem};
+use gyre_fs::{File, FileSystem, is_corruption};
 
 use self::format::{
     append_generation_frame, compute_next_generation, encode_first_frame, scan_file, split_header,
@@ -46,6 +46,8 @@ pub(crate) struct Wal {
     /// The history id that the last checkpoint of this process names.
     checkpoint_history_id: Option<u64>,
     active_file: usize,
+    /// Whether each file has an unreadable sector. A write to a part of its page could fail too.
+    has_bad_sector: [bool; 2],
     generation: u64,
     random_seed: u64,
     started_at: Duration,
@@ -67,10 +69,27 @@ pub(crate) struct Wal {
 pub(crate) struct WalContents {
     /// `None` if there is no valid checkpoint.
     pub records: Option<Vec<WalRecord>>,
-    /// A file in which a synced frame is corrupt. `records` then describe an earlier state.
+    /// A file in which a synced frame is corrupt or may be unreadable. `records` can then describe an earlier state.
     pub corrupt_path: Option<PathBuf>,
     /// A file of release 0.1.0 or 0.2.0, which names no owner.
     pub(super) ownerless_path: Option<PathBuf>,
+}
+
+/// Returns the bytes of `file` with zeros for each unreadable sector, and whether there is one.
+fn read_sectors(file: &dyn File) -> io::Result<(Vec<u8>, bool)> {
+    let (mut bytes, mut has_bad_sector) = (vec![0; file.get_length()? as usize], false);
+    if file.read_exact_at(&mut bytes, 0).is_err() {
+        for (index, sector) in bytes.chunks_mut(SECTOR_BYTES).enumerate() {
+            match file.read_exact_at(sector, (index * SECTOR_BYTES) as u64) {
+                Err(error) if is_corruption(&error) => {
+                    sector.fill(0);
+                    has_bad_sector = true;
+                }
+                result => result?,
+            }
+        }
+    }
+    Ok((bytes, has_bad_sector))
 }
 
 impl Wal {
@@ -101,11 +120,11 @@ impl Wal {
         let files = [open_file(&paths[0])?, open_file(&paths[1])?];
         file_system.sync_directory(directory)?;
 
-        let contents = [
-            file_system.read_file(&paths[0])?,
-            file_system.read_file(&paths[1])?,
-        ];
-        let scans = [scan_file(&contents[0]), scan_file(&contents[1])];
+        let contents = [read_sectors(&*files[0])?, read_sectors(&*files[1])?];
+        let has_bad_sector = contents
+            .each_ref()
+            .map(|(_, has_bad_sector)| *has_bad_sector);
+        let scans = contents.each_ref().map(|(bytes, _)| scan_file(bytes));
         let mut ownerless_path = None;
         for (scan, path) in scans.iter().zip(&paths) {
             if let Some(payload) = scan.payloads.first() {
@@ -120,7 +139,8 @@ impl Wal {
         let later_generations = scans
             .each_ref()
             .map(|scan| scan.find_frame_after_end(generation));
-        let corrupt_file = later_generations.iter().position(Option::is_some);
+        let corrupt_file =
+            (0..2).find(|&index| later_generations[index].is_some() || has_bad_sector[index]);
 
         let mut records = Vec::new();
         for (frame_index, &payload) in scans[active_file].payloads.iter().enumerate() {
@@ -142,6 +162,7 @@ impl Wal {
             owner: owner.clone(),
             checkpoint_history_id: None,
             active_file,
+            has_bad_sector,
             // An id is never reused while frames with it remain.
             generation: later_generations
                 .into_iter()
@@ -249,7 +270,9 @@ impl Wal {
 
         // Release the space that a past burst of input needed.
         let file = &self.files[1 - self.active_file];
-        if file.get_length()? > 4 * self.length.max(MIN_GROWTH_BYTES) {
+        if std::mem::take(&mut self.has_bad_sector[1 - self.active_file]) {
+            file.set_length(0)?;
+        } else if file.get_length()? > 4 * self.length.max(MIN_GROWTH_BYTES) {
             file.set_length(self.length)?;
         }
         if self.erased_file_count > 0 {
