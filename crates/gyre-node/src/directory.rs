@@ -7,7 +7,6 @@
 //! | `tls/` | `authority.pem`, `certificate.pem` and `private-key.pem`, if the cluster uses TLS |
 //! | `tls/next.json` | Credentials that replace those at the next start |
 //! | `archive-marker` | Random text by which the archive recognizes copies of the directory |
-//! | `log/owner`, `metadata/owner` | The cluster and the node whose Raft logs those directories hold |
 //! | `allows-joins` | Present once a cluster that was created with one host accepts joins |
 //! | `lock` | Locked while a process uses the directory |
 //!
@@ -215,8 +214,10 @@ impl DataDirectory {
             postpone_if_disk_is_full(create_marker_file(path, false).map(drop))?;
         }
         move_outdated_data(path).map_err(attach_path(path))?;
-        for name in [gyre_protocol::input::DIRECTORY, METADATA_DIRECTORY] {
-            claim_log_directory(&path.join(name), &config)?;
+        if !has_file_owners {
+            for name in [gyre_protocol::input::DIRECTORY, METADATA_DIRECTORY] {
+                check_legacy_log_owner(&path.join(name), &config)?;
+            }
         }
         if let Some(credentials) = credentials.as_ref().filter(|_| is_staged) {
             postpone_if_disk_is_full(
@@ -397,15 +398,15 @@ fn create_marker_file(directory: &Path, has_checksums: bool) -> Result<PathBuf, 
     Ok(path)
 }
 
-/// Assigns `directory` to the node of `config`, and fails if it belongs to another.
+/// Fails if the owner file of release 0.2.0 assigns `directory` to another node than that of `config`.
 ///
-/// Raft takes entries with an equal term and index for equal, which holds only within one cluster.
-fn claim_log_directory(directory: &Path, config: &NodeConfig) -> Result<(), DirectoryError> {
+/// That file has no checksum. Once the write-ahead log names its owner, only that counts.
+fn check_legacy_log_owner(directory: &Path, config: &NodeConfig) -> Result<(), DirectoryError> {
     let (cluster_id, node_id) = (config.cluster.cluster_id.0, config.node.id);
     let owner = format!("node {node_id} of cluster {cluster_id:016x}");
     let path = directory.join(OWNER_FILE);
     if !path.exists() {
-        return postpone_if_disk_is_full(write_file(directory, OWNER_FILE, &owner));
+        return Ok(());
     }
     let stored_owner = read_file(&path)?;
     if stored_owner == owner {
@@ -628,24 +629,25 @@ mod tests {
     }
 
     #[test]
-    fn raft_logs_of_another_cluster_or_node_are_refused() {
-        let config = create_config();
-        let mut other_node = config.clone();
-        other_node.node.id = NodeId(1);
-        for (name, other_config) in [("log", create_config()), ("metadata", other_node)] {
+    fn owner_file_decides_only_about_logs_that_name_no_owner() {
+        for (name, has_file_owners) in [("log", false), ("metadata", false), ("log", true)] {
             let parent = tempfile::tempdir().unwrap();
-            let [path, other_path] = ["own", "other"].map(|it| parent.path().join(it));
-            DataDirectory::create(&path, &config, "", None).unwrap();
-            DataDirectory::create(&other_path, &other_config, "", None).unwrap();
-            DataDirectory::open(&other_path).unwrap();
-            fs::rename(other_path.join(name), path.join(name)).unwrap();
-            let error = DataDirectory::open(&path).err().unwrap().to_string();
-            assert!(
-                error.contains(&format!("{name} is invalid: it belongs to")),
-                "{error}"
-            );
-            fs::remove_dir_all(path.join(name)).unwrap();
-            DataDirectory::open(&path).unwrap();
+            let (path, mut config) = (parent.path(), create_config());
+            DataDirectory::create(path, &config, "", None).unwrap();
+            config.cluster.is_from_release_0_3_or_later = false;
+            write_config_file(path, &config, "", None, has_file_owners).unwrap();
+            let cluster_id = config.cluster.cluster_id.0;
+            for (node, is_own) in [(0, true), (1, false)] {
+                let owner = format!("node {node} of cluster {cluster_id:016x}");
+                write_file(&path.join(name), OWNER_FILE, &owner).unwrap();
+                let error = DataDirectory::open(path)
+                    .err()
+                    .map(|error| error.to_string());
+                let is_refused = (error.as_ref())
+                    .map(|error| error.contains(&format!("{name} is invalid: it belongs to")));
+                let expected = (!is_own && !has_file_owners).then_some(true);
+                assert_eq!(is_refused, expected, "{error:?}");
+            }
         }
     }
 

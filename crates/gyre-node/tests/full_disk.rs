@@ -8,7 +8,7 @@ use gyre_testing::SmallDisk;
 use gyre_transport::CertificateAuthority;
 
 #[test]
-fn full_disk_postpones_owner_files_and_staged_credentials() {
+fn full_disk_postpones_staged_credentials() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
     let Some(disk) = SmallDisk::mount_tmpfs(path, 1 << 20) else {
@@ -38,7 +38,6 @@ fn full_disk_postpones_owner_files_and_staged_credentials() {
             new.certificate
         );
         assert_eq!(path.join("tls/next.json").exists(), is_postponed);
-        assert_eq!(path.join("log/owner").exists(), !is_postponed);
     };
 
     disk.fill_space(0);
