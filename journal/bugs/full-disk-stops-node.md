@@ -8,7 +8,7 @@ A node with a full ext4 disk exited at a deployment or a drain, and again at eac
 | Write whose failure was fatal | Fix | Test, which failed without it |
 |---|---|---|
 | The directory of a generation or a worker | It is created with its first run, whose write is retried | `new_generation_does_not_stop_a_node_without_space_for_a_directory` |
-| Owner files, the archive marker, staged credentials | The next start repeats them. Staged credentials are used at once. | `full_disk_postpones_staged_credentials` |
+| The archive marker, staged credentials | The next start repeats them. Staged credentials are used at once. | `full_disk_postpones_staged_credentials` |
 | `history-id` | It is retried. Logs, views and runs hold the id themselves. | `history_id_is_stored_once_a_full_disk_has_space` |
 
 A full simulated disk now refuses a new directory, as ext4 does. A file system without free inodes counts as having no free space.
