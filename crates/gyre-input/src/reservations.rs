@@ -1,7 +1,8 @@
 //! Admits the batches that exceed one partition's share of the memory budget.
 //!
-//! A partition takes such a batch if it fits in the whole budget, but cannot see that the others
-//! are doing the same. So the node that receives it first reserves its bytes with one arbiter.
+//! A partition takes such a batch, but cannot see that the others are doing the same. So the node
+//! that receives it first reserves its bytes with one arbiter. A batch above the whole budget is
+//! granted while no other is, and workers overflow to the disk if it does not fit.
 //! Reservations are not durable: a new arbiter can grant the budget once more.
 
 use std::collections::BTreeMap;
@@ -67,7 +68,7 @@ impl Reservations {
             && let Some(budget) = environment.memory_budget
             && let byte_count = batch.count_charged_bytes()
             && byte_count >= budget.partition_bytes
-            && byte_count <= budget.total_bytes
+            && budget.total_bytes > 0
             && let Some(&arbiter) =
                 (view.partitions[0].replicas.iter()).find(|&&node| view.is_live(node))
         {
@@ -122,8 +123,9 @@ impl Reservations {
             Expiry::Completion(epoch) => epoch >= environment.first_incomplete_epoch,
         });
         let granted_bytes: u64 = self.grants.values().map(|grant| grant.0).sum();
-        let is_granted = (environment.memory_budget)
-            .is_none_or(|budget| granted_bytes + byte_count <= budget.total_bytes);
+        let is_granted = self.grants.is_empty()
+            || (environment.memory_budget)
+                .is_none_or(|budget| granted_bytes + byte_count <= budget.total_bytes);
         if is_granted {
             self.grants
                 .insert(key, (byte_count, Expiry::Timeout(now + REQUEST_TIMEOUT)));

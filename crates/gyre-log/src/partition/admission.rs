@@ -97,7 +97,7 @@ impl DiskShortage {
 pub struct MemoryBudget {
     /// The bytes per partition.
     pub partition_bytes: u64,
-    /// The bytes of all partitions. No batch, and no epoch that is sealed on request, may have more.
+    /// The bytes of all partitions. An epoch that is sealed on request takes no further batch at them.
     pub total_bytes: u64,
 }
 
@@ -181,14 +181,13 @@ pub(super) fn admit_batch(
     // The deletion of a definition frees memory, so an exhausted budget must not block it.
     let frees_memory = request.is_removal && request.kind == BatchKind::Definitions;
     let memory_budget = (load.memory_budget).filter(|_| !request.is_initial && !frees_memory);
-    if let Some(MemoryBudget { total_bytes, .. }) = memory_budget
-        && request.count_charged_bytes() > total_bytes
+    // No batch is refused for its size, because no client could send it again in parts. One that exceeds
+    // the budget has reserved all of it.
+    if memory_budget.is_some_and(|budget| budget.total_bytes == 0)
+        && request.count_charged_bytes() > 0
     {
-        return Err(LogError::Refused(format!(
-            "a node is near its memory limit: the batch counts as {} bytes, and {total_bytes} are \
-             sure to fit; send smaller batches, retry later, or add memory",
-            request.count_charged_bytes()
-        )));
+        let message = "a node is near its memory limit; retry later, or add memory";
+        return Err(LogError::Refused(message.to_owned()));
     }
 
     let check_limit = |name: &str, value: u64, limit: u64, retry_millis| {
