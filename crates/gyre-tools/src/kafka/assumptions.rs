@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use anyhow::{Result, bail};
+use anyhow::{Error, Result, anyhow};
 use clap::ValueEnum;
 
 use super::KafkaArgs;
@@ -16,7 +16,7 @@ pub(super) enum Assumption {
     NoTruncation,
     /// The topic is never recreated. Brokers before Kafka 2.8 need this
     NoRecreation,
-    /// The timestamps that producers set are in the order of production
+    /// The timestamps of a key's records rise in the order of production, across partitions too
     OrderedTimestamps,
     /// No key moves before a broker that answers the bridge reports the new partitions
     NoHiddenPartitions,
@@ -29,9 +29,26 @@ impl Assumption {
             Self::NoCompaction => "producers use transactions and the topic was never compacted",
             Self::NoTruncation => "no unclean leader election has truncated the partition",
             Self::NoRecreation => "the topic is never deleted and created again",
-            Self::OrderedTimestamps => "producers set timestamps in the order of production",
+            Self::OrderedTimestamps => "the timestamps of each key rise in the order of production",
             Self::NoHiddenPartitions => "no key was affected or you have resent their last events",
         }
+    }
+
+    /// Returns `problem`, which the assumption would rule out, with its remedy.
+    pub fn create_error(self, problem: impl Display) -> Error {
+        let value = self.to_possible_value().expect("no value is hidden");
+        let alternative = match self {
+            Self::NoCompaction => "; to continue without deleted records, pass --skip-deleted",
+            Self::OrderedTimestamps | Self::NoHiddenPartitions => {
+                "; if keys do not determine partitions, pass --ignore-keys"
+            }
+            Self::NoTruncation | Self::NoRecreation => "",
+        };
+        anyhow!(
+            "{problem}; if {}, pass --assume {}{alternative}",
+            self.describe_condition(),
+            value.get_name()
+        )
     }
 }
 
@@ -50,23 +67,9 @@ impl KafkaArgs {
         assumption: Assumption,
         problem: impl Display,
     ) -> Result<()> {
-        if self.has_assumption(assumption) {
-            return Ok(());
+        match self.has_assumption(assumption) {
+            true => Ok(()),
+            false => Err(assumption.create_error(problem)),
         }
-        let value = assumption.to_possible_value().expect("no value is hidden");
-        let alternative = match assumption {
-            Assumption::NoCompaction => {
-                "; to continue without deleted records, pass --skip-deleted"
-            }
-            Assumption::OrderedTimestamps | Assumption::NoHiddenPartitions => {
-                "; if keys do not determine partitions, pass --ignore-keys"
-            }
-            Assumption::NoTruncation | Assumption::NoRecreation => "",
-        };
-        bail!(
-            "{problem}; if {}, pass --assume {}{alternative}",
-            assumption.describe_condition(),
-            value.get_name()
-        )
     }
 }

@@ -1,10 +1,14 @@
 //! Kafka records, and their conversion to a batch of JSON Lines.
 
+use std::sync::LazyLock;
+
 use gyre_model::MAX_BATCH_BYTES;
 use gyre_model::api::InvalidLine;
+use memchr::memmem::Finder;
+use serde::Deserialize;
 use serde::de::IgnoredAny;
 
-use super::cursor::Fingerprint;
+use super::cursor::{Cursor, Fingerprint};
 
 /// A batch ends before the record that would take it beyond this length.
 pub(super) const TARGET_BATCH_BYTES: usize = 1 << 20;
@@ -15,13 +19,50 @@ pub(super) struct Record {
     pub offset: i64,
     /// That of the last Kafka record at or before `offset`.
     pub fingerprint: Option<Fingerprint>,
-    /// Whether the producer has chosen the timestamp, so that it proves no order.
-    pub has_producer_timestamp: bool,
+    /// See [`Cursor::unproven_record`].
+    pub unproven_record: Option<Fingerprint>,
     pub key: Option<Vec<u8>>,
     pub value: Vec<u8>,
 }
 
+/// Parses only from a `delete_account` event.
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum Deletion {
+    DeleteAccount {},
+}
+
 impl Record {
+    /// Returns the position of the last record before `cursor`, without its key and value.
+    pub fn from_cursor(cursor: &Cursor) -> Self {
+        Self {
+            offset: cursor.next_offset - 1,
+            fingerprint: cursor.last_record,
+            unproven_record: cursor.unproven_record,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the record without its key and value.
+    pub fn copy_position(&self) -> Self {
+        Self {
+            key: None,
+            value: Vec::new(),
+            ..*self
+        }
+    }
+
+    /// Returns the key, unless the record has only deletions, which are written to every partition.
+    pub fn get_ordering_key(&self) -> Option<&[u8]> {
+        static FINDER: LazyLock<Finder> = LazyLock::new(|| Finder::new("delete_account"));
+        self.key.as_deref().filter(|_| {
+            FINDER.find(&self.value).is_none()
+                || serde_json::Deserializer::from_slice(self.get_json_text())
+                    .into_iter::<Deletion>()
+                    .any(|event| event.is_err())
+        })
+    }
+
     /// Returns the memory that the record occupies.
     pub fn count_bytes(&self) -> usize {
         size_of::<Self>() + self.value.len() + self.key.as_ref().map_or(0, Vec::len)
@@ -150,6 +191,19 @@ mod tests {
         // Without its prefix, a blank Avro payload would be accepted as a record without events.
         for record in ["", " ", "\x02T"].map(add_prefix) {
             assert_eq!(record.get_json_text(), record.value);
+        }
+    }
+
+    #[test]
+    fn only_a_record_of_deletions_has_no_ordering_key() {
+        let deletion = r#"{"source": 1, "type": "delete_account"}"#;
+        let message = r#"{"type": "message", "source": 1, "topics": ["delete_account"]}"#;
+        for (lines, expected) in [([deletion; 2], false), ([deletion, message], true)] {
+            let record = Record {
+                key: Some("1".into()),
+                ..create_record(&lines.join("\n"))
+            };
+            assert_eq!(record.get_ordering_key().is_some(), expected);
         }
     }
 

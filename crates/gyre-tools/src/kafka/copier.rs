@@ -5,26 +5,26 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use futures::future::try_join_all;
-use gyre_model::Epoch;
 use jiff::Timestamp;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use super::assumptions::Assumption;
+use super::batch::Record;
 use super::consumer::{Offsets, TopicConsumer};
 use super::cursor::Cursor;
+use super::key_table::KeyTable;
 use super::lookup::OffsetLookups;
-use super::merge::{MergeConfig, MergeStep, RecordMerger};
-use super::merge_state::{
-    RoundLock, begin_deferred_merge, begin_merge, finish_merge, is_merge_deferred, wait_for_merge,
-};
+use super::merge::{MergeStep, RecordMerger};
+use super::merge_state::{KeyProof, MergeState, update_state, wait_for_other_proof};
 use super::messages::{print_message, print_warning};
 use super::monitor::TopicMonitor;
 use super::partition::{Destination, PartitionWriter};
 use super::scheduler::{PartitionScheduler, SCHEDULER_INTERVAL};
 use super::topic::{TopicReader, get_offset};
+use super::unproven_keys::{explain_unproven_key, read_unproven_keys};
 use super::writers::Writers;
 use super::{KafkaArgs, StartPosition};
 use crate::shard::Shard;
@@ -39,8 +39,6 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// barrier costs more than the memory that it frees.
 const MAX_KEY_COUNT: usize = 1_500_000;
 const MAX_SHORT_EPOCH_INTERVAL: Duration = Duration::from_secs(1);
-const FOREIGN_ROUND_REASON: &str =
-    "a merge is partly saved, and this run lacks its keys to check that none has moved";
 
 /// Why [`Copier::run`] has returned.
 #[derive(Clone, Copy, PartialEq)]
@@ -56,113 +54,119 @@ pub(super) struct Copier<'a> {
     destination: Arc<Destination>,
     partition_count: i32,
     reader: TopicReader<'a>,
+    /// It exists during a merge, and with `--until-end` up to the end offsets.
     merger: Option<RecordMerger>,
-    round_lock: RoundLock,
     /// It pauses partitions only while no merge does.
     scheduler: PartitionScheduler,
-    /// The time after which no key moves, if the saved state has an unfinished merge.
-    merge_deadline: Option<Timestamp>,
-    /// See [`MergeConfig::stops_at_first_end_offsets`]. Copying then ends with the merge.
-    stops_at_first_end_offsets: bool,
-    /// The last epoch of the finished merge. While it is set, `merger` remains to detect moved keys.
-    unsealed_epoch: Option<Epoch>,
-    /// Whether a record with a key must not be saved unless `merger` orders it.
-    has_deferred_merge: bool,
+    state: MergeState,
+    /// That of `state`, unless keys need no proof.
+    key_proof: Option<KeyProof>,
     outcome: CopyOutcome,
     writers: Writers,
 }
 
 impl<'a> Copier<'a> {
+    /// Returns `None` if it has waited for another bridge's merge instead.
     pub async fn open(
         args: &'a KafkaArgs,
         consumer: TopicConsumer,
         destination: Arc<Destination>,
         partition_count: i32,
-    ) -> Result<Self> {
+    ) -> Result<Option<Self>> {
         destination.progress.retain_cursors(|_| false);
-        // A merge needs all partitions in one process. The bridge of shard 0 may have exited before
-        // one with `--until-end` starts, so that one does not wait for it.
-        if args.shard.index > 0 && !args.ignore_keys && !args.until_end {
-            wait_for_merge(&destination, partition_count, args.shard.count).await?;
-        }
+        // The cursors are read first, because another bridge saves a proof before it relies on it.
         let open_writer = |index| PartitionWriter::open(Arc::clone(&destination), index);
         let mut writers = try_join_all((0..partition_count).map(open_writer)).await?;
         let is_first_run = writers[0].get_cursor()?.is_none();
-        let has_new_partitions =
-            !is_first_run && writers[writers.len() - 1].get_cursor()?.is_none();
-        if is_first_run {
-            report_leaderless_partitions(&destination, partition_count)?;
+        let open_topic =
+            |state: &mut MergeState| state.open_topic(partition_count, args.ignore_keys);
+        let state = update_state(&destination, open_topic).await?;
+        let key_proof = (!args.ignore_keys && partition_count > 1).then_some(state.key_proof);
+        let is_merging = key_proof == Some(KeyProof::Merge);
+        // A merge needs all partitions in one process. The bridge of shard 0 may have exited before
+        // one with `--until-end` starts, so that one does not wait for it.
+        if is_merging && args.shard.index > 0 && !args.until_end {
+            destination.progress.retain_cursors(|_| false);
+            print_warning(format_args!(
+                "waiting while the bridge with --shard 0/{} merges the {partition_count} partitions of {}, which lasts until their keys match a common partitioner; if no key can change its partition, pass --ignore-keys",
+                args.shard.count, args.topic
+            ));
+            wait_for_other_proof(&destination, KeyProof::Merge).await?;
+            return Ok(None);
         }
-        let plan = begin_merge(&destination, consumer, partition_count, has_new_partitions).await?;
-        let merge = plan.pending.filter(|_| !args.ignore_keys);
-        if !is_first_run && merge.is_some() {
+        if is_first_run || is_merging {
             report_leaderless_partitions(&destination, partition_count)?;
         }
         let monitor = &destination.monitor;
-        let mut cursors = initialize_cursors(&mut writers, consumer, monitor, args.start).await?;
-        // The cursors are read first, because another bridge takes the lock before it advances them.
-        if merge.is_some() && RoundLock::is_taken(&destination).await? {
-            require_ordered_timestamps(args, FOREIGN_ROUND_REASON)?;
-        }
-        let has_read_records = cursors.values().any(|cursor| cursor.last_record.is_some());
-        let next_offsets: Vec<_> = cursors.values().map(|cursor| cursor.next_offset).collect();
+        let all_cursors = initialize_cursors(&mut writers, consumer, monitor, args.start).await?;
 
-        let shard = merge.map_or(args.shard, |_| Shard::WHOLE);
+        let shard = if is_merging { Shard::WHOLE } else { args.shard };
         let is_copied = |index: i32| shard.owns(index as u64);
+        let mut cursors = all_cursors.clone();
         cursors.retain(|&index, _| is_copied(index));
         destination.progress.retain_cursors(is_copied);
         let writers = (0..).zip(writers).filter(|&(index, _)| is_copied(index));
         let mut writers =
             Writers::spawn(Arc::clone(&destination), writers.collect(), partition_count);
-        writers.set_required_epoch(plan.last_merged_epoch.filter(|_| !args.ignore_keys));
-        if has_read_records && merge.is_some_and(|merge| merge.needs_barrier) {
-            // No writer can have stopped, because none has received a record.
-            writers.pass_barrier().await?;
-        }
-
-        let config = MergeConfig {
-            ignores_keys: merge.is_none(),
-            trusts_producer_timestamps: args.has_assumption(Assumption::OrderedTimestamps),
-            // The next run merges the records that arrive while keys can still move.
-            stops_at_first_end_offsets: args.until_end
-                && merge.is_some_and(|merge| merge.deadline > Timestamp::now()),
-            max_key_count: match destination.epoch_interval {
+        let mut keys = None;
+        if is_merging {
+            if (cursors.values()).any(|cursor| cursor.last_record.is_some() && !cursor.is_keyless) {
+                // No writer can have stopped, because none has received a record.
+                writers.pass_barrier().await?;
+            }
+            let trusts_timestamps = args.has_assumption(Assumption::OrderedTimestamps);
+            let max_key_count = match destination.epoch_interval {
                 Some(interval) if interval <= MAX_SHORT_EPOCH_INTERVAL => MAX_KEY_COUNT,
                 _ => usize::MAX,
-            },
-        };
+            };
+            let keys = keys.insert(KeyTable::new(
+                partition_count,
+                trusts_timestamps,
+                max_key_count,
+            ));
+            if !trusts_timestamps {
+                let reads_all = state.merge_until.is_some();
+                read_unproven_keys(args, consumer, &destination, &cursors, reads_all, keys).await?;
+            }
+        } else if key_proof != Some(KeyProof::Missing) {
+            // A later merge must not read the records of an earlier one again.
+            for (&index, cursor) in &cursors {
+                let mut record = Record::from_cursor(cursor);
+                if record.unproven_record.take().is_some() {
+                    writers.queue_record(index, record).await?;
+                }
+            }
+        }
+
         let lookups = OffsetLookups::new(consumer, Arc::clone(&destination));
         let mut copier = Self {
             args,
             destination,
             partition_count,
             reader: TopicReader::open(args, consumer, lookups, &cursors)?,
-            merger: (merge.is_some() || args.until_end)
-                .then(|| RecordMerger::new(config, next_offsets.into_iter())),
-            round_lock: RoundLock::new(),
+            merger: (is_merging || args.until_end)
+                .then(|| RecordMerger::new(keys, all_cursors.values(), args.until_end)),
             scheduler: PartitionScheduler::new(Instant::now()),
-            merge_deadline: merge.map(|merge| merge.deadline),
-            stops_at_first_end_offsets: config.stops_at_first_end_offsets,
-            has_deferred_merge: plan.has_deferred_merge && !args.ignore_keys,
-            unsealed_epoch: None,
+            state,
+            key_proof,
             outcome: CopyOutcome::Finished,
             writers,
         };
         copier.refresh_end_offsets().await?;
         let (topic, copied_count) = (&args.topic, cursors.len());
         print_message(format_args!("reading {copied_count} partitions of {topic}"));
-        Ok(copier)
+        Ok(Some(copier))
     }
 
-    /// Copies records until the topic gains partitions, until a merge begins or returns partitions
-    /// to the other shards, or with `--until-end` until all have ended.
+    /// Copies records until the topic gains partitions, until a merge begins or ends, or with
+    /// `--until-end` until all partitions have ended.
     pub async fn run(mut self) -> Result<CopyOutcome> {
         let mut discovery = JoinSet::new();
         let destination = Arc::clone(&self.destination);
         discovery.spawn(wait_for_more_partitions(destination, self.partition_count));
-        let mut merge_discovery = JoinSet::new();
-        if self.has_deferred_merge && !self.args.until_end {
-            merge_discovery.spawn(wait_for_deferred_merge(Arc::clone(&self.destination)));
+        if let Some(proof) = self.key_proof.filter(|_| !self.args.until_end) {
+            let destination = Arc::clone(&self.destination);
+            discovery.spawn(async move { wait_for_other_proof(&destination, proof).await });
         }
         let [mut end_offsets_timer, mut stall_timer, mut scheduler_timer] = [
             END_OFFSETS_INTERVAL,
@@ -176,8 +180,7 @@ impl<'a> Copier<'a> {
         while self.forward_records().await?.is_continue() {
             self.writers.flush_records().await?;
             let merger = self.merger.as_ref();
-            let is_merging = merger.is_some() && self.unsealed_epoch.is_none();
-            if self.args.until_end && !is_merging && self.reader.has_reached_end() {
+            if self.args.until_end && merger.is_none() && self.reader.has_reached_end() {
                 break;
             }
             let idle_since = Instant::now();
@@ -191,10 +194,6 @@ impl<'a> Copier<'a> {
                     result??;
                     break;
                 }
-                Some(result) = merge_discovery.join_next(), if self.has_deferred_merge => {
-                    result??;
-                    break;
-                }
                 _ = end_offsets_timer.tick(), if merger.is_some_and(RecordMerger::needs_end_offsets) => {
                     self.refresh_end_offsets().await?;
                 }
@@ -202,17 +201,9 @@ impl<'a> Copier<'a> {
                     for &index in merger.into_iter().flat_map(RecordMerger::awaited_partitions) {
                         self.reader.check_stalled_partition(index).await?;
                     }
-                    // A merge that lags must not extend to the records that follow its deadline.
-                    if self.has_merge_deadline_passed() && !merger.is_some_and(RecordMerger::are_end_offsets_final) {
-                        self.refresh_end_offsets().await?;
+                    if !self.args.until_end && self.save_proofs().await?.is_break() {
+                        break;
                     }
-                    if let Some(epoch) = self.unsealed_epoch
-                        && !self.has_deferred_merge
-                        && self.writers.is_epoch_sealed(epoch).await?
-                    {
-                        self.unsealed_epoch = None;
-                    }
-                    self.release_round_lock().await?;
                     // A slow check must leave time for the consumer's events.
                     stall_timer.reset();
                 }
@@ -238,145 +229,129 @@ impl<'a> Copier<'a> {
         Ok(())
     }
 
-    fn has_merge_deadline_passed(&self) -> bool {
-        (self.merge_deadline).is_none_or(|time| time <= Timestamp::now())
-    }
-
     async fn refresh_end_offsets(&mut self) -> Result<()> {
-        let is_final = (self.args.until_end && !self.stops_at_first_end_offsets)
-            || self.has_merge_deadline_passed();
-        let Some(merger) = &mut self.merger else {
-            return Ok(());
-        };
-        let monitor = &self.destination.monitor;
-        let fetch_end_offsets = || monitor.fetch_high_watermarks(self.reader.partition_indexes());
-        merger.set_end_offsets(&fetch_end_offsets().await?, is_final);
-        // A key may have moved between two brokers' replies. Its older record then lies beyond the
-        // final end offsets, and must begin the deferred merge before the newer one is saved.
-        if is_final && self.has_deferred_merge && self.merge_deadline.is_some() {
-            merger.extend_end_offsets(&fetch_end_offsets().await?);
+        if let Some(merger) = &mut self.merger {
+            let (monitor, indexes) = (&self.destination.monitor, self.reader.partition_indexes());
+            merger.set_end_offsets(&monitor.fetch_high_watermarks(indexes).await?);
         }
         Ok(())
     }
 
     /// Passes the reader's records on. It breaks if no further record may be saved.
     async fn forward_records(&mut self) -> Result<ControlFlow<()>> {
-        let Some(merger) = &mut self.merger else {
-            for (index, record) in self.reader.drain_records() {
-                if self.has_deferred_merge && record.key.is_some() {
-                    begin_deferred_merge(&self.destination).await?;
-                    self.outcome = CopyOutcome::MergeRequired;
-                    return Ok(ControlFlow::Break(()));
-                }
-                self.scheduler.mark_served(index);
-                self.writers.queue_record(index, record).await?;
-            }
-            return Ok(ControlFlow::Continue(()));
-        };
-        let mut has_unordered_key = false;
+        let mut unproven_position = None;
         for (index, record) in self.reader.drain_records() {
-            has_unordered_key |=
-                record.key.is_some() && !merger.orders_offset(index, record.offset);
-            merger.push_record(index, record);
-        }
-        if self.has_deferred_merge && has_unordered_key {
-            let deadline = begin_deferred_merge(&self.destination).await?;
-            if self.args.until_end {
-                self.outcome = CopyOutcome::MergeRequired;
-                return Ok(ControlFlow::Break(()));
+            let is_proven = |key| match self.key_proof {
+                None | Some(KeyProof::Merge) => true,
+                Some(KeyProof::Missing) => false,
+                Some(KeyProof::Partitioner(partitioner)) => {
+                    partitioner.select_partition(key, self.state.partition_count) == index
+                }
+            };
+            if !record.key.as_deref().is_none_or(is_proven) && record.get_ordering_key().is_some() {
+                unproven_position = Some((index, record.offset));
+                break;
             }
-            // `merger` has the keys of all unsealed records, so it continues without a barrier.
-            self.merge_deadline = Some(deadline);
-            (self.has_deferred_merge, self.unsealed_epoch) = (false, None);
-            self.refresh_end_offsets().await?;
+            match &mut self.merger {
+                Some(merger) => merger.push_record(index, record),
+                None => {
+                    self.scheduler.mark_served(index);
+                    self.writers.queue_record(index, record).await?;
+                }
+            }
+        }
+        if let Some((index, offset)) = unproven_position {
+            self.handle_unproven_key(index, offset).await?;
+            self.outcome = CopyOutcome::MergeRequired;
+            return Ok(ControlFlow::Break(()));
         }
         while let Some(merger) = &mut self.merger {
             match merger.take_step() {
-                MergeStep::Save(index, record) => {
-                    if record.key.is_some()
-                        && merger.has_untrusted_timestamps()
-                        && self.merge_deadline.is_some()
-                        && !self.round_lock.is_held()
-                        && !self.round_lock.try_acquire(&self.destination).await?
-                    {
-                        require_ordered_timestamps(self.args, FOREIGN_ROUND_REASON)?;
+                MergeStep::Save(index, record) => self.writers.queue_record(index, record).await?,
+                MergeStep::Unproven {
+                    partition,
+                    offset,
+                    reason,
+                } => bail!(explain_unproven_key(self.args, partition, offset, &reason)),
+                MergeStep::Barrier => {
+                    // A restart must not find the key in two partitions.
+                    self.update_cursors().await?;
+                    if !self.writers.pass_barrier().await? {
+                        return Ok(ControlFlow::Break(()));
                     }
-                    self.writers.queue_record(index, record).await?;
                 }
-                MergeStep::Unproven(reason) => require_ordered_timestamps(self.args, &reason)?,
-                MergeStep::Barrier if self.writers.pass_barrier().await? => {}
-                MergeStep::Barrier => return Ok(ControlFlow::Break(())),
                 _ if merger.take_pausing_change() => {
                     let is_paused = |index| merger.is_paused(index);
                     self.reader.pause_partitions(is_paused)?;
                 }
-                MergeStep::Wait => return Ok(ControlFlow::Continue(())),
-                MergeStep::Finish => break,
+                MergeStep::Wait => break,
+                MergeStep::Finish if self.key_proof == Some(KeyProof::Merge) => {
+                    _ = self.save_proofs().await?;
+                    return Ok(ControlFlow::Break(()));
+                }
+                MergeStep::Finish => self.merger = None,
             }
         }
-        self.complete_merge().await
+        Ok(ControlFlow::Continue(()))
     }
 
-    /// Releases `round_lock` if the merge has caught up.
-    async fn release_round_lock(&mut self) -> Result<()> {
-        if self.round_lock.is_held()
-            && !(self.merger.as_ref()).is_some_and(RecordMerger::has_untrusted_timestamps)
-            && self.writers.wait_until_saved().await?.is_some()
-        {
-            self.round_lock.release(&self.destination).await?;
+    /// Handles the unmerged record at `offset` of partition `index`, which `key_proof` does not cover.
+    /// Fails unless a merge can order it.
+    async fn handle_unproven_key(&self, index: i32, offset: i64) -> Result<()> {
+        let Some(KeyProof::Partitioner(partitioner)) = self.key_proof else {
+            let begin_merge = |state: &mut MergeState| {
+                if state.key_proof == KeyProof::Missing {
+                    state.key_proof = KeyProof::Merge;
+                }
+            };
+            return update_state(&self.destination, begin_merge).await.map(drop);
+        };
+        let (monitor, partition_count) = (&self.destination.monitor, self.partition_count);
+        let observation = monitor.confirm_partition_count(Instant::now(), partition_count);
+        if observation.await?.partition_count() > partition_count {
+            return Ok(());
+        }
+        bail!(
+            "the key at offset {offset} of {} partition {index} is not where the {partitioner:?} partitioner of the earlier keys puts it among {partition_count} partitions, so a later record of that key may be saved already; restart the producers that use another partition count or partitioner, run the bridge once with --ignore-keys --until-end, and resend the last events of their keys",
+            self.args.topic
+        )
+    }
+
+    async fn update_cursors(&mut self) -> Result<()> {
+        let updates = self.merger.as_mut().map(RecordMerger::take_cursor_updates);
+        for (index, record) in updates.into_iter().flatten() {
+            self.writers.queue_record(index, record).await?;
         }
         Ok(())
     }
 
-    /// Handles [`MergeStep::Finish`]. It breaks if no further record may be saved.
-    async fn complete_merge(&mut self) -> Result<ControlFlow<()>> {
-        self.release_round_lock().await?;
-        if self.stops_at_first_end_offsets {
-            return Ok(ControlFlow::Break(()));
+    /// Saves what the merge has proven. It breaks if a partitioner replaces the merge.
+    async fn save_proofs(&mut self) -> Result<ControlFlow<()>> {
+        self.update_cursors().await?;
+        let keys = self.merger.as_mut().and_then(RecordMerger::keys_mut);
+        let Some(keys) = keys.filter(|keys| keys.has_proven_round()) else {
+            return Ok(ControlFlow::Continue(()));
+        };
+        if self.state.merge_until.take().is_some() {
+            update_state(&self.destination, |state| state.merge_until = None).await?;
         }
-        if let Some(deadline) = self.merge_deadline.take() {
-            // Unmerged records, of any shard or after a restart, must not overtake the merged ones.
-            let is_sharded = self.args.shard != Shard::WHOLE;
-            if is_sharded {
-                if !self.writers.pass_barrier().await? {
-                    return Ok(ControlFlow::Break(()));
+        let result = keys.find_partitioner(std::time::Instant::now());
+        let Some((partitioner, needs_barrier)) =
+            result.filter(|_| self.state.min_merge_end <= Some(Timestamp::now()))
+        else {
+            return Ok(ControlFlow::Continue(()));
+        };
+        if !needs_barrier || self.writers.pass_barrier().await? {
+            let end_merge = |state: &mut MergeState| {
+                // Another bridge may have seen more partitions.
+                if state.partition_count == self.partition_count {
+                    state.key_proof = KeyProof::Partitioner(partitioner);
                 }
-            } else if (self.merger.as_ref()).is_some_and(RecordMerger::has_movable_keys) {
-                self.unsealed_epoch = self.writers.wait_until_saved().await?;
-                if self.unsealed_epoch.is_none() {
-                    return Ok(ControlFlow::Break(()));
-                }
-            }
-            if let Some(merger) = self.merger.as_mut().filter(|_| !self.has_deferred_merge) {
-                merger.stop_adding_keys();
-            }
-            let last_epoch = self.unsealed_epoch;
-            finish_merge(
-                &self.destination,
-                self.partition_count,
-                deadline,
-                last_epoch,
-            )
-            .await?;
-            if is_sharded && !self.args.until_end {
-                return Ok(ControlFlow::Break(()));
-            }
+            };
+            update_state(&self.destination, end_merge).await?;
         }
-        if self.unsealed_epoch.is_none() {
-            self.merger = None;
-        }
-        Ok(ControlFlow::Continue(()))
+        Ok(ControlFlow::Break(()))
     }
-}
-
-fn require_ordered_timestamps(args: &KafkaArgs, reason: &str) -> Result<()> {
-    args.require_assumption(
-        Assumption::OrderedTimestamps,
-        format_args!(
-            "cannot prove the order of the records of topic {}, which lack LogAppendTime: {reason}",
-            args.topic
-        ),
-    )
 }
 
 fn report_leaderless_partitions(destination: &Destination, partition_count: i32) -> Result<()> {
@@ -432,12 +407,4 @@ async fn wait_for_more_partitions(destination: Arc<Destination>, known_count: i3
             return Ok(());
         }
     }
-}
-
-/// Waits until some bridge has begun the deferred merge.
-async fn wait_for_deferred_merge(destination: Arc<Destination>) -> Result<()> {
-    while is_merge_deferred(&destination).await? {
-        tokio::time::sleep(DISCOVERY_INTERVAL).await;
-    }
-    Ok(())
 }

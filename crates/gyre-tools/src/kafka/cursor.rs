@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// An offset alone does not identify a position: Kafka reuses offsets after a topic is recreated or
 /// a partition is truncated.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Cursor {
     /// No record from this offset on is saved.
     pub next_offset: i64,
@@ -19,9 +19,15 @@ pub(super) struct Cursor {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub start_offset: Option<i64>,
     /// The latest timestamp that was saved before the bridge knew this partition, until the
-    /// partition reaches it. An older record proves that producers knew the partition earlier.
+    /// partition reaches it. An older record suggests that producers knew the partition earlier.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_timestamp: Option<i64>,
+    /// The first merged record that an unread one with its key may precede in another partition.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unproven_record: Option<Fingerprint>,
+    /// Whether it is known that no saved record has a key.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_keyless: bool,
 }
 
 /// Identifies a record of a partition.
@@ -81,10 +87,8 @@ mod tests {
         let text = r#"{"next_offset":9,"topic_id":null,"last_record":{"offset":7,"timestamp":5,"hash":12799176785381101966}}"#;
         let cursor = Cursor {
             next_offset: 9,
-            topic_id: None,
-            start_offset: None,
-            min_timestamp: None,
             last_record: Some(Fingerprint::new(7, Some(5), b"key", b"value")),
+            ..Cursor::default()
         };
         assert_eq!(serde_json::to_string(&cursor).unwrap(), text);
     }

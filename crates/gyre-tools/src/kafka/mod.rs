@@ -14,18 +14,21 @@ mod cursor;
 mod dead_letters;
 mod describe;
 mod events;
+mod key_table;
 mod lookup;
 mod merge;
 mod merge_state;
 mod messages;
 mod monitor;
 mod partition;
+mod partitioner;
 mod progress;
 mod properties;
 mod rediscovery;
 mod scheduler;
 pub(crate) mod sink;
 mod topic;
+mod unproven_keys;
 mod writers;
 
 use std::path::PathBuf;
@@ -240,7 +243,9 @@ impl KafkaArgs {
                 return Ok(());
             }
             let copier = Copier::open(self, consumer, Arc::clone(destination), partition_count);
-            if copier.await?.run().await? == CopyOutcome::Finished {
+            if let Some(copier) = copier.await?
+                && copier.run().await? == CopyOutcome::Finished
+            {
                 copied_partition_count = partition_count;
             }
         }

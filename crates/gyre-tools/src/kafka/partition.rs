@@ -129,7 +129,13 @@ impl PartitionWriter {
             if let Some(cursor) = self.get_cursor()? {
                 return Ok(cursor);
             }
-            let batch = self.create_event_batch(Vec::new(), start_offset, None, min_timestamp)?;
+            let cursor = Cursor {
+                next_offset: start_offset,
+                min_timestamp,
+                is_keyless: true,
+                ..Cursor::default()
+            };
+            let batch = self.create_event_batch(Vec::new(), cursor)?;
             self.send_batch(&batch).await?;
             // Another bridge may have saved its own, equally empty batch.
             self.reload_producer().await?;
@@ -191,13 +197,15 @@ impl PartitionWriter {
     /// Returns whether any record remains.
     fn discard_saved_records(&mut self) -> Result<bool> {
         let cursor = self.require_cursor()?;
-        let saved_count = self.pending.partition_point(|record| {
-            let adds_fingerprint = cursor.last_record.is_none()
-                && record.fingerprint.is_some()
+        let get_offset = |record: Option<Fingerprint>| record.map_or(i64::MAX, |it| it.offset);
+        let is_saved = |record: &&Record| {
+            let improves_cursor = (cursor.last_record.is_none() && record.fingerprint.is_some()
+                || get_offset(cursor.unproven_record) < get_offset(record.unproven_record))
                 && record.value.is_empty()
                 && record.offset + 1 == cursor.next_offset;
-            record.offset < cursor.next_offset && !adds_fingerprint
-        });
+            record.offset < cursor.next_offset && !improves_cursor
+        };
+        let saved_count = self.pending.iter().take_while(is_saved).count();
         self.pending.drain(..saved_count);
         Ok(!self.pending.is_empty())
     }
@@ -211,10 +219,19 @@ impl PartitionWriter {
         let last = &self.pending[batch.record_count() - 1];
         let body = std::mem::take(&mut batch.body);
         let timestamp = last.fingerprint.and_then(|record| record.timestamp);
-        let min_timestamp = self.require_cursor()?.min_timestamp;
-        let min_timestamp = min_timestamp.filter(|_| timestamp < min_timestamp);
-        let events =
-            self.create_event_batch(body, last.offset + 1, last.fingerprint, min_timestamp)?;
+        let previous = self.require_cursor()?;
+        let start_offset = previous.start_offset.unwrap_or(previous.next_offset);
+        let mut records = self.pending.range(..batch.record_count());
+        let cursor = Cursor {
+            next_offset: last.offset + 1,
+            topic_id: None,
+            last_record: last.fingerprint,
+            start_offset: last.fingerprint.is_none().then_some(start_offset),
+            min_timestamp: (previous.min_timestamp).filter(|&time| timestamp < Some(time)),
+            unproven_record: last.unproven_record,
+            is_keyless: previous.is_keyless && records.all(|record| record.key.is_none()),
+        };
+        let events = self.create_event_batch(body, cursor)?;
         match self.send_batch(&events).await {
             Err(error) if is_rejection(&error) => {
                 let client = self.producer.client();
@@ -229,21 +246,9 @@ impl PartitionWriter {
         }
     }
 
-    fn create_event_batch(
-        &self,
-        body: Vec<u8>,
-        next_offset: i64,
-        last_record: Option<Fingerprint>,
-        min_timestamp: Option<i64>,
-    ) -> Result<EventBatch> {
-        let previous = self.get_cursor()?.filter(|_| last_record.is_none());
-        let cursor = Cursor {
-            next_offset,
-            topic_id: self.destination.monitor.topic_id().map(str::to_owned),
-            last_record,
-            min_timestamp,
-            start_offset: previous.map(|cursor| cursor.start_offset.unwrap_or(cursor.next_offset)),
-        };
+    /// Returns a batch of `body` that saves `cursor` with the topic's id.
+    fn create_event_batch(&self, body: Vec<u8>, mut cursor: Cursor) -> Result<EventBatch> {
+        cursor.topic_id = self.destination.monitor.topic_id().map(str::to_owned);
         let mut batch = EventBatch::from_json_lines(body);
         batch.cursor = Some(serde_json::to_string(&cursor)?);
         Ok(batch)
@@ -291,11 +296,7 @@ impl PartitionWriter {
         destination.progress.record_invalid_records(reasons.len());
         let take_entry = |(index, reason): (usize, String)| {
             let record = &mut self.pending[index];
-            let placeholder = Record {
-                offset: record.offset,
-                fingerprint: record.fingerprint,
-                ..Record::default()
-            };
+            let placeholder = record.copy_position();
             DeadLetter::new(
                 topic,
                 partition,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::FutureExt;
-use rdkafka::{Message, Timestamp};
+use rdkafka::Message;
 
 use super::assumptions::Assumption;
 use super::batch::{Record, TARGET_BATCH_BYTES};
@@ -229,15 +229,12 @@ impl<'a> TopicReader<'a> {
                 let record = Record {
                     offset,
                     fingerprint: Some(fingerprint),
-                    has_producer_timestamp: !matches!(
-                        message.timestamp(),
-                        Timestamp::LogAppendTime(_)
-                    ),
+                    unproven_record: None,
                     key: key.map(Vec::from),
                     value: value.into(),
                 };
-                if record.key.is_some() && !record.has_producer_timestamp {
-                    self.check_append_time(index, fingerprint)?;
+                if record.key.is_some() {
+                    self.check_timestamp(index, fingerprint)?;
                 }
                 self.get_partition(index)?.stall_count = None;
                 self.queue_record(index, record)?;
@@ -338,9 +335,9 @@ impl<'a> TopicReader<'a> {
         )
     }
 
-    /// Fails if the unread `record` proves that partition `index` was in use while the bridge saved
+    /// Fails if the unread `record` suggests that partition `index` was in use while the bridge saved
     /// records without knowing it. The cursor cannot pass `record`, so every run fails.
-    fn check_append_time(&mut self, index: i32, record: Fingerprint) -> Result<()> {
+    fn check_timestamp(&mut self, index: i32, record: Fingerprint) -> Result<()> {
         let partition = self.get_partition(index)?;
         if record.timestamp >= partition.min_timestamp || record.offset < partition.next_offset {
             return Ok(());
@@ -351,7 +348,7 @@ impl<'a> TopicReader<'a> {
         self.args.require_assumption(
             Assumption::NoHiddenPartitions,
             format_args!(
-                "offset {} of {} partition {index} is older than a record that was saved before any broker reported that partition, so the brokers' clocks differ, or keys with records from {start_time} to {end_time} may be reordered",
+                "offset {} of {} partition {index} is older than a record that was saved before any broker reported that partition, so the timestamps are out of order, or keys with records from {start_time} to {end_time} may be reordered",
                 record.offset, self.args.topic
             ),
         )

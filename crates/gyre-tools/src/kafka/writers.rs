@@ -32,8 +32,6 @@ pub(super) struct Writers {
     buffered_byte_count: usize,
     tasks: JoinSet<Result<()>>,
     memory_budget: Arc<Semaphore>,
-    /// The epoch that must be sealed before a record with a key is queued.
-    required_epoch: Option<Epoch>,
 }
 
 impl Writers {
@@ -57,20 +55,11 @@ impl Writers {
             buffered_byte_count: 0,
             tasks,
             memory_budget: Arc::new(Semaphore::new(MAX_PENDING_BYTES as usize)),
-            required_epoch: None,
         }
-    }
-
-    /// Makes the first record with a key wait until `epoch` is sealed.
-    pub fn set_required_epoch(&mut self, epoch: Option<Epoch>) {
-        self.required_epoch = epoch;
     }
 
     /// Buffers `record`. Call [`Self::flush_records`] before waiting for more records.
     pub async fn queue_record(&mut self, partition: i32, record: Record) -> Result<()> {
-        if let Some(epoch) = self.required_epoch.take_if(|_| record.key.is_some()) {
-            self.wait_for_seal(epoch).await?;
-        }
         self.buffered_byte_count += record.count_bytes();
         self.buffers.entry(partition).or_default().push(record);
         if self.buffered_byte_count >= TARGET_BATCH_BYTES {
@@ -113,7 +102,7 @@ impl Writers {
 
     /// Waits until all queued records are saved, and returns the open epoch. Returns `None` if a
     /// writer has stopped instead.
-    pub async fn wait_until_saved(&mut self) -> Result<Option<Epoch>> {
+    async fn wait_until_saved(&mut self) -> Result<Option<Epoch>> {
         self.flush_records().await?;
         drop(self.memory_budget.acquire_many(MAX_PENDING_BYTES).await?);
         if self.queues.values().any(mpsc::UnboundedSender::is_closed) {
@@ -123,7 +112,7 @@ impl Writers {
         Ok(Some(retry_request!(client.get_log_epochs())?.open_epoch))
     }
 
-    pub async fn is_epoch_sealed(&self, epoch: Epoch) -> Result<bool> {
+    async fn is_epoch_sealed(&self, epoch: Epoch) -> Result<bool> {
         let client = &self.destination.cluster.client;
         Ok(retry_request!(client.get_log_epochs())?.sealed_epoch_count > epoch)
     }

@@ -4,7 +4,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use super::bridge::*;
 use super::fake_broker::{BrokerState, FakeBroker};
-use super::key_order::wait_until_saved;
+use super::key_order::{ASSUMPTION, wait_until_saved};
+use super::key_proofs::{produce_hashed_round, wait_for_partitioner};
 use crate::support::*;
 
 const OPTION: &str = "--assume no-hidden-partitions";
@@ -35,7 +36,7 @@ fn use_hidden_partition(state: &mut BrokerState) {
 fn key_of_an_unreported_partition_keeps_its_order() {
     // A broker that has just joined counts too.
     for is_joining in [false, true] {
-        let (broker, cluster, bridge) = start_keyed_bridge(is_joining, "");
+        let (broker, cluster, bridge) = start_keyed_bridge(is_joining, ASSUMPTION);
         {
             let mut state = broker.lock_state();
             (state.is_last_broker_down, state.is_last_broker_unlisted) = (true, false);
@@ -107,10 +108,47 @@ fn partition_that_every_broker_has_hidden_stops_every_run() {
 }
 
 #[test]
+fn key_that_a_hidden_partition_moves_between_old_ones_stops_the_bridge() {
+    let (broker, cluster) = (FakeBroker::start(), Cluster::start(""));
+    produce_hashed_round(&mut broker.lock_state(), 2, 0);
+    run_to_end(&cluster, &broker.format_options(), "").unwrap();
+    wait_for_partitioner(&cluster);
+    {
+        let mut state = broker.lock_state();
+        state.stale_partition_count = Some(2);
+        produce_hashed_round(&mut state, 3, 1);
+    }
+    let error = run_to_end(&cluster, &broker.format_options(), "").unwrap_err();
+    assert!(error.contains("among 2 partitions"), "{error}");
+    let saved = read_saved_offsets(&cluster);
+    assert!(saved.values().all(|numbers| numbers.is_sorted()));
+}
+
+/// A known issue: nothing tells this from a partition that was added after the saved record.
+#[test]
+#[should_panic(expected = "the key is reordered")]
+fn hidden_partition_with_later_timestamps_keeps_the_order_or_stops_the_bridge() {
+    let (broker, cluster) = (FakeBroker::start(), Cluster::start(MANUAL_SEAL_JOB));
+    {
+        let mut state = broker.lock_state();
+        state.stale_partition_count = Some(1);
+        state.partitions.resize_with(2, Default::default);
+        state.partitions[1].append_keyed_event(3, 1, 2000);
+        state.partitions[0].append_keyed_event(3, 2, 1000);
+    }
+    let first_result = run_to_end(&cluster, &broker.format_options(), "");
+    broker.lock_state().stale_partition_count = None;
+    if first_result.is_ok() && run_to_end(&cluster, &broker.format_options(), "").is_ok() {
+        let saved = read_saved_offsets(&cluster);
+        assert_eq!(saved[&3], [1, 2], "the key is reordered");
+    }
+}
+
+#[test]
 fn growth_of_a_busy_topic_does_not_stop_the_bridge() {
     const ROUND_COUNT: u64 = 2000;
     const KEYS: std::ops::Range<i32> = 10..20;
-    let (broker, cluster, _bridge) = start_keyed_bridge(false, "");
+    let (broker, cluster, _bridge) = start_keyed_bridge(false, ASSUMPTION);
     for number in 0..ROUND_COUNT {
         std::thread::sleep(Duration::from_millis(4));
         let (mut state, partition_count) = (broker.lock_state(), 1 + number as usize / 200);

@@ -1,4 +1,5 @@
-//! Adding partitions moves keys between them. The records of a key must still apply in order.
+//! Adding partitions moves keys between them. The records of a key must still apply in order,
+//! which takes [`ASSUMPTION`] if they exist at the same time.
 
 use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
@@ -9,10 +10,11 @@ use super::bridge::*;
 use super::fake_broker::{BrokerState, FakeBroker};
 use crate::support::*;
 
-const KEY_COUNT: i32 = 600;
+pub const KEY_COUNT: i32 = 600;
+pub const ASSUMPTION: &str = "--assume ordered-timestamps";
 
 /// Extends the topic to `partition_count`, and produces the event `number` of every key.
-fn produce_round(state: &mut BrokerState, partition_count: usize, number: u64) {
+pub fn produce_round(state: &mut BrokerState, partition_count: usize, number: u64) {
     let total_count = partition_count.max(state.partitions.len());
     (state.partitions).resize_with(total_count, Default::default);
     for key in 0..KEY_COUNT {
@@ -21,8 +23,12 @@ fn produce_round(state: &mut BrokerState, partition_count: usize, number: u64) {
     }
 }
 
+pub fn format_ordered_options(broker: &FakeBroker) -> String {
+    format!("{} {ASSUMPTION}", broker.format_options())
+}
+
 #[track_caller]
-fn assert_keys_in_order(cluster: &Cluster, numbers: Range<u64>) {
+pub fn assert_keys_in_order(cluster: &Cluster, numbers: Range<u64>) {
     let (expected, saved) = (Vec::from_iter(numbers), read_saved_offsets(cluster));
     let ordered_key_count = (0..KEY_COUNT as u64).filter(|key| saved[key] == expected);
     assert_eq!(ordered_key_count.count(), KEY_COUNT as usize);
@@ -46,7 +52,7 @@ fn backlog_that_spans_new_partitions_applies_in_order() {
             let partition_count = [2, 3, 3, 4, 7][number as usize];
             produce_round(&mut broker.lock_state(), partition_count, number);
         }
-        run_to_end(&cluster, &broker.format_options(), "").unwrap();
+        run_to_end(&cluster, &format_ordered_options(&broker), "").unwrap();
         assert_keys_in_order(&cluster, 0..numbers.end);
     }
 }
@@ -65,7 +71,7 @@ fn check_order_under_running_bridges(shard_count: usize) {
     let broker = FakeBroker::start();
     let cluster = Cluster::start("[epochs]\ninterval_ms = 500\n");
     produce_round(&mut broker.lock_state(), 2, 0);
-    let mut bridges = spawn_shards(&cluster, &broker.format_options(), shard_count);
+    let mut bridges = spawn_shards(&cluster, &format_ordered_options(&broker), shard_count);
     for bridge in &mut bridges {
         bridge.wait_for_output("reading ");
     }
@@ -98,7 +104,7 @@ fn moved_keys_wait_for_an_open_transaction_across_a_crash() {
     broker.lock_state().partitions[2].max_fetch_record_count = Some(20);
     produce_round(&mut broker.lock_state(), 3, 3);
     let spawn_waiting_bridge = || {
-        let mut bridge = spawn_bridge(&cluster, &broker.format_transactional_options(), "");
+        let mut bridge = spawn_bridge(&cluster, &broker.format_transactional_options(), ASSUMPTION);
         bridge.wait_for_output("open transaction at offset 300 of events partition 1");
         bridge
     };
@@ -117,39 +123,25 @@ fn crashes_during_a_merge_keep_the_order() {
         produce_round(&mut broker.lock_state(), partition_count, number);
         broker.lock_state().partitions[number as usize].max_fetch_record_count = Some(20);
         for attempt in 0..2 {
-            let mut bridge = spawn_bridge(&cluster, &broker.format_options(), "");
+            let mut bridge = spawn_bridge(&cluster, &format_ordered_options(&broker), "");
             bridge.wait_for_output("partitions of events");
             std::thread::sleep(Duration::from_millis(mix(2 * number + attempt) % 300));
             bridge.stop(libc::SIGKILL);
         }
     }
-    run_to_end(&cluster, &broker.format_options(), "").unwrap();
+    run_to_end(&cluster, &format_ordered_options(&broker), "").unwrap();
     assert_keys_in_order(&cluster, 0..6);
 }
 
-fn wait_for_first_merge(cluster: &Cluster) {
-    wait_until("the end of the merge", || {
-        (read_cursor(cluster, "merge").get("merge_until")).is_some_and(|time| time.is_null())
-    });
-}
-
 #[test]
-fn merge_finishes_only_when_its_records_are_saved_and_sealed() {
+fn restarted_merge_waits_for_the_seal_of_the_saved_keys() {
     let (broker, cluster) = (FakeBroker::start(), Cluster::start(MANUAL_SEAL_JOB));
     produce_round(&mut broker.lock_state(), 2, 0);
     (broker.lock_state().partitions).resize_with(3, Default::default);
-    // This old record proves that the topic has not grown recently.
-    broker.lock_state().partitions[2].append_blank_records(1, 1);
-    let bridge = spawn_bridge(&cluster, &broker.format_options(), "");
-    wait_for_first_merge(&cluster);
-    drop(bridge);
-    for suffix in ["0", "1"] {
-        assert_eq!(read_cursor(&cluster, suffix)["next_offset"], KEY_COUNT / 2);
-    }
+    run_to_end(&cluster, &broker.format_options(), "").unwrap();
     produce_round(&mut broker.lock_state(), 3, 1);
     run_to_end(&cluster, &broker.format_options(), "").unwrap();
     assert_keys_in_order(&cluster, 0..2);
-    assert!(read_cursor(&cluster, "merge")["merge_until"].is_null());
 }
 
 #[test]
@@ -158,8 +150,8 @@ fn first_run_keeps_the_order_if_producers_do_not_use_all_partitions_yet() {
         let (broker, cluster) = (FakeBroker::start(), Cluster::start(MANUAL_SEAL_JOB));
         produce_round(&mut broker.lock_state(), 2, 0);
         (broker.lock_state().partitions).resize_with(3, Default::default);
-        let _bridges = spawn_shards(&cluster, &broker.format_options(), shard_count);
-        wait_for_first_merge(&cluster);
+        let _bridges = spawn_shards(&cluster, &format_ordered_options(&broker), shard_count);
+        wait_until_saved(&broker, &cluster);
         for (number, partition_count) in [(1, 3), (2, 2), (3, 3)] {
             produce_round(&mut broker.lock_state(), partition_count, number);
         }
@@ -173,8 +165,8 @@ fn broker_with_stale_metadata_does_not_hide_that_keys_have_moved() {
     let (broker, cluster) = (FakeBroker::start(), Cluster::start(MANUAL_SEAL_JOB));
     broker.add_broker();
     produce_round(&mut broker.lock_state(), 2, 0);
-    let _bridge = spawn_bridge(&cluster, &broker.format_options(), "");
-    wait_for_first_merge(&cluster);
+    let _bridge = spawn_bridge(&cluster, &format_ordered_options(&broker), "");
+    wait_until_saved(&broker, &cluster);
     {
         let mut state = broker.lock_state();
         state.stale_partition_count = Some(2);
@@ -188,73 +180,14 @@ fn broker_with_stale_metadata_does_not_hide_that_keys_have_moved() {
 }
 
 #[test]
-fn moved_key_with_producer_timestamps_stops_every_run() {
-    let (broker, cluster) = (start_broker_with_producer_timestamps(), Cluster::start(""));
-    {
-        let mut state = broker.lock_state();
-        // The first record of the key is saved long before the second is fetched.
-        state.partitions[1].max_fetch_record_count = Some(1);
-        (0..50).for_each(|number| state.partitions[1].append_keyed_event(4, number, 1500));
-        state.partitions[1].append_keyed_event(3, 0, 2000);
-        state.partitions[0].append_keyed_event(3, 1, 1000);
-    }
-    let (source, option) = (broker.format_options(), "--assume ordered-timestamps");
-    for expected in [
-        "offset 50 of partition 1 is in partition 0 too",
-        "partly saved",
-    ] {
-        let error = run_to_end(&cluster, &source, "").unwrap_err();
-        assert!(
-            error.contains(expected) && error.contains(option),
-            "{error}"
-        );
-    }
-    assert!(read_cursor(&cluster, "1")["next_offset"].as_u64() <= Some(50));
-    run_to_end(&cluster, &source, option).unwrap();
-    assert_eq!(read_saved_offsets(&cluster)[&3], [1, 0]);
-    run_to_end(&cluster, &source, "").unwrap();
-}
-
-fn start_broker_with_producer_timestamps() -> FakeBroker {
-    let broker = FakeBroker::start();
-    (broker.lock_state().partitions).resize_with(3, Default::default);
-    for log in &mut broker.lock_state().partitions {
-        log.has_producer_timestamps = true;
-    }
-    broker
-}
-
-#[test]
-fn producer_timestamps_need_no_option_if_keys_move_only_after_the_bridge_has_caught_up() {
-    let broker = start_broker_with_producer_timestamps();
-    let (cluster, source) = (Cluster::start(MANUAL_SEAL_JOB), broker.format_options());
-    for number in 0..3 {
-        produce_round(&mut broker.lock_state(), 2, number);
-        run_to_end(&cluster, &source, "").unwrap();
-    }
-    let bridge = spawn_bridge(&cluster, &source, "");
-    for (number, partition_count) in [(3, 3), (4, 2)] {
-        produce_round(&mut broker.lock_state(), partition_count, number);
-        wait_until_saved(&broker, &cluster);
-    }
-    wait_until("the release of the lock", || {
-        read_cursor(&cluster, "merge")["round_lock_id"].is_null()
-    });
-    drop(bridge);
-    produce_round(&mut broker.lock_state(), 3, 5);
-    run_to_end(&cluster, &source, "").unwrap();
-    assert_keys_in_order(&cluster, 0..6);
-}
-
-#[test]
-fn later_until_end_run_begins_the_deferred_merge() {
+fn later_until_end_run_merges_too() {
     let (broker, cluster) = (FakeBroker::start(), Cluster::start(MANUAL_SEAL_JOB));
     (broker.lock_state().partitions).resize_with(3, Default::default);
     produce_round(&mut broker.lock_state(), 2, 0);
-    run_to_end(&cluster, &broker.format_options(), "").unwrap();
+    run_to_end(&cluster, &format_ordered_options(&broker), "").unwrap();
     produce_round(&mut broker.lock_state(), 2, 1);
     produce_round(&mut broker.lock_state(), 3, 2);
-    run_to_end(&cluster, &broker.format_options(), "").unwrap();
+    run_to_end(&cluster, &format_ordered_options(&broker), "").unwrap();
     assert_keys_in_order(&cluster, 0..3);
 }
 
@@ -263,7 +196,7 @@ fn key_that_moves_between_the_end_offsets_of_two_partitions_keeps_its_order() {
     for is_first_run in [false, true] {
         let (broker, cluster) = (FakeBroker::start(), Cluster::start(MANUAL_SEAL_JOB));
         if !is_first_run {
-            run_to_end(&cluster, &broker.format_options(), "").unwrap();
+            run_to_end(&cluster, &format_ordered_options(&broker), "").unwrap();
         }
         {
             let timestamp = UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
@@ -277,7 +210,7 @@ fn key_that_moves_between_the_end_offsets_of_two_partitions_keeps_its_order() {
             state.stale_high_watermark = Some(0);
         }
         for _ in 0..2 {
-            run_to_end(&cluster, &broker.format_options(), "").unwrap();
+            run_to_end(&cluster, &format_ordered_options(&broker), "").unwrap();
         }
         let offsets = &read_saved_offsets(&cluster)[&7];
         assert_eq!(offsets, &[0, 1], "is_first_run: {is_first_run}");
@@ -291,21 +224,17 @@ fn get_open_epoch(cluster: &Cluster) -> u64 {
 
 #[test]
 fn running_bridge_seals_only_for_a_key_that_has_moved() {
-    // With 4 partitions the last is empty, so the first run defers a merge.
-    for partition_count in [3, 4] {
-        let (broker, cluster) = (FakeBroker::start(), Cluster::start(MANUAL_SEAL_JOB));
-        (broker.lock_state().partitions).resize_with(partition_count, Default::default);
-        broker.lock_state().partitions[2].append_blank_records(1, 1);
-        produce_round(&mut broker.lock_state(), 2, 0);
-        let _bridge = spawn_bridge(&cluster, &broker.format_options(), "");
-        wait_for_first_merge(&cluster);
-        produce_round(&mut broker.lock_state(), 2, 1);
+    let (broker, cluster) = (FakeBroker::start(), Cluster::start(MANUAL_SEAL_JOB));
+    (broker.lock_state().partitions).resize_with(3, Default::default);
+    let _bridge = spawn_bridge(&cluster, &broker.format_options(), "");
+    for number in 0..2 {
+        produce_round(&mut broker.lock_state(), 2, number);
         wait_until_saved(&broker, &cluster);
-        assert_eq!(get_open_epoch(&cluster), 1);
-        produce_round(&mut broker.lock_state(), 3, 2);
-        wait_until_saved(&broker, &cluster);
-        assert_keys_in_order(&cluster, 0..3);
     }
+    assert_eq!(get_open_epoch(&cluster), 1);
+    produce_round(&mut broker.lock_state(), 3, 2);
+    wait_until_saved(&broker, &cluster);
+    assert_keys_in_order(&cluster, 0..3);
 }
 
 /// Returns the open epoch after `run_count` runs with `--until-end`, in which no key moves.
@@ -334,13 +263,12 @@ fn restarted_bridge_does_not_seal_for_unmoved_keys() {
 }
 
 #[test]
-#[should_panic(expected = "the first key has sealed an epoch")]
 fn first_key_after_a_backlog_without_keys_does_not_seal() {
     let (broker, cluster) = (FakeBroker::start(), Cluster::start(MANUAL_SEAL_JOB));
     (broker.lock_state().partitions).resize_with(2, Default::default);
     broker.lock_state().partitions[0].append_events(0, 0..5);
     let _bridge = spawn_bridge(&cluster, &broker.format_options(), "");
-    wait_for_first_merge(&cluster);
+    wait_for_cursor(&cluster, 0, 5);
     broker.lock_state().partitions[0].append_keyed_event(3, 0, 1000);
     wait_for_cursor(&cluster, 0, 6);
     assert_eq!(
@@ -357,7 +285,7 @@ fn waiting_bridge_requests_the_seal_once_the_interval_is_0() {
     (broker.lock_state().partitions).resize_with(2, Default::default);
     broker.lock_state().partitions[0].append_keyed_event(3, 0, 1000);
     broker.lock_state().partitions[1].append_keyed_event(3, 1, 2000);
-    let _bridge = spawn_bridge(&cluster, &broker.format_options(), "");
+    let _bridge = spawn_bridge(&cluster, &format_ordered_options(&broker), "");
     wait_for_cursor(&cluster, 0, 1);
     cluster.run_client(0, "settings set epochs.interval_ms 0");
     wait_for_cursor(&cluster, 1, 1);

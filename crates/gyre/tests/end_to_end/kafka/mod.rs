@@ -6,6 +6,7 @@ mod broker_failures;
 mod fake_broker;
 mod hidden_partitions;
 mod key_order;
+mod key_proofs;
 mod rediscovery;
 mod shards;
 mod sink;

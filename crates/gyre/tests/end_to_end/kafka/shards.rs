@@ -31,7 +31,7 @@ fn shard_copies_only_its_partitions() {
     let (broker, cluster) = (start_broker(), Cluster::start(""));
     let source = broker.format_transactional_options();
     let mut bridge = spawn_bridge(&cluster, &source, "--shard 1/2");
-    bridge.wait_for_output("waiting until the bridge with --shard 0/2 has merged");
+    bridge.wait_for_output("reading 2 partitions");
     spawn_bridge(&cluster, &source, "--shard 0/2").wait_for_output("reading 3 partitions");
     append_transactions(&broker, 0, true);
     wait_for_cursor(&cluster, 1, 100);

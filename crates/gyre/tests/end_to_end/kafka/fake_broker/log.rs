@@ -24,8 +24,8 @@ pub struct PartitionLog {
     pub replica_end_offset: Option<i64>,
     /// The error of the next `Fetch`.
     pub next_fetch_error: Option<ResponseError>,
-    /// Whether the timestamp type is `CreateTime` instead of `LogAppendTime`.
-    pub has_producer_timestamps: bool,
+    /// Whether the timestamp type is `LogAppendTime` instead of Kafka's default, `CreateTime`.
+    pub has_append_times: bool,
     pub fetch_count: u64,
     records: Vec<Record>,
     /// From the log start offset to the high watermark.
@@ -160,7 +160,7 @@ impl PartitionLog {
         for record in records.take(self.max_fetch_record_count.unwrap_or(usize::MAX)) {
             let start = bytes.len();
             RecordBatchEncoder::encode(&mut bytes, [record], &options).unwrap();
-            if !self.has_producer_timestamps {
+            if self.has_append_times {
                 set_log_append_time(&mut bytes[start..]);
             }
             if self.emptied_offset == Some(record.offset) {
