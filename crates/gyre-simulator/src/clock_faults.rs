@@ -5,9 +5,9 @@
 use std::time::Duration;
 
 use crate::Violation;
-use crate::faults::{CLOCK_CORRECTION_DELAY, mark_faulty, record_fault};
+use crate::faults::{CLOCK_CORRECTION_DELAY, mark_faulty, record_fault, set_blocked};
 use crate::handle::WorldHandle;
-use crate::operator::wait_for_health;
+use crate::operator::{get_status, wait_for_health};
 use crate::world::Shutdown;
 
 const JUMP: Duration = Duration::from_secs(30 * 86_400);
@@ -28,13 +28,21 @@ pub async fn run_clock_jump(handle: &WorldHandle) -> Result<(), Violation> {
 }
 
 /// Pauses one machine, and resumes it with its monotonic clock ahead, and usually its wall clock too.
-/// It then restarts with correct clocks.
+/// It is the metadata leader if there is one, and misses the replies of one other machine, so that it
+/// dates epochs without a majority of readings. It then restarts with correct clocks.
 async fn run_machine_clock_jump(handle: &WorldHandle) {
-    let machine = handle.draw_machine();
+    let leader = (get_status(handle).await).and_then(|status| status.metadata_leader);
+    let leader_machine =
+        (handle.world().machines.iter()).position(|machine| Some(machine.node_id) == leader);
+    let machine = leader_machine.unwrap_or_else(|| handle.draw_machine());
+    let machine_count = handle.world().machines.len() as u64;
+    let other = (machine as u64 + handle.draw_number(1..machine_count)) % machine_count;
+    let links = [(other as usize, machine)];
     record_fault(handle, "MachineClockJump".to_owned(), machine);
     mark_faulty(handle, machine);
     handle.world().set_paused(machine, true);
     handle.sleep_millis(0..300).await;
+    set_blocked(handle, &links, true);
     let moves_wall_clock = handle.draw_bool(0.8);
     {
         let world = &mut *handle.world();
@@ -44,6 +52,8 @@ async fn run_machine_clock_jump(handle: &WorldHandle) {
         }
         world.set_paused(machine, false);
     }
+    handle.sleep_millis(100..500).await;
+    set_blocked(handle, &links, false);
     handle.sleep_millis(1000..4000).await;
     let world = &mut *handle.world();
     world.stop_process(machine, Shutdown::Crash);
