@@ -43,8 +43,6 @@ pub struct SettingsProposal {
     pub stored_values: SettingValues,
     /// The values on the node's command line.
     pub option_values: SettingValues,
-    /// The [overridden options](ClusterSettings::overridden_options) with which the cluster should start.
-    pub overridden_options: OptionSet,
     /// The hash of the executable, if it contains a user's job.
     pub job_build: Option<String>,
     /// Set if the user has declared `job_build` equivalent to the active binary.
@@ -233,13 +231,7 @@ impl SettingsProposal {
             },
             // Without `--allow-origin` the option is empty, which must not hide a backup's origins.
             ClusterSettings::ALLOWED_ORIGINS => self.stored_values.get(key),
-            _ => (self.option_values.get(key))
-                .filter(|&value| {
-                    !self
-                        .overridden_options
-                        .contains(&(key.into(), value.clone()))
-                })
-                .or(self.stored_values.get(key)),
+            _ => (self.option_values.get(key)).or(self.stored_values.get(key)),
         };
         value.map_or("", String::as_str)
     }
@@ -252,17 +244,6 @@ impl ClusterSettings {
         proposals: &[&'a SettingsProposal],
         majority_count: usize,
     ) -> BTreeSet<&'a str> {
-        let options = || {
-            proposals
-                .iter()
-                .flat_map(|proposal| &proposal.overridden_options)
-        };
-        for option in BTreeSet::from_iter(options()) {
-            if options().filter(|&other| other == option).count() >= majority_count {
-                self.pending_options.remove(option);
-                self.overridden_options.insert(option.clone());
-            }
-        }
         let maps = (proposals.iter())
             .flat_map(|proposal| [&proposal.stored_values, &proposal.option_values]);
         let mut keys = BTreeSet::from_iter(maps.flatten().map(|(key, _)| key.as_str()));

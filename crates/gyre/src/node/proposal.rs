@@ -161,7 +161,6 @@ pub fn build_proposal(
     }
 
     let mut proposal = SettingsProposal {
-        overridden_options: Default::default(),
         stored_values,
         option_values,
         build_declaration: node_job.build_declaration(options)?,
@@ -181,8 +180,8 @@ pub fn build_proposal(
     Ok(proposal)
 }
 
-/// Overrides the values of `--job` that differ from the backup's, unless they prune less. A command
-/// may have replaced them in the original cluster.
+/// Drops the values of `--job` that differ from the backup's, unless they prune less. A command may
+/// have replaced them in the original cluster, and the file may first be given at any later start.
 fn keep_restored_settings(proposal: &mut SettingsProposal) {
     let restored = ClusterSettings {
         values: proposal.stored_values.clone(),
@@ -193,7 +192,12 @@ fn keep_restored_settings(proposal: &mut SettingsProposal) {
             && value != restored.get_value(key)
             && !restored.is_retention_extended(key, &value)
         {
-            proposal.overridden_options.insert((key.into(), value));
+            proposal.option_values.remove(key);
+            tracing::warn!(
+                key,
+                value,
+                "a restored cluster ignores this value of --job; change it with `gyre settings set`"
+            );
         }
     }
 }

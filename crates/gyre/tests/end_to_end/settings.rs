@@ -229,6 +229,29 @@ fn restore_keeps_the_settings_that_were_unset() {
     }
 }
 
+#[test]
+fn job_file_at_a_later_start_does_not_shorten_the_restored_max_age() {
+    let files = [("job.toml", "retention.max_age = '1h'")];
+    let original = Cluster::start_with_files(1, &files, "--job job.toml");
+    original.run_client(0, "settings set retention.max_age 30d");
+    original.run_client(0, "backup backup");
+    let options = format!("--restore {}", original.path().join("backup").display());
+    let mut restored = Cluster::start_with_files(1, &files, &options);
+    restored.stop();
+    // The origin shows when the leader has counted the options.
+    let next_options = "--job job.toml --allow-origin https://new.example";
+    restored.up_arguments = restored.up_arguments.replace(&options, next_options);
+    restored.restart();
+    let settings = wait_for("the options", || {
+        let mut reply = restored
+            .get_api(0)
+            .get_with_retries("/v1/settings")
+            .expect_json();
+        Some(reply["settings"].take()).filter(|settings| !settings["allowed_origins"].is_null())
+    });
+    assert_eq!(settings["retention.max_age"], "30days");
+}
+
 /// Returns the stored cluster of release 0.1.0, whose files have no checksums, and its archive.
 pub fn extract_first_release() -> (StoredCluster, Bucket) {
     let mut clusters = StoredCluster::extract_all().into_iter();
