@@ -16,8 +16,8 @@ After a deletion and a prune, the account's id was still in `log/`, `metadata/` 
 
 ## Decisions
 
-- **Checkpoints: deploy the same layout again.** Workers that start from the snapshot never see the account, whatever their operators keep. Rewriting in place needs no second state,
-  but it needs a signal that both copies and all holders obey, and every table would have to prove that it keeps no stale id. It was not built.
+- **Checkpoints: deploy the same layout again** (0.4.0). Workers that start from the snapshot never see the account, whatever their operators keep. That needs a second state,
+  so [full checkpoints](erasure-without-deployment.md) have replaced it. What this entry says about the deployment describes 0.4.0.
 - **Segments: close, copy, rename.** Zeroing pruned blocks in place shares sectors with retained ones, and a torn write could destroy those. The open segment's length is in the
   write-ahead log, so it is closed first.
 - **Write-ahead logs: two rotations that are padded with zeros.** Truncating would give up the space that lets a full disk keep voting.
@@ -37,7 +37,7 @@ At first an erasure ran only on request, which broke the promise of a stated tim
 |---|---|
 | Commit a note before each deletion is appended | Input would need the metadata group, and the epoch is unknown before the append |
 | Count them in the summary | It changes a stored format |
-| Scan the pruned input | A cluster without deletions would read that input once more |
+| Scan the pruned input | A cluster without deletions would read that input once more. It was [added](bugs/erasure-reports-false-success.md) after 0.4.0. |
 | **Test the header's flag in the two existing reads** | The pruner counts input that is not worth a snapshot, and a snapshot's merge reads all other. The commit of the snapshot records its deletions. |
 
 The view keeps only the first and the last epoch. A manual prune by fewer than 128 epochs can therefore start an attempt that erases nothing.
@@ -66,12 +66,11 @@ The view records the last epoch of the snapshots that the first pass has found. 
 
 ## Not solved
 
-- `--erase` is not immediate while retained epochs hold an earlier snapshot, and fails if nothing will prune them. A test is expected to fail for that. It also counts a snapshot that is later than all pending deletions, because a part does not name its `next_epoch`.
+- `--erase` is not immediate while retained epochs hold an earlier snapshot, and fails if nothing will prune them. A test is expected to fail for that. It also counts a snapshot that is later than all pending deletions unless the view names it, because a part does not name its `next_epoch`.
 - The bound is `window_epochs` + 128. For a window above 600 epochs, that exceeds the goal of max(`window_epochs`, 728) by up to 128.
 
 ## Tests
 
 The end-to-end test decompresses each frame, decodes sorted batches, and searches for the id as text, as a varint, in both byte orders and at every bit offset. It first has to find the id in
 all three directories, and afterwards a retained account. The storage test loses power at a random write of an erasure, and half of the random Raft schedules erase after each prune.
-The automatic erasure is tested with the same search: under `max_age`, with the metadata leader and the pruner killed once its deployment has started, and while it is overdue. The limits of its deployment are tested in the controller's model. The simulator runs
-the recording of deletions, but not the erasure, whose driver is in the server.
+The automatic erasure is tested with the same search: under `max_age`, with the metadata leader and the pruner killed once its deployment has started, and while it is overdue. The [later tests](erasure-without-deployment.md#tests) include the simulator.

@@ -273,6 +273,7 @@ mod tests {
             checkpoint: create_id(epoch),
             parent: parent.map(create_id),
             kind: RunKind::Complete,
+            origin_epoch: 0,
         };
         RunInfo { id, byte_count }
     }

@@ -35,7 +35,7 @@ impl Compaction {
         expiry: Expiry,
     ) -> Result<Self, RunError> {
         let input_bytes: u64 = runs.iter().map(|run| run.byte_count).sum();
-        let file = directory.create_file("compaction", 0)?;
+        let file = directory.create_file("compaction", runs[0].id.origin_epoch, 0)?;
         let inputs = directory.open_runs(runs)?;
         let mut tables = list_tables(&inputs);
         tables.reverse();

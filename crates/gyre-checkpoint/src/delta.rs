@@ -6,7 +6,8 @@ use std::io;
 use gyre_dataflow::{Epoch, StateDelta, TableDelta};
 use gyre_protocol::checkpoint::{CheckpointId, RunId, RunKind};
 
-use super::run::{Key, PendingFile, RunRecord, RunWriter, SealedRun};
+use super::directory::RunDirectory;
+use super::run::{Key, RunRecord, RunWriter, SealedRun};
 
 /// Packs an entry's first key bytes above its offset, so that one integer sort orders a table except
 /// for keys that agree in those bytes. They are 12 unless the table exceeds 4 GiB.
@@ -43,6 +44,7 @@ pub struct DeltaWriter {
     epoch: Epoch,
     parent: Option<CheckpointId>,
     kind: RunKind,
+    origin_epoch: Epoch,
     /// The indexes of the unwritten tables, in descending order of id. The last is being written.
     table_indexes: Vec<usize>,
     /// The last entry for each key of the table that is being written.
@@ -52,8 +54,15 @@ pub struct DeltaWriter {
 }
 
 impl DeltaWriter {
-    /// Starts to write `delta`, which applies to `parent`, into `file`.
-    pub fn new(file: PendingFile, parent: Option<CheckpointId>, delta: &StateDelta) -> Self {
+    /// Starts to write `delta`, which follows the run `parent`, into `directory`.
+    pub fn new(
+        directory: &RunDirectory,
+        parent: Option<RunId>,
+        delta: &StateDelta,
+        required_bytes: u64,
+    ) -> io::Result<Self> {
+        let origin_epoch = parent.map_or(delta.epoch, |run| run.origin_epoch);
+        let file = directory.create_file("delta", origin_epoch, required_bytes)?;
         let mut table_indexes: Vec<_> = (0..delta.tables.len()).collect();
         table_indexes.sort_by_key(|&index| Reverse(&delta.tables[index].id));
         let mut writer = RunWriter::new(file, parent.is_some());
@@ -62,18 +71,19 @@ impl DeltaWriter {
                 writer.declared_expiry.raise_epoch(&table.id, epoch);
             }
         }
-        Self {
+        Ok(Self {
+            origin_epoch,
             kind: match delta.is_complete() {
                 true => RunKind::Complete,
                 false => RunKind::Incomplete,
             },
             epoch: delta.epoch,
-            parent,
+            parent: parent.map(|run| run.checkpoint),
             table_indexes,
             sort_keys: Vec::new(),
             written_count: 0,
             writer,
-        }
+        })
     }
 
     /// Writes about `byte_count` bytes of `delta`, and returns whether all of it has been written.
@@ -119,6 +129,7 @@ impl DeltaWriter {
             checkpoint,
             parent: self.parent,
             kind: self.kind,
+            origin_epoch: self.origin_epoch,
         })
     }
 }

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use gyre_fs::{File, FileSystem};
-use gyre_protocol::checkpoint::{RunId, RunInfo};
-use gyre_protocol::{ServiceContext, Settings};
+use gyre_protocol::checkpoint::{RunId, RunInfo, format_origin};
+use gyre_protocol::{Epoch, ServiceContext, Settings};
 
 use super::generations::build_generation_path;
 use super::run::{PendingFile, RunError, RunOwner, RunReader};
@@ -140,8 +140,13 @@ impl RunDirectory {
     }
 
     /// Creates a temporary file if the disk has `required_bytes` of free space. `name` distinguishes it
-    /// from others that exist at the same time.
-    pub fn create_file(&self, name: &str, required_bytes: u64) -> io::Result<PendingFile> {
+    /// from others that exist at the same time, and `origin_epoch` is that of its run.
+    pub fn create_file(
+        &self,
+        name: &str,
+        origin_epoch: Epoch,
+        required_bytes: u64,
+    ) -> io::Result<PendingFile> {
         self.check_free_space(required_bytes)?;
         self.file_system.create_directory(&self.path)?;
         PendingFile::create(
@@ -149,7 +154,7 @@ impl RunDirectory {
             self.reserved_bytes,
             self.path.clone(),
             self.owner,
-            name,
+            &format!("{name}{}", format_origin(origin_epoch)),
         )
     }
 

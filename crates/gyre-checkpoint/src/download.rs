@@ -65,6 +65,11 @@ impl Download {
         }
     }
 
+    /// Returns the [origin](gyre_protocol::checkpoint::RunId::origin_epoch) of the run in transfer.
+    pub fn get_origin_epoch(&self) -> Option<gyre_dataflow::Epoch> {
+        self.runs.front().map(|run| run.id.origin_epoch)
+    }
+
     /// Returns the node that the runs come from.
     pub fn source(&self) -> NodeId {
         self.source
@@ -140,8 +145,11 @@ impl Download {
             Some(file) => file,
             None => {
                 self.deadline = now + self.timeout;
-                self.file
-                    .insert(directory.create_file("download", run.byte_count)?)
+                self.file.insert(directory.create_file(
+                    "download",
+                    run.id.origin_epoch,
+                    run.byte_count,
+                )?)
             }
         };
         if file.length() < run.byte_count {

@@ -57,13 +57,17 @@ fn parse_generation_name(name: &str) -> Option<(u64, &str)> {
     Some((number.parse().ok()?, suffix))
 }
 
-/// Returns whether `file_system` has a directory of a generation before `generation`.
-pub fn has_generation_before(file_system: &dyn FileSystem, generation: u64) -> io::Result<bool> {
-    let names = list_names(file_system, Path::new(ROOT_DIRECTORY))?;
-    Ok(
-        (names.iter().filter_map(|name| parse_generation_name(name)))
-            .any(|(number, _)| number < generation),
-    )
+/// Returns the directories of all workers of all generations on `file_system`.
+pub fn list_run_directories(file_system: &dyn FileSystem) -> io::Result<Vec<PathBuf>> {
+    let (root, mut paths) = (Path::new(ROOT_DIRECTORY), Vec::new());
+    for name in list_names(file_system, root)? {
+        if parse_generation_name(&name).is_some() {
+            let path = root.join(name);
+            let workers = list_workers(file_system, &path)?;
+            paths.extend(workers.iter().map(|worker| path.join(worker.to_string())));
+        }
+    }
+    Ok(paths)
 }
 
 /// Makes the runs of releases 0.1.0 and 0.2.0 name `cluster_id` and `history_id`, once `labeler` is flushed.

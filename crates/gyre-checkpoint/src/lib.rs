@@ -30,7 +30,7 @@ mod tests;
 mod worker_store;
 
 pub use client::{StoreClient, set_instance_record};
-pub use generations::{add_run_owners, has_generation_before};
+pub use generations::{add_run_owners, list_run_directories};
 #[cfg(feature = "fuzzing")]
 pub use run::fuzzing::read_run;
 pub use service::StoreService;

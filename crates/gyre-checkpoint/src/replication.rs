@@ -123,9 +123,9 @@ impl Replicator {
         self.download.as_ref()?.get_parent()
     }
 
-    /// Removes the partial file of an interrupted download.
-    pub fn discard_interrupted_download(&mut self) {
-        self.interrupted_download = None;
+    /// Removes the partial file of an interrupted download, if its origin precedes `epoch`.
+    pub fn discard_interrupted_download(&mut self, epoch: Epoch) {
+        (self.interrupted_download).take_if(|download| download.get_origin_epoch() < Some(epoch));
     }
 
     /// Interrupts a download from `node`.

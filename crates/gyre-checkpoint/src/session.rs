@@ -16,8 +16,8 @@ pub struct Session {
     id: u64,
     /// The runs that the instance is loading, which must not be removed. Empty once it has finished.
     pub loading_runs: Vec<RunId>,
-    /// The checkpoint that the next delta applies to.
-    head: Option<CheckpointId>,
+    /// The last run of the checkpoint that the next delta applies to.
+    head: Option<RunId>,
     /// The unsaved deltas, oldest first. [`Self::take_credit`] limits them.
     deltas: VecDeque<StateDelta>,
     /// The deltas for which [`Self::take_credit`] has not yet returned `true`.
@@ -37,7 +37,7 @@ impl Session {
         Self {
             id,
             loading_runs: runs.iter().map(|run| run.id).collect(),
-            head: runs.last().map(|run| run.id.checkpoint),
+            head: runs.last().map(|run| run.id),
             deltas: VecDeque::new(),
             uncredited_count: 0,
             writer: None,
@@ -54,7 +54,7 @@ impl Session {
 
     /// Returns the checkpoint that was last saved or restored.
     pub fn head(&self) -> Option<CheckpointId> {
-        self.head
+        self.head.map(|run| run.checkpoint)
     }
 
     /// Returns whether any delta is unsaved.
@@ -109,8 +109,8 @@ impl Session {
         let mut writer = match self.writer.take() {
             Some(writer) => writer,
             None => {
-                let file = directory.create_file("delta", count_bytes(delta) as u64)?;
-                DeltaWriter::new(file, delta.previous_epoch.and(self.head), delta)
+                let parent = delta.previous_epoch.and(self.head);
+                DeltaWriter::new(directory, parent, delta, count_bytes(delta) as u64)?
             }
         };
         if !writer.write_slice(delta, SLICE_LENGTH)? {
@@ -123,7 +123,7 @@ impl Session {
     /// Makes `run` durable, which [`Self::save_slice`] has just returned.
     pub fn commit_delta(&mut self, run: SealedRun) -> io::Result<RunInfo> {
         let run = run.commit()?;
-        self.head = Some(run.id.checkpoint);
+        self.head = Some(run.id);
         self.is_loss_reported &= run.id.parent.is_some();
         self.deltas.pop_front();
         Ok(run)

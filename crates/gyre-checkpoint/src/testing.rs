@@ -57,8 +57,8 @@ pub fn save_delta(
     delta: &StateDelta,
     slice_length: usize,
 ) {
-    let parent = runs.last().map(|run| run.id.checkpoint);
-    let mut writer = DeltaWriter::new(directory.create_file("delta", 0).unwrap(), parent, delta);
+    let parent = runs.last().map(|run| run.id);
+    let mut writer = DeltaWriter::new(directory, parent, delta, 0).unwrap();
     while !writer.write_slice(delta, slice_length).unwrap() {}
     runs.push(writer.seal().unwrap().commit().unwrap());
 }

@@ -365,6 +365,16 @@ impl WorkerStore {
             self.metrics.saved_checkpoints.add(1);
             self.metrics.saved_bytes.add(run.byte_count);
             self.catalog.insert(run);
+            let epoch = view.deployments.full_checkpoint_epoch;
+            if run.id.origin_epoch < epoch && run.id.checkpoint.epoch + 1 >= epoch {
+                let (session, byte_count) = (session.id(), self.catalog.count_bytes());
+                let event = StoreEvent::FullCheckpointDue {
+                    session,
+                    epoch,
+                    byte_count,
+                };
+                self.send_event(event, outbox);
+            }
         }
         while let Some(session) = &mut self.session
             && now >= self.write_time
@@ -474,11 +484,14 @@ impl WorkerStore {
     /// node, so a stale view never causes the removal of a copy that the controller counts on.
     fn collect_garbage(&mut self, now: Instant, view: &ClusterView) -> io::Result<Option<Instant>> {
         if !self.is_assigned(view) {
-            self.replicator.discard_interrupted_download();
+            self.replicator.discard_interrupted_download(Epoch::MAX);
         }
         let Some(committed_epoch) = view.checkpoint_epoch() else {
             return Ok(None);
         };
+        if self.catalog.find_checkpoint(committed_epoch).is_some() {
+            (self.replicator).discard_interrupted_download(view.deployments.full_checkpoint_epoch);
+        }
         let pinned = self.list_pinned_checkpoints(view);
         let inputs = (self.catalog.version(), committed_epoch, pinned);
         if self.collected_inputs == inputs {

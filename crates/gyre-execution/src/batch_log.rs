@@ -155,7 +155,8 @@ impl BatchLog {
                     }
                 }
             });
-            let locations = match self.spill_files.write_payloads(payloads) {
+            let first_epoch = self.resident.front().map_or(0, |batch| batch.1.epoch);
+            let locations = match self.spill_files.write_payloads(first_epoch, payloads) {
                 Err(error) if error.kind() == io::ErrorKind::StorageFull => break,
                 result => result?,
             };
@@ -313,6 +314,24 @@ mod tests {
         let get_end = |receiver| RoundPosition::start_of(if receiver == 1 { 0 } else { 4 });
         log.remove_before(get_end).unwrap();
         assert_retains(&log, 0..4);
+    }
+
+    #[test]
+    fn short_segment_does_not_keep_released_batches_for_long() {
+        let disk = SimulatedFileSystem::new(0);
+        let spill_files = SpillFiles::open(Arc::new(disk.clone()), 0, Default::default()).unwrap();
+        let mut log = BatchLog::new(spill_files, 0);
+        for epoch in 0..600 {
+            log.insert(1, RoundPosition::start_of(epoch), 0, vec![1].into());
+            log.spill_excess().unwrap();
+            log.remove_before(|_| RoundPosition::start_of(epoch))
+                .unwrap();
+        }
+        let paths = Vec::from_iter(disk.list_files().into_iter().map(|file| file.0));
+        assert!(
+            matches!(&paths[..], [path] if path.ends_with("1_from_512.spill")),
+            "{paths:?}"
+        );
     }
 
     #[test]

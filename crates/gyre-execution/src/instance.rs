@@ -107,6 +107,8 @@ pub struct Instance {
     progress: ProgressMonitor,
     flush_scheduler: FlushScheduler,
     unsaved_checkpoint_count: usize,
+    /// The last `full_checkpoint_epoch` of a view for which a full checkpoint has been requested.
+    full_checkpoint_epoch: Epoch,
     /// The `unsaved_checkpoint_count` at which the instance stops taking input.
     max_unsaved_count: usize,
     /// When batches may be spilled again.
@@ -219,6 +221,7 @@ impl Instance {
             progress: ProgressMonitor::new(first_epoch, context.clock.now()),
             flush_scheduler: FlushScheduler::default(),
             unsaved_checkpoint_count: 0,
+            full_checkpoint_epoch: 0,
             max_unsaved_count: MAX_UNSAVED_CHECKPOINTS,
             spill_resume_time: Instant::ZERO,
             is_out_of_space: false,
@@ -331,18 +334,26 @@ impl Instance {
         self.unsaved_checkpoint_count -= 1;
     }
 
-    /// Makes the next checkpoint a full one, if its `byte_count` bytes fit in memory.
-    pub fn replace_lost_checkpoint(&mut self, byte_count: u64, limit: MemoryLimit) {
+    /// Makes the next checkpoint a full one if `byte_count` bytes fit in memory, and returns whether they do.
+    pub fn request_full_checkpoint(&mut self, byte_count: u64, limit: MemoryLimit) -> bool {
         let (worker, usage) = (self.index, limit.measure_usage());
         if usage.is_some_and(|usage| usage.resident_bytes + byte_count > usage.threshold_bytes()) {
             tracing::warn!(
                 worker,
                 byte_count,
-                "the checkpoint is lost, and a full one does not fit in memory"
+                "a full checkpoint does not fit in memory"
             );
-        } else {
-            tracing::warn!(worker, "the checkpoint is lost; writing a full one");
-            self.worker.request_full_checkpoint();
+            return false;
+        }
+        tracing::info!(worker, "writing a full checkpoint");
+        self.worker.request_full_checkpoint();
+        true
+    }
+
+    /// Requests one full checkpoint for the view's `full_checkpoint_epoch`, which is `epoch`.
+    pub fn handle_due_checkpoint(&mut self, epoch: Epoch, byte_count: u64, limit: MemoryLimit) {
+        if self.full_checkpoint_epoch < epoch && self.request_full_checkpoint(byte_count, limit) {
+            self.full_checkpoint_epoch = epoch;
         }
     }
 

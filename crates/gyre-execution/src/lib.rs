@@ -35,4 +35,4 @@ mod subscriber;
 pub use queries::QUERY_TIMEOUT;
 pub use rebuild::RebuildService;
 pub use service::WorkerService;
-pub use spill::remove_spill_files;
+pub use spill::{list_spill_directories, remove_spill_files};

@@ -326,7 +326,20 @@ impl WorkerService {
                 },
                 Some(instance),
             ) if session == current => {
-                instance.replace_lost_checkpoint(byte_count, self.memory_limit);
+                tracing::warn!(session, "the checkpoint is lost on all live holders");
+                instance.request_full_checkpoint(byte_count, self.memory_limit);
+            }
+            (
+                StoreEvent::FullCheckpointDue {
+                    session,
+                    epoch,
+                    byte_count,
+                },
+                Some(instance),
+            ) if session == current => {
+                // All workers of the node write theirs at the same time.
+                let worker_count = self.view.hosted_workers(self.context.node_id).count() as u64;
+                instance.handle_due_checkpoint(epoch, byte_count * worker_count, self.memory_limit);
             }
             (StoreEvent::DiskFull, Some(instance)) => instance.handle_full_disk(now, &self.view)?,
             (StoreEvent::Closed { session }, _) if session == current => {

@@ -9,7 +9,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use gyre_protocol::WorkerId;
+use gyre_protocol::checkpoint::format_origin;
+use gyre_protocol::{Epoch, WorkerId};
 
 use gyre_fs::frame::{append_frame, split_frame};
 use gyre_fs::{File, FileSystem, corruption_error};
@@ -18,6 +19,9 @@ const ROOT_DIRECTORY: &str = "batches";
 
 /// The length at which a segment is closed. Space is reclaimed a segment at a time.
 const SEGMENT_LENGTH: u64 = 32 << 20;
+
+/// The epochs after which a segment is closed at any length, so that it keeps no old batch for long.
+const SEGMENT_EPOCH_COUNT: Epoch = 512;
 
 /// The bytes that are collected for one write call. The worker waits for it, and for its page faults.
 const WRITE_LENGTH: usize = 256 << 10;
@@ -34,6 +38,26 @@ pub fn remove_spill_files(file_system: &dyn FileSystem) -> io::Result<()> {
     file_system.remove_directory(Path::new(ROOT_DIRECTORY))
 }
 
+/// Returns the spill directories of the deployments' workers. The files of a rebuild end with its input.
+pub fn list_spill_directories(file_system: &dyn FileSystem) -> io::Result<Vec<PathBuf>> {
+    let root = Path::new(ROOT_DIRECTORY);
+    let mut names = match file_system.list_directory(root) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        result => result?,
+    };
+    names.retain(|name| {
+        let generation = name.split_once('-').and_then(|it| it.0.parse().ok());
+        generation.is_some_and(|generation| {
+            !WorkerId {
+                generation,
+                index: 0,
+            }
+            .is_rebuild()
+        })
+    });
+    Ok(names.iter().map(|name| root.join(name)).collect())
+}
+
 /// The checksummed frame that holds one spilled payload.
 #[derive(Clone, Copy, Debug)]
 pub struct SpillLocation {
@@ -44,6 +68,9 @@ pub struct SpillLocation {
 
 struct Segment {
     file: Box<dyn File>,
+    path: PathBuf,
+    /// The epoch of the first payload. Later payloads precede it by less than the epochs in flight.
+    first_epoch: Epoch,
     length: u64,
     /// The number of payloads that have not been released.
     payload_count: usize,
@@ -107,29 +134,30 @@ impl SpillFiles {
 
     /// Writes about [`WRITE_LENGTH`] bytes from the start of `payloads` in one call, and returns
     /// the locations of those that it wrote. Consecutive clones, as for several groups, share one.
+    /// `first_epoch` is that of the first payload.
     pub fn write_payloads<'a>(
         &mut self,
+        first_epoch: Epoch,
         payloads: impl Iterator<Item = &'a Bytes>,
     ) -> io::Result<Vec<SpillLocation>> {
         self.file_system
             .check_free_space(self.urgent_reserved_bytes.unwrap_or(self.reserved_bytes))?;
-        if self
-            .segments
-            .values()
-            .next_back()
-            .is_none_or(|last| last.length >= SEGMENT_LENGTH)
-        {
+        if self.segments.values().next_back().is_none_or(|last| {
+            last.length >= SEGMENT_LENGTH || first_epoch >= last.first_epoch + SEGMENT_EPOCH_COUNT
+        }) {
             let required_bytes = (self.urgent_reserved_bytes)
                 .unwrap_or_else(|| self.reserved_bytes + (self.estimate_checkpoint_bytes)());
             self.file_system.check_free_space(required_bytes)?;
             self.file_system.create_directory(&self.directory)?;
-            let file = self
-                .file_system
-                .create_file(&self.build_path(self.next_segment))?;
+            let name = format!("{}{}.spill", self.next_segment, format_origin(first_epoch));
+            let path = self.directory.join(name);
+            let file = self.file_system.create_file(&path)?;
             self.segments.insert(
                 self.next_segment,
                 Segment {
                     file,
+                    path,
+                    first_epoch,
                     length: 0,
                     payload_count: 0,
                 },
@@ -186,10 +214,9 @@ impl SpillFiles {
     }
 
     fn read_frame(&self, location: SpillLocation) -> io::Result<Bytes> {
-        let file = &self.segments[&location.segment].file;
+        let Segment { file, path, .. } = &self.segments[&location.segment];
         let frame = Bytes::from(file.read_range(location.offset, location.length as usize)?);
-        let (payload, _) = split_frame(&frame)
-            .map_err(|error| corruption_error(&self.build_path(location.segment), error))?;
+        let (payload, _) = split_frame(&frame).map_err(|error| corruption_error(path, error))?;
         Ok(frame.slice_ref(payload))
     }
 
@@ -204,8 +231,8 @@ impl SpillFiles {
     /// Removes the segments whose payloads have all been released.
     pub fn remove_released_segments(&mut self) -> io::Result<()> {
         let is_removed = |_: &u32, segment: &mut Segment| segment.payload_count == 0;
-        for (index, segment) in Vec::from_iter(self.segments.extract_if(.., is_removed)) {
-            self.file_system.remove_file(&self.build_path(index))?;
+        for (_, segment) in Vec::from_iter(self.segments.extract_if(.., is_removed)) {
+            self.file_system.remove_file(&segment.path)?;
             self.removed_files.push(segment.file);
         }
         Ok(())
@@ -216,10 +243,6 @@ impl SpillFiles {
     /// Closing one frees its cached pages, which after a bulk load would stall every worker.
     pub fn take_removed_files(&mut self) -> Vec<Box<dyn File>> {
         std::mem::take(&mut self.removed_files)
-    }
-
-    fn build_path(&self, segment: u32) -> PathBuf {
-        self.directory.join(format!("{segment}.spill"))
     }
 }
 

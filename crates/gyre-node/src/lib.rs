@@ -10,6 +10,7 @@ mod outdated_data;
 mod owner_migration;
 mod priority;
 mod runtime;
+mod worker_files;
 
 pub use directory::{DataDirectory, DirectoryError, NodeConfig};
 pub use factory::{PERMANENT_SERVICES, create_service};
@@ -17,3 +18,4 @@ pub use owner_migration::add_file_owners;
 pub use runtime::{
     IncomingCall, JoinPermission, JoinRequest, Node, NodeHandle, StartError, Workers,
 };
+pub use worker_files::find_worker_file_before;

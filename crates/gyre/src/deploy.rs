@@ -113,7 +113,6 @@ impl DeployCommand {
         } else if layout == deployments.layout && job_build.is_none() {
             if let Some(progress) =
                 (deployments.latest).filter(|it| it.first_epoch.is_none() && it.reason.is_none())
-                && !progress.is_automatic
             {
                 bail!(
                     "deployment {} is in progress and will replace this layout and job; \

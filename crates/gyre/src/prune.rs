@@ -5,13 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use gyre_client::{Client, Method};
 use gyre_model::Epoch;
-use gyre_model::api::{
-    Deployments, EarlierSnapshot, ErasureProgress, NewDeployment, PruneProgress, Retention,
-    SnapshotState,
-};
+use gyre_model::api::{EarlierSnapshot, ErasureProgress, PruneProgress, Retention, SnapshotState};
 use gyre_tools::{ConnectionArgs, print_outcome};
-
-use crate::deploy::run_deployment;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -28,7 +23,7 @@ pub struct PruneCommand {
     /// The first epoch to keep. It must be complete
     #[arg(long, value_name = "N")]
     before_epoch: Epoch,
-    /// Also remove deleted accounts from all files now. This needs further epochs, and the memory of a deployment
+    /// Also remove deleted accounts from all files now. This needs up to about 700 further epochs
     #[arg(long)]
     erase: bool,
     #[command(flatten)]
@@ -56,7 +51,6 @@ impl PruneCommand {
         }
         wait_for_snapshot(&client, oldest_epoch, self.erase).await?;
         if self.erase {
-            replace_checkpoints(&client).await?;
             let progress = erase_files(&client, oldest_epoch).await?;
             let epoch = progress.before_epoch;
             if let Some(snapshot) = progress.earlier_snapshot {
@@ -69,20 +63,6 @@ impl PruneCommand {
         }
         Ok(())
     }
-}
-
-/// Deploys the current layout and job again. Workers that start from the snapshot never see a deleted account.
-async fn replace_checkpoints(client: &Client) -> Result<()> {
-    let deployments: Deployments = client.request(Method::GET, "/v1/deployments").await?;
-    let deployment = NewDeployment {
-        layout: deployments.layout,
-        job: None,
-        job_build: None,
-        is_confirmed: false,
-        is_snapshot_sufficient: false,
-    };
-    let last_number = deployments.latest.map_or(0, |progress| progress.number);
-    run_deployment(client, last_number + 1, deployment).await
 }
 
 fn describe_incomplete_erasure(epoch: Epoch) -> String {

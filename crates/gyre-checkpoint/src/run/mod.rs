@@ -38,7 +38,7 @@ pub(super) use writer::{PendingFile, RunWriter, SYNC_LENGTH, SealedRun};
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"GYRE_RUN",
-    version: 4,
+    version: 5,
 };
 
 /// The length of the directory offset at the end of a file.
@@ -102,22 +102,35 @@ impl Directory {
 
     fn encode(&self) -> Vec<u8> {
         let suffix = (self.id.kind, &self.declared_expiry, &self.applied_expiry);
-        encode(&(self.id.checkpoint, self.id.parent, &self.tables, suffix))
+        let id = self.id;
+        encode(&(
+            id.checkpoint,
+            id.parent,
+            &self.tables,
+            suffix,
+            id.origin_epoch,
+        ))
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let ((checkpoint, parent, tables), suffix) = postcard::take_from_bytes(bytes)
             .map_err(|error| DecodeError::new(error.to_string()))?;
-        // Before version 4 there is no suffix.
-        let (kind, declared_expiry, applied_expiry) = match suffix {
+        // Before version 4 there is no suffix, and before version 5 no origin.
+        let ((kind, declared_expiry, applied_expiry), origin) = match suffix {
             [] => Default::default(),
-            _ => decode(suffix)?,
+            _ => postcard::take_from_bytes(suffix)
+                .map_err(|error| DecodeError::new(error.to_string()))?,
+        };
+        let origin_epoch = match origin {
+            [] => 0,
+            _ => decode(origin)?,
         };
         Ok(Self {
             id: RunId {
                 checkpoint,
                 parent,
                 kind,
+                origin_epoch,
             },
             tables,
             declared_expiry,

@@ -1,11 +1,8 @@
 //! Turns an operator's command into the next view.
 
 use gyre_protocol::NodeId;
-use gyre_protocol::control::{
-    AdminCommand, ClusterView, ControlError, ErasureCommand, NodeInfo, NodeState,
-};
+use gyre_protocol::control::{AdminCommand, ClusterView, ControlError, NodeInfo, NodeState};
 
-use super::deployment::automatic_rollouts::check_capacity;
 use super::{Controller, LeaderState};
 
 impl Controller {
@@ -100,11 +97,7 @@ impl Controller {
                 None
             }
             AdminCommand::Erasure(ref command) => {
-                if let ErasureCommand::Deploy(request) = command {
-                    check_capacity(state.now, &view, &self.observations, request, None)
-                        .map_err(ControlError::Invalid)?;
-                }
-                view.apply_erasure_command(command, state.complete_epoch)?;
+                view.apply_erasure_command(command);
                 None
             }
             AdminCommand::Rebuild { goal, after_number } => {

@@ -2,21 +2,18 @@
 //! pruner continues the work of another.
 //!
 //! ```text
-//! erasure_interval ─► snapshot ─► deployment ─► files ─► the prune of earlier snapshots ─► snapshot ─► files
+//! erasure_interval ─► snapshot ─► files ─► the prune of earlier snapshots ─► snapshot ─► files
 //! ```
 //!
 //! The last three steps are needed only if retained epochs hold an earlier snapshot.
 
 use std::time::Duration;
 
+use gyre_dataflow::{EXPIRY_INTERVAL, HISTORY_EPOCHS};
 use gyre_protocol::Epoch;
 use gyre_protocol::control::{
-    ClusterView, ErasureAttempt, ErasureCommand, RolloutPhase, compute_erasure_bound,
-    get_window_start,
+    ClusterView, ErasureCommand, MAX_DELTA_BASE_AGE, compute_erasure_bound, get_window_start,
 };
-
-/// The attempts whose deployments may be aborted before an operator has to deploy.
-pub(super) const MAX_ATTEMPT_COUNT: u32 = 5;
 
 /// What the pruner does next about the deleted accounts.
 #[derive(Debug, PartialEq, Eq)]
@@ -29,85 +26,138 @@ pub enum ErasureStep {
     Administer(ErasureCommand),
     /// [Forces](super::Pruner::force_snapshot) a snapshot for this first stored epoch.
     ForceSnapshot(Epoch),
-    /// Deploys the active layout and job again.
-    Deploy,
-    /// Waits for the deployment with this number.
-    AwaitDeployment(u64),
-    /// Erases what only the epochs before this one need from the members' files and the archive.
+    /// Reaches the [`ErasureTarget`] of this first stored epoch.
     EraseFiles(Epoch),
 }
 
 /// Returns the step at `time`, in Unix milliseconds. `window_epochs` is the longest of the stored
 /// epochs' jobs, and `interval` is the setting `erasure_interval`.
+///
+/// If the last step `was_blocked`, an attempt for the epochs that were pruned since starts once per
+/// `interval`, and erases as much as it can.
 pub fn plan_erasure(
     view: &ClusterView,
     window_epochs: Epoch,
     time: u64,
     interval: Duration,
+    was_blocked: bool,
 ) -> ErasureStep {
     let Some(erasure) = view.deployments.erasure else {
         return ErasureStep::Idle;
     };
-    let first_stored_epoch = view.get_first_stored_epoch();
-    let needs_snapshot =
-        |epoch| view.get_first_log_epoch() < get_window_start(epoch, window_epochs);
-    if let Some(snapshot) = erasure.retained_snapshot {
-        let epoch = snapshot.last_part_epoch.saturating_add(window_epochs);
-        return match first_stored_epoch >= epoch {
-            true if needs_snapshot(epoch) => ErasureStep::ForceSnapshot(epoch),
-            true => ErasureStep::EraseFiles(epoch),
-            false if view.will_prune_before(epoch) => ErasureStep::Idle,
-            false => ErasureStep::Blocked(format!(
-                "the log holds an earlier snapshot; prune and unpin the epochs before {epoch}"
-            )),
-        };
-    }
-    let covers_deletion =
-        |epoch| erasure.deletion_epochs.first < compute_erasure_bound(epoch, window_epochs);
-    if !covers_deletion(first_stored_epoch) {
-        return ErasureStep::Idle;
-    }
-    let Some(timer_start) = erasure.timer_start else {
-        return ErasureStep::Administer(ErasureCommand::StartTimer(time));
+    let (first_stored_epoch, epochs) = (view.get_first_stored_epoch(), erasure.deletion_epochs);
+    let first_epoch = (erasure.retained_snapshot).map_or(epochs.first, |it| it.before_epoch);
+    let covers_deletion = |epoch| {
+        first_epoch <= epochs.last && first_epoch < compute_erasure_bound(epoch, window_epochs)
     };
-    // A clock that was far ahead must not suspend the erasure.
-    let next_attempt = (Duration::from_millis(time.abs_diff(timer_start)) >= interval)
-        .then_some(ErasureCommand::StartAttempt { timer_start, time })
-        .map(ErasureStep::Administer);
     // A deployment may have extended the window since the attempt has started.
-    let Some(attempt) =
-        (erasure.attempt).filter(|attempt| covers_deletion(attempt.first_stored_epoch))
-    else {
-        return next_attempt.unwrap_or(ErasureStep::Idle);
-    };
-    let epoch = attempt.first_stored_epoch;
-    let bound = compute_erasure_bound(epoch, window_epochs).min(erasure.deletion_epochs.last + 1);
-    if needs_snapshot(epoch) {
-        ErasureStep::ForceSnapshot(epoch)
-    } else if view.get_first_seen_epoch() >= bound {
-        ErasureStep::EraseFiles(epoch)
-    } else if let Some(rollout) = view.get_pending_rollout() {
-        ErasureStep::AwaitDeployment(rollout.request.number)
-    } else if !attempt.has_deployed {
-        ErasureStep::Deploy
-    } else {
-        (next_attempt.filter(|_| attempt.number < MAX_ATTEMPT_COUNT))
-            .unwrap_or_else(|| ErasureStep::Blocked(describe_abort(view, attempt)))
+    let attempt_epoch = (erasure.attempt.map(|attempt| attempt.first_stored_epoch))
+        .filter(|&epoch| covers_deletion(epoch));
+    let is_working = attempt_epoch.is_some() || erasure.retained_snapshot.is_some();
+    if covers_deletion(first_stored_epoch)
+        && attempt_epoch < Some(first_stored_epoch)
+        && (was_blocked || !is_working)
+    {
+        let Some(timer_start) = erasure.timer_start else {
+            return ErasureStep::Administer(ErasureCommand::StartTimer(time));
+        };
+        // A clock that was far ahead must not suspend the erasure.
+        if Duration::from_millis(time.abs_diff(timer_start)) >= interval {
+            return ErasureStep::Administer(ErasureCommand::StartAttempt { timer_start, time });
+        }
+    }
+    let retry_epoch = (erasure.retained_snapshot)
+        .map(|snapshot| snapshot.last_part_epoch.saturating_add(window_epochs));
+    let due_epoch = attempt_epoch.max(retry_epoch.filter(|&epoch| epoch <= first_stored_epoch));
+    match (due_epoch, retry_epoch) {
+        (Some(epoch), _) if view.get_first_log_epoch() < get_window_start(epoch, window_epochs) => {
+            ErasureStep::ForceSnapshot(epoch)
+        }
+        (Some(epoch), _) => ErasureStep::EraseFiles(epoch),
+        (None, Some(epoch)) if !view.will_prune_before(epoch) => ErasureStep::Blocked(format!(
+            "the log holds an earlier snapshot; prune and unpin the epochs before {epoch}"
+        )),
+        (None, _) => ErasureStep::Idle,
     }
 }
 
-fn describe_abort(view: &ClusterView, attempt: ErasureAttempt) -> String {
-    let rollout = (view.deployments.rollout.as_ref()).filter(|rollout| rollout.is_automatic);
-    let cause = match rollout.map(|rollout| &rollout.phase) {
-        Some(RolloutPhase::Aborted(reason)) => reason.to_string(),
-        _ => "an operator's has replaced it".to_owned(),
-    };
-    let remedy = match attempt.number < MAX_ATTEMPT_COUNT {
-        true => "the next starts within erasure_interval",
-        false => "run `gyre prune --erase`",
-    };
-    format!(
-        "the deployment of attempt {} of {MAX_ATTEMPT_COUNT} was aborted, because {cause}; {remedy}",
-        attempt.number
-    )
+/// What the files of every member must reach for an erasure to succeed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct ErasureTarget {
+    /// The erasure covers the deletions before this epoch.
+    pub before_epoch: Epoch,
+    /// The log and the archive hold no earlier record.
+    pub first_log_epoch: Epoch,
+    /// The metadata log holds no earlier summary.
+    pub first_summary_epoch: Epoch,
+    /// No run or spill file has an earlier origin. From this epoch on, no worker knows the accounts.
+    pub checkpoint_epoch: Epoch,
+}
+
+impl ErasureTarget {
+    /// Returns the target that removes what only the pruned epochs before `first_stored_epoch` need.
+    pub fn new(view: &ClusterView, first_stored_epoch: Epoch, window_epochs: Epoch) -> Self {
+        let first_log_epoch = view.get_first_log_epoch().min(first_stored_epoch);
+        let first_summary_epoch = view.get_first_summary_epoch().min(first_stored_epoch);
+        let before_epoch = (first_log_epoch.saturating_sub(MAX_DELTA_BASE_AGE))
+            .min(compute_erasure_bound(first_summary_epoch, window_epochs));
+        let end_epoch = (view.get_unerased_epochs())
+            .map_or(before_epoch, |epochs| before_epoch.min(epochs.last + 1));
+        // A user's operators may keep anything, and may be unable to write a full checkpoint.
+        let has_user_job = view.iterate_stored_user_jobs().next().is_some();
+        // An account keeps its index for twice the history, and its messages enter the history of
+        // trending when they leave the window.
+        let state_epochs = HISTORY_EPOCHS
+            .max(window_epochs)
+            .saturating_add(HISTORY_EPOCHS + EXPIRY_INTERVAL);
+        Self {
+            before_epoch,
+            first_log_epoch,
+            first_summary_epoch,
+            checkpoint_epoch: match end_epoch == 0 || has_user_job {
+                true => 0,
+                false => end_epoch + state_epochs,
+            },
+        }
+    }
+
+    /// Returns the command without which the members cannot reach this target, unless `view` includes it.
+    pub fn plan_request(&self, view: &ClusterView) -> Option<ErasureCommand> {
+        (view.deployments.full_checkpoint_epoch < self.checkpoint_epoch).then_some(
+            ErasureCommand::RequestFullCheckpoints(self.checkpoint_epoch),
+        )
+    }
+
+    fn covers_deletion(&self, view: &ClusterView) -> bool {
+        (view.get_unerased_epochs()).is_some_and(|epochs| epochs.first < self.before_epoch)
+    }
+
+    /// Returns the last retained epoch with a part of a snapshot that may hold a covered account, given
+    /// the [`snapshot_parts`](gyre_protocol::input::LogErasure::snapshot_parts) of all members.
+    pub fn find_part_epoch(
+        &self,
+        view: &ClusterView,
+        snapshot_parts: impl IntoIterator<Item = (u64, Epoch)>,
+    ) -> Option<Epoch> {
+        (snapshot_parts.into_iter())
+            .filter(|&(id, _)| !view.is_covered_by_snapshot(id, self.before_epoch))
+            .map(|(_, epoch)| epoch)
+            .max()
+            .filter(|&epoch| epoch >= self.first_log_epoch && self.covers_deletion(view))
+    }
+
+    /// Returns the command that records that all members and the archive have reached this target, if it
+    /// covers a deletion.
+    pub fn plan_record(
+        &self,
+        view: &ClusterView,
+        part_epoch: Option<Epoch>,
+    ) -> Option<ErasureCommand> {
+        self.covers_deletion(view)
+            .then_some(ErasureCommand::RecordErasure {
+                first_log_epoch: self.first_log_epoch,
+                before_epoch: self.before_epoch,
+                part_epoch,
+            })
+    }
 }

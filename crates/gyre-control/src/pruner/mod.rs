@@ -22,7 +22,7 @@ use gyre_protocol::input::{BatchKind, ReadRequest, SavedBatch};
 use gyre_protocol::{Epoch, Instant, NodeId};
 
 use self::attempt::Attempt;
-pub use self::erasure::{ErasureStep, plan_erasure};
+pub use self::erasure::{ErasureStep, ErasureTarget, plan_erasure};
 use self::progress::{SnapshotProgress, Stop};
 
 const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);

@@ -13,6 +13,19 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Dataflow, Grid, Job, QueryHandler, Worker, WorkerLayout};
 
+/// Returns byte strings of which stored state has one if it holds `id`, which must be large and random.
+pub fn list_id_patterns(id: u64) -> Vec<Vec<u8>> {
+    // A packed column starts a value at any bit, and may subtract a small base.
+    let packed_ids = (0..8).map(|shift| (u128::from(id) << shift).to_le_bytes()[2..8].to_vec());
+    let other_patterns = [
+        id.to_be_bytes()[..6].to_vec(),
+        id.to_be_bytes()[2..].to_vec(),
+        crate::codec::encode(&id)[2..].to_vec(),
+        id.to_string().into(),
+    ];
+    packed_ids.chain(other_patterns).collect()
+}
+
 /// Returns the job that `build` describes. `build` returns the query handler, or `()` for none.
 pub fn job_from_fn<F, H>(build: F) -> Arc<dyn Job>
 where

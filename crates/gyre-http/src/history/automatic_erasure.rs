@@ -5,11 +5,10 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use gyre_control::pruner::{ErasureStep, PruneError, PruneOutcome, plan_erasure};
 use gyre_model::Epoch;
-use gyre_protocol::control::{AdminCommand, ClusterView, ErasureCommand};
+use gyre_protocol::control::{AdminCommand, ClusterView};
 use tokio::time::{Instant, sleep};
 
 use super::HistoryAccess;
-use crate::routes::build_redeployment;
 use crate::settings::wait_for_view;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -19,9 +18,6 @@ const WORK_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// The longest pause after the files or the archive could not be erased. Each attempt lists the archive.
 const FAILED_ERASURE_DELAY: Duration = Duration::from_secs(600);
-
-/// How long the outcome of another deployment stays the latest, so that its operator's command reads it.
-const DEPLOYMENT_DELAY: Duration = Duration::from_secs(5);
 
 /// What a step has found.
 enum Progress {
@@ -37,10 +33,10 @@ enum Progress {
 struct DriverState {
     /// Since when every step has been [`Progress::Working`].
     work_start: Option<Instant>,
-    /// When a deployment was last in progress.
-    deployment_time: Option<Instant>,
-    /// The last failure of [`ErasureStep::EraseFiles`], with the time of the next attempt.
-    failed_erasure: Option<(Instant, String)>,
+    /// Whether the last step was [`Progress::Blocked`].
+    was_blocked: bool,
+    /// The epoch of the last failed [`ErasureStep::EraseFiles`], the time of its repetition, and the reason.
+    failed_erasure: Option<(Epoch, Instant, String)>,
     /// The last epoch for which a snapshot has been forced.
     forced_epoch: Epoch,
 }
@@ -64,6 +60,7 @@ impl HistoryAccess {
                     Err(PruneError::Persistent(error)) => Progress::Blocked(error),
                 },
             };
+            state.was_blocked = matches!(progress, Progress::Blocked(_));
             let work_start = state.work_start.take().unwrap_or_else(Instant::now);
             let issue = match progress {
                 Progress::Idle => None,
@@ -91,10 +88,7 @@ impl HistoryAccess {
         let time = since_origin.unwrap_or_default().as_millis() as u64;
         let window_epochs = self.find_longest_window(view).await?;
         let interval = self.node.settings().erasure_interval;
-        if view.get_pending_rollout().is_some() || view.get_other_computation().is_some() {
-            state.deployment_time = Some(Instant::now());
-        }
-        let command = match plan_erasure(view, window_epochs, time, interval) {
+        let command = match plan_erasure(view, window_epochs, time, interval, state.was_blocked) {
             ErasureStep::Idle => return Ok(Progress::Idle),
             ErasureStep::Blocked(reason) => return Ok(Progress::Blocked(reason)),
             ErasureStep::ForceSnapshot(epoch) => {
@@ -102,20 +96,6 @@ impl HistoryAccess {
             }
             ErasureStep::EraseFiles(epoch) => {
                 return self.continue_file_erasure(view, epoch, state).await;
-            }
-            ErasureStep::AwaitDeployment(number) => {
-                return Ok(Progress::Working(format!(
-                    "deployment {number} is in progress"
-                )));
-            }
-            ErasureStep::Deploy
-                if (state.deployment_time)
-                    .is_some_and(|time| time.elapsed() < DEPLOYMENT_DELAY) =>
-            {
-                return Ok(Progress::Working("a deployment has just ended".to_owned()));
-            }
-            ErasureStep::Deploy => {
-                ErasureCommand::Deploy(build_redeployment(&self.node, &self.jobs, view).await?)
             }
             ErasureStep::Administer(command) => command,
         };
@@ -171,7 +151,8 @@ impl HistoryAccess {
         if let Some(node) = super::erasure::iterate_down_nodes(view).next() {
             return Ok(Progress::Blocked(format!("node {node} is down")));
         }
-        if let Some((retry_time, reason)) = &state.failed_erasure
+        if let Some((failed_epoch, retry_time, reason)) = &state.failed_erasure
+            && *failed_epoch == epoch
             && Instant::now() < *retry_time
         {
             return Ok(Progress::Blocked(reason.clone()));
@@ -183,7 +164,7 @@ impl HistoryAccess {
         }
         let delay = FAILED_ERASURE_DELAY.min(self.node.settings().erasure_interval);
         let reason = progress.exceptions.join("; ");
-        state.failed_erasure = Some((Instant::now() + delay, reason.clone()));
+        state.failed_erasure = Some((epoch, Instant::now() + delay, reason.clone()));
         Ok(Progress::Blocked(reason))
     }
 }

@@ -1,16 +1,16 @@
-//! Has every live member remove the pruned input and summaries from its files and from the archive.
+//! Has every live member remove the pruned input, summaries and earlier checkpoints from its files and from
+//! the archive.
 
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
+use gyre_control::pruner::ErasureTarget;
 use gyre_dataflow::codec::encode;
 use gyre_model::Epoch;
 use gyre_model::api::{EarlierSnapshot, ErasureProgress, ErrorCode};
 use gyre_node::NodeHandle;
 use gyre_protocol::NodeId;
-use gyre_protocol::control::{
-    AdminCommand, ClusterView, ErasureCommand, MAX_DELTA_BASE_AGE, NodeState, compute_erasure_bound,
-};
+use gyre_protocol::control::{AdminCommand, ClusterView, NodeState};
 use gyre_protocol::input::LogErasure;
 use serde::{Deserialize, Serialize};
 
@@ -20,11 +20,7 @@ use crate::calls::{Call, CallRouter, Endpoint, call_node};
 
 /// Starts or continues the erasure on one node, and returns its [`NodeErasure`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Request {
-    first_log_epoch: Epoch,
-    first_summary_epoch: Epoch,
-    generation: u64,
-}
+struct Request(ErasureTarget);
 
 impl Call for Request {
     const ENDPOINT: Endpoint = Endpoint::Erasure;
@@ -34,35 +30,39 @@ impl Call for Request {
 struct NodeErasure {
     log: LogErasure,
     are_summaries_erased: bool,
-    has_former_checkpoints: bool,
+    has_earlier_worker_file: bool,
 }
 
 impl NodeErasure {
     /// Returns the first kind of data that the node still has.
-    fn describe_remainder(&self) -> Option<&'static str> {
-        let remainders = [
-            (
-                !self.log.is_finished,
-                "its pruned input, which may need another epoch",
-            ),
-            (!self.are_summaries_erased, "its pruned summaries"),
-            (self.has_former_checkpoints, "its former checkpoints"),
-        ];
-        (remainders.into_iter()).find_map(|(is_left, description)| is_left.then_some(description))
+    fn describe_remainder(&self, target: &ErasureTarget) -> Option<String> {
+        if !self.log.is_finished {
+            Some("its pruned input, which may need another epoch".to_owned())
+        } else if !self.are_summaries_erased {
+            Some("its pruned summaries".to_owned())
+        } else {
+            let epoch = target.checkpoint_epoch;
+            self.has_earlier_worker_file.then(|| {
+                format!("its earlier checkpoints, which needs free memory and checkpoints after epoch {epoch}")
+            })
+        }
     }
 }
 
-async fn erase_local_files(node: NodeHandle, request: Request) -> Result<NodeErasure, ApiError> {
-    let log = (node.erase_input(request.first_log_epoch).await).map_err(ApiError::from_log_read)?;
-    let are_summaries_erased = node.erase_summaries(request.first_summary_epoch).await?;
+async fn erase_local_files(
+    node: NodeHandle,
+    Request(target): Request,
+) -> Result<NodeErasure, ApiError> {
+    let log = (node.erase_input(target.first_log_epoch).await).map_err(ApiError::from_log_read)?;
+    let are_summaries_erased = node.erase_summaries(target.first_summary_epoch).await?;
     let listing =
-        tokio::task::spawn_blocking(move || node.has_checkpoints_before(request.generation));
-    let has_former_checkpoints = (listing.await.map_err(std::io::Error::from).flatten())
+        tokio::task::spawn_blocking(move || node.find_worker_file_before(target.checkpoint_epoch));
+    let earlier_path = (listing.await.map_err(std::io::Error::from).flatten())
         .map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
     Ok(NodeErasure {
         log,
         are_summaries_erased,
-        has_former_checkpoints,
+        has_earlier_worker_file: earlier_path.is_some(),
     })
 }
 
@@ -98,11 +98,12 @@ impl HistoryAccess {
         // After this linearizable read, the view has every committed snapshot and takeover.
         self.node.get_latest(false).await?;
         let view = self.node.get_view().unwrap_or_default();
-        let request = Request {
-            first_log_epoch: view.get_first_log_epoch().min(before_epoch),
-            first_summary_epoch: view.get_first_summary_epoch().min(before_epoch),
-            generation: view.generation,
-        };
+        let window_epochs = self.find_longest_window(&view).await?;
+        let target = ErasureTarget::new(&view, before_epoch, window_epochs);
+        if let Some(command) = target.plan_request(&view) {
+            self.node.administer(AdminCommand::Erasure(command)).await?;
+        }
+        let request = Request(target);
         let live_nodes =
             Vec::from_iter((view.nodes.keys().copied()).filter(|&node| view.is_live(node)));
         let calls = (live_nodes.iter()).map(|&node| call_node(&self.node, node, &request));
@@ -129,7 +130,7 @@ impl HistoryAccess {
         let waiting_for = live_nodes.iter().zip(&replies).find_map(|(node, reply)| {
             Some(format!(
                 "node {node} to remove {}",
-                reply.describe_remainder()?
+                reply.describe_remainder(&target)?
             ))
         });
         let waiting_for = waiting_for.or_else(|| {
@@ -148,28 +149,14 @@ impl HistoryAccess {
                 rollout.request.number
             ))
         });
-        let window_epochs = self.find_longest_window(&view).await?;
-        let before_epoch = (request.first_log_epoch.saturating_sub(MAX_DELTA_BASE_AGE))
-            .min(compute_erasure_bound(
-                request.first_summary_epoch,
-                window_epochs,
-            ))
-            .min(view.get_first_seen_epoch());
-        // An earlier snapshot matters only if it may hold an account that this erasure covers.
-        let has_deletions =
-            (view.get_unerased_epochs()).is_some_and(|epochs| epochs.first < before_epoch);
-        let part_epoch = (replies.iter())
-            .flat_map(|reply| &reply.log.snapshot_parts)
-            .filter(|&&(id, _)| !view.is_covered_by_snapshot(id, before_epoch))
-            .map(|&(_, epoch)| epoch)
-            .max()
-            .filter(|&epoch| epoch >= request.first_log_epoch && has_deletions);
-        if waiting_for.is_none() && exceptions.is_empty() && has_deletions {
-            let command = ErasureCommand::RecordErasure {
-                first_log_epoch: request.first_log_epoch,
-                before_epoch,
-                part_epoch,
-            };
+        let snapshot_parts = replies
+            .into_iter()
+            .flat_map(|reply| reply.log.snapshot_parts);
+        let part_epoch = target.find_part_epoch(&view, snapshot_parts);
+        if waiting_for.is_none()
+            && exceptions.is_empty()
+            && let Some(command) = target.plan_record(&view, part_epoch)
+        {
             self.node.administer(AdminCommand::Erasure(command)).await?;
         }
         let earlier_snapshot = part_epoch.map(|last_part_epoch| {
@@ -183,7 +170,7 @@ impl HistoryAccess {
         });
         Ok(ErasureProgress {
             waiting_for,
-            before_epoch,
+            before_epoch: target.before_epoch,
             exceptions,
             earlier_snapshot,
         })

@@ -219,27 +219,6 @@ pub(super) async fn cancel_deployment(
     Ok(describe_deployments(&server, &view, None))
 }
 
-/// Returns the request that deploys the active layout and job of `view` again.
-pub(crate) async fn build_redeployment(
-    node: &NodeHandle,
-    jobs: &JobCatalog,
-    view: &ClusterView,
-) -> Result<DeploymentRequest, ApiError> {
-    let deployment = NewDeployment {
-        layout: describe_layout(view, node.cluster()),
-        job: None,
-        job_build: None,
-        is_confirmed: false,
-        is_snapshot_sufficient: false,
-    };
-    let number =
-        (view.deployments.rollout.as_ref()).map_or(1, |rollout| rollout.request.number + 1);
-    let epoch = node.watch_complete().borrow().unwrap_or(0);
-    let (request, _) =
-        build_request(node, jobs, view, epoch, epoch + 1, number, deployment).await?;
-    Ok(request)
-}
-
 /// Validates `deployment` as the successor of deployment `number - 1` in `view`.
 async fn build_request(
     node: &NodeHandle,
@@ -378,7 +357,7 @@ fn find_retried_request<'a>(
     number: u64,
     deployment: &NewDeployment,
 ) -> Option<&'a DeploymentRequest> {
-    let rollout = (view.deployments.rollout.as_ref()).filter(|rollout| !rollout.is_automatic)?;
+    let rollout = view.deployments.rollout.as_ref()?;
     let (request, layout) = (&rollout.request, &deployment.layout);
     if (number, layout.copy_count, layout.node_count)
         != (request.number, request.copy_count, request.node_count)

@@ -40,7 +40,6 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub use self::backup::HistoryDescription;
-pub(crate) use self::deployments::build_redeployment;
 pub use self::deployments::{convert_regions, describe_regions};
 pub use self::membership::{ClusterDescription, NodeCertificates};
 pub(crate) use self::validation::find_invalid_lines;

@@ -76,7 +76,7 @@ pub struct Deployments {
 pub struct DeploymentProgress {
     /// Counts the requests from 1.
     pub number: u64,
-    /// Whether the cluster has started it to erase deleted accounts. Any requested deployment replaces it.
+    /// Whether release 0.4.0 has started it to erase deleted accounts.
     #[serde(default)]
     pub is_automatic: bool,
     /// How far it has got.

@@ -241,9 +241,12 @@ impl NodeHandle {
         }
     }
 
-    /// Returns whether this node stores checkpoints of a generation before `generation`. It blocks.
-    pub fn has_checkpoints_before(&self, generation: u64) -> std::io::Result<bool> {
-        gyre_checkpoint::has_generation_before(&*self.supervisor.context.file_system, generation)
+    /// See [`crate::find_worker_file_before`]. It blocks on the disk.
+    pub fn find_worker_file_before(
+        &self,
+        epoch: Epoch,
+    ) -> std::io::Result<Option<std::path::PathBuf>> {
+        crate::find_worker_file_before(&*self.supervisor.context.file_system, epoch)
     }
 
     /// Returns one page of the stored commands of one partition.

@@ -31,6 +31,26 @@ pub struct RunId {
     pub parent: Option<CheckpointId>,
     /// Which of the changes the run lacks.
     pub kind: RunKind,
+    /// The epoch of the full checkpoint from which the run descends. The run holds nothing that the
+    /// worker had dropped by then. It is 0 in the runs of releases up to 0.4.0.
+    pub origin_epoch: Epoch,
+}
+
+/// Precedes the origin epoch in a file name.
+const ORIGIN_PREFIX: &str = "_from_";
+
+/// Returns the part of a file name that says that the file holds nothing from before `origin_epoch`.
+pub fn format_origin(origin_epoch: Epoch) -> String {
+    match origin_epoch {
+        0 => String::new(),
+        _ => format!("{ORIGIN_PREFIX}{origin_epoch}"),
+    }
+}
+
+/// Returns the epoch that [`format_origin`] has put in `file_name`, or 0.
+pub fn parse_origin(file_name: &str) -> Epoch {
+    let suffix = file_name.split_once(ORIGIN_PREFIX).map(|it| it.1);
+    (suffix.and_then(|text| text.split(['_', '.']).next()?.parse().ok())).unwrap_or(0)
 }
 
 /// What a run lacks, and so keeps some checkpoints from being restored.
@@ -89,7 +109,9 @@ impl RunId {
 
     /// Returns the run that a file named `file_name` holds, or `None` for any other file.
     pub fn parse_file_name(file_name: &str) -> Option<Self> {
-        let mut parts = file_name.strip_suffix(".run")?.splitn(3, '_');
+        let origin_epoch = parse_origin(file_name);
+        let name = file_name.replacen(&format_origin(origin_epoch), "", 1);
+        let mut parts = name.strip_suffix(".run")?.splitn(3, '_');
         let (parent, checkpoint) = (parts.next()?, parts.next()?);
         Some(Self {
             kind: match parts.next() {
@@ -97,6 +119,7 @@ impl RunId {
                 Some("incomplete") => RunKind::Incomplete,
                 Some(text) => RunKind::Trimmed(CheckpointId::parse(text.strip_prefix("for_")?)?),
             },
+            origin_epoch,
             checkpoint: CheckpointId::parse(checkpoint)?,
             parent: match parent {
                 "empty" => None,
@@ -112,6 +135,7 @@ impl fmt::Display for RunId {
             Some(parent) => write!(formatter, "{parent}_{}", self.checkpoint),
             None => write!(formatter, "empty_{}", self.checkpoint),
         }?;
+        formatter.write_str(&format_origin(self.origin_epoch))?;
         match self.kind {
             RunKind::Complete => Ok(()),
             RunKind::Incomplete => formatter.write_str("_incomplete"),
@@ -140,13 +164,16 @@ mod tests {
             (Some(first), RunKind::Incomplete),
             (None, RunKind::Trimmed(checkpoint)),
         ] {
-            let id = RunId {
-                checkpoint,
-                parent,
-                kind,
-            };
-            let path = id.build_path(Path::new(""));
-            assert_eq!(RunId::parse_file_name(path.to_str().unwrap()), Some(id));
+            for origin_epoch in [0, 20] {
+                let id = RunId {
+                    checkpoint,
+                    parent,
+                    kind,
+                    origin_epoch,
+                };
+                let path = id.build_path(Path::new(""));
+                assert_eq!(RunId::parse_file_name(path.to_str().unwrap()), Some(id));
+            }
         }
         assert_eq!(RunId::parse_file_name("delta.tmp"), None);
     }

@@ -103,6 +103,16 @@ pub enum StoreEvent {
         /// The length of the remaining runs.
         byte_count: u64,
     },
+    /// The session has reached the view's `full_checkpoint_epoch`, and its runs have an earlier origin.
+    /// This is repeated after each delta.
+    FullCheckpointDue {
+        /// The session.
+        session: u64,
+        /// The `full_checkpoint_epoch`.
+        epoch: Epoch,
+        /// The length of the runs.
+        byte_count: u64,
+    },
     /// A run of the session was corrupt, so its deltas no longer add up to a checkpoint. The
     /// store holds the committed checkpoint again, and the instance must open a new session.
     Closed {

@@ -3,5 +3,5 @@
 mod id;
 mod message;
 
-pub use id::{CheckpointId, RunId, RunInfo, RunKind};
+pub use id::{CheckpointId, RunId, RunInfo, RunKind, format_origin, parse_origin};
 pub use message::{LocalRequest, StoreBody, StoreEvent, StoreMessage, StorePeerMessage};

@@ -45,12 +45,15 @@ pub struct Deployments {
     /// The resident bytes of each node just before the pending candidate started, if the active
     /// deployment then left enough memory for a failover.
     pub memory_baseline: Option<BTreeMap<NodeId, u64>>,
-    /// The pruned deletions that are not erased yet. Their erasure needs a deployment.
+    /// The pruned deletions that are not erased yet.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub erasure: Option<super::PendingErasure>,
     /// See [`ClusterView::get_first_unscanned_epoch`].
     #[serde(skip_serializing_if = "crate::tagged::is_default")]
     pub first_unscanned_epoch: Epoch,
+    /// Every worker replaces its runs by a full checkpoint of this epoch or a later one.
+    #[serde(skip_serializing_if = "crate::tagged::is_default")]
+    pub full_checkpoint_epoch: Epoch,
     /// Whether `current` is not the active deployment.
     #[serde(skip)]
     pub is_projection: bool,

@@ -4,10 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{
-    ClusterView, ControlError, DeploymentRequest, MAX_DELTA_BASE_AGE, RequiredHistory,
-    get_window_start,
-};
+use super::{ClusterView, MAX_DELTA_BASE_AGE, get_window_start};
 use crate::Epoch;
 
 /// The epochs of the first and the last of some deletions.
@@ -46,22 +43,18 @@ pub struct PendingErasure {
     pub deletion_epochs: DeletionEpochs,
     /// When the last attempt has started, or else when the first became due, in Unix milliseconds.
     pub timer_start: Option<u64>,
-    /// The last attempt since an erasure has made progress.
+    /// The unfinished attempt.
     pub attempt: Option<ErasureAttempt>,
     /// Set if only an earlier snapshot in the log still holds the first of the accounts.
     pub retained_snapshot: Option<RetainedSnapshot>,
 }
 
-/// A snapshot, a deployment and an erasure of the files, which the pruner has started.
+/// A snapshot and an erasure of the files, which the pruner has started. Release 0.4.0 has stored
+/// further fields.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct ErasureAttempt {
-    /// Counts the attempts from 1.
-    pub number: u32,
     /// The first stored epoch at its start. Later prunes do not prolong it.
     pub first_stored_epoch: Epoch,
-    /// Whether it has started its only deployment.
-    pub has_deployed: bool,
 }
 
 /// The earlier snapshots whose parts lie in retained epochs.
@@ -93,8 +86,8 @@ pub enum ErasureCommand {
         /// The next `timer_start`.
         time: u64,
     },
-    /// Starts the attempt's [automatic](super::Rollout::is_automatic) deployment.
-    Deploy(DeploymentRequest),
+    /// Raises [`Deployments::full_checkpoint_epoch`](super::Deployments::full_checkpoint_epoch).
+    RequestFullCheckpoints(Epoch),
     /// Reports that all members and the archive have erased their pruned entries.
     RecordErasure {
         /// The first epoch whose input they have kept.
@@ -116,13 +109,6 @@ impl ClusterView {
     /// Returns the epochs of the pruned deletions that are not erased.
     pub fn get_unerased_epochs(&self) -> Option<DeletionEpochs> {
         Some(self.deployments.erasure?.deletion_epochs)
-    }
-
-    /// Returns the first epoch whose events the active workers have seen. Their checkpoints may keep
-    /// any account that existed since.
-    pub fn get_first_seen_epoch(&self) -> Epoch {
-        let start = (self.deployments.current.as_ref()).and_then(|deployment| deployment.start);
-        start.map_or(0, |start| start.snapshot.next_epoch)
     }
 
     /// Returns the first epoch whose deletions may be unrecorded. A snapshot records those that it replaces.
@@ -174,12 +160,13 @@ impl ClusterView {
         }
     }
 
-    /// Applies `command`. The caller checks that the nodes have the capacity for a deployment.
-    pub fn apply_erasure_command(
-        &mut self,
-        command: &ErasureCommand,
-        complete_epoch: Option<Epoch>,
-    ) -> Result<(), ControlError> {
+    /// Applies `command`.
+    pub fn apply_erasure_command(&mut self, command: &ErasureCommand) {
+        if let ErasureCommand::RequestFullCheckpoints(epoch) = *command
+            && epoch > self.deployments.full_checkpoint_epoch
+        {
+            Arc::make_mut(&mut self.deployments).full_checkpoint_epoch = epoch;
+        }
         if let ErasureCommand::RecordDeletions { epochs, next_epoch } = *command {
             // The earlier ones are recorded already, and may be erased by now.
             let first_epoch = self.get_first_unscanned_epoch();
@@ -192,26 +179,17 @@ impl ClusterView {
             }
         }
         let Some(mut erasure) = self.deployments.erasure else {
-            return Ok(());
+            return;
         };
         match *command {
-            ErasureCommand::RecordDeletions { .. } => {}
+            ErasureCommand::RecordDeletions { .. } | ErasureCommand::RequestFullCheckpoints(_) => {}
             ErasureCommand::StartTimer(time) => _ = erasure.timer_start.get_or_insert(time),
             ErasureCommand::StartAttempt { timer_start, time } => {
                 if erasure.timer_start == Some(timer_start) {
                     erasure.timer_start = Some(time);
                     erasure.attempt = Some(ErasureAttempt {
-                        number: erasure.attempt.map_or(1, |attempt| attempt.number + 1),
                         first_stored_epoch: self.get_first_stored_epoch(),
-                        has_deployed: false,
                     });
-                }
-            }
-            ErasureCommand::Deploy(ref request) => {
-                if let Some(attempt) = &mut erasure.attempt
-                    && !std::mem::replace(&mut attempt.has_deployed, true)
-                {
-                    self.start_automatic_rollout(request, complete_epoch)?;
                 }
             }
             ErasureCommand::RecordErasure {
@@ -220,32 +198,10 @@ impl ClusterView {
                 part_epoch,
             } => {
                 self.set_erasure(erasure.find_remainder(first_log_epoch, before_epoch, part_epoch));
-                return Ok(());
+                return;
             }
         }
         self.set_erasure(Some(erasure));
-        Ok(())
-    }
-
-    fn start_automatic_rollout(
-        &mut self,
-        request: &DeploymentRequest,
-        complete_epoch: Option<Epoch>,
-    ) -> Result<(), ControlError> {
-        let rollout = self.deployments.rollout.as_ref();
-        if request.number != rollout.map_or(1, |rollout| rollout.request.number + 1)
-            || rollout.is_some_and(|rollout| rollout.is_pending() || rollout.other.is_some())
-        {
-            let message = "another deployment has started".to_owned();
-            return Err(ControlError::Postponed(message));
-        }
-        if request.job.is_some() {
-            let message = "a deployment would change the version of the job".to_owned();
-            return Err(ControlError::Invalid(message));
-        }
-        self.start_rollout(request, RequiredHistory::None, complete_epoch)?;
-        self.get_rollout_mut().is_automatic = true;
-        Ok(())
     }
 }
 
@@ -284,11 +240,33 @@ impl PendingErasure {
             }
         }
         if (epochs, retained_snapshot) == (self.deletion_epochs, self.retained_snapshot) {
-            return Some(self);
+            // The attempt has left only the recorded snapshot.
+            let is_finished = retained_snapshot.is_some_and(|it| it.before_epoch < before_epoch);
+            let attempt = self.attempt.filter(|_| !is_finished);
+            return Some(Self { attempt, ..self });
         }
         (epochs.first <= epochs.last).then_some(Self {
             retained_snapshot,
             ..Self::new(epochs)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[test]
+    fn attempt_of_release_0_4_0_is_read() {
+        let fields = BTreeMap::from([
+            ("number", 2),
+            ("first_stored_epoch", 7),
+            ("has_deployed", 1),
+        ]);
+        let attempt: ErasureAttempt =
+            crate::tagged::decode(&crate::tagged::encode(&fields)).unwrap();
+        assert_eq!(attempt.first_stored_epoch, 7);
     }
 }

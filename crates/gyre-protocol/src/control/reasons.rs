@@ -59,8 +59,7 @@ pub enum AbortCause {
     CrashLoop,
     /// Its job has failed, or would refuse input.
     JobFailed,
-    /// It was [automatic](super::Rollout::is_automatic), and an operator's deployment or the active one
-    /// needs its resources.
+    /// Release 0.4.0 has aborted an [automatic](super::Rollout::is_automatic) one to free its resources.
     Preempted,
     /// An earlier release has stored a message that has no known form.
     Unknown,

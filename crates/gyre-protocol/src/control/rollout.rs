@@ -95,7 +95,7 @@ pub struct Rollout {
     pub other: Option<Computation>,
     /// The candidate's workers, each with a node that has failed under it.
     pub failed_hosts: BTreeSet<(usize, NodeId)>,
-    /// Whether the pruner has requested it for an erasure. It then yields to any request of an operator.
+    /// Whether release 0.4.0 has started it for an erasure. It continues like any other.
     #[serde(default, skip_serializing_if = "crate::tagged::is_default")]
     pub is_automatic: bool,
 }
@@ -238,11 +238,6 @@ impl ClusterView {
     ) -> Result<(), ControlError> {
         self.check_deployment_number(request.number)?;
         match &self.deployments.rollout {
-            Some(rollout) if rollout.is_automatic && rollout.is_pending() => {
-                let message = "an operator has requested a deployment";
-                self.abort_rollout(AbortCause::Preempted.with_message(message));
-            }
-            Some(rollout) if rollout.is_automatic => {}
             Some(rollout) if rollout.request == *request => return Ok(()),
             Some(rollout) if rollout.request.number == request.number => {
                 let message = format!(
@@ -311,14 +306,10 @@ impl ClusterView {
         Ok(())
     }
 
-    /// Fails unless `number` is that of the latest deployment, or of the successor of a finished or an
-    /// automatic one.
+    /// Fails unless `number` is that of the latest deployment, or of the successor of a finished one.
     pub fn check_deployment_number(&self, number: u64) -> Result<(), ControlError> {
         let last_number = (self.deployments.rollout.as_ref()).map_or(0, |it| it.request.number);
-        let message = match self
-            .get_pending_rollout()
-            .filter(|rollout| !rollout.is_automatic)
-        {
+        let message = match self.get_pending_rollout() {
             _ if number == last_number && number > 0 => return Ok(()),
             None if number == last_number + 1 => return Ok(()),
             None => format!(

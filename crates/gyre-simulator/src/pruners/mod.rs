@@ -175,4 +175,6 @@ async fn wait_for_idle_pruner(
 }
 
 #[cfg(test)]
+mod erasure_tests;
+#[cfg(test)]
 mod tests;

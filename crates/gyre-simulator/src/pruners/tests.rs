@@ -18,7 +18,7 @@ fn run_script(
     run_adjusted_script(seed, |_| {}, script);
 }
 
-fn run_adjusted_script(
+pub(super) fn run_adjusted_script(
     seed: u64,
     adjust_scenario: impl FnOnce(&mut Scenario),
     script: impl AsyncFnOnce(&WorldHandle) -> Result<(), Violation> + 'static,

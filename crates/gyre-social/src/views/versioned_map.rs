@@ -202,6 +202,7 @@ impl<K: Record + Ord + Copy, V: Record + PartialEq> VersionedMap<K, V> {
         for key in std::mem::take(&mut self.unsaved_keys) {
             (writer.table(PAGE_TABLE)).set_encoded(&key, self.pages.get(&key));
         }
+        self.history.expire_history(writer.epoch());
         self.history.checkpoint(writer.table(HISTORY_TABLE));
         self.history.declare_expiry(writer.table(HISTORY_TABLE));
     }

@@ -4,6 +4,7 @@ mod amplification;
 mod changes;
 mod datasets;
 mod deletions;
+mod erasure;
 mod example;
 mod fixture;
 mod large_epochs;

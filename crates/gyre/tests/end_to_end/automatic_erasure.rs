@@ -6,8 +6,8 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use crate::deletions::{
-    DELETED_ACCOUNT, DELETED_TOPIC, KEPT_ACCOUNT, KEPT_TOPIC, commit_snapshot,
-    complete_epoch_and_pause, find_stored_account, start_cluster_with_interval,
+    DELETED_ACCOUNT, DELETED_TOPIC, KEPT_ACCOUNT, KEPT_TOPIC, commit_snapshot, find_stored_account,
+    start_cluster_with_interval,
 };
 use crate::support::*;
 
@@ -46,7 +46,7 @@ fn assert_only_deleted_account_is_erased(cluster: &mut Cluster) {
 
 #[test]
 fn max_age_erases_a_deleted_account() {
-    let mut cluster = start_cluster_with_interval(20, OPTIONS);
+    let mut cluster = start_cluster_with_interval(10, OPTIONS);
     let api = cluster.get_api(0);
     cluster.run_client(0, "settings set retention.max_age 4s");
     let wait_for_snapshot = |epoch| {
@@ -55,16 +55,12 @@ fn max_age_erases_a_deleted_account() {
         })
     };
     wait_for_snapshot(0);
-    assert!(get_status(&api)["deployment"].is_null());
     let epoch = delete_account(&cluster);
     wait_until("the pruned deletion", || {
         api.get_with_retries("/v1/pins").expect_json()["first_unerased_epoch"] == epoch
     });
-    wait_until("the deployment", || {
-        get_status(&api)["deployment"]["phase"] == "active"
-    });
     wait_until("the erasure", || is_erased(&api, epoch));
-    assert_eq!(get_status(&api)["deployment"]["is_automatic"], true);
+    assert!(get_status(&api)["deployment"].is_null());
     cluster.run_client(0, "settings unset retention.max_age");
     cluster.stop();
     assert_only_deleted_account_is_erased(&mut cluster);
@@ -72,14 +68,13 @@ fn max_age_erases_a_deleted_account() {
 
 #[test]
 fn erasure_outlasts_the_failure_of_the_metadata_leader_and_the_pruner() {
-    let mut cluster = start_cluster_with_interval(20, OPTIONS);
+    let mut cluster = start_cluster_with_interval(10, OPTIONS);
     let epoch = delete_account(&cluster);
     cluster.get_api(0).wait_for_summary(epoch + 131);
     let path = format!("/v1/prune?before_epoch={}", epoch + 131);
     (cluster.get_api(0).send_with_retries(Method::POST, &path)).expect_json();
-    wait_until("the deployment", || {
-        get_status(&cluster.get_api(0))["deployment"].is_object()
-    });
+    // The attempt has started by then, and the workers still know the account.
+    cluster.get_api(0).wait_for_summary(epoch + 700);
     let leader = wait_for("the metadata leader", || {
         (0..3).find(|&index| cluster.get_api(index).get_metric("gyre_metadata_leader")[0].1 == 1)
     });
@@ -120,10 +115,10 @@ fn erasure_is_overdue_until_an_earlier_snapshot_is_pruned() {
         let path = format!("/v1/prune?before_epoch={before_epoch}");
         api.send_with_retries(Method::POST, &path).expect_json();
     };
-    // That input is not worth a snapshot, so the pruner finds the deletion while it counts the input.
+    // That input is not worth a snapshot, so only the scan finds the deletion.
     prune_epochs(late_epoch);
     let retry_epoch = wait_for("erasure_issue", || {
-        complete_epoch_and_pause(&api);
+        api.complete_epochs(10);
         let status = get_status(&cluster.get_api(2));
         let prefix = "the log holds an earlier snapshot; prune and unpin the epochs before ";
         status["erasure_issue"]
@@ -144,7 +139,7 @@ fn erasure_is_overdue_until_an_earlier_snapshot_is_pruned() {
     api.complete_epochs(5);
     prune_epochs(retry_epoch);
     wait_until("the erasure", || {
-        complete_epoch_and_pause(&api);
+        api.complete_epochs(10);
         is_erased(&api, epoch)
     });
     wait_until("the metric", || {

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::time::{Duration, Instant};
 
-use gyre_dataflow::codec::{decode, encode};
+use gyre_dataflow::codec::decode;
+use gyre_dataflow::testing::list_id_patterns;
 use gyre_fs::frame::split_frame;
 use gyre_model::{AccountId, EventBatch};
 use reqwest::Method;
@@ -57,16 +57,7 @@ fn starts_with_sorted_batch(bytes: &[u8], account: AccountId) -> bool {
 
 /// Returns whether `bytes` have `topic`, or `account` in any encoding of the stored formats.
 fn has_account(bytes: &[u8], account: AccountId, topic: &str) -> bool {
-    // A packed column starts a value at any bit, and may subtract a small base.
-    let packed_ids =
-        (0..8).map(|shift| (u128::from(account) << shift).to_le_bytes()[2..8].to_vec());
-    let other_patterns = [
-        account.to_be_bytes()[2..].to_vec(),
-        encode(&account)[2..].to_vec(),
-        account.to_string().into(),
-        topic.into(),
-    ];
-    let patterns = Vec::from_iter(packed_ids.chain(other_patterns));
+    let patterns = [list_id_patterns(account), vec![topic.into()]].concat();
     (0..bytes.len()).map(|start| &bytes[start..]).any(|suffix| {
         patterns.iter().any(|pattern| suffix.starts_with(pattern))
             || starts_with_sorted_batch(suffix, account)
@@ -95,14 +86,6 @@ pub fn find_stored_account(directory: &Path, account: AccountId, topic: &str) ->
     paths.map(|path| get_entry(&path)).collect()
 }
 
-/// Completes an epoch, and then pauses for longer than that took. Without a seal timer, the cluster cannot
-/// lengthen epochs for a candidate, which on a loaded machine computes them no faster than the active workers.
-pub fn complete_epoch_and_pause(api: &Api) {
-    let start_time = Instant::now();
-    api.complete_epoch();
-    std::thread::sleep(Duration::from_millis(50) + 3 * start_time.elapsed());
-}
-
 /// Runs `gyre prune` with `options` while epochs complete.
 fn run_prune(cluster: &Cluster, options: &str) -> Result<String, String> {
     let (api, directory) = (cluster.get_api(0), cluster.path());
@@ -110,7 +93,7 @@ fn run_prune(cluster: &Cluster, options: &str) -> Result<String, String> {
     std::thread::scope(|scope| {
         let command = scope.spawn(|| run_gyre(directory, &arguments));
         while !command.is_finished() {
-            complete_epoch_and_pause(&api);
+            api.complete_epoch();
         }
         command.join().unwrap()
     })
@@ -234,7 +217,7 @@ fn erasure_waits_until_max_age_has_pruned_an_earlier_snapshot() {
     let mut command = Process::spawn(cluster.path(), &arguments);
     let wait_for_output = |text: &str| {
         wait_until(text, || {
-            complete_epoch_and_pause(&api);
+            api.complete_epochs(10);
             command.get_output().contains(text)
         })
     };

@@ -1,6 +1,5 @@
 //! Plans the lifecycle of running job versions: checkpoints, rollouts and rebuilds.
 
-pub(super) mod automatic_rollouts;
 pub(super) mod catch_up;
 pub(super) mod checkpoints;
 pub(super) mod rebuilds;

@@ -11,7 +11,6 @@ use gyre_protocol::control::{
 };
 use gyre_protocol::{Epoch, Instant, NodeId};
 
-use super::automatic_rollouts::{check_capacity, check_interference};
 use super::catch_up::{AwaitedStep, EpochThrottle, Progress, ProgressMonitor, StallMonitor};
 use super::checkpoints::CheckpointPlanner;
 use super::summary_pause::SummaryPause;
@@ -44,8 +43,6 @@ const JOB_RETIREMENT_DELAY: Duration = Duration::from_secs(30);
 /// The timers of one rollout.
 pub(crate) struct RolloutPlanner {
     number: u64,
-    /// An operator's rollout can replace an automatic one under the same `number`.
-    is_automatic: bool,
     pub workers: WorkerPlanner,
     checkpoints: CheckpointPlanner,
     /// The complete epoch and the active checkpoint at the moment that the candidate first caught up.
@@ -69,7 +66,6 @@ impl RolloutPlanner {
     pub fn new(now: Instant, number: u64) -> Self {
         Self {
             number,
-            is_automatic: false,
             workers: WorkerPlanner::new(now),
             checkpoints: CheckpointPlanner::default(),
             target_epochs: None,
@@ -91,19 +87,12 @@ impl RolloutPlanner {
         let Some(rollout) = &draft.state.view.deployments.rollout else {
             return;
         };
-        if (self.number, self.is_automatic) != (rollout.request.number, rollout.is_automatic) {
+        if self.number != rollout.request.number {
             *self = Self::new(draft.state.now, rollout.request.number);
-            self.is_automatic = rollout.is_automatic;
         }
         match rollout.phase {
             // A view numbers at most one new generation.
             _ if draft.view.generation != draft.state.view.generation => {}
-            _ if rollout.is_automatic
-                && rollout.is_pending()
-                && let Err(message) = check_interference(draft) =>
-            {
-                (draft.view).abort_rollout(AbortCause::Preempted.with_message(message));
-            }
             RolloutPhase::Placing(start) => {
                 self.initial_incarnations = Some(list_incarnations(draft));
                 let step = place_candidate(draft, start);
@@ -509,18 +498,6 @@ fn place_candidate(draft: &mut Draft, start: Option<SnapshotStart>) -> Option<Aw
     let mut nodes = gyre_protocol::interleave_zones(nodes, |&node| draft.zones.get_zone(node));
     nodes.sort_by_key(|&node| draft.get_load(node).instance_count());
     nodes.truncate(request.node_count.clamp(request.copy_count, instance_count));
-    if rollout.is_automatic
-        && let Err(message) = check_capacity(
-            draft.state.now,
-            view,
-            draft.observations,
-            request,
-            Some(&nodes),
-        )
-    {
-        (draft.view).abort_rollout(AbortCause::Preempted.with_message(message));
-        return None;
-    }
     // The copies of a worker are half of this list apart.
     nodes.sort_by_key(|&node| (&view.nodes[&node].zone, node));
     let home_nodes = gyre_protocol::control::spread_instances(&nodes, instance_count);

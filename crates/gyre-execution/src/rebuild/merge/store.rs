@@ -59,7 +59,7 @@ impl SpillingStore {
         while self.is_overflowing() && !self.has_yielded_space {
             let blocks = self.resident_blocks.values().rev();
             // The rebuild's memory budget limits the blocks that cannot be written.
-            let Ok(locations) = self.files.write_payloads(blocks) else {
+            let Ok(locations) = self.files.write_payloads(0, blocks) else {
                 break;
             };
             for location in locations {

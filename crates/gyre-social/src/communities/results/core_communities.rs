@@ -132,6 +132,7 @@ impl CoreCommunities {
 
     pub fn checkpoint(&mut self, writer: &mut StateWriter<'_>) {
         (writer.table(NEWEST_TABLE)).set_sole_record(&(self.newest, &self.contacts));
+        self.history.expire_history(writer.epoch());
         self.history.checkpoint(writer.table(HISTORY_TABLE));
         self.history.declare_expiry(writer.table(HISTORY_TABLE));
     }
