@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use gyre_log::Epoch;
 use gyre_log::partition::{ArchiveChain, ArchivePage, ObjectId, RecordPage, RecordRange};
 use object_store::memory::InMemory;
@@ -48,6 +48,9 @@ use self::partition::PartitionArchive;
 
 /// The time after which a task fails, so that tasks cannot pile up during an outage.
 const TASK_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The partitions whose newest objects are looked up at once.
+const MAX_CONCURRENT_CHECKS: usize = 16;
 
 /// Precedes a partition's index in the name of its directory.
 const PARTITION_PREFIX: &str = "partition-";
@@ -209,29 +212,50 @@ impl Archive {
         }
     }
 
-    /// Stores `id`, so that the cluster can commit it.
-    ///
-    /// The task fails if the store lacks the head or the replacement of any partition in `chains`, unless
-    /// pruning before `first_epoch` covers that object.
+    /// Returns a task that fails if the store lacks `id`, or the head or the replacement of any partition in
+    /// `chains`, unless pruning before `first_epoch` covers that object.
+    pub fn check_completeness(
+        &self,
+        id: ArchiveId,
+        chains: impl IntoIterator<Item = (usize, ArchiveChain)>,
+        first_epoch: Epoch,
+    ) -> Task<()> {
+        self.start_update(
+            id,
+            self.check_chains(chains.into_iter().collect(), first_epoch),
+        )
+    }
+
+    /// Stores `id`, so that the cluster can commit it. The task first checks `chains` as
+    /// [`Self::check_completeness`] does.
     pub fn store_id(
         &self,
         id: ArchiveId,
         chains: impl IntoIterator<Item = (usize, ArchiveChain)>,
         first_epoch: Epoch,
     ) -> Task<()> {
-        let chains = chains.into_iter();
-        let chains =
-            Vec::from_iter(chains.map(|(partition, chain)| (self.get_partition(partition), chain)));
+        let check = self.check_chains(chains.into_iter().collect(), first_epoch);
         let (store, path) = (Arc::clone(&self.store), self.build_id_path(id));
         self.start_task(async move {
-            for (archive, chain) in chains {
-                archive.check_newest_objects(chain, first_epoch).await?;
-            }
+            check.await?;
             store
                 .put(&path, "the id of a Gyre archive\n".into())
                 .await?;
             Ok(())
         })
+    }
+
+    fn check_chains(
+        &self,
+        chains: Vec<(usize, ArchiveChain)>,
+        first_epoch: Epoch,
+    ) -> BoxFuture<'static, Result<(), ArchiveError>> {
+        let create_check = |(partition, chain)| {
+            let archive = self.get_partition(partition);
+            async move { archive.check_newest_objects(chain, first_epoch).await }.boxed()
+        };
+        let checks = futures::stream::iter(Vec::from_iter(chains.into_iter().map(create_check)));
+        checks.buffered(MAX_CONCURRENT_CHECKS).try_collect().boxed()
     }
 
     /// Stores `pages` as the object after the head, and verifies it by reading it back. Returns it with its

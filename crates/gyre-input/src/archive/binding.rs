@@ -6,6 +6,8 @@
 //!
 //! An outdated copy has that id too. So the store must also show the newest objects of every partition,
 //! as named by leaders that have adopted the URL and therefore commit nothing further to the former one.
+//! A restart may change the endpoint, so each process repeats that check before it changes the store or
+//! confirms another node's upload.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -49,20 +51,24 @@ enum Step {
     CheckLocation(Task<()>),
     /// Waits for a reply of each partition's leader.
     CollectChains(BTreeMap<usize, PartitionResult>),
-    /// Stores an id, which the command then commits.
-    StoreId(Task<()>, AdminCommand),
+    /// Checks the store against the chains. With a command, it also stores the id that this commits.
+    CheckChains(Task<()>, Option<AdminCommand>),
 }
 
-/// One node's attempts to bind a cluster that has no archive id.
+/// One node's attempts to verify its store, and to bind the cluster to it if that has no archive id.
 pub(crate) struct ArchiveBinder {
     node: NodeId,
     incarnation: u64,
     /// The number of changes of `archive_url` before the current attempt.
     generation: u64,
+    /// The archive's id during the current attempt.
+    committed_id: Option<ArchiveId>,
     step: Option<Step>,
     unasked_partitions: Range<usize>,
     retry_at: Instant,
     has_failed: bool,
+    /// The committed id, once this node's store has shown it and the newest objects of every partition.
+    verified_id: Option<ArchiveId>,
 }
 
 impl ArchiveBinder {
@@ -71,14 +77,22 @@ impl ArchiveBinder {
             node: context.node_id,
             incarnation: context.incarnation,
             generation: 0,
+            committed_id: None,
             step: None,
             unasked_partitions: 0..0,
             retry_at: Instant::ZERO,
             has_failed: false,
+            verified_id: None,
         }
     }
 
-    /// Returns whether the last attempt could not store an id.
+    /// Returns the id of the cluster's archive, if this node's store is known to be that archive.
+    pub fn get_verified_id(&self, view: &ClusterView) -> Option<ArchiveId> {
+        self.verified_id
+            .filter(|&id| get_archive_id(view) == Some(id))
+    }
+
+    /// Returns whether the last attempt has failed.
     pub fn has_failed(&self) -> bool {
         self.has_failed
     }
@@ -110,59 +124,87 @@ impl ArchiveBinder {
         view: &ClusterView,
         outbox: &mut Outbox,
     ) {
+        let committed_id = get_archive_id(view);
+        if std::mem::replace(&mut self.committed_id, committed_id) != committed_id {
+            (self.step, self.retry_at, self.has_failed) = (None, now, false);
+        }
         let Some(settings) = view.settings.as_ref().filter(|_| now >= self.retry_at) else {
             return;
         };
-        let Some(result) = self.advance_attempt(archive, view, settings).transpose() else {
+        let result = self.advance_attempt(archive, view, settings, outbox);
+        if matches!(result, Ok(false)) {
             return;
-        };
+        }
         (self.step, self.retry_at) = (None, now + RETRY_DELAY);
         self.has_failed = result.is_err();
-        match result {
-            Ok(command) => send_request(self.node, ControlRequest::Administer(command), outbox),
-            Err(error) => tracing::warn!(%error, "cannot update the archive"),
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot update the archive");
         }
     }
 
-    /// Takes at most one step, and returns the command that commits the id after the last.
+    /// Takes at most one step, and returns whether that was the last.
     fn advance_attempt(
         &mut self,
         archive: &Archive,
         view: &ClusterView,
         settings: &ClusterSettings,
-    ) -> Result<Option<AdminCommand>, ArchiveError> {
+        outbox: &mut Outbox,
+    ) -> Result<bool, ArchiveError> {
         match &mut self.step {
+            None if self.committed_id.is_some() => self.request_chains(view, settings),
             None => {
-                self.generation = settings.get_archive_generation();
                 let previous_id = parse_archive_id(settings, ClusterSettings::PREVIOUS_ARCHIVE_ID);
                 let task = archive.check_location(previous_id, list_members(view));
                 self.step = Some(Step::CheckLocation(task));
             }
             Some(Step::CheckLocation(task)) => {
                 if task.take_result().transpose()?.is_some() {
-                    self.unasked_partitions = 0..view.partitions.len();
-                    self.step = Some(Step::CollectChains(BTreeMap::new()));
+                    self.request_chains(view, settings);
                 }
             }
             Some(Step::CollectChains(results)) if results.len() == view.partitions.len() => {
-                let chains = collect_chains(results)?;
-                // Another endpoint implies another process, and another URL another version. So an id that
-                // a failed attempt has left in a store is never committed for a different store.
-                let id = ArchiveId(self.incarnation.wrapping_add(settings.version));
-                let command = AdminCommand::ChangeSetting {
-                    key: ClusterSettings::ARCHIVE_ID.to_owned(),
-                    value: id.0.to_string(),
-                    settings_version: settings.version,
-                };
-                let task = archive.store_id(id, chains, view.get_first_log_epoch());
-                self.step = Some(Step::StoreId(task, command));
+                let (chains, first_epoch) = (collect_chains(results)?, view.get_first_log_epoch());
+                self.step = Some(match self.committed_id {
+                    Some(id) => {
+                        Step::CheckChains(archive.check_completeness(id, chains, first_epoch), None)
+                    }
+                    None => {
+                        let (id, command) = self.create_id(settings);
+                        Step::CheckChains(archive.store_id(id, chains, first_epoch), Some(command))
+                    }
+                });
             }
             Some(Step::CollectChains(_)) => {}
-            Some(Step::StoreId(task, command)) => {
-                return Ok(task.take_result().transpose()?.map(|()| command.clone()));
+            Some(Step::CheckChains(task, command)) => {
+                if task.take_result().transpose()?.is_some() {
+                    self.verified_id = self.committed_id;
+                    if let Some(command) = command.take() {
+                        send_request(self.node, ControlRequest::Administer(command), outbox);
+                    }
+                    return Ok(true);
+                }
             }
         }
-        Ok(None)
+        Ok(false)
+    }
+
+    fn request_chains(&mut self, view: &ClusterView, settings: &ClusterSettings) {
+        self.generation = settings.get_archive_generation();
+        self.unasked_partitions = 0..view.partitions.len();
+        self.step = Some(Step::CollectChains(BTreeMap::new()));
+    }
+
+    /// Returns a new id, and the command that commits it.
+    fn create_id(&self, settings: &ClusterSettings) -> (ArchiveId, AdminCommand) {
+        // Another endpoint implies another process, and another URL another version. So an id that
+        // a failed attempt has left in a store is never committed for a different store.
+        let id = ArchiveId(self.incarnation.wrapping_add(settings.version));
+        let command = AdminCommand::ChangeSetting {
+            key: ClusterSettings::ARCHIVE_ID.to_owned(),
+            value: id.0.to_string(),
+            settings_version: settings.version,
+        };
+        (id, command)
     }
 }
 

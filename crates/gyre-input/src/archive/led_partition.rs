@@ -16,6 +16,7 @@ use gyre_protocol::metrics::Metric;
 use gyre_protocol::{Epoch, Instant, NodeId, Outbox};
 
 use super::RETRY_DELAY;
+use super::binding::get_archive_id;
 use super::confirmation::Confirmation;
 
 /// A deletion is repeated, because an upload that has timed out or whose leader was paused can still
@@ -31,7 +32,10 @@ pub(super) struct UpdateContext<'a, Ticket> {
     pub now: Instant,
     pub node: NodeId,
     pub archive: &'a Archive,
+    /// It is set once this node's store is verified.
     pub archive_id: Option<ArchiveId>,
+    /// Whether `archive_id` only awaits a verification that has not failed so far.
+    pub is_verifying: bool,
     pub object_bytes: u64,
     pub partitions: &'a mut Partitions<Ticket>,
     pub view: &'a ClusterView,
@@ -189,7 +193,10 @@ impl LedPartition {
                     });
                 }
             }
-        } else if let Some(epoch) = self.requested_erasure.take_if(|it| *it <= first_epoch) {
+        } else if let Some(epoch) = self
+            .requested_erasure
+            .take_if(|it| *it <= first_epoch && !context.is_verifying)
+        {
             self.start_erasure(led, epoch, context);
         } else if self.retry_at.is_none_or(|time| context.now >= time) {
             self.start_update(led, first_epoch, context);
@@ -228,9 +235,13 @@ impl LedPartition {
                     }),
                 });
             }
-            None if led.chain.is_none() => self.record_erasure(epoch, Ok(())),
+            // Nothing is uploaded before the cluster has an id.
+            None if led.chain.is_none() && get_archive_id(context.view).is_none() => {
+                self.record_erasure(epoch, Ok(()))
+            }
             None => {
-                let message = "the store at archive_url has no id of this cluster yet";
+                let message =
+                    "its leader's store lacks this cluster's id or objects; see that node's log";
                 self.record_erasure(epoch, Err(message.to_owned()));
             }
         }

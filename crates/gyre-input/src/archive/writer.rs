@@ -23,6 +23,8 @@ pub(crate) struct ArchiveWriter {
     archive: Option<Arc<Archive>>,
     pub binder: ArchiveBinder,
     lookups: ObjectLookups,
+    /// Whether an upload or an erasure has needed this node's store.
+    is_store_needed: bool,
     object_bytes: u64,
     led_partitions: BTreeMap<usize, LedPartition>,
     next_poll_at: Instant,
@@ -45,6 +47,7 @@ impl ArchiveWriter {
             archive: context.archive.clone(),
             binder: ArchiveBinder::new(context),
             lookups: ObjectLookups::default(),
+            is_store_needed: false,
             object_bytes: (context.settings.archive_object_bytes).clamp(1, MAX_OBJECT_BYTES),
             led_partitions: BTreeMap::new(),
             next_poll_at: Instant::ZERO,
@@ -64,7 +67,7 @@ impl ArchiveWriter {
     pub fn start_lookup(&mut self, uploader: NodeId, partition: usize, object: FreshObject) {
         if let Some(archive) = &self.archive {
             (self.lookups).start_lookup(archive, uploader, partition, object);
-            self.next_poll_at = Instant::ZERO;
+            (self.is_store_needed, self.next_poll_at) = (true, Instant::ZERO);
         }
     }
 
@@ -85,6 +88,7 @@ impl ArchiveWriter {
         partitions: &Partitions<Ticket>,
         view: &ClusterView,
     ) -> Vec<(usize, Result<(), String>)> {
+        self.is_store_needed = true;
         let get_result = |led: LedArchive| {
             let result = match (&self.archive, led.chain) {
                 (Some(_), _) => {
@@ -149,14 +153,18 @@ impl ArchiveWriter {
         if now < self.next_poll_at {
             return Some(self.next_poll_at);
         }
-        self.lookups.report_results(peers);
-        let archive_id = archive.get_fixed_id().or_else(|| get_archive_id(view));
+        let archive_id = (archive.get_fixed_id()).or_else(|| self.binder.get_verified_id(view));
+        let is_unverified = archive_id.is_none() && get_archive_id(view).is_some();
+        if archive_id.is_some() {
+            self.lookups.report_results(peers);
+        }
         let led_archives = partitions.list_led_archives();
         let mut context = UpdateContext {
             now,
             node: self.node,
             archive: &archive,
             archive_id,
+            is_verifying: is_unverified && !self.binder.has_failed(),
             object_bytes: self.object_bytes,
             partitions,
             view,
@@ -181,8 +189,8 @@ impl ArchiveWriter {
             failing_count += u64::from(state.is_failing() || awaits_id && self.binder.has_failed());
             self.led_partitions.insert(led.partition, state);
         }
-        is_busy |= context.has_added_records || !self.lookups.is_empty();
-        if needs_id {
+        is_busy |= context.has_added_records || archive_id.is_some() && !self.lookups.is_empty();
+        if needs_id || is_unverified && self.is_store_needed {
             self.binder.poll(now, &archive, view, outbox);
         }
         self.failing_partitions.set(failing_count);

@@ -66,21 +66,12 @@ fn first_object_of_a_partition_goes_only_to_the_archive_or_its_copy() {
         count_failing_partitions(&cluster) >= 2
     });
 
-    let mut command = std::process::Command::new("cp");
-    command.arg("-rnT").args([&first_path, &second_path]);
-    command.status().unwrap();
-    wait_until("an object of partition 1", || {
-        count_objects(&second_path) > count_objects(&first_path)
-    });
+    complete_copy(&first_path, &second_path);
 }
 
-#[test]
-fn copy_that_lacks_an_object_of_any_partition_gets_no_upload() {
-    let directory = tempfile::tempdir().unwrap();
-    let bucket = Bucket::serve(directory.path().to_owned());
-    let cluster = start_cluster_with_options(&format!("{OPTIONS} {}", bucket.variables));
+/// Archives two objects of partition 0 in `directory`, and copies that to `copy_directory` in between.
+fn create_outdated_copy(cluster: &Cluster, directory: &Path, copy_directory: &Path) {
     let api = cluster.get_api(0);
-    let [first_path, copy_path] = ["first", "copy"].map(|name| directory.path().join(name));
     let archive_batch = || {
         let count_bytes = || cluster.sum_metric(3, "gyre_archive_uploaded_bytes_total");
         let byte_count = count_bytes();
@@ -90,29 +81,70 @@ fn copy_that_lacks_an_object_of_any_partition_gets_no_upload() {
             count_bytes() > byte_count
         });
     };
-    api.wait_until_healthy(3);
-    cluster.run_client(0, "settings set archive_url s3://logs/first");
     archive_batch();
-    copy_objects(&first_path, &copy_path);
-    let copied_count = count_objects(&copy_path);
+    copy_objects(directory, copy_directory);
     archive_batch();
+}
 
-    cluster.run_client(0, "settings set archive_url s3://logs/copy");
+/// Checks that the nodes, whose logs `get_output` returns, upload to `copy_directory` only once it has all
+/// objects of `directory`.
+fn assert_copy_needs_all_objects(
+    cluster: &Cluster,
+    (directory, copy_directory): (&Path, &Path),
+    get_output: impl Fn() -> String,
+) {
+    let (api, copied_count) = (cluster.get_api(0), count_objects(copy_directory));
     fill_object_of_partition_1(&api);
     wait_until("the refusal to upload", || {
         api.complete_epoch();
-        assert_eq!(count_objects(&copy_path), copied_count);
+        assert_eq!(count_objects(copy_directory), copied_count);
         // An attempt that precedes the other nodes' votes fails too, so this awaits further ones.
-        let output = cluster.up.get_output();
-        count_failing_partitions(&cluster) >= 2
-            && output.matches("the newest of its partition").count() >= 4
+        count_failing_partitions(cluster) >= 2
+            && get_output().matches("the newest of its partition").count() >= 4
     });
+    complete_copy(directory, copy_directory);
+}
 
+/// Adds the missing objects of `directory` to `copy_directory`, and waits for an upload there.
+fn complete_copy(directory: &Path, copy_directory: &Path) {
     let mut command = std::process::Command::new("cp");
-    command.arg("-rnT").args([&first_path, &copy_path]);
+    command.arg("-rnT").args([directory, copy_directory]);
     command.status().unwrap();
     wait_until("an object of partition 1", || {
-        count_objects(&copy_path) > count_objects(&first_path)
+        count_objects(copy_directory) > count_objects(directory)
+    });
+}
+
+#[test]
+fn copy_that_lacks_an_object_of_any_partition_gets_no_upload() {
+    let directory = tempfile::tempdir().unwrap();
+    let bucket = Bucket::serve(directory.path().to_owned());
+    let cluster = start_cluster_with_options(&format!("{OPTIONS} {}", bucket.variables));
+    let [first_path, copy_path] = ["first", "copy"].map(|name| directory.path().join(name));
+    cluster.get_api(0).wait_until_healthy(3);
+    cluster.run_client(0, "settings set archive_url s3://logs/first");
+    create_outdated_copy(&cluster, &first_path, &copy_path);
+    cluster.run_client(0, "settings set archive_url s3://logs/copy");
+    assert_copy_needs_all_objects(&cluster, (&first_path, &copy_path), || {
+        cluster.up.get_output()
+    });
+}
+
+#[test]
+fn outdated_copy_gets_no_upload_even_if_all_nodes_have_its_endpoint() {
+    let [directory, copy_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [bucket, copy_bucket] =
+        [&directory, &copy_directory].map(|it| Bucket::serve(it.path().to_owned()));
+    let mut cluster = start_cluster_with_options(&format!("{OPTIONS} {}", bucket.up_options));
+    create_outdated_copy(&cluster, directory.path(), copy_directory.path());
+    // The metric counts an object when it is proposed, and a later seal commits it.
+    cluster.get_api(0).complete_epoch();
+    cluster.stop();
+    let options = format!("{OPTIONS} {}", copy_bucket.variables);
+    let nodes = [0, 1, 2].map(|index| cluster.spawn_node(index, &options));
+    (0..3).for_each(|index| cluster.get_api(index).wait_until_ready());
+    assert_copy_needs_all_objects(&cluster, (directory.path(), copy_directory.path()), || {
+        nodes.iter().map(Process::get_output).collect()
     });
 }
 
