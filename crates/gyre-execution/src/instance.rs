@@ -9,7 +9,7 @@ use gyre_dataflow::prefetch::prefetch;
 use gyre_dataflow::{
     Batch, Epoch, QueryClass, Waiting, Worker, WorkerError, WorkerEvent, WorkerStatistics,
 };
-use gyre_protocol::control::{ClusterView, InputSnapshot, WorkerReport};
+use gyre_protocol::control::{ClusterView, InputSnapshot, WorkerReport, count_epochs};
 use gyre_protocol::execution::{
     ExchangeMessage, RoundPosition, SentHop, WorkerMessage, WorkerReply,
 };
@@ -675,6 +675,13 @@ impl Instance {
             let waiting = self.worker.oldest_epoch_waiting();
             self.subscriber.repeat_subscriptions(waiting.senders());
         }
+    }
+
+    /// Takes batches from the senders' other copies too, if the own ones hold it behind `complete_epoch`.
+    pub fn review_lag(&mut self, now: Instant, complete_epoch: Option<Epoch>) {
+        let next_epoch = self.worker.oldest_unretired_epoch();
+        let lag_epoch_count = count_epochs(complete_epoch).saturating_sub(next_epoch);
+        (self.sources).evaluate_lag(now, lag_epoch_count, self.activity.busy_time());
     }
 
     /// Fails the instance if its oldest epoch has exceeded `max_rounds_per_epoch`.

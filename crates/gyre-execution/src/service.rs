@@ -649,6 +649,12 @@ impl WorkerService {
             }
             if is_report_due {
                 instance.renew_stalled_subscriptions(now);
+                // Both copies of a candidate lag, and the copy of a move has no twins to read from.
+                if self.view.get_role() == DeploymentRole::Active
+                    && self.view.get_copy_count(&self.context.cluster) > 1
+                {
+                    instance.review_lag(now, self.complete_epoch);
+                }
                 instance.check_convergence();
                 let input_count = instance.get_worker_mut().next_input_epoch();
                 let backlog = input_count.saturating_sub(count_epochs(self.complete_epoch));

@@ -18,6 +18,9 @@ const EVALUATION_INTERVAL: Duration = Duration::from_millis(450);
 /// A sender is slow if the instance waits for its node alone for one part in this many of the time.
 const SLOW_WAIT_DIVISOR: u32 = 4;
 
+/// A receiver that is this many epochs behind the complete one has a twin that is ahead.
+const MIN_LAG_EPOCH_COUNT: u64 = 8;
+
 /// A substitution ends once the preferred instance delivers one in this many batches in time.
 const TIMELY_BATCH_DIVISOR: u32 = 4;
 
@@ -101,6 +104,8 @@ pub struct SourceSelector {
     /// The node of the receiving instance.
     node: Option<NodeId>,
     evaluated_at: Instant,
+    /// The time and the receiver's total busy time at the last [`Self::evaluate_lag`].
+    lag_sample: Option<(Instant, Duration)>,
     has_changed: bool,
     /// Whether the last changed sources included a substitute. It only saves a lookup per batch.
     has_substitutes: bool,
@@ -242,6 +247,22 @@ impl SourceSelector {
         }
     }
 
+    /// Substitutes all remote senders if the receiver lags by `lag_epoch_count` although it is often
+    /// idle, as its total `busy_time` shows.
+    ///
+    /// Its preferred senders are then too slow together, so that no wait singles one out. The
+    /// standbys have produced the batches of the complete epochs already.
+    pub fn evaluate_lag(&mut self, now: Instant, lag_epoch_count: u64, busy_time: Duration) {
+        let Some((sampled_at, previous_time)) = self.lag_sample.replace((now, busy_time)) else {
+            return;
+        };
+        let (elapsed_time, node) = (now - sampled_at, self.node);
+        let idle_time = elapsed_time.saturating_sub(busy_time - previous_time);
+        if lag_epoch_count >= MIN_LAG_EPOCH_COUNT && idle_time * SLOW_WAIT_DIVISOR > elapsed_time {
+            self.substitute_nodes(now, |preferred_node| Some(preferred_node) != node);
+        }
+    }
+
     /// Returns each instance with whether it is a standby, if that has changed since the last call.
     pub fn take_changed_sources(&mut self) -> Option<impl Iterator<Item = (InstanceId, bool)>> {
         std::mem::take(&mut self.has_changed).then(|| {
@@ -302,6 +323,23 @@ mod tests {
                 selector.record_batch((SENDER, PREFERRED), || index < timely_count);
             }
             selector.evaluate_senders(get_time(time_ms), |_| Duration::ZERO);
+            assert_eq!(take_sending_nodes(&mut selector), expected_nodes);
+        }
+    }
+
+    #[test]
+    fn receiver_that_lags_while_it_is_idle_substitutes_its_senders() {
+        for (lag_epoch_count, busy_ms, is_substituted) in
+            [(8, 100, true), (8, 240, false), (3, 100, false)]
+        {
+            let mut selector = create_selector();
+            selector.evaluate_lag(Instant::ZERO, 0, Duration::ZERO);
+            selector.evaluate_lag(
+                get_time(250),
+                lag_epoch_count,
+                Duration::from_millis(busy_ms),
+            );
+            let expected_nodes = is_substituted.then(|| vec![PREFERRED, STANDBY]);
             assert_eq!(take_sending_nodes(&mut selector), expected_nodes);
         }
     }

@@ -203,6 +203,7 @@ impl Controller {
             self.memory_rebalancer.plan_moves(&mut draft);
             placement::speeds::choose_compute_nodes(&mut draft);
             placement::removals::check_removals(&mut draft);
+            placement::workers::promote_spares(&mut draft);
         }
         self.checkpoints.plan_checkpoints(&mut draft);
         detect_slow_disks(&draft, &mut self.health);

@@ -43,6 +43,10 @@ const MIN_CONTENTION_RATIO: f32 = 1.75;
 /// The factor on the thresholds if the target of a move would be just as overloaded.
 const OVERLOAD_FACTOR: f32 = 1.5;
 
+/// A lagging copy is to blame if it needs this fraction of the processor time of the busiest such copy.
+/// Copies read from each other, so the others may only be waiting.
+const MIN_LAGGING_DEMAND_RATIO: f32 = 0.7;
+
 /// A worker with this many times the median's traffic, at a similar cost per byte, has a heavy key.
 const HEAVY_KEY_RATIO: f32 = 1.5;
 
@@ -90,6 +94,7 @@ pub fn score_nodes(draft: &Draft) -> BTreeMap<NodeId, NodeScore> {
     let mut loads_by_region = vec![Vec::new(); draft.layout.workers.regions().len()];
     let mut waited_fractions = vec![0.0_f32; draft.view.workers.len()];
     let mut group_busy_fractions = vec![0.0; draft.view.workers.len()];
+    let mut lagging_copies = Vec::new();
     for group in draft.layout.workers.groups() {
         let first_index = loads_by_region[group.region_index].len();
         for (node, instance) in group.workers().flat_map(|it| draft.iterate_instances(it)) {
@@ -101,14 +106,11 @@ pub fn score_nodes(draft: &Draft) -> BTreeMap<NodeId, NodeScore> {
                 }
             // At full speed, the slower of any two copies falls behind.
             } else if instance.has_fallen_behind && !draft.is_backlogged() {
-                add_score(
-                    node,
-                    NodeScore {
-                        worker,
-                        reason: BlockReason::SlowMachine,
-                        sign: "its copy has fallen behind",
-                    },
-                );
+                let load = &instance.load;
+                let demand = load
+                    .busy_fraction
+                    .max(load.cpu_fraction + load.run_queue_fraction);
+                lagging_copies.push((node, worker, demand));
             }
         }
         let loads = &loads_by_region[group.region_index][first_index..];
@@ -116,6 +118,21 @@ pub fn score_nodes(draft: &Draft) -> BTreeMap<NodeId, NodeScore> {
         if loads.iter().any(|it| it.0 != loads[0].0) {
             let median = compute_median(loads.iter().map(|it| it.2.busy_fraction));
             group_busy_fractions[group.workers()].fill(median);
+        }
+    }
+    let demands = lagging_copies.iter().map(|&(_, _, demand)| demand);
+    let min_demand = demands.fold(0.0, f32::max) * MIN_LAGGING_DEMAND_RATIO;
+    for (node, worker, demand) in lagging_copies {
+        if demand >= min_demand {
+            let (reason, sign) = (BlockReason::SlowMachine, "its copy has fallen behind");
+            add_score(
+                node,
+                NodeScore {
+                    worker,
+                    reason,
+                    sign,
+                },
+            );
         }
     }
     if draft.backlog_epoch_count < MIN_BACKLOG_EPOCH_COUNT {

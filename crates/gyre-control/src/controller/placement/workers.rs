@@ -58,6 +58,8 @@ pub(crate) struct WorkerPlanner {
     abandoned_move_counts: BTreeMap<usize, u32>,
     /// The moves of permanent copies whose targets are fetching the checkpoint.
     copy_moves: Vec<WorkerMove>,
+    /// The targets of the last moves that were empty when those began, and still lack workers.
+    refilled_nodes: BTreeSet<NodeId>,
     copies: CopyPlanner,
     primaries: PrimaryPlanner,
     returns: ReturnPlanner,
@@ -71,6 +73,7 @@ impl WorkerPlanner {
             next_move_at: now,
             abandoned_move_counts: BTreeMap::new(),
             copy_moves: Vec::new(),
+            refilled_nodes: BTreeSet::new(),
             copies: CopyPlanner::default(),
             primaries: PrimaryPlanner::default(),
             returns: ReturnPlanner::default(),
@@ -121,7 +124,17 @@ impl WorkerPlanner {
             let targets = list_move_targets(draft, health);
             let mut moves = plan_role_moves(draft, &targets);
             if moves.is_empty() {
-                moves = plan_load_moves(draft, &targets);
+                moves = plan_load_moves(draft, &targets, &self.refilled_nodes);
+                let is_refilled = |node: &NodeId| match draft.get_load(*node).instance_count() {
+                    0 => true,
+                    count => {
+                        count + 1 < draft.layout.nominal_worker_count
+                            && self.refilled_nodes.contains(node)
+                    }
+                };
+                self.refilled_nodes = (moves.iter().map(|worker_move| worker_move.target))
+                    .filter(is_refilled)
+                    .collect();
             }
             for worker_move in moves {
                 self.start_move(draft, worker_move);
@@ -309,16 +322,47 @@ fn list_move_targets(draft: &Draft, health: &HealthTracker) -> BTreeSet<NodeId> 
         .collect()
 }
 
-/// Returns one move to each of `targets` that runs clearly fewer workers than another node.
-fn plan_load_moves(draft: &Draft, targets: &BTreeSet<NodeId>) -> Vec<WorkerMove> {
+/// Makes spares that run workers regular members, in place of those that have been removed.
+pub(crate) fn promote_spares(draft: &mut Draft) {
+    let members = (draft.view.nodes.iter()).filter(|(_, info)| info.state != NodeState::Removed);
+    let regular_count = members.clone().filter(|(_, info)| !info.is_spare).count();
+    let missing_count = draft
+        .layout
+        .count_home_nodes()
+        .saturating_sub(regular_count);
+    let count_instances = |node| draft.view.hosted_workers(node).count();
+    let spares = members
+        .filter(|&(&node, info)| missing_count > 0 && info.is_spare && count_instances(node) > 0);
+    let mut spares = Vec::from_iter(spares.map(|(&node, _)| node));
+    spares.sort_by_key(|&node| Reverse(count_instances(node)));
+    for node in spares.into_iter().take(missing_count) {
+        tracing::info!(%node, "a spare replaces a removed member");
+        draft
+            .view
+            .nodes
+            .entry(node)
+            .and_modify(|info| info.is_spare = false);
+    }
+}
+
+/// Returns one move to each of `targets` that runs clearly fewer workers than another node, or is one
+/// of `refilled_nodes` and can take a worker from a spare. Any other node with a few workers less may
+/// have lost those for its memory.
+fn plan_load_moves(
+    draft: &Draft,
+    targets: &BTreeSet<NodeId>,
+    refilled_nodes: &BTreeSet<NodeId>,
+) -> Vec<WorkerMove> {
     let nominal_count = draft.layout.nominal_worker_count;
     let mut counts: BTreeMap<NodeId, usize> = (draft.view.nodes.keys())
         .filter(|&&node| draft.view.is_up(node) && draft.view.can_run_workers(node))
         .map(|&node| (node, draft.get_load(node).instance_count()))
         .collect();
     let max_count = counts.values().copied().max().unwrap_or(0);
+    let is_reserve = |node: NodeId| draft.view.nodes[&node].is_spare;
+    let can_relieve_spare = |node, count| !draft.is_spare(node) && count < nominal_count;
     let mut targets: Vec<_> = (targets.iter().copied())
-        .filter(|node| counts[node] + 2 <= max_count)
+        .filter(|&node| counts[&node] + 2 <= max_count || refilled_nodes.contains(&node))
         .filter(|&node| !draft.is_spare(node) || max_count > nominal_count)
         .collect();
     targets.sort_by_key(|&node| {
@@ -333,31 +377,42 @@ fn plan_load_moves(draft: &Draft, targets: &BTreeSet<NodeId>) -> Vec<WorkerMove>
     let mut moves = Vec::new();
     for target in targets {
         let get_count = |node| counts.get(&node).copied().unwrap_or(0);
+        let frees_spare = |worker: usize, source| {
+            is_reserve(source)
+                && can_relieve_spare(target, get_count(target))
+                && (draft.has_permanent_copies() || draft.layout.home_node(worker) == target)
+        };
         let get_source = |worker: usize| {
             let nodes = draft.view.workers[worker].instances();
             nodes
-                .max_by_key(|&node| get_count(node))
+                .max_by_key(|&node| (frees_spare(worker, node), get_count(node)))
                 .expect("a worker has a primary")
         };
+        // Two nodes that share all of their workers delay only one set of copies each.
+        let twin_nodes = BTreeSet::from_iter(
+            (draft.view.hosted_workers(target))
+                .filter_map(|worker| draft.view.workers[worker].find_twin(target)),
+        );
         let is_worth_moving = |worker: usize| {
             let source = get_source(worker);
-            let frees_spare = !draft.has_permanent_copies()
-                && draft.is_spare(source)
-                && !draft.is_spare(target)
-                && draft.layout.home_node(worker) == target;
             let candidate = WorkerMove {
                 worker,
                 source,
                 target,
             };
             let may_use_target = !draft.is_spare(target) || get_count(source) > nominal_count;
-            (frees_spare || (may_use_target && get_count(source) >= get_count(target) + 2))
+            (frees_spare(worker, source)
+                || (may_use_target && get_count(source) >= get_count(target) + 2))
                 && candidate.is_possible(draft, get_count(target) + 1)
         };
         // Workers that have never been restored are the last to be disturbed.
         let get_priority = |worker: usize| {
             let (source, home) = (get_source(worker), draft.layout.home_node(worker));
             (
+                frees_spare(worker, source),
+                frees_spare(worker, source)
+                    && (draft.view.workers[worker].find_twin(source))
+                        .is_some_and(|twin| twin_nodes.contains(&twin)),
                 home == target,
                 get_count(source),
                 home != source,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use gyre_protocol::control::{NodeRole, NodeState, Redundancy, WorkerPlacement};
+use gyre_protocol::control::{AdminCommand, NodeRole, NodeState, Redundancy, WorkerPlacement};
 use gyre_protocol::testing::build_cluster;
 use gyre_protocol::{ClusterConfig, NodeId, Settings};
 
@@ -404,4 +404,58 @@ fn busy_twin_nodes_do_not_keep_some_primaries_each() {
     assert_ne!(model.view.workers, expected_workers);
     model.run_for_seconds(20);
     assert_eq!(model.view.workers, expected_workers);
+}
+
+#[test]
+fn spare_gives_all_workers_back_to_the_node_that_it_has_replaced() {
+    for copy_count in [1, 2] {
+        let mut model = start_model(&ClusterConfig {
+            copy_count,
+            ..build_cluster(6, 1, 24 / copy_count)
+        });
+        (model.checkpoint_bytes, model.transfer_time) = (1 << 20, Duration::from_secs(2));
+        let list_hosts = |model: &Model| {
+            let placements = model.view.workers.iter();
+            Vec::from_iter(placements.map(|placement| BTreeSet::from_iter(placement.instances())))
+        };
+        let expected_hosts = list_hosts(&model);
+        model.stopped_nodes.insert(NodeId(0));
+        model.run_for_seconds(60);
+        assert_eq!(model.view.hosted_workers(NodeId(6)).count(), 4);
+        model.stopped_nodes.clear();
+        model.run_for_seconds(180);
+        assert_eq!(
+            list_hosts(&model),
+            expected_hosts,
+            "copy_count {copy_count}"
+        );
+    }
+}
+
+#[test]
+fn spare_that_replaces_a_removed_member_becomes_a_regular_one() {
+    let mut model = Model::start(4, 2, 4);
+    let list_spares = |model: &Model| {
+        let spares = model.view.nodes.iter().filter(|(_, info)| info.is_spare);
+        Vec::from_iter(spares.map(|(&node, _)| node))
+    };
+    model.stopped_nodes.insert(NodeId(1));
+    model.run_for_seconds(60);
+    assert_eq!(list_spares(&model).len(), 2);
+    model.administer(AdminCommand::Remove(NodeId(1))).unwrap();
+    model.run_for_seconds(60);
+    let [spare] = list_spares(&model)[..] else {
+        panic!("spares: {:?}", list_spares(&model));
+    };
+    assert_eq!(model.view.hosted_workers(spare).count(), 0);
+}
+
+#[test]
+fn lagging_copy_that_only_waits_is_not_blamed() {
+    let mut model = start_model(&build_grouped_cluster());
+    let (waiting_node, busy_node) = (NodeId(12), NodeId(17));
+    model.busy_fractions.insert(busy_node, 0.9);
+    model.lagging_nodes = [(waiting_node, 69), (busy_node, 69)].into();
+    model.run_until(|model| !model.view.is_up(busy_node));
+    assert!(model.view.is_up(waiting_node));
 }
