@@ -43,7 +43,7 @@ impl Controller {
             && node != state.leader
             && (self.observations.get_last_report(node))
                 .is_some_and(|report| report.led_partitions.is_empty())
-            && !(view.workers.iter()).any(|it| it.is_hosted_on(node) || it.is_stored_on(node))
+            && !(view.iterate_placements()).any(|it| it.is_hosted_on(node) || it.is_stored_on(node))
             && !view.partitions.iter().any(|it| it.preferred_leader == node)
             && (groups.iter()).all(|group| has_left(group) || is_dispensable(group))
     }

@@ -305,3 +305,21 @@ fn new_leader_waits_for_the_memory_report_of_every_host() {
     run_current_candidate(&mut model, 1);
     assert!(matches!(get_phase(&model), RolloutPhase::Active { .. }));
 }
+
+#[test]
+fn node_is_not_drained_while_it_has_a_worker_of_the_candidate() {
+    let mut model = add_candidate(Model::start(3, 3, 3));
+    let is_candidate_on = |model: &Model, node| {
+        let workers = &model.view.get_other_computation().unwrap().workers;
+        workers.iter().any(|worker| worker.is_stored_on(node))
+    };
+    model.run_until(|model| model.view.get_other_computation().is_some());
+    let node = model.view.get_other_computation().unwrap().workers[0].primary;
+    assert_eq!(model.view.hosted_workers(node).count(), 0);
+    model.administer(AdminCommand::Drain(node)).unwrap();
+    for _ in 0..100 {
+        let is_drained = model.get_status().nodes[node.0 as usize].is_drained;
+        assert!(!(is_drained && is_candidate_on(&model, node)));
+        model.run_step();
+    }
+}
