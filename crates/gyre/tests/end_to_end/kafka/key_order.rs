@@ -73,7 +73,8 @@ fn check_order_under_running_bridges(shard_count: usize) {
     produce_round(&mut broker.lock_state(), 2, 0);
     let mut bridges = spawn_shards(&cluster, &format_ordered_options(&broker), shard_count);
     for bridge in &mut bridges {
-        bridge.wait_for_output("reading ");
+        // A shard that starts after the merge has begun waits instead of reading.
+        bridge.wait_for_output("partitions of events");
     }
     wait_until_saved(&broker, &cluster);
     {

@@ -170,6 +170,18 @@ fn late_producer_with_the_former_partition_count_stops_every_run() {
     assert_keys_in_order(&cluster, 0..3);
 }
 
+/// A known issue: the bridge does not know that the key has no other record.
+#[test]
+#[should_panic(expected = "is not where the Crc32 partitioner")]
+fn new_key_of_a_second_partitioner_does_not_stop_the_bridge() {
+    let (broker, cluster) = (start_broker(2), Cluster::start(""));
+    produce_hashed_round(&mut broker.lock_state(), 2, 0);
+    run_to_end(&cluster, &broker.format_options(), "").unwrap();
+    let partition = 1 - crc_fast::crc32_iso_hdlc(b"1000") as usize % 2;
+    broker.lock_state().partitions[partition].append_keyed_event(1000, 0, 0);
+    run_to_end(&cluster, &broker.format_options(), "").unwrap();
+}
+
 /// Replaces the merge state with one that release 0.4.0 has written.
 fn save_former_state(cluster: &Cluster, fields: &str) {
     let runtime = tokio::runtime::Runtime::new().unwrap();
