@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use gyre_fs::{File, FileSystem};
 use gyre_protocol::checkpoint::{RunId, RunInfo, format_origin};
-use gyre_protocol::{Epoch, ServiceContext, Settings};
+use gyre_protocol::{Epoch, ServiceContext, Settings, WriteClass};
 
 use super::generations::build_generation_path;
 use super::run::{PendingFile, RunError, RunOwner, RunReader};
@@ -60,6 +60,8 @@ pub struct RunDirectory {
     file_system: Arc<dyn FileSystem>,
     /// The free disk space that no write may use.
     reserved_bytes: u64,
+    /// The same for a merge.
+    merge_reserved_bytes: u64,
     path: PathBuf,
     owner: RunOwner,
 }
@@ -84,7 +86,8 @@ impl RunDirectory {
     pub fn new(file_system: Arc<dyn FileSystem>, settings: &Settings, path: PathBuf) -> Self {
         Self {
             file_system,
-            reserved_bytes: settings.get_reserved_disk_bytes(),
+            reserved_bytes: WriteClass::Checkpoint.get_min_reserve(settings),
+            merge_reserved_bytes: WriteClass::CheckpointMerge.get_min_reserve(settings),
             path,
             owner: RunOwner::default(),
         }
@@ -119,10 +122,10 @@ impl RunDirectory {
         Ok(runs)
     }
 
-    /// Returns this directory with twice the reserve, so that a merge leaves space for deltas.
+    /// Returns this directory with the reserve of a merge, which leaves space for deltas.
     pub fn with_merge_reserve(&self) -> Self {
         Self {
-            reserved_bytes: 2 * self.reserved_bytes,
+            reserved_bytes: self.merge_reserved_bytes,
             ..self.clone()
         }
     }

@@ -4,7 +4,7 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use gyre_protocol::{Instant, ServiceContext};
+use gyre_protocol::{Instant, ServiceContext, WriteClass};
 
 /// How long writes must keep failing. The first failure makes the workers free space.
 const MIN_FAILURE_TIME: Duration = Duration::from_secs(2);
@@ -62,7 +62,7 @@ impl DiskPressure {
             }
             (Self::Full { .. }, false) => {
                 let available_bytes = context.file_system.get_disk_space()?.available_bytes;
-                match available_bytes < context.settings.min_free_disk_bytes
+                match available_bytes < context.disk_budget.get_min_reserve(WriteClass::Input)
                     || is_quota_exceeded(context)
                 {
                     true => *self,

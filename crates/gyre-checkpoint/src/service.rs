@@ -288,6 +288,8 @@ impl Service for StoreService {
         }
         deadlines.extend(self.advance_compaction(now)?);
         self.send_report(outbox);
+        (self.context.disk_budget)
+            .record_checkpoints(self.stores.values().map(WorkerStore::count_stored_bytes));
         self.metrics.stored_bytes.set(
             self.stores
                 .values()

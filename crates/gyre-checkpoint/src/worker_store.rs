@@ -56,7 +56,7 @@ pub struct WorkerStore {
     save_delay: Duration,
     /// When the last delta was saved.
     saved_at: Instant,
-    min_free_disk_bytes: u64,
+    disk_budget: std::sync::Arc<gyre_protocol::DiskBudget>,
     metrics: StoreMetrics,
 }
 
@@ -92,7 +92,7 @@ impl WorkerStore {
             save_time: Instant::ZERO,
             saved_at: Instant::ZERO,
             save_delay: select_save_delay(context.node_id, context.settings.checkpoint_interval),
-            min_free_disk_bytes: context.settings.min_free_disk_bytes,
+            disk_budget: context.disk_budget.clone(),
             metrics,
         })
     }
@@ -265,9 +265,11 @@ impl WorkerStore {
         let write_deadline = (self.get_save_deadline(now, view))
             .or_else(|| self.replicator.get_download_deadline(now));
         let is_space_needed = || {
+            let reserve_bytes =
+                (self.disk_budget).get_reserve(gyre_protocol::WriteClass::SpilledBatch);
             (self
                 .directory
-                .check_free_space(4 * self.min_free_disk_bytes))
+                .check_free_space(reserve_bytes.saturating_mul(2)))
             .is_err()
         };
         let deadlines = [

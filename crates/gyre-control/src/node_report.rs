@@ -236,6 +236,7 @@ impl Reporter {
     pub fn record_log(&mut self, report: LogReport) {
         self.has_significant_change |= report.led_partitions != self.log.led_partitions
             || report.free_disk_bytes != self.log.free_disk_bytes
+            || report.disk_usage.is_some() != self.log.disk_usage.is_some()
             || report.leaderless_replicas != self.log.leaderless_replicas
             || std::mem::discriminant(&report.disk_speed)
                 != std::mem::discriminant(&self.log.disk_speed)
@@ -326,6 +327,7 @@ impl Reporter {
             },
             disk: log.disk,
             free_disk_bytes: self.log.free_disk_bytes,
+            disk_usage: log.disk_usage,
             disk_speed: log.disk_speed,
             rebuilds: self.rebuilds.clone(),
             max_rebuild_bytes: self.max_rebuild_bytes,
@@ -399,6 +401,7 @@ mod tests {
                 members: vec![NodeId(0)],
                 quorum_size: 1,
                 healthy_voters: [(NodeId(0), 0)].into(),
+                learners: Vec::new(),
                 damaged_voters: Vec::new(),
                 has_lost_records: false,
                 has_input: false,

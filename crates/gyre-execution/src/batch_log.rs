@@ -171,9 +171,9 @@ impl BatchLog {
         Ok(())
     }
 
-    /// Lets spilling leave only `reserved_bytes` free. `None` restores the normal reserves.
-    pub fn set_urgent_reserve(&mut self, reserved_bytes: Option<u64>) {
-        self.spill_files.urgent_reserved_bytes = reserved_bytes;
+    /// Sets the priority of the next writes to the spill files.
+    pub fn set_write_class(&mut self, write_class: gyre_protocol::WriteClass) {
+        self.spill_files.write_class = write_class;
     }
 
     /// Returns the payload bytes in memory beyond `max_resident_bytes`.
@@ -257,7 +257,7 @@ mod tests {
     }
 
     fn create_log(disk: &SimulatedFileSystem, epoch_count: Epoch) -> BatchLog {
-        let spill_files = SpillFiles::open(Arc::new(disk.clone()), 0, Default::default()).unwrap();
+        let spill_files = SpillFiles::open_without_reserve(Arc::new(disk.clone()));
         let mut log = BatchLog::new(spill_files, MAX_RESIDENT_BYTES);
         for epoch in 0..epoch_count {
             log.insert(1, RoundPosition::start_of(epoch), 0, create_payload(epoch));
@@ -301,7 +301,7 @@ mod tests {
     #[test]
     fn payload_for_several_receivers_is_spilled_once_and_kept_for_the_last() {
         let disk = Arc::new(SimulatedFileSystem::new(0));
-        let mut log = BatchLog::new(SpillFiles::open(disk, 0, Default::default()).unwrap(), 0);
+        let mut log = BatchLog::new(SpillFiles::open_without_reserve(disk), 0);
         for epoch in 0..4 {
             let payload = create_payload(epoch);
             for receiver in [0, 2, 1] {
@@ -338,7 +338,7 @@ mod tests {
     fn spilling_leaves_space_for_a_checkpoint() {
         let disk = SimulatedFileSystem::new(0);
         disk.set_capacity(100 << 20);
-        let spill_files = SpillFiles::open(Arc::new(disk), 0, Default::default()).unwrap();
+        let spill_files = SpillFiles::open_without_reserve(Arc::new(disk));
         let mut log = BatchLog::new(spill_files.with_checkpoint_reserve(|| 70 << 20), 0);
         for epoch in 0..200 {
             log.insert(1, RoundPosition::start_of(epoch), 0, create_payload(epoch));

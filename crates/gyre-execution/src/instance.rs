@@ -15,7 +15,9 @@ use gyre_protocol::execution::{
 };
 use gyre_protocol::input::{InputDelivery, LogError};
 use gyre_protocol::memory::MemoryLimit;
-use gyre_protocol::{Address, Fatal, Instant, Notice, Outbox, ServiceContext, WorkerId};
+use gyre_protocol::{
+    Address, Fatal, Instant, Notice, Outbox, ServiceContext, WorkerId, WriteClass,
+};
 
 use super::activity::Activity;
 use super::batch_log::BatchLog;
@@ -161,15 +163,14 @@ impl Instance {
         let first_epoch = worker.oldest_unretired_epoch();
         let expected_digests = ExpectedDigests::new(first_epoch, worker.list_receivers());
         expected_digests.announce_start(view, outbox);
-        // Spilling stops well before it would cause input to be refused.
-        let reserved_bytes = 2 * context.settings.min_free_disk_bytes;
         let id = WorkerId {
             generation: view.generation,
             index,
         };
         // A node holds its own checkpoints and as many backups, each about half of its memory.
         let measure_memory = context.measure_memory;
-        let spill_files = SpillFiles::open(context.file_system.clone(), reserved_bytes, id)?
+        let (file_system, budget) = (context.file_system.clone(), context.disk_budget.clone());
+        let spill_files = SpillFiles::open(file_system, budget, WriteClass::SpilledBatch, id)?
             .with_checkpoint_reserve(move || measure_memory().map_or(0, |it| it.resident_bytes));
         let retention = if id.is_rebuild() {
             BatchRetention::new_transient(BatchLog::new(spill_files, u64::MAX))
@@ -383,7 +384,10 @@ impl Instance {
             // A paused instance would never reach the checkpoint for which space is reserved.
             let is_urgent = self.is_out_of_space && self.unsaved_checkpoint_count == 0;
             let log = &mut self.publisher.retention_mut().log;
-            log.set_urgent_reserve(is_urgent.then_some(self.context.settings.min_free_disk_bytes));
+            log.set_write_class(match is_urgent {
+                true => WriteClass::Overflow,
+                false => WriteClass::SpilledBatch,
+            });
             log.spill_excess()?;
         }
         Ok(())

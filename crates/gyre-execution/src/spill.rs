@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use gyre_protocol::checkpoint::format_origin;
-use gyre_protocol::{Epoch, WorkerId};
+use gyre_protocol::{DiskBudget, Epoch, WorkerId, WriteClass};
 
 use gyre_fs::frame::{append_frame, split_frame};
 use gyre_fs::{File, FileSystem, corruption_error};
@@ -79,26 +79,43 @@ struct Segment {
 /// The spill files of one worker instance. They are removed when it is dropped.
 pub struct SpillFiles {
     file_system: Arc<dyn FileSystem>,
-    reserved_bytes: u64,
+    budget: Arc<DiskBudget>,
+    /// The class of the next writes.
+    pub write_class: WriteClass,
     /// Returns the further bytes that the node's next checkpoints may need.
     estimate_checkpoint_bytes: Box<dyn Fn() -> u64 + Send>,
     directory: PathBuf,
     segments: BTreeMap<u32, Segment>,
     next_segment: u32,
-    /// Replaces both reserves while the worker cannot continue without spilling.
-    pub urgent_reserved_bytes: Option<u64>,
     /// Files that have been unlinked, and whose space is freed when they are closed.
     removed_files: Vec<Box<dyn File>>,
     has_failed_read: Cell<bool>,
 }
 
 impl SpillFiles {
+    /// Refers to spill files that may fill `file_system`.
+    #[cfg(test)]
+    pub fn open_without_reserve(file_system: Arc<dyn FileSystem>) -> Self {
+        let budget = Arc::new(DiskBudget::new(&gyre_protocol::Settings {
+            min_free_disk_bytes: 0,
+            ..Default::default()
+        }));
+        Self::open(
+            file_system,
+            budget,
+            WriteClass::SpilledBatch,
+            WorkerId::default(),
+        )
+        .unwrap()
+    }
+
     /// Refers to the spill directory of `worker`, and removes what an earlier instance left in it.
     ///
-    /// Writing fails once less than `reserved_bytes` of the disk are free.
+    /// Writing fails once the disk has only the reserve of `write_class` in `budget` left.
     pub fn open(
         file_system: Arc<dyn FileSystem>,
-        reserved_bytes: u64,
+        budget: Arc<DiskBudget>,
+        write_class: WriteClass,
         worker: WorkerId,
     ) -> io::Result<Self> {
         let directory =
@@ -106,19 +123,19 @@ impl SpillFiles {
         file_system.remove_directory(&directory)?;
         Ok(Self {
             file_system,
-            reserved_bytes,
+            budget,
+            write_class,
             estimate_checkpoint_bytes: Box::new(|| 0),
             directory,
             segments: BTreeMap::new(),
             next_segment: 0,
-            urgent_reserved_bytes: None,
             removed_files: Vec::new(),
             has_failed_read: Cell::new(false),
         })
     }
 
-    /// Starts no segment unless `estimate_bytes` more stay free. Batches that fill the disk would keep
-    /// the checkpoint that releases them from being saved.
+    /// Starts no segment of [`WriteClass::SpilledBatch`] unless `estimate_bytes` stay free for a first
+    /// checkpoint, which the budget cannot know of yet, and which releases the batches.
     pub fn with_checkpoint_reserve(
         mut self,
         estimate_bytes: impl Fn() -> u64 + Send + 'static,
@@ -140,14 +157,16 @@ impl SpillFiles {
         first_epoch: Epoch,
         payloads: impl Iterator<Item = &'a Bytes>,
     ) -> io::Result<Vec<SpillLocation>> {
-        self.file_system
-            .check_free_space(self.urgent_reserved_bytes.unwrap_or(self.reserved_bytes))?;
+        (self.file_system).check_free_space(self.budget.get_reserve(self.write_class))?;
         if self.segments.values().next_back().is_none_or(|last| {
             last.length >= SEGMENT_LENGTH || first_epoch >= last.first_epoch + SEGMENT_EPOCH_COUNT
         }) {
-            let required_bytes = (self.urgent_reserved_bytes)
-                .unwrap_or_else(|| self.reserved_bytes + (self.estimate_checkpoint_bytes)());
-            self.file_system.check_free_space(required_bytes)?;
+            if self.write_class == WriteClass::SpilledBatch {
+                let reserve_bytes = self.budget.get_min_reserve(self.write_class);
+                let checkpoint_bytes = (self.estimate_checkpoint_bytes)();
+                (self.file_system)
+                    .check_free_space(reserve_bytes.saturating_add(checkpoint_bytes))?;
+            }
             self.file_system.create_directory(&self.directory)?;
             let name = format!("{}{}.spill", self.next_segment, format_origin(first_epoch));
             let path = self.directory.join(name);

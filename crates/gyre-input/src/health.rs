@@ -5,13 +5,14 @@ use gyre_log::partition::{PartitionState, Partitions};
 use gyre_protocol::control::{LogReport, PartitionReport, ReplicaReport};
 use gyre_protocol::input::{LogError, LogReply, LogResponse};
 use gyre_protocol::metrics::{Metric, Registry};
-use gyre_protocol::{DiskForecaster, Instant};
+use gyre_protocol::{DiskForecaster, DiskUsage, Instant};
 
 use crate::sync_monitor::SyncMonitor;
 
 pub(super) struct Health {
     pub disk: DiskForecaster,
     pub sync_monitor: SyncMonitor,
+    pub disk_usage: Option<DiskUsage>,
     free_disk_bytes: Option<u64>,
     last_report: Option<LogReport>,
     last_activity: DiskActivity,
@@ -31,6 +32,7 @@ impl Health {
         Self {
             disk: DiskForecaster::new(registry),
             sync_monitor: SyncMonitor::default(),
+            disk_usage: None,
             free_disk_bytes: None,
             last_report: None,
             last_activity: DiskActivity::default(),
@@ -84,6 +86,7 @@ impl Health {
         let mut report = LogReport {
             disk: self.disk.forecast(),
             free_disk_bytes: self.free_disk_bytes,
+            disk_usage: self.disk_usage.clone(),
             disk_speed: self.sync_monitor.get_speed(now),
             led_partitions: Vec::new(),
             leaderless_replicas: Vec::new(),

@@ -8,9 +8,6 @@ use serde::{Deserialize, Serialize};
 use crate::Instant;
 use crate::metrics::{Metric, Registry};
 
-/// The name of the gauge with the space that input leaves for the node's share of the next snapshot.
-pub const SNAPSHOT_RESERVE_GAUGE: &str = "snapshot_reserve_bytes";
-
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 /// Checkpoints and pruning free space in steps, so the trend needs a minute, and covers up to an hour.
 const MIN_SAMPLE_COUNT: usize = 7;
@@ -19,7 +16,7 @@ const MAX_SAMPLE_COUNT: usize = 361;
 /// The space on a node's disk, and its trend.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskForecast {
-    /// The free bytes beyond `min_free_disk_bytes` and the reserve for a snapshot.
+    /// The free bytes beyond the reserve of [`WriteClass::Input`](crate::WriteClass::Input).
     pub usable_bytes: u64,
     /// The time until those are used up, if they are decreasing.
     pub remaining_seconds: Option<u64>,
@@ -31,7 +28,7 @@ pub struct DiskForecaster {
     forecast: Option<DiskForecast>,
     usable_bytes: Metric,
     total_bytes: Metric,
-    /// See [`SNAPSHOT_RESERVE_GAUGE`].
+    /// The space that input leaves for the node's share of the next snapshot.
     pub snapshot_reserve_bytes: Metric,
 }
 
@@ -47,7 +44,7 @@ impl DiskForecaster {
                 "Disk space that is left before this node refuses input.",
             ),
             snapshot_reserve_bytes: register_gauge(
-                SNAPSHOT_RESERVE_GAUGE,
+                "snapshot_reserve_bytes",
                 "Disk space that input leaves for this node's share of the next snapshot.",
             ),
             total_bytes: register_gauge(

@@ -9,6 +9,7 @@ pub mod checkpoint;
 mod config;
 pub mod control;
 mod delivery_queue;
+mod disk_budget;
 mod disk_forecast;
 pub mod execution;
 mod history;
@@ -32,7 +33,8 @@ pub use config::{
     ClusterConfig, ClusterId, JobMismatch, NodeDescriptor, check_same_job, is_format_key,
 };
 pub use delivery_queue::DeliveryQueue;
-pub use disk_forecast::{DiskForecast, DiskForecaster, SNAPSHOT_RESERVE_GAUGE};
+pub use disk_budget::{DiskBudget, DiskUsage, WriteClass};
+pub use disk_forecast::{DiskForecast, DiskForecaster};
 pub use gyre_log::{CopyBudget, CopyDirection, CopyStream};
 pub use history::NodeHistory;
 pub use memory::{GuardedAllocator, MemoryReading, guard_mapping, set_release_hook};

@@ -140,6 +140,8 @@ pub struct ServiceContext {
     pub process_id: u32,
     /// The rate that the node's repairs share.
     pub copy_budget: Arc<CopyBudget>,
+    /// The disk space that the node's writers share.
+    pub disk_budget: Arc<crate::DiskBudget>,
     /// The node's counters and gauges.
     pub metrics: Arc<Registry>,
 }

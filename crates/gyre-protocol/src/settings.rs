@@ -117,11 +117,6 @@ impl Settings {
     pub fn get_stable_election_timeout(&self) -> Duration {
         self.failure_timeout * 2 / 5
     }
-
-    /// Returns the free disk space that checkpoints leave for the logs.
-    pub fn get_reserved_disk_bytes(&self) -> u64 {
-        self.min_free_disk_bytes / 4
-    }
 }
 
 impl Settings {

@@ -12,7 +12,8 @@ async fn fill_disks(
     frees_previous: bool,
 ) -> Result<(), Violation> {
     wait_for_health(handle).await?;
-    let reserved_bytes = handle.world().scenario.settings.get_reserved_disk_bytes();
+    let reserved_bytes =
+        gyre_protocol::WriteClass::Checkpoint.get_min_reserve(&handle.world().scenario.settings);
     let disks = machines.map(|machine| handle.world().machines[machine].disk.clone());
     let get_checkpoint_epoch = || handle.world().checker.view.as_ref()?.checkpoint_epoch();
     for (machine, disk) in machines.into_iter().zip(&disks) {

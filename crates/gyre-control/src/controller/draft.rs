@@ -205,7 +205,7 @@ impl<'a> Draft<'a> {
             .filter(|_| !self.view.is_up(node))
     }
 
-    /// Returns whether `node` has at most `min_free_disk_bytes` left, so that a log replica on it
+    /// Returns whether `node` has only its reserves left, so that a log replica on it
     /// would refuse input.
     pub fn is_short_of_disk_space(&self, node: NodeId) -> bool {
         (self.get_report(node).and_then(|it| it.disk)).is_some_and(|it| it.usable_bytes == 0)

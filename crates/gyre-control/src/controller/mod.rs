@@ -51,6 +51,7 @@ use self::health::slow_disks::detect_slow_disks;
 use self::health::stragglers::StragglerPlanner;
 use self::observations::Observations;
 pub(super) use self::placement::departures::create_data_loss_error;
+use self::placement::disk_space::{DiskSpace, PressureTracker};
 use self::placement::memory_rebalancer::MemoryRebalancer;
 use self::placement::replicas::ReplicaPlanner;
 use self::placement::settling::SettlingTracker;
@@ -102,6 +103,7 @@ pub(super) struct Controller {
     workers: WorkerPlanner,
     memory_rebalancer: MemoryRebalancer,
     failover_reserve: FailoverReserve,
+    disk_pressure: PressureTracker,
     checkpoints: CheckpointPlanner,
     rebuilds: RebuildPlanner,
     rollouts: RolloutPlanner,
@@ -137,6 +139,7 @@ impl Controller {
             workers: WorkerPlanner::new(now),
             memory_rebalancer: MemoryRebalancer::default(),
             failover_reserve: FailoverReserve::default(),
+            disk_pressure: PressureTracker::default(),
             checkpoints: CheckpointPlanner::default(),
             rebuilds: RebuildPlanner::default(),
             rollouts: RolloutPlanner::new(now, 0),
@@ -208,7 +211,10 @@ impl Controller {
         self.checkpoints.plan_checkpoints(&mut draft);
         detect_slow_disks(&draft, &mut self.health);
         let count_replicas = || self.layout.count_max_replicas(state.view.partitions.len());
-        let replicas = ReplicaPlanner {
+        let space = DiskSpace::new(state.now, &draft.view, &self.observations, &self.settings);
+        let mut replicas = ReplicaPlanner {
+            pressured_nodes: (self.disk_pressure).confirm_nodes(state.now, &space, &self.settings),
+            space,
             health: &self.health,
             nominal_replica_count: *self
                 .nominal_replica_count

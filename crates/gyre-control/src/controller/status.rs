@@ -16,6 +16,7 @@ use super::blocked_on::{
 use super::health::liveness::EXTENDED_TIMEOUT_FACTOR;
 use super::health::stalled_partitions::PLACEMENT_WAIT_EXPLANATION;
 use super::observations::Observations;
+use super::placement::disk_space::DiskSpace;
 use super::placement::replicas::is_settled;
 use super::placement::zones::ZoneMap;
 use super::{Controller, LeaderState};
@@ -44,6 +45,8 @@ impl Controller {
         status.capacity_issues = Vec::from_iter(ZoneMap::new(view).describe_missing_zones());
         (status.capacity_issues).extend(self.list_capacity_issues(state, &layout.workers));
         (status.capacity_issues).extend(self.failover_reserve.describe_capacity_issue());
+        let space = DiskSpace::new(now, view, &self.observations, &self.settings);
+        (status.capacity_issues).extend(space.list_capacity_issues(view));
         status.capacity_issues.truncate(MAX_LIST_LENGTH);
         status.candidate_epoch = self.find_candidate_epoch(state);
         let reported_nodes: BTreeSet<_> =
@@ -69,7 +72,8 @@ impl Controller {
             }
             node.is_drained = node.state.is_live() && self.is_drained(state, &groups, node.id);
         }
-        (status.redundancy_issues, status.are_logs_replicated) = self.list_redundancy_issues(state);
+        (status.redundancy_issues, status.are_logs_replicated) =
+            self.list_redundancy_issues(state, &space);
         let member_count = view
             .nodes
             .values()
@@ -122,7 +126,11 @@ impl Controller {
     }
 
     /// Returns the issues, and [`ClusterStatus::are_logs_replicated`].
-    fn list_redundancy_issues(&self, state: &LeaderState<'_>) -> (Vec<String>, bool) {
+    fn list_redundancy_issues(
+        &self,
+        state: &LeaderState<'_>,
+        space: &DiskSpace,
+    ) -> (Vec<String>, bool) {
         let LeaderState { now, view, .. } = *state;
         let expected_count = self.layout.with_deployment(view).copy_count;
         let zones = ZoneMap::new(view);
@@ -149,14 +157,16 @@ impl Controller {
             let info = view.nodes.get(node);
             !view.is_live(*node) || info.is_some_and(|it| it.state == NodeState::Draining)
         };
+        let incomplete_partitions =
+            Vec::from_iter(view.partitions.iter().enumerate().filter(|(_, it)| {
+                it.replicas.len() < REPLICA_COUNT || it.replicas.iter().any(needs_replacement)
+            }));
         for report in self.observations.list_reports(now) {
             let node = report.node;
-            if report.disk.is_some_and(|disk| disk.usable_bytes == 0)
+            if report.disk_usage.is_some()
                 && !needs_replacement(&node)
-                && view.partitions.iter().any(|it| {
-                    !it.replicas.contains(&node)
-                        && (it.replicas.len() < REPLICA_COUNT
-                            || it.replicas.iter().any(needs_replacement))
+                && incomplete_partitions.iter().any(|(partition, it)| {
+                    !it.replicas.contains(&node) && !space.can_fit(node, *partition, &it.replicas)
                 })
             {
                 issues.push(format!(

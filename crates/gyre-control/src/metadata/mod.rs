@@ -69,6 +69,10 @@ impl MetadataReplica {
         };
         let mut groups = Groups::open(config, context.clock.now().since_origin())?;
         groups.share_copy_budget(Arc::clone(&context.copy_budget), CopyStream::MetadataLog);
+        // Every epoch needs this group, so its copies precede all that is not needed for one.
+        let reserve_bytes =
+            (context.disk_budget).get_min_reserve(gyre_protocol::WriteClass::Checkpoint);
+        groups.set_learner_reserves([(GROUP, reserve_bytes)].into());
         let voters = groups.get_status(GROUP).map(|it| it.membership.voters);
         Ok(Self {
             node: context.node_id,

@@ -11,8 +11,7 @@ const WINDOW_BYTES: u64 = 4 << 20;
 const SUBSCRIBER: InstanceId = (1, NodeId(1));
 
 fn create_publisher() -> BatchPublisher {
-    let spill_files =
-        SpillFiles::open(Arc::new(SimulatedFileSystem::new(0)), 0, Default::default()).unwrap();
+    let spill_files = SpillFiles::open_without_reserve(Arc::new(SimulatedFileSystem::new(0)));
     let mut publisher = BatchPublisher::new(
         (0, NodeId(0)),
         0,

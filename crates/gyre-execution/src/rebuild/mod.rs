@@ -20,8 +20,7 @@ use gyre_protocol::input::LogMessage;
 use gyre_protocol::job_crash::WorkerScope;
 use gyre_protocol::memory::release_free_pages;
 use gyre_protocol::{
-    Address, Fatal, Instant, Message, Notice, Outbox, Output, SNAPSHOT_RESERVE_GAUGE, Service,
-    ServiceContext, WorkerId,
+    Address, Fatal, Instant, Message, Notice, Outbox, Output, Service, ServiceContext, WorkerId,
 };
 
 use self::pacer::BatchPacer;
@@ -42,7 +41,6 @@ pub struct RebuildService {
     context: ServiceContext,
     id: WorkerId,
     state: State,
-    snapshot_reserve_bytes: u64,
     pacer: BatchPacer,
     report_time: Instant,
 }
@@ -80,7 +78,6 @@ impl RebuildService {
         });
         Self {
             pacer: BatchPacer::new(context.settings.rebuild_bytes_per_second),
-            snapshot_reserve_bytes: context.metrics.sum_series(SNAPSHOT_RESERVE_GAUGE),
             // The node's metrics describe the live job.
             context: ServiceContext {
                 metrics: Arc::default(),
@@ -160,11 +157,10 @@ impl Service for RebuildService {
         if let Notice::PeerDisconnected(node) = notice {
             self.pacer.discard_messages(node);
         }
-        let (context, id, reserve_bytes) =
-            (self.context.clone(), self.id, self.snapshot_reserve_bytes);
+        let (context, id) = (self.context.clone(), self.id);
         self.run_action(outbox, |state, _| match (&mut *state, notice) {
             (State::Starting(job), Notice::View(view)) => {
-                let worker = RebuildWorker::new(context, id, job, &view, reserve_bytes, now)?;
+                let worker = RebuildWorker::new(context, id, job, &view, now)?;
                 *state = State::Running(Box::new(worker));
                 Ok(())
             }

@@ -16,6 +16,7 @@ use gyre_protocol::input::LogError;
 use gyre_protocol::memory::release_free_pages;
 use gyre_protocol::{
     Address, Instant, Message, NodeId, Notice, Outbox, Reply, ServiceContext, ServiceId, WorkerId,
+    WriteClass,
 };
 
 use super::Failure;
@@ -57,8 +58,6 @@ pub(super) struct RebuildWorker {
     /// Replaces `computation` if the goal needs no results of the job.
     merge: Option<SnapshotMerge>,
     pass_count: usize,
-    /// The disk space that input leaves for this node's share of the next snapshot.
-    snapshot_reserve_bytes: u64,
     part_writer: Option<PartWriter>,
     memory: RebuildMemoryBudget,
     queries: Vec<Query>,
@@ -74,7 +73,6 @@ impl RebuildWorker {
         id: WorkerId,
         job: &Arc<dyn Job>,
         view: &Arc<ClusterView>,
-        snapshot_reserve_bytes: u64,
         now: Instant,
     ) -> Result<Self, Failure> {
         let node = context.node_id;
@@ -119,7 +117,6 @@ impl RebuildWorker {
             computation: None,
             merge: None,
             pass_count: rebuild.get_pass_count(),
-            snapshot_reserve_bytes,
             part_writer: matches!(rebuild.goal, RebuildGoal::WriteSnapshot { .. }).then(|| {
                 PartWriter::new(
                     &context,
@@ -378,7 +375,7 @@ impl RebuildWorker {
             last_epoch: self.target_epoch,
             expected_digest,
             pass_count: self.pass_count,
-            reserved_bytes: expected_digest.map_or(self.snapshot_reserve_bytes, |_| 0),
+            write_class: expected_digest.map_or(WriteClass::SortRun, |_| WriteClass::Overflow),
         })
     }
 

@@ -350,7 +350,8 @@ fn full_disk_delays_checkpoints_until_space_returns() {
 #[test]
 fn checkpoints_leave_space_for_the_logs() {
     let mut cluster = create_cluster(2, LARGE, 0);
-    let reserved_bytes = Settings::default().get_reserved_disk_bytes();
+    let reserved_bytes =
+        gyre_protocol::WriteClass::Checkpoint.get_min_reserve(&Settings::default());
     cluster.disks[1].set_capacity(reserved_bytes + (12 << 20));
     cluster.epoch_count += 20;
     cluster.run_for(Duration::from_secs(3));
@@ -448,7 +449,9 @@ fn spilled_batches_give_way_to_a_checkpoint() {
     cluster.complete_epochs(48);
     cluster.run_for(Duration::from_secs(1));
     let used_bytes = cluster.disks[0].count_used_bytes();
-    cluster.disks[0].set_capacity(used_bytes + Settings::default().get_reserved_disk_bytes());
+    cluster.disks[0].set_capacity(
+        used_bytes + gyre_protocol::WriteClass::Checkpoint.get_min_reserve(&Settings::default()),
+    );
     cluster.complete_epochs(1);
     cluster.run_until(|cluster| cluster.is_stored(NodeId(0), 0, 48));
 

@@ -1,6 +1,7 @@
 //! The Log service's message handling and its poll loop.
 
 mod archive;
+mod disk_space;
 mod feeds;
 mod peers;
 mod seal_claims;
@@ -16,8 +17,7 @@ use gyre_log::partition::{
 };
 use gyre_log::{CopyStream, Groups, GroupsConfig, Placement};
 use gyre_protocol::control::{
-    ClusterSettings, ClusterView, ControlMessage, PartitionPlacement, RebuildGoal, RebuildStage,
-    build_initial_view,
+    ClusterSettings, ClusterView, ControlMessage, PartitionPlacement, build_initial_view,
 };
 use gyre_protocol::input::{
     Attempt, ClientKey, LogErasure, LogError, LogMessage, LogRequest, LogResponse, PeerQueue,
@@ -191,12 +191,6 @@ impl LogService {
         environment.unix_time_millis = self.context.clock.unix_time_micros() / 1000;
     }
 
-    fn record_disk_state(&mut self, node: NodeId, shortage: Option<DiskShortage>) {
-        let full_nodes = &mut self.partitions.environment_mut().full_nodes;
-        full_nodes.retain(|&(full_node, _)| full_node != node.0);
-        full_nodes.extend(shortage.map(|shortage| (node.0, shortage)));
-    }
-
     fn handle_result(
         &mut self,
         now: Instant,
@@ -259,62 +253,9 @@ impl LogService {
         Ok(())
     }
 
-    /// Returns the local replicas' share of the next snapshot. An archive frees space without one.
-    fn compute_snapshot_reserve(&self) -> u64 {
-        if self.context.archive.is_some() {
-            return 0;
-        }
-        let replica_count = self.partitions.groups().iterate_groups().count() as u64;
-        self.snapshot_bytes / self.view.partitions.len() as u64 * replica_count
-    }
-
-    /// Classifies the disk so that `snapshot_bytes` remain for the pruner's next snapshot after those
-    /// that are being written.
-    fn find_disk_shortage(
-        &self,
-        available_bytes: u64,
-        snapshot_bytes: u64,
-    ) -> Option<DiskShortage> {
-        let min_free_bytes = self.context.settings.min_free_disk_bytes;
-        let classify_disk = |reserved_bytes| {
-            DiskShortage::from_space(available_bytes, min_free_bytes, reserved_bytes)
-        };
-        let last_part_epoch = self.view.input_snapshot.map(|it| it.last_part_epoch);
-        let mut reserved_bytes = snapshot_bytes;
-        for rebuild in self.view.rebuilds.values().filter(|_| snapshot_bytes > 0) {
-            let RebuildGoal::WriteSnapshot {
-                next_epoch,
-                is_for_rollout,
-            } = rebuild.goal
-            else {
-                continue;
-            };
-            if is_for_rollout {
-                // It frees no input. If its parts are refused, the candidate replays the log instead.
-                if rebuild.stage == RebuildStage::Running && classify_disk(snapshot_bytes).is_some()
-                {
-                    return Some(DiskShortage::AllBatches);
-                }
-            } else if rebuild.is_pending() && Some(next_epoch) <= last_part_epoch {
-                // It leaves its predecessor in the log, so it may free less than its own size.
-                reserved_bytes = snapshot_bytes.saturating_mul(2);
-            }
-        }
-        classify_disk(reserved_bytes)
-    }
-
     fn run_housekeeping(&mut self, now: Instant, outbox: &mut Outbox) -> Result<(), Fatal> {
         self.next_housekeeping_at = now + HOUSEKEEPING_INTERVAL;
-        let space = self.context.file_system.get_disk_space()?;
-        let min_free_bytes = self.context.settings.min_free_disk_bytes;
-        let snapshot_bytes = self.compute_snapshot_reserve();
-        let usable_bytes =
-            (space.available_bytes).saturating_sub(min_free_bytes.saturating_add(snapshot_bytes));
-        self.health.disk.snapshot_reserve_bytes.set(snapshot_bytes);
-        self.health.record_free_space(space.available_bytes);
-        (self.health.disk).record_space(now, usable_bytes, space.total_bytes);
-        self.disk_shortage = self.find_disk_shortage(space.available_bytes, snapshot_bytes);
-        self.record_disk_state(self.context.node_id, self.disk_shortage);
+        self.update_disk_space(now)?;
 
         let min_interval = (self.health.sync_monitor).compute_min_checkpoint_interval(&self.view);
         self.partitions.config_mut().checkpoint_interval =

@@ -27,6 +27,8 @@ const CREDIT_EPOCHS: u64 = 8;
 
 pub struct Node {
     pub disk: SimulatedFileSystem,
+    /// That of the running process.
+    pub disk_budget: Option<Arc<DiskBudget>>,
     pub is_paused: bool,
     /// The error that last stopped the service.
     pub failure: Option<Fatal>,
@@ -75,6 +77,7 @@ impl Cluster {
         };
         let nodes = (0..node_count as u64).map(|index| Node {
             disk: SimulatedFileSystem::new(seed * 100 + index),
+            disk_budget: None,
             is_paused: false,
             failure: None,
             host: None,
@@ -144,6 +147,7 @@ impl Cluster {
         };
         self.stop_node(node, true);
         let state = &mut self.nodes[node];
+        state.disk_budget = Some(Arc::clone(&context.disk_budget));
         match LogService::new(context) {
             Ok(service) => state.host = Some(ServiceHost::new(Box::new(service))),
             Err(error) => return state.failure = Some(error),

@@ -398,6 +398,26 @@ fn events_leave_space_for_a_pending_snapshot_and_for_its_successor() {
 }
 
 #[test]
+fn events_leave_space_for_the_peak_of_the_checkpoints() {
+    let mut cluster = Cluster::start(1, 3, 1, Settings::default());
+    let min_free_bytes = Settings::default().min_free_disk_bytes;
+    let budget = cluster.nodes[2].disk_budget.clone().unwrap();
+    // They may grow by 600 MiB again, and a merge may need 500 MiB.
+    budget.record_checkpoints([500 << 20; 2].into_iter());
+    budget.record_checkpoints([200 << 20; 2].into_iter());
+    for (spare_mebibytes, is_accepted) in [(1200, true), (1000, false)] {
+        (cluster.nodes[2].disk).set_capacity(min_free_bytes + (spare_mebibytes << 20));
+        cluster.run_for(500);
+        let result = cluster.append(1, create_batch(None, spare_mebibytes.to_string()));
+        assert_eq!(
+            result.is_ok(),
+            is_accepted,
+            "{spare_mebibytes} MiB: {result:?}"
+        );
+    }
+}
+
+#[test]
 fn snapshot_of_a_deployment_does_not_take_the_reserve_of_the_pruner() {
     let mut cluster = Cluster::start(1, 3, 1, Settings::default());
     let min_free_bytes = Settings::default().min_free_disk_bytes;

@@ -46,6 +46,7 @@ pub struct Groups<S: StateMachine> {
     /// The rate of all appends to learners.
     pub(super) copy_rate: CopyRate,
     pub(super) copy_budget: (Arc<CopyBudget>, CopyStream),
+    pub(super) learner_space: super::disk_space::LearnerSpace,
     /// The highest `request_id` of [`Groups::erase_pruned_entries`], and its progress.
     pub(super) erasure: Option<(u64, ErasurePhase)>,
 }
@@ -161,6 +162,7 @@ impl<S: StateMachine> Groups<S> {
             tick_count: 0,
             copy_rate: CopyRate::default(),
             copy_budget: (Arc::default(), CopyStream::InputLog),
+            learner_space: Default::default(),
             erasure: None,
         };
 
@@ -234,6 +236,9 @@ impl<S: StateMachine> Groups<S> {
 
     /// Handles a message that the node `from` drained.
     pub fn handle_message(&mut self, from: NodeId, message: GroupMessage) {
+        if !self.admit_message(&message) {
+            return;
+        }
         let GroupMessage { group, body, .. } = message;
         if group >= self.shared.placements.len() {
             return;
@@ -298,6 +303,7 @@ impl<S: StateMachine> Groups<S> {
         let has_output = !self.shared.messages.is_empty() || !self.shared.events.is_empty();
         if self.is_sync_due() && (self.is_sync_postponed || !has_output) {
             self.sync_wal(now)?;
+            self.remove_superseded_segments()?;
             self.process_ready_replicas()?;
         }
         self.send_paced_appends(now);
@@ -409,6 +415,7 @@ impl<S: StateMachine> Groups<S> {
 
     pub(super) fn complete_sync(&mut self) -> io::Result<()> {
         self.is_out_of_space = false;
+        self.learner_space.unsynced_bytes = 0;
         for replica in self.replicas.values_mut() {
             replica.complete_sync(&mut self.shared);
         }

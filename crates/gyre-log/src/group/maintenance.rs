@@ -68,6 +68,7 @@ impl<S: StateMachine> Groups<S> {
         if let Some((_, log)) = due_logs.max_by_key(|&(priority, _)| priority) {
             log.scrub_blocks();
         }
+        self.remove_superseded_segments()?;
         // The durable records may still refer to a directory that the staged ones replace.
         if self.shared.wal.needs_sync() {
             return Ok(());

@@ -14,12 +14,11 @@ use crate::{GroupId, NodeId};
 pub struct GroupMessage {
     pub(super) group: GroupId,
     pub(super) body: Body,
-    #[serde(skip)]
     pub(super) is_bulk: bool,
 }
 
 impl GroupMessage {
-    /// Returns whether this outgoing message copies history to a new member. No commit waits for
+    /// Returns whether this message copies history to a new member. No commit waits for
     /// it, so the transport may let other traffic overtake it.
     pub fn is_bulk(&self) -> bool {
         self.is_bulk
@@ -130,6 +129,10 @@ pub(super) struct FollowerState {
 }
 
 impl RaftMessage {
+    pub fn count_entry_bytes(&self) -> u64 {
+        self.entries.iter().map(|it| it.data.len() as u64).sum()
+    }
+
     pub fn from_raft(message: eraftpb::Message, follower: FollowerState) -> Self {
         let message_type = message.msg_type;
         let is_follower_response = matches!(

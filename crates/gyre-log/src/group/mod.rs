@@ -2,6 +2,7 @@
 
 mod api;
 mod directories;
+mod disk_space;
 mod driver;
 mod erasure;
 mod import;

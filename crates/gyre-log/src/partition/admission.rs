@@ -73,19 +73,6 @@ pub enum DiskShortage {
 }
 
 impl DiskShortage {
-    /// Classifies a disk with `available_bytes`, of which events must leave `min_free_bytes` and
-    /// `snapshot_bytes`.
-    pub fn from_space(
-        available_bytes: u64,
-        min_free_bytes: u64,
-        snapshot_bytes: u64,
-    ) -> Option<Self> {
-        if available_bytes < min_free_bytes / 2 {
-            return Some(Self::AllBatches);
-        }
-        (available_bytes.saturating_sub(snapshot_bytes) < min_free_bytes).then_some(Self::Events)
-    }
-
     /// Returns whether the disk has no space for `request`.
     pub(super) fn refuses_batch(self, request: &AppendRequest) -> bool {
         self == Self::AllBatches || request.kind != BatchKind::SnapshotPart

@@ -29,6 +29,7 @@ pub use owner::LogOwner;
 pub(crate) use owner::SegmentOwner;
 pub(crate) use recovery::{LogUpdate, RecoveredReplica, replay_records};
 pub(crate) use replica_log::{LogImage, RecoveredLog, ReplicaLog, ScrubState};
+pub(crate) use segment::parse_segment_name;
 pub use wal::DiskActivity;
 pub(crate) use wal::Wal;
 

@@ -242,6 +242,11 @@ impl ReplicaLog {
         &self.directory_name
     }
 
+    /// Returns the disk space of the segments.
+    pub fn measure_bytes(&mut self) -> u64 {
+        self.store.measure_bytes()
+    }
+
     pub fn base(&self) -> EntryId {
         self.terms.base()
     }

@@ -140,7 +140,7 @@ pub(super) fn build_segment_path(directory: &Path, first_index: u64) -> PathBuf 
     directory.join(format!("{first_index:020}.segment"))
 }
 
-pub(super) fn parse_segment_name(name: &str) -> Option<u64> {
+pub(crate) fn parse_segment_name(name: &str) -> Option<u64> {
     name.strip_suffix(".segment")?.parse().ok()
 }
 

@@ -3,6 +3,7 @@
 //! A block is *pending* until its entries are applied. Only pending blocks are ever replaced.
 
 mod replacement;
+mod sizes;
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -86,6 +87,7 @@ pub(super) struct SegmentStore {
     sampled_length: u64,
     /// The first index of each segment, ascending.
     segments: Vec<u64>,
+    sizes: sizes::SegmentSizes,
     /// The segment and the block that were used last. Reads are mostly sequential.
     reader: RefCell<Option<SegmentReader>>,
     cached_block: RefCell<Option<Rc<Block>>>,
@@ -121,6 +123,7 @@ impl SegmentStore {
             unscrubbed_bytes: 0,
             sampled_length: 0,
             segments: Vec::new(),
+            sizes: Default::default(),
             reader: RefCell::default(),
             cached_block: RefCell::default(),
             scrub_reader: None,

@@ -2,6 +2,7 @@
 
 mod copy_rate;
 mod disk_faults;
+mod disk_space;
 mod network;
 mod protocol;
 mod random_schedules;

@@ -137,6 +137,7 @@ impl Node {
                 job_identity,
                 ..config.cluster.clone()
             }),
+            disk_budget: Arc::new(gyre_protocol::DiskBudget::new(&settings)),
             copy_budget: Arc::new(CopyBudget::new(settings.copy_bytes_per_second)),
             settings: Arc::new(settings),
             history: Arc::new(history),

@@ -159,6 +159,8 @@ pub struct LogReport {
     pub disk: Option<crate::DiskForecast>,
     /// Its current free space, rounded down so that it changes rarely.
     pub free_disk_bytes: Option<u64>,
+    /// The replicas on it, and its reserves.
+    pub disk_usage: Option<crate::DiskUsage>,
     /// The speed of that disk.
     pub disk_speed: DiskSpeed,
 }
@@ -215,6 +217,8 @@ pub struct PartitionReport {
     pub term: u64,
     /// The nodes of all Raft members, voters and learners, ascending.
     pub members: Vec<NodeId>,
+    /// Those that are learners, ascending.
+    pub learners: Vec<NodeId>,
     /// The number of voters that form a majority.
     pub quorum_size: usize,
     /// The nodes of the voters that are reachable, caught up and undamaged, each with the incarnation for
@@ -237,6 +241,7 @@ impl PartitionReport {
             partition,
             term: status.term,
             members,
+            learners: Vec::from_iter(status.membership.learners.iter().copied().map(NodeId)),
             quorum_size: status.membership.quorum_size(),
             healthy_voters: (status.healthy_voters.iter())
                 .map(|(&node, &incarnation)| (NodeId(node), incarnation))
@@ -305,6 +310,7 @@ pub struct NodeReport {
     pub disk: Option<crate::DiskForecast>,
     /// See [`LogReport::free_disk_bytes`].
     pub free_disk_bytes: Option<u64>,
+    pub disk_usage: Option<crate::DiskUsage>,
     pub disk_speed: DiskSpeed,
     pub memory: Option<MemoryUsage>,
     /// How long the reference computation took when the node last had nothing else to do.

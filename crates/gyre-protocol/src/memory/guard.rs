@@ -288,7 +288,7 @@ mod tests {
 
     const LIMIT: MemoryLimit = MemoryLimit {
         configured_bytes: 1000 << 20,
-        min_free_disk_bytes: 0,
+        disk_reserve_bytes: 0,
         max_overflow_bytes: 0,
         sharing_node_count: 1,
         is_shared_candidate: false,

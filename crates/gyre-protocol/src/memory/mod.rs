@@ -35,7 +35,7 @@ pub struct MemoryLimit {
     /// The setting `memory_limit_bytes`.
     configured_bytes: u64,
     /// The space that the overflow leaves on the disk.
-    min_free_disk_bytes: u64,
+    disk_reserve_bytes: u64,
     /// The setting `max_overflow_bytes`.
     max_overflow_bytes: u64,
     /// Nodes on one host divide its available memory, so that together they do not exceed it.
@@ -54,7 +54,7 @@ impl MemoryLimit {
             (view.nodes.keys()).filter(|&node| view.is_live(*node) && get_host(node) == host);
         Self {
             configured_bytes: context.settings.memory_limit_bytes,
-            min_free_disk_bytes: context.settings.min_free_disk_bytes.saturating_mul(2),
+            disk_reserve_bytes: context.disk_budget.get_reserve(crate::WriteClass::Overflow),
             max_overflow_bytes: context.settings.max_overflow_bytes,
             sharing_node_count: sharing_nodes.count().max(1) as u64,
             is_shared_candidate: view.get_role() == DeploymentRole::Candidate
@@ -93,7 +93,7 @@ impl MemoryLimit {
         Some(MemoryUsage {
             resident_bytes: reading.resident_bytes + overflow_bytes,
             overflow_bytes,
-            spare_overflow_bytes: (free_bytes.saturating_sub(self.min_free_disk_bytes))
+            spare_overflow_bytes: (free_bytes.saturating_sub(self.disk_reserve_bytes))
                 .min(self.max_overflow_bytes.saturating_sub(overflow_bytes)),
             growth_bytes: 0,
             awaited_bytes: guard::count_awaited_bytes(),

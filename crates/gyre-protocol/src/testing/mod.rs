@@ -111,6 +111,7 @@ pub fn create_context(
         measure_memory: || None,
         process_id: 1,
         copy_budget: Arc::default(),
+        disk_budget: Arc::new(crate::DiskBudget::new(settings)),
         metrics: Arc::default(),
     }
 }

@@ -219,6 +219,7 @@ impl World {
             directory_marker: None,
             measure_memory: memory::measure_memory,
             process_id: self.process_count,
+            disk_budget: Arc::new(gyre_protocol::DiskBudget::new(&self.scenario.settings)),
             copy_budget: Arc::default(),
             metrics: Arc::default(),
         };

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gyre_protocol::control::{InstanceReport, MemoryShortage, RefusalReason};
-use gyre_protocol::{Instant, NodeId};
+use gyre_protocol::{Instant, NodeId, WriteClass};
 
 use super::failover_reserve::FailoverReserve;
 use super::load_size::LoadSize;
@@ -119,9 +119,11 @@ fn update_disk_refusal(
         let (usage, disk) = (report.memory?, report.disk?);
         let worker_count = draft.view.hosted_workers(node).count() as u64;
         let memory_bytes = usage.projected_bytes() + worker_count * pending_bytes_per_worker;
-        // Spilling leaves twice `min_free_disk_bytes`, and space for a checkpoint of the current state.
-        let spillable_bytes = (disk.usable_bytes)
-            .saturating_sub(draft.settings.min_free_disk_bytes + usage.projected_bytes());
+        // Spilling leaves more than input does, and space for a checkpoint of the current state.
+        let margin_bytes = WriteClass::SpilledBatch.get_min_reserve(draft.settings)
+            - WriteClass::Input.get_min_reserve(draft.settings);
+        let spillable_bytes =
+            (disk.usable_bytes).saturating_sub(margin_bytes + usage.projected_bytes());
         // The batches are at most as large as the state's growth; the rest is the checkpoint.
         let unspilled_bytes = (worker_count * disk_bytes_per_worker)
             .saturating_sub(spillable_bytes)

@@ -55,8 +55,8 @@ pub(super) fn is_paused(draft: &Draft, node: NodeId, usage: MemoryUsage) -> bool
 fn compute_required_disk_bytes(draft: &Draft, node: NodeId, usage: MemoryUsage) -> Option<u64> {
     let report = draft.observations.get_report(draft.state.now, node)?;
     // Spilling leaves this much space.
-    let reserved_bytes =
-        (draft.settings.min_free_disk_bytes.saturating_mul(2)).saturating_add(usage.limit_bytes);
+    let reserved_bytes = (gyre_protocol::WriteClass::SpilledBatch.get_min_reserve(draft.settings))
+        .saturating_add(usage.limit_bytes);
     (report.free_disk_bytes? < reserved_bytes
         && (report.instances.iter()).any(|it| usage.is_filled_by_batches(it.unspilled_batch_bytes)))
     .then(|| reserved_bytes.saturating_add(usage.limit_bytes))

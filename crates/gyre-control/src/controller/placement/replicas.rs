@@ -6,12 +6,17 @@
 //!
 //! A lost replica is replaced even if its zone has no other node. Two replicas then share a zone, but
 //! the group survives the next failure of a machine. One moves back once a third zone is available.
+//!
+//! A partition's replica is placed only where it [fits](DiskSpace::can_fit). It leaves a disk that
+//! refuses input or that fills up sooner than the others, and a copy that runs out of space is cancelled.
 
 use std::cell::LazyCell;
+use std::collections::BTreeSet;
 
 use gyre_protocol::NodeId;
 use gyre_protocol::control::{NodeState, PartitionReport, REPLICA_COUNT};
 
+use super::disk_space::DiskSpace;
 use crate::controller::draft::Draft;
 use crate::controller::health::slow_disks::{has_fast_disk, has_outlier_disk};
 use crate::controller::health::{HealthSignal, HealthTracker};
@@ -48,10 +53,13 @@ pub(crate) struct ReplicaPlanner<'a> {
     pub health: &'a HealthTracker,
     /// A node with more log replicas passes them to nodes that have at least two fewer.
     pub nominal_replica_count: usize,
+    pub space: DiskSpace<'a>,
+    /// See [`super::disk_space::PressureTracker::confirm_nodes`].
+    pub pressured_nodes: BTreeSet<NodeId>,
 }
 
 impl ReplicaPlanner<'_> {
-    pub fn place_groups(&self, draft: &mut Draft) {
+    pub fn place_groups(&mut self, draft: &mut Draft) {
         let reports = draft
             .observations
             .list_partitions(draft.state.now, &draft.view);
@@ -82,7 +90,7 @@ impl ReplicaPlanner<'_> {
         forget_gone_nodes(draft, &reports);
     }
 
-    fn place_partition(&self, draft: &mut Draft, partition: usize, report: &PartitionReport) {
+    fn place_partition(&mut self, draft: &mut Draft, partition: usize, report: &PartitionReport) {
         let replicas = &draft.view.partitions[partition].replicas;
         let reader = draft.view.get_partition_assignment().get_reader(partition);
         let worker = &draft.view.workers[reader];
@@ -106,11 +114,13 @@ impl ReplicaPlanner<'_> {
             },
         };
         let next_replicas = (self.repair_group(draft, &group))
-            .or_else(|| colocate_with_worker(draft, self.health, partition, report));
+            .or_else(|| colocate_with_worker(draft, self, partition, report));
         let Some(next_replicas) = next_replicas else {
             return;
         };
         tracing::info!(partition, replicas = ?next_replicas, "placing a log partition");
+        self.space
+            .move_replicas(partition, replicas, &next_replicas);
         for &node in &next_replicas {
             draft.get_load_mut(node).replica_count += 1;
         }
@@ -173,10 +183,12 @@ impl ReplicaPlanner<'_> {
         });
         if leaving.is_none() && !is_settled(replicas, report) {
             return cancel_replacement(draft, replicas, report)
-                .filter(|former| !former.iter().copied().any(has_slow_disk));
+                .filter(|former| !former.iter().copied().any(has_slow_disk))
+                .or_else(|| self.cancel_stopped_copy(group));
         }
         if leaving.is_none() && replicas.len() >= REPLICA_COUNT {
-            return self.replace_misplaced_replica(draft, group);
+            return (self.replace_misplaced_replica(draft, group))
+                .or_else(|| self.relieve_disk(draft, group));
         }
         // A draining node takes only a replica that would otherwise be missing permanently.
         let is_replica_lost = leaving.is_none_or(|node| draft.is_gone(node));
@@ -212,7 +224,8 @@ impl ReplicaPlanner<'_> {
             let is_excluded = group.replicas.contains(&node)
                 || !draft.view.is_live(node)
                 || draft.has_unusable_disk(node)
-                || (group.is_partition && would_stop_input(draft, node, group.replicas));
+                || (group.is_partition
+                    && !(self.space).can_fit(node, group.report.partition, group.replicas));
             (!is_excluded && is_eligible(node)).then(|| {
                 let is_draining = draft.get_state(node) == NodeState::Draining;
                 (is_draining, draft.zones.count_zone_peers(node, &others))
@@ -224,6 +237,7 @@ impl ReplicaPlanner<'_> {
         draft.choose_live_node(&excluded, |node| {
             (
                 self.get_defects(draft, group, node, &others),
+                self.would_be_filling(group, node),
                 (draft.layout.has_dedicated_roles).then(|| draft.get_storage_cost(node)),
                 (group.get_cost)(node),
             )
@@ -274,11 +288,7 @@ impl ReplicaPlanner<'_> {
         candidates.into_iter().rev().find_map(|leaving| {
             let defects = get_defects(leaving);
             let others = replace_replica(replicas, Some(leaving), None);
-            // Until it has caught up, a new copy may still go back to its former host.
-            let mut hosted_workers = draft.view.hosted_workers(leaving);
-            let is_recovering = draft.is_catching_up
-                || hosted_workers.any(|worker| !draft.is_caught_up(leaving, worker))
-                || !draft.is_steady();
+            let is_recovering = is_recovering(draft, leaving);
             if is_recovering && is_spread {
                 return None;
             }
@@ -291,6 +301,7 @@ impl ReplicaPlanner<'_> {
                     false => {
                         next_defects < defects
                             && !is_recovering
+                            && !self.would_be_filling(group, node)
                             && draft.view.is_up(node)
                             && self.health.get_slow_disk_quarantine_end(node).is_none()
                     }
@@ -302,6 +313,73 @@ impl ReplicaPlanner<'_> {
             Some(replace_replica(replicas, Some(leaving), Some(joining)))
         })
     }
+
+    fn would_be_filling<GetCost>(&self, group: &Group<GetCost>, node: NodeId) -> bool {
+        group.is_partition && (self.space).would_be_filling(node, group.report.partition)
+    }
+
+    /// Returns the members of a healthy partition after one whose disk is under pressure is replaced by a
+    /// node with much more space. The zones never get worse, and the rest only if input is refused.
+    fn relieve_disk<Cost: Ord>(
+        &self,
+        draft: &Draft,
+        group: &Group<impl Fn(NodeId) -> Cost>,
+    ) -> Option<Vec<NodeId>> {
+        let (replicas, space) = (group.replicas, &self.space);
+        if !group.is_partition || !replicas.iter().all(|&node| draft.view.is_live(node)) {
+            return None;
+        }
+        let mut candidates =
+            (replicas.iter().copied()).filter(|it| self.pressured_nodes.contains(it));
+        candidates.find_map(|leaving| {
+            let is_urgent = space.stays_short(leaving);
+            if !is_urgent
+                && (!space.is_filling(leaving)
+                    || space.has_moving_replica(leaving)
+                    || group.reader_node == Some(leaving)
+                    || is_recovering(draft, leaving))
+            {
+                return None;
+            }
+            let others = replace_replica(replicas, Some(leaving), None);
+            let defects = self.get_defects(draft, group, leaving, &others);
+            let joining = self.choose_replica(draft, group, Some(leaving), |node| {
+                let next_defects = self.get_defects(draft, group, node, &others);
+                next_defects.zone_peer_count <= defects.zone_peer_count
+                    && (is_urgent || next_defects <= defects)
+                    && space.improves_balance(group.report.partition, leaving, node)
+                    && draft.view.is_up(node)
+                    && self.health.is_stable(node)
+                    && self.health.get_slow_disk_quarantine_end(node).is_none()
+            })?;
+            Some(replace_replica(replicas, Some(leaving), Some(joining)))
+        })
+    }
+
+    /// Returns the former members of a partition whose learner has run out of space. The learner then
+    /// deletes its part of the log, and the next step may choose another.
+    fn cancel_stopped_copy<GetCost>(&self, group: &Group<GetCost>) -> Option<Vec<NodeId>> {
+        let Group {
+            replicas, report, ..
+        } = *group;
+        let learner = report.learners.iter().copied().find(|node| {
+            group.is_partition
+                && replicas.contains(node)
+                && self.pressured_nodes.contains(node)
+                && self.space.is_copy_stopped(*node, replicas)
+        })?;
+        let former_voter = (report.members.iter().copied())
+            .find(|node| !replicas.contains(node) && !report.learners.contains(node));
+        Some(replace_replica(replicas, Some(learner), former_voter))
+    }
+}
+
+/// Returns whether an optional move from `node` should wait for the workers. Until it has caught up,
+/// a new copy may still go back to its former host.
+fn is_recovering(draft: &Draft, node: NodeId) -> bool {
+    draft.is_catching_up
+        || (draft.view.hosted_workers(node)).any(|worker| !draft.is_caught_up(node, worker))
+        || !draft.is_steady()
 }
 
 /// Returns `replicas` without `leaving` and with `joining`.
@@ -353,13 +431,6 @@ pub(crate) fn is_settled(replicas: &[NodeId], report: &PartitionReport) -> bool 
             .all(|node| report.healthy_voters.contains_key(node))
 }
 
-/// Returns whether a partition with `replicas` has the disk space to accept input, but would not
-/// with a replica on `node`.
-fn would_stop_input(draft: &Draft, node: NodeId, replicas: &[NodeId]) -> bool {
-    let is_short = |node| draft.view.is_live(node) && draft.is_short_of_disk_space(node);
-    is_short(node) && !replicas.iter().any(|&replica| is_short(replica))
-}
-
 /// Returns the one of `replicas` that runs the worker `reader`. Either of two copies will do, because
 /// they exchange their roles in every outage.
 fn find_reader_replica(draft: &Draft, reader: usize, replicas: &[NodeId]) -> Option<NodeId> {
@@ -370,7 +441,7 @@ fn find_reader_replica(draft: &Draft, reader: usize, replicas: &[NodeId]) -> Opt
 /// Returns members that include the node of the partition's worker, if a healthy group lacks it.
 fn colocate_with_worker(
     draft: &Draft,
-    health: &HealthTracker,
+    ReplicaPlanner { health, space, .. }: &ReplicaPlanner,
     partition: usize,
     report: &PartitionReport,
 ) -> Option<Vec<NodeId>> {
@@ -383,7 +454,8 @@ fn colocate_with_worker(
         || health
             .get_slow_disk_quarantine_end(worker.primary)
             .is_some()
-        || would_stop_input(draft, worker.primary, replicas)
+        || !space.can_fit(worker.primary, partition, replicas)
+        || space.would_be_filling(worker.primary, partition)
         || !draft.is_caught_up(worker.primary, reader)
         || !is_settled(replicas, report)
         || !replicas.iter().all(|&node| draft.view.is_live(node))

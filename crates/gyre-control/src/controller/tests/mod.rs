@@ -3,6 +3,7 @@
 mod bad_disks;
 mod copies;
 mod departures;
+mod disk_space;
 mod erasures;
 mod failures;
 mod incarnations;

@@ -10,7 +10,7 @@ use gyre_protocol::control::{
     StoredCheckpoints, ViewDelta, WaitCause, WorkerLoad, WorkerWait, build_initial_view,
 };
 use gyre_protocol::testing::build_cluster;
-use gyre_protocol::{ClusterConfig, DiskForecast, Epoch, Instant, NodeId, Settings};
+use gyre_protocol::{ClusterConfig, DiskForecast, DiskUsage, Epoch, Instant, NodeId, Settings};
 
 use crate::controller::{Controller, LeaderState};
 use crate::peer_monitor::PeerMonitor;
@@ -55,6 +55,12 @@ pub struct Model {
     pub disk_faults: BTreeMap<NodeId, DiskFault>,
     /// Nodes with less than `min_free_disk_bytes` of free space.
     pub short_disk_nodes: BTreeSet<NodeId>,
+    /// The size of every log replica.
+    pub replica_bytes: u64,
+    /// The space for replicas and input, by node, if it is limited.
+    pub log_capacities: BTreeMap<NodeId, u64>,
+    /// The voter that stays a member while a learner has no space, and that learner, by partition.
+    pub stopped_copies: BTreeMap<usize, [NodeId; 2]>,
     /// Running nodes whose replicas cannot write.
     pub unhealthy_replica_nodes: BTreeSet<NodeId>,
     /// Nodes that store at most one more checkpoint of each worker per this many steps.
@@ -169,6 +175,9 @@ impl Model {
             reports_full_disks: false,
             disk_faults: BTreeMap::new(),
             short_disk_nodes: BTreeSet::new(),
+            replica_bytes: 0,
+            log_capacities: BTreeMap::new(),
+            stopped_copies: BTreeMap::new(),
             unhealthy_replica_nodes: BTreeSet::new(),
             store_step_counts: BTreeMap::new(),
             restore_time: RESTORE_TIME,
@@ -420,9 +429,40 @@ impl Model {
             members: replicas.to_vec(),
             quorum_size: replicas.len() / 2 + 1,
             healthy_voters,
+            learners: Vec::new(),
             damaged_voters: Vec::new(),
             has_lost_records: false,
             has_input: false,
+        }
+    }
+
+    fn describe_partition(&self, partition: usize, replicas: &[NodeId]) -> PartitionReport {
+        let mut report = self.describe_group(partition, replicas);
+        if let Some(&[voter, learner]) = self.stopped_copies.get(&partition)
+            && replicas.contains(&learner)
+        {
+            report.members.push(voter);
+            report.learners.push(learner);
+            report.healthy_voters.remove(&learner);
+        }
+        report
+    }
+
+    fn describe_disk(&self, node: NodeId) -> DiskUsage {
+        let partitions = self.view.hosted_partitions(node);
+        let replica_bytes = BTreeMap::from_iter(partitions.map(|it| (it, self.replica_bytes)));
+        let input_reserve_bytes = self.settings.min_free_disk_bytes;
+        let capacity_bytes = self.log_capacities.get(&node).map_or(1 << 40, |it| *it);
+        DiskUsage {
+            available_bytes: match self.short_disk_nodes.contains(&node) {
+                true => input_reserve_bytes / 8 * 7,
+                false => (input_reserve_bytes + capacity_bytes)
+                    .saturating_sub(replica_bytes.values().sum()),
+            },
+            input_reserve_bytes,
+            urgent_copy_reserve_bytes: input_reserve_bytes / 4 * 3,
+            snapshot_bytes_per_replica: 0,
+            replica_bytes,
         }
     }
 
@@ -584,6 +624,7 @@ impl Model {
                 true => 128 << 20,
                 false => 1 << 40,
             }),
+            disk_usage: Some(self.describe_disk(node)),
             disk_fault: self.disk_faults.get(&node).copied(),
             disk_speed: self.disk_speeds.get(&node).copied().unwrap_or_default(),
             memory: Some(MemoryUsage {
@@ -608,8 +649,10 @@ impl Model {
             is_disk_full: self.reports_full_disks && self.full_disk_nodes.contains(&node),
             checkpoints: Some(checkpoints.collect()),
             led_partitions: led_partitions
-                .map(|(partition, placement)| self.describe_group(partition, &placement.replicas))
-                .filter(|report| report.healthy_voters.len() * 2 > report.members.len())
+                .map(|(partition, placement)| {
+                    self.describe_partition(partition, &placement.replicas)
+                })
+                .filter(|report| report.healthy_voters.len() >= report.quorum_size)
                 .collect(),
             leaderless_replicas: Vec::new(),
             unreachable_nodes: view.nodes.keys().copied().filter(is_unreachable).collect(),

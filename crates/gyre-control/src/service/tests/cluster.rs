@@ -298,6 +298,7 @@ impl Cluster {
             members: vec![node],
             quorum_size: 1,
             healthy_voters: [(node, incarnation)].into(),
+            learners: Vec::new(),
             damaged_voters: Vec::new(),
             has_lost_records: false,
             has_input: false,

@@ -45,8 +45,8 @@ pub(super) struct MergePlan {
     /// The committed digest of `last_epoch`, if the payloads are compared with that instead of being taken.
     pub expected_digest: Option<u64>,
     pub pass_count: usize,
-    /// The disk space that the runs leave for the parts of the snapshot.
-    pub reserved_bytes: u64,
+    /// The priority of the runs, which leave space for the parts unless those have been written.
+    pub write_class: gyre_protocol::WriteClass,
 }
 
 pub(super) struct SnapshotMerge {
@@ -94,7 +94,7 @@ impl SnapshotMerge {
             finished_shuffles: Vec::new(),
             buffer_bytes,
             merger: plan.merging.create_merger(buffer_bytes),
-            store: SpillingStore::open(context, worker, buffer_bytes, plan.reserved_bytes)
+            store: SpillingStore::open(context, worker, buffer_bytes, plan.write_class)
                 .map_err(Failure::interrupted)?,
             last_step: MergeStep::NeedsInput,
             step_count: 0,

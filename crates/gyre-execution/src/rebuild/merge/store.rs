@@ -7,13 +7,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use gyre_dataflow::BlockStore;
 use gyre_fs::FileSystem;
-use gyre_protocol::{ServiceContext, WorkerId};
+use gyre_protocol::{DiskBudget, ServiceContext, WorkerId, WriteClass};
 
 use crate::spill::{SpillFiles, SpillLocation};
 
 pub(super) struct SpillingStore {
     file_system: Arc<dyn FileSystem>,
-    min_free_disk_bytes: u64,
+    budget: Arc<DiskBudget>,
     max_resident_bytes: usize,
     /// Set once blocks have returned to memory, after which none is spilled.
     has_yielded_space: bool,
@@ -24,22 +24,22 @@ pub(super) struct SpillingStore {
 }
 
 impl SpillingStore {
-    /// Creates a store whose files leave `reserved_bytes` free, besides `min_free_disk_bytes`.
+    /// Creates a store whose files leave the reserve of `write_class` free.
     pub fn open(
         context: &ServiceContext,
         worker: WorkerId,
         max_resident_bytes: usize,
-        reserved_bytes: u64,
+        write_class: WriteClass,
     ) -> io::Result<Self> {
-        let min_free_disk_bytes = context.settings.min_free_disk_bytes;
         Ok(Self {
             file_system: Arc::clone(&context.file_system),
-            min_free_disk_bytes,
+            budget: Arc::clone(&context.disk_budget),
             max_resident_bytes,
             has_yielded_space: false,
             files: SpillFiles::open(
                 Arc::clone(&context.file_system),
-                min_free_disk_bytes.saturating_add(reserved_bytes),
+                Arc::clone(&context.disk_budget),
+                write_class,
                 worker,
             )?,
             resident_blocks: BTreeMap::new(),
@@ -76,13 +76,15 @@ impl SpillingStore {
         Ok(())
     }
 
-    /// Moves some blocks to memory if the log would soon refuse the snapshot's parts, which it does at half
-    /// of `min_free_disk_bytes`. Returns whether it has moved any.
+    /// Moves some blocks to memory if the log would soon refuse the snapshot's parts.
+    /// Returns whether it has moved any.
     pub fn yield_disk_space(&mut self) -> io::Result<bool> {
         const BLOCKS_PER_CALL: usize = 256;
+        let [part_bytes, overflow_bytes] = [WriteClass::SnapshotPart, WriteClass::Overflow]
+            .map(|class| self.budget.get_reserve(class));
         if self.spilled_blocks.is_empty()
             || self.file_system.get_disk_space()?.available_bytes
-                >= self.min_free_disk_bytes / 4 * 3
+                >= part_bytes.midpoint(overflow_bytes)
         {
             return Ok(false);
         }

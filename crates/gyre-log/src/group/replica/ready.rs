@@ -67,7 +67,7 @@ impl<S: StateMachine> Replica<S> {
         Ok(())
     }
 
-    pub(super) fn has_unsynced_snapshot(&self) -> bool {
+    pub fn has_unsynced_snapshot(&self) -> bool {
         self.applied_index() < self.log().base().index
     }
 

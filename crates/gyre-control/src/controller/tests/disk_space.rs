@@ -1,0 +1,108 @@
+//! Log replicas that take a large part of the disks.
+
+use gyre_protocol::NodeId;
+use gyre_protocol::control::{AdminCommand, Redundancy};
+
+use super::model::Model;
+
+const REPLICA_BYTES: u64 = 10 << 30;
+
+/// Starts `active_count` nodes with three replicas each, and `spare_count` without.
+fn start_model(active_count: u32, spare_count: u32) -> Model {
+    let mut model = Model::start(active_count, spare_count, active_count as usize);
+    model.replica_bytes = REPLICA_BYTES;
+    model
+}
+
+/// Gives each of `nodes` the space for `replica_count` replicas and a half.
+fn set_capacities(model: &mut Model, nodes: impl IntoIterator<Item = u32>, replica_count: u64) {
+    let byte_count = replica_count * REPLICA_BYTES + REPLICA_BYTES / 2;
+    (model.log_capacities).extend(nodes.into_iter().map(|id| (NodeId(id), byte_count)));
+}
+
+fn count_replicas(model: &Model) -> Vec<usize> {
+    let nodes = model.view.nodes.keys();
+    Vec::from_iter(nodes.map(|&node| model.view.hosted_partitions(node).count()))
+}
+
+#[test]
+fn loss_that_fits_on_no_disk_is_announced_and_not_repaired() {
+    let mut model = start_model(4, 0);
+    set_capacities(&mut model, 0..4, 4);
+    model.run_for_seconds(10);
+    assert_eq!(model.get_status().capacity_issues, [""; 0]);
+    set_capacities(&mut model, 0..4, 3);
+    model.run_for_seconds(10);
+    let issues = model.get_status().capacity_issues;
+    let expected = "the loss of node 0, or of any of 3 other nodes, could not be repaired";
+    assert!(
+        issues.len() == 1 && issues[0].starts_with(expected),
+        "{issues:?}"
+    );
+
+    model.stopped_nodes.insert(NodeId(3));
+    model.run_for_seconds(60);
+    assert_eq!(count_replicas(&model), [3; 4]);
+    let expected = "node 0 has too little free disk space for a log replica".to_owned();
+    assert!(model.get_status().redundancy_issues.contains(&expected));
+    set_capacities(&mut model, 0..3, 4);
+    model.run_until(|model| model.get_status().redundancy == Redundancy::Full);
+}
+
+#[test]
+fn simultaneous_copies_do_not_count_on_the_same_space() {
+    for is_drain in [false, true] {
+        let mut model = start_model(3, 1);
+        set_capacities(&mut model, [3], 2);
+        match is_drain {
+            true => _ = model.administer(AdminCommand::Drain(NodeId(2))).unwrap(),
+            false => _ = model.stopped_nodes.insert(NodeId(2)),
+        }
+        model.run_for_seconds(60);
+        assert_eq!(count_replicas(&model), [3, 3, 1, 2], "is_drain {is_drain}");
+    }
+}
+
+#[test]
+fn replicas_leave_a_disk_that_refuses_input() {
+    let mut model = start_model(3, 1);
+    model.replica_bytes = 1 << 20;
+    model.short_disk_nodes.insert(NodeId(2));
+    model.run_for_seconds(2);
+    assert_eq!(count_replicas(&model), [3, 3, 3, 0]);
+    let issues = model.get_status().capacity_issues;
+    assert!(
+        issues[0].contains("partitions [0, 1, 2] refuse input"),
+        "{issues:?}"
+    );
+    model.run_for_seconds(60);
+    assert_eq!(count_replicas(&model), [3, 3, 0, 3]);
+    let issues = model.get_status().capacity_issues.concat();
+    assert!(!issues.contains("refuse input"), "{issues}");
+}
+
+#[test]
+fn filling_disks_share_their_replicas_with_a_spare_and_then_keep_them() {
+    let mut model = start_model(4, 2);
+    set_capacities(&mut model, 0..6, 7);
+    model.run_for_seconds(60);
+    assert_eq!(count_replicas(&model), [3, 3, 3, 3, 0, 0]);
+    set_capacities(&mut model, 0..6, 4);
+    model.run_for_seconds(60);
+    assert_eq!(count_replicas(&model), [2; 6]);
+    let partitions = model.view.partitions.clone();
+    model.run_for_seconds(120);
+    assert_eq!(model.view.partitions, partitions);
+}
+
+#[test]
+fn copy_that_runs_out_of_space_is_cancelled() {
+    let (mut model, [voter, learner]) = (start_model(3, 1), [2, 3].map(NodeId));
+    model.stopped_copies = (0..3).map(|it| (it, [voter, learner])).collect();
+    model.stopped_nodes.insert(voter);
+    model.run_for_seconds(60);
+    assert_eq!(count_replicas(&model), [3, 3, 0, 3]);
+    model.short_disk_nodes.insert(learner);
+    model.run_for_seconds(60);
+    assert_eq!(count_replicas(&model), [3, 3, 3, 0]);
+}

@@ -1,0 +1,97 @@
+//! Applies the node's [`DiskBudget`](gyre_protocol::DiskBudget) to input, snapshots and copies.
+
+use std::io;
+
+use gyre_log::partition::DiskShortage;
+use gyre_protocol::control::{RebuildGoal, RebuildStage};
+use gyre_protocol::{DiskUsage, Instant, NodeId, WriteClass};
+
+use super::LogService;
+
+impl LogService {
+    pub(super) fn record_disk_state(&mut self, node: NodeId, shortage: Option<DiskShortage>) {
+        let full_nodes = &mut self.partitions.environment_mut().full_nodes;
+        full_nodes.retain(|&(full_node, _)| full_node != node.0);
+        full_nodes.extend(shortage.map(|shortage| (node.0, shortage)));
+    }
+
+    /// Measures the disk, and updates the budget, the limits that follow from it and the report.
+    pub(super) fn update_disk_space(&mut self, now: Instant) -> io::Result<()> {
+        let space = self.context.file_system.get_disk_space()?;
+        let budget = &self.context.disk_budget;
+        // An archive frees space without a snapshot.
+        let bytes_per_replica = match self.context.archive {
+            Some(_) => 0,
+            None => self.snapshot_bytes / self.view.partitions.len() as u64,
+        };
+        let replica_count = self.partitions.groups().iterate_groups().count() as u64;
+        let snapshot_bytes = bytes_per_replica * replica_count;
+        budget.record_snapshot(now, snapshot_bytes);
+
+        let (health, available_bytes) = (&mut self.health, space.available_bytes);
+        let usable_bytes = available_bytes.saturating_sub(budget.get_reserve(WriteClass::Input));
+        health.disk.snapshot_reserve_bytes.set(snapshot_bytes);
+        health.record_free_space(available_bytes);
+        (health.disk).record_space(now, usable_bytes, space.total_bytes);
+        let replica_bytes = self.partitions.groups_mut().measure_replicas();
+        let usage = DiskUsage::new(available_bytes, budget, bytes_per_replica, replica_bytes);
+        health.disk_usage = Some(usage);
+
+        self.disk_shortage = self.find_disk_shortage(available_bytes, snapshot_bytes);
+        self.record_disk_state(self.context.node_id, self.disk_shortage);
+        self.limit_learners();
+        Ok(())
+    }
+
+    /// Classifies the disk so that `snapshot_bytes` remain for the pruner's next snapshot after those
+    /// that are being written.
+    fn find_disk_shortage(
+        &self,
+        available_bytes: u64,
+        snapshot_bytes: u64,
+    ) -> Option<DiskShortage> {
+        let budget = &self.context.disk_budget;
+        if available_bytes < budget.get_reserve(WriteClass::SnapshotPart) {
+            return Some(DiskShortage::AllBatches);
+        }
+        let input_reserve_bytes = budget.get_reserve(WriteClass::Input);
+        let last_part_epoch = self.view.input_snapshot.map(|it| it.last_part_epoch);
+        let mut reserve_bytes = input_reserve_bytes;
+        for rebuild in self.view.rebuilds.values().filter(|_| snapshot_bytes > 0) {
+            let RebuildGoal::WriteSnapshot {
+                next_epoch,
+                is_for_rollout,
+            } = rebuild.goal
+            else {
+                continue;
+            };
+            if is_for_rollout {
+                // It frees no input. If its parts are refused, the candidate replays the log instead.
+                if rebuild.stage == RebuildStage::Running && available_bytes < input_reserve_bytes {
+                    return Some(DiskShortage::AllBatches);
+                }
+            } else if rebuild.is_pending() && Some(next_epoch) <= last_part_epoch {
+                // It leaves its predecessor in the log, so it may free less than its own size.
+                reserve_bytes = input_reserve_bytes.saturating_add(snapshot_bytes);
+            }
+        }
+        (available_bytes < reserve_bytes).then_some(DiskShortage::Events)
+    }
+
+    /// Sets the free space that the copy of each partition to this node must leave.
+    fn limit_learners(&mut self) {
+        let full_nodes = self.partitions.environment_mut().full_nodes.clone();
+        let is_full = |node: &&NodeId| full_nodes.iter().any(|&(full_node, _)| full_node == node.0);
+        let partitions = self.view.hosted_partitions(self.context.node_id);
+        let reserves = partitions.map(|partition| {
+            let replicas = &self.view.partitions[partition].replicas;
+            let full_count = replicas.iter().filter(is_full).count();
+            let class = match self.disk_shortage.is_some() && full_count > 1 {
+                true => WriteClass::UrgentCopy,
+                false => WriteClass::Copy,
+            };
+            (partition, self.context.disk_budget.get_reserve(class))
+        });
+        (self.partitions.groups_mut()).set_learner_reserves(reserves.collect());
+    }
+}

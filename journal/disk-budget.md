@@ -1,0 +1,49 @@
+# One disk budget per node
+
+## Problem
+
+Seven writers each stopped at a multiple of `min_free_disk_bytes` of their own, and learners at none. Only input knew of the snapshot, nobody of the checkpoints' peak, and the controller knew no replica's size.
+[One crash or restart](bugs/cluster-fills-its-own-disks.md) therefore filled disks to the last byte.
+
+## The order
+
+`WriteClass` lists the writers by priority, and `DiskBudget` gives each the free bytes that it must leave. M is `min_free_disk_bytes`, G the distance of the checkpoints from their peak of the last
+5 to 10 minutes, S the node's share of the next snapshot, and W the peak of one worker's checkpoints, which bounds a merge.
+
+| Class | Leaves |
+|---|---|
+| Seals, summaries, acknowledged input | Nothing |
+| Checkpoints, and their merges | M/4, and M/2 |
+| Snapshot parts | M/2 + G |
+| Memory overflow, and batches of a paused worker | M + G |
+| A copy whose node and partition both refuse input already | 3M/4 + G + S |
+| A snapshot's temporary files | M + G + S |
+| Input | M + G + S + W |
+| Other copies | 5M/4 + G + S + W |
+| Other spilled batches | 2M + G + S + W |
+
+- **The overflow may take the snapshot's space.** No snapshot is committed while a worker is paused, so keeping the space would help nobody.
+- **Reserving a second set of checkpoints** would be safe against any growth, but costs 7 GB of the 24 in the full-size run. W costs a quarter of that there.
+- **The leader marks an append as a learner's.** My first version let the receiver judge by its own membership. A learner that had been promoted at the reserve would then have dropped the entry that tells it so, and stayed behind as a voter.
+  A returning voter is never limited, because a quorum may need it.
+- **A former log is deleted segment by segment,** as the new replica passes it. Deleting it when the disk gets short would race with the copy, and deleting it at once would remove what may be the last intact copy.
+
+## Placement
+
+Each node reports its free bytes, reserves and replica sizes in one message, so a copy's progress and the space that it has taken agree. `DiskSpace` subtracts what the view has ordered and has not arrived, checkpoints included.
+
+- A disk is *filling* once its replicas take more than is left. One replica at a time then moves to a node that would last 25% longer with it. Optional moves never make a disk filling, so nothing moves back.
+- Balancing always would spread the log better, but moves data on clusters whose disks are nearly empty, and leaves no spare idle.
+- Pressure must last five failure timeouts, since spilled batches come and go.
+
+## Planning
+
+`gyre init` adds the log's peak from [sorted-snapshots.md](sorted-snapshots.md), the temporary files and the checkpoints, for the host with the most replicas after a loss in its zone.
+The checkpoints' 13 bytes per edge and 50 per event of the window are fitted to one observation, 7 GB on each of 15 machines, so the estimate is rough. It assumes that a snapshot keeps up with the input.
+
+## What remains
+
+- Nodes that share a disk do not add up their reserves, and the initial load has none for its snapshot.
+- The whole reserve for a snapshot stays free while its parts are written.
+- The warning before a loss counts replicas, but not the lost node's checkpoints.
+- None of this has run at full size.
