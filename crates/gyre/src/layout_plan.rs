@@ -34,16 +34,16 @@ pub const MAX_DEDICATED_WORKERS_PER_NODE: usize = 2;
 pub struct SizingOptions {
     /// The number of edges to plan the worker groups for, such as 2B [default: the most that fit]
     #[arg(long, value_name = "COUNT", value_parser = parse_count)]
-    expected_edges: Option<u64>,
+    pub expected_edges: Option<u64>,
     /// The events per second to plan them for [default: 750 per million edges]
     #[arg(long, value_name = "RATE", value_parser = parse_count)]
-    expected_rate: Option<u64>,
+    pub expected_rate: Option<u64>,
     /// The memory of each host [default: this machine's memory per core, for each worker]
     #[arg(long, value_name = "GIB")]
     host_memory: Option<NonZero<u16>>,
     /// The free disk space of each host [default: enough]
     #[arg(long, value_name = "GB")]
-    host_disk: Option<NonZero<u32>>,
+    pub host_disk: Option<NonZero<u32>>,
     /// The megabytes per second that each host can send [default: enough]
     #[arg(long, value_name = "MB/S")]
     host_network: Option<NonZero<u32>>,

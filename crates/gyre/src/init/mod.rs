@@ -1,10 +1,12 @@
 //! `gyre init`.
 
 mod disk;
+mod retention;
 mod sizing;
 
 use std::num::NonZero;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use gyre_dataflow::{Grid, Job};
@@ -14,6 +16,7 @@ use gyre_protocol::control::build_initial_view;
 use gyre_protocol::{ClusterConfig, NodeDescriptor, NodeId, interleave_zones};
 use gyre_tools::{print_diagnostic, print_outcome, read_text};
 
+use self::retention::{ExpectedLoad, RetentionPlan};
 use self::sizing::{choose_compute_node_count, find_cheaper_node_count};
 use crate::backup::Backup;
 use crate::bundle::{BootstrapConfig, Bundle};
@@ -179,6 +182,35 @@ impl InitCommand {
             }
         }
         (self.partitions).configure_cluster(cluster, planner.estimate_event_rate())?;
+        let event_bytes = disk::estimate_event_bytes(application.event_format());
+        let disk_gigabytes = self.sizing.host_disk.map(NonZero::get);
+        let max_age = job.settings().retention.max_age;
+        let events_per_second = (self.sizing.expected_edges.or(self.sizing.expected_rate))
+            .map_or(0, |_| planner.estimate_event_rate());
+        // Without snapshots, no retention frees input.
+        let rule = job
+            .get_snapshot_rule()
+            .filter(|rule| rule.window_epochs < u64::MAX);
+        let mut disk_description = String::new();
+        if let Some(rule) = rule.filter(|_| events_per_second > 0) {
+            let interval_millis = job.settings().epochs.interval_ms;
+            let load = ExpectedLoad {
+                edge_count: self.sizing.expected_edges.unwrap_or(0),
+                events_per_second,
+                event_bytes,
+                window: Duration::from_millis(rule.window_epochs.saturating_mul(interval_millis)),
+            };
+            disk_description =
+                RetentionPlan::new(cluster, load).check_max_age(max_age, disk_gigabytes)?;
+            disk_description += if disk_description.is_empty() {
+                ""
+            } else {
+                "\n"
+            };
+        }
+        if max_age.is_none() || disk_description.is_empty() {
+            disk_description += &disk::describe_disk_lifetime(cluster, event_bytes, disk_gigabytes);
+        }
         let (worker_count, active_count) =
             (cluster.worker_count(), node_count - cluster.count_spares());
         let layout = describe_layout(cluster);
@@ -216,10 +248,7 @@ impl InitCommand {
         if let Some(description) = plan_description {
             print_outcome(format_args!("{description}\n"))?;
         }
-        print_outcome(disk::describe_disk_lifetime(
-            &bootstrap_config.cluster,
-            application.event_format(),
-        ))?;
+        print_outcome(disk_description)?;
         print_outcome(format_args!(
             "Copy it to each host, and run there:\n  {} node --bundle {output} --data-dir DIR\n",
             get_program_name()

@@ -438,3 +438,19 @@ fn upgrade_on_a_full_disk_continues_once_space_is_free() {
     // The disk is unmounted before the cluster deletes its mount point.
     drop(disk);
 }
+
+#[test]
+fn init_refuses_a_retention_that_does_not_fit() {
+    let directory = tempfile::tempdir().unwrap();
+    let hosts = (0..15).map(|index| format!("127.0.0.{} zone=z{}\n", index + 1, index % 3));
+    fs::write(directory.path().join("hosts"), String::from_iter(hosts)).unwrap();
+    let run_init = |max_age: &str| {
+        let job = format!("retention.max_age = \"{max_age}\"");
+        fs::write(directory.path().join("job.toml"), job).unwrap();
+        let arguments = "init --hosts hosts --job job.toml --expected-edges 2B --workers-per-node 4 --host-memory 16 --host-disk 100";
+        run_gyre(directory.path(), arguments)
+    };
+    let error = run_init("30d").unwrap_err();
+    let (_, rest) = error.split_once("that fits in 100 GB is ").expect(&error);
+    run_init(rest.split_once('.').unwrap().0).unwrap();
+}
