@@ -319,7 +319,7 @@ mod tests {
     #[test]
     fn short_segment_does_not_keep_released_batches_for_long() {
         let disk = SimulatedFileSystem::new(0);
-        let spill_files = SpillFiles::open(Arc::new(disk.clone()), 0, Default::default()).unwrap();
+        let spill_files = SpillFiles::open_without_reserve(Arc::new(disk.clone()));
         let mut log = BatchLog::new(spill_files, 0);
         for epoch in 0..600 {
             log.insert(1, RoundPosition::start_of(epoch), 0, vec![1].into());

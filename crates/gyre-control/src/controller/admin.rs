@@ -1,11 +1,32 @@
 //! Turns an operator's command into the next view.
 
-use gyre_protocol::NodeId;
 use gyre_protocol::control::{AdminCommand, ClusterView, ControlError, NodeInfo, NodeState};
+use gyre_protocol::{NodeId, WriteClass};
 
 use super::{Controller, LeaderState};
 
 impl Controller {
+    /// Fails if a disk has no space for a second set of its checkpoints. The former set stays until the
+    /// new one is committed, so a full disk would stop the epochs for good.
+    fn check_full_checkpoint_space(&self, state: &LeaderState<'_>) -> Result<(), ControlError> {
+        for report in self.observations.list_reports(state.now) {
+            let checkpoints = report.checkpoints.iter().flatten();
+            let stored_bytes: u64 = checkpoints.map(|stored| stored.byte_count).sum();
+            let required_bytes =
+                stored_bytes.saturating_add(WriteClass::Overflow.get_min_reserve(&self.settings));
+            if let Some(usage) = &report.disk_usage
+                && stored_bytes > 0
+                && usage.available_bytes < required_bytes
+            {
+                return Err(ControlError::Postponed(format!(
+                    "the disk of node {} has {} free bytes, and full checkpoints need {required_bytes}; prune, or free space on it",
+                    report.node, usage.available_bytes
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the view after `command`, and the node that it concerns.
     pub fn plan_command(
         &self,
@@ -98,6 +119,11 @@ impl Controller {
             }
             AdminCommand::Erasure(ref command) => {
                 view.apply_erasure_command(command);
+                if view.deployments.full_checkpoint_epoch
+                    > state.view.deployments.full_checkpoint_epoch
+                {
+                    self.check_full_checkpoint_space(state)?;
+                }
                 None
             }
             AdminCommand::Rebuild { goal, after_number } => {

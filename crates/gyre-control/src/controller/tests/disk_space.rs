@@ -1,7 +1,7 @@
 //! Log replicas that take a large part of the disks.
 
 use gyre_protocol::NodeId;
-use gyre_protocol::control::{AdminCommand, Redundancy};
+use gyre_protocol::control::{AdminCommand, ErasureCommand, Redundancy};
 
 use super::model::Model;
 
@@ -105,4 +105,17 @@ fn copy_that_runs_out_of_space_is_cancelled() {
     model.short_disk_nodes.insert(learner);
     model.run_for_seconds(60);
     assert_eq!(count_replicas(&model), [3, 3, 3, 0]);
+}
+
+#[test]
+fn full_checkpoints_wait_until_they_fit_beside_the_former_ones() {
+    let mut model = start_model(3, 0);
+    let command = AdminCommand::Erasure(ErasureCommand::RequestFullCheckpoints(1000));
+    set_capacities(&mut model, [1], 3);
+    for (checkpoint_bytes, is_requested) in [(REPLICA_BYTES / 2, false), (1 << 30, true)] {
+        model.checkpoint_bytes = checkpoint_bytes;
+        model.run_for_seconds(10);
+        let result = model.administer(command.clone());
+        assert_eq!(result.is_ok(), is_requested, "{result:?}");
+    }
 }
