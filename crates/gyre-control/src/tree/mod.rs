@@ -82,6 +82,12 @@ impl<'a> Tree<'a> {
         })
     }
 
+    /// Iterates over the members that have others below them.
+    pub fn iterate_inner_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let inner_count = self.members.len().saturating_sub(1) / FAN_OUT;
+        self.members[..inner_count].iter().map(|member| member.1)
+    }
+
     /// Returns the live nodes that attach to the leader.
     pub fn list_top_nodes(&self) -> impl Iterator<Item = NodeId> {
         (self.view.nodes.keys().copied())

@@ -9,6 +9,7 @@ use std::time::Duration;
 use gyre_protocol::NodeId;
 
 use crate::controller::draft::Draft;
+use crate::tree::Tree;
 
 /// How many times as long as a candidate a node must take to be replaced.
 const MIN_TIME_RATIO: f32 = 1.1;
@@ -18,7 +19,9 @@ pub(crate) fn choose_compute_nodes(draft: &mut Draft) {
     if !draft.may_choose_compute_nodes() || !is_awaiting_first_seal(draft) {
         return;
     }
-    let idle_nodes = draft.iterate_idle_nodes().collect();
+    // A spare with a worker stops relaying, and its children would all attach to its parent.
+    let relays = Tree::new(&draft.view).iterate_inner_nodes().collect();
+    let idle_nodes = &BTreeSet::from_iter(draft.iterate_idle_nodes()) - &relays;
     swap_slow_nodes(draft, &list_hosts(draft, |_| true), &idle_nodes);
 
     // Worker 0 assembles the summaries, and the groups after the base run the long loops.

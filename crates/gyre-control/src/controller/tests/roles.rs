@@ -112,6 +112,29 @@ fn fastest_machines_get_the_workers_before_epoch_0() {
 }
 
 #[test]
+fn fast_machine_that_relays_for_others_gets_no_worker() {
+    let mut model = Model::new(6, 54, 6, gyre_protocol::Settings::default());
+    model.awaits_load = true;
+    let [relay, leaf] = [12, 58].map(NodeId);
+    let measure = |&node| {
+        (
+            node,
+            Duration::from_millis(if node == relay || node == leaf {
+                10
+            } else {
+                20
+            }),
+        )
+    };
+    model.reference_times = model.view.nodes.keys().map(measure).collect();
+    model.run_for_seconds(5);
+    assert_eq!(
+        [relay, leaf].map(|node| model.count_primaries(node)),
+        [0, 1]
+    );
+}
+
+#[test]
 fn somewhat_slower_machine_keeps_its_worker() {
     let mut model = create_measured_model(|_| 20);
     model.awaits_load = false;
