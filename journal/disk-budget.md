@@ -28,6 +28,8 @@ Seven writers each stopped at a multiple of `min_free_disk_bytes` of their own, 
   A returning voter is never limited, because a quorum may need it.
 - **A former log is deleted segment by segment,** as the new replica passes it. Deleting it when the disk gets short would race with the copy, and deleting it at once would remove what may be the last intact copy.
 
+- **An erasure's full checkpoints** need a second set, so the controller postpones them until every disk has that much, and M.
+
 ## Placement
 
 Each node reports its free bytes, reserves and replica sizes in one message, so a copy's progress and the space that it has taken agree. `DiskSpace` subtracts what the view has ordered and has not arrived, checkpoints included.
