@@ -201,7 +201,8 @@ impl ReplicaPlanner<'_> {
         });
         // A group shrinks only on an operator's word, since the member may otherwise return.
         if joining.is_none()
-            && leaving.is_none_or(|node| draft.get_state(node) != NodeState::Removed)
+            && (replicas.len() == 1
+                || leaving.is_none_or(|node| draft.get_state(node) != NodeState::Removed))
         {
             return None;
         }
