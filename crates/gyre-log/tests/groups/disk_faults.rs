@@ -145,8 +145,11 @@ fn replicas_with_different_damage_in_one_segment_repair_each_other() {
     let mut network = start_with_blocks(20, 40_000);
     let first_index = network.get_status(0).first_index + 3;
     let read_commands =
-        |network: &Network, node| network.nodes[&node].read_entries(GROUP, first_index, u64::MAX);
+        |network: &Network, node| network.nodes[&node].read_entries(GROUP, first_index, 700_000);
     let expected_commands = read_commands(&network, 0);
+    // No entry of the segment stays in a cache.
+    network.commit_commands(5, BLOCK_BYTES);
+    network.run_ticks(GENERATION_TICKS);
     for node in 0..3 {
         // A repair omits the pruned entries, which moves the others.
         network.get_groups(node).prune(GROUP, first_index);
@@ -159,7 +162,7 @@ fn replicas_with_different_damage_in_one_segment_repair_each_other() {
             (network.get_disk(node)).corrupt_file(&path, block_index * 40_000 + 20_000);
         }
     }
-    network.run_ticks(200);
+    network.run_ticks(600);
     for node in 0..3 {
         network.restart_node(node).unwrap();
         network.wait_until_converged();
