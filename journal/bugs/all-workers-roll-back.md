@@ -26,4 +26,7 @@ reached it, so a move could not end if the restore and the replay took longer th
 
 **Tests.** `loss_of_both_copies_rolls_no_other_worker_back` in the simulator, the controller's `tests/removals.rs`, and `checkpoint_schedule_of_release_0_4_is_ignored`.
 
+**Runs.** 700 new seeds passed the strict check. Three of the scripts waited for skipped checkpoints, and pass with a pause in place of that wait. With epochs throttled to about 5 s on an overloaded machine,
+the committed checkpoint was up to 18, 26 and 17 s of input behind in three runs, and epochs completed 8, 10 and 4 s after a restart of all nodes. The second run exceeds the script's limit of 26 s; it was six epochs behind.
+
 **Cost.** That of the [checkpoints](../end-of-checkpoint-skipping.md#cost). Senders retain the batches of a lagging copy during its successor's transfer, and a third instance runs until it has overtaken that copy.

@@ -14,4 +14,6 @@ the cluster has fewer regular members than the deployment has started with.
 
 **Tests.** `spare_gives_all_workers_back_to_the_node_that_it_has_replaced` and `spare_that_replaces_a_removed_member_becomes_a_regular_one`.
 
+**Open.** Two nodes that share their workers can start with some primaries each, and keep them while they are under 20% busy. The script failed once in two runs for that, with the spare free.
+
 **Cost.** One more move per returning node. If the metadata leader changes during the moves, the last worker stays on the spare. A node with one worker does not get it back.

@@ -11,4 +11,6 @@ processor time of the busiest are blamed. A single lagging copy is blamed as bef
 
 **Tests.** `receiver_that_lags_while_it_is_idle_substitutes_its_senders` and `lagging_copy_that_only_waits_is_not_blamed`.
 
+The script did not confirm the fix: in two runs on an overloaded machine, no copy fell behind.
+
 **Cost.** Primaries send their batches twice to each such copy, until its preferred senders keep pace. The effect on freshness was not measured.
