@@ -62,6 +62,20 @@ The first version reported a loss for every rule, even without a bad disk. It le
 - Earlier releases waited for no witness. Their views imply witnesses, which have a move if they were connected at any time since. Beside an empty disk, all of those must answer.
 - W stays three while nodes are down. With zones of 2, 2 and 1, a down node and then a lost zone block the move until a witness returns or is removed.
 
+## A second attempt for three nodes
+
+This time the fix was allowed to cost availability. No rule was kept.
+
+| Rule | Outcome |
+|---|---|
+| Three confirmations for every change, in a cluster of three too | Built. The move of the expected failure no longer happens, and neither does that of `old_disk_waits_for_a_successor_that_it_does_not_know_of`. The other 36 tests of moves, witnesses and formation pass. |
+| Wait for an operator at each restart of a majority | Not built. It ends unattended restarts after a power failure, and the operator cannot recognize an old image either. |
+| Acknowledge nothing while one of three replicas is down | Not built. It is the only safe rule, and gives up the tolerance of one fault. |
+
+The first rule saves nothing. Without the move, the same two disks are the only ones that hold the later epochs, and their images lose them just the same:
+`two_old_disks_beside_a_lagging_replica_keep_a_complete_epoch_without_a_move` is an expected failure with either rule. The three reachable disks then equal those after a power failure at the time of the images.
+So the move is not the cause. All three replicas are faulty, and refusing the move only keeps the cluster longer on two of them.
+
 ## Checks
 
 Release 0.3.0 moved a group of five real processes, and then only the former replicas started, two of them on images from before the move. With 0.3.0 they had a quorum after 15 s. With the witnesses they had none,

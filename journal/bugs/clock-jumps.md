@@ -8,12 +8,15 @@ An independent model tester found the first three with a preloaded library that 
 | A jump of both clocks of the leader moved `sealed_at` by 30 days, for good | The holdover added an old offset to the new monotonic time | A gap of over 5 s between two polls discards the readings and the holdover, so the leader waits for a peer |
 | A backward jump of the monotonic clock stopped checkpoints for its length | Every deadline was late, and the node still answered pings | The watchdog restarts the process. An offset in `SystemClock` would have missed Tokio's timers. |
 | A jump of only the monotonic clock dated an incomplete epoch 30 days early, as confirmed | The new offset was applied to an instant from before the jump | Such an epoch gets the time of the gap's end |
-| Simulator seed 104550168 pruned an epoch 3 s after its seal's commit, with a `max_age` of 15 s | The age counted from before a sync of 13 s. The check was right. | The running time is read when the summary is proposed |
+| Simulator seed 104550168 pruned an epoch 3 s after its seal's commit, with a `max_age` of 15 s | The age counted from before a sync of 13 s. The check was right. | The running time is read when the summary is proposed. The seed passes, but its schedule has changed too. |
 
 Tests: `service/tests/clocks.rs`, `node_restarts_after_its_monotonic_clock_has_gone_back`, and the simulator's `clock_faults.rs` with the planted bugs `TrustMonotonicClock` and
 `TrustWallClockStep`. The simulator has no backward jump, because that is a restart.
 
-Cost: about 4 bytes per summary, and an outage no longer counts toward `max_age`.
+The simulator first jumped a random machine, and none of 200 seeds found the planted bug: the next reading arrives a millisecond later. With the leader as the target, and one peer's replies blocked, seed 16 finds it.
+With the fix, 120 new sequential seeds passed.
+
+Cost: a few bytes per summary, and an outage no longer counts toward `max_age`.
 
 **Open:** if most clocks are ahead at a start or for over 15 minutes, or both clocks of a sole member jump, `sealed_at` follows them and stays there. Nothing is pruned early, and pruning continues
 after the correction. `sealed_at_recovers_from_a_start_with_all_clocks_ahead` is an expected failure.

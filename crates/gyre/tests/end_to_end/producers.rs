@@ -222,20 +222,21 @@ fn second_writer_with_equal_events_gets_a_conflict() {
     }
 }
 
-/// The deletion's edges are charged over half of the memory budget until its epoch is complete.
+/// The batch exceeds its partition's share of the memory budget, and holds that until its epoch is complete.
 #[test]
-fn retry_of_a_saved_deletion_gets_its_receipt_before_any_admission_check() {
-    let edges = String::from_iter((1..=400_000).map(|source| format!("{source} 0\n")));
-    let files = [("job.toml", MANUAL_SEAL_JOB), ("edges", &edges)];
-    let options = "--job job.toml --edges edges --set memory_limit_bytes=400000000";
-    let cluster = Cluster::start_with_files(3, &files, options);
+fn retry_of_a_saved_batch_gets_its_receipt_before_any_admission_check() {
+    let options = "--job job.toml --set memory_limit_bytes=256000000";
+    let cluster = Cluster::start_with_files(3, &[("job.toml", MANUAL_SEAL_JOB)], options);
     let (api, path) = (cluster.get_api(0), "/v1/events?producer=a&sequence=0");
-    let deletion = json!({"type": "delete_account", "source": 0});
-    let receipt = api.send_events(path, [&deletion]);
-    for _ in 0..10 {
-        let reply = wait_for("a leader", || {
-            Some(api.post(path, &deletion.to_string())).filter(|reply| reply.status != 503)
+    let body = "{\"type\":\"follow\",\"source\":1,\"target\":2}\n".repeat(300_000);
+    let post_batch = |transient_statuses: &[u16]| {
+        let reply = wait_for("a reply", || {
+            Some(api.post(path, &body)).filter(|reply| !transient_statuses.contains(&reply.status))
         });
-        assert_eq!(reply.expect_json(), receipt);
+        reply.expect_json()
+    };
+    let receipt = post_batch(&[429, 503]);
+    for _ in 0..4 {
+        assert_eq!(post_batch(&[503]), receipt);
     }
 }
