@@ -34,12 +34,16 @@ further epochs with a short window, and 300 with the default.
 
 Deleted: the check of capacity, the five aborts, the numbered attempts, and the replacement of an automatic deployment by an operator's. A deployment that 0.4.0 has started continues as an ordinary one.
 
+With 9 million edges on three nodes whose limit was three times their use, and about 3,400 events/s, the fullest node rose from 33% to 41% for the snapshot and 42% for the checkpoints.
+The erasure took 44 s, most of it waiting for epochs, and no batch was refused. That is one run of a test build on an overloaded machine.
+
 ## Tests
 
 - `gyre-social/tests/job/erasure.rs` searches every table of a full checkpoint at exactly that distance, for hubs and leaves, the smallest and the largest id, with and without later input and restores.
 - `gyre-simulator/src/pruners/erasure_tests.rs` runs the server's plan and target against the Control, Log and Store services, with crashes, power losses, spilled batches and the loss of all checkpoints.
   It searches the synced contents of all disks at the moment when the success is recorded.
 - The end-to-end tests seal continuously again.
+- Two clusters of 0.4.0 were killed during and just after their automatic deployment. Both finished the erasure after the upgrade. That is not a test of the project.
 
 ## Not solved
 

@@ -35,7 +35,7 @@ async fn commit_snapshot(handle: &WorldHandle) -> Result<(), Violation> {
     .await
 }
 
-fn restart_without_checkpoints(handle: &WorldHandle) {
+pub(crate) fn restart_without_checkpoints(handle: &WorldHandle) {
     for machine in 0..NODE_COUNT {
         let mut world = handle.world();
         world.stop_process(machine, Shutdown::PowerLoss);

@@ -12,7 +12,7 @@ use crate::checker::compare_values;
 use crate::handle::WorldHandle;
 use crate::scenario::choose;
 use crate::workload::get_account_id;
-use crate::writers::{PreparedBatch, append_until_saved};
+use crate::writers::save_request;
 
 const CONDITIONS: [&str; 4] = [
     "1 = 1",
@@ -44,17 +44,7 @@ pub async fn run_view_writer(handle: &WorldHandle) -> Result<Infallible, Violati
             payload: catalog.encode_payload().into(),
             ..AppendRequest::default()
         };
-        let id = (handle.world().checker.input).add_batch(request.payload.clone(), None);
-        let marker = String::new();
-        append_until_saved(
-            handle,
-            &PreparedBatch {
-                id,
-                marker,
-                request,
-            },
-        )
-        .await?;
+        save_request(handle, request).await?;
         handle.sleep_millis(0..2000 * catalog.version).await;
     }
 }

@@ -204,6 +204,21 @@ pub fn prepare_padded_batch(
     }
 }
 
+/// Tells the checker about the batch of `request`, and repeats that until it is saved.
+pub async fn save_request(handle: &WorldHandle, request: AppendRequest) -> Result<(), Violation> {
+    let id = (handle.world().checker.input).add_batch(request.payload.clone(), None);
+    let marker = String::new();
+    append_until_saved(
+        handle,
+        &PreparedBatch {
+            id,
+            marker,
+            request,
+        },
+    )
+    .await
+}
+
 pub async fn append_until_saved(
     handle: &WorldHandle,
     batch: &PreparedBatch,

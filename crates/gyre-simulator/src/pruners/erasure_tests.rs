@@ -1,10 +1,7 @@
 //! The erasure of a deleted account under faults, with a search of the disks at the moment of its success.
 
-use std::path::Path;
-
 use gyre_control::pruner::{ErasureStep, ErasureTarget, plan_erasure};
 use gyre_dataflow::testing::list_id_patterns;
-use gyre_fs::FileSystem;
 use gyre_model::{AccountId, BatchWriter, Event};
 use gyre_node::find_worker_file_before;
 use gyre_protocol::control::ErasureCommand;
@@ -14,16 +11,19 @@ use super::tests::run_adjusted_script;
 use super::*;
 use crate::faults::{Fault, run_fault};
 use crate::operator::{report_stall, wait_for_health};
+use crate::recomputations::restart_without_checkpoints;
 use crate::scenario::choose;
 use crate::workload::get_account_id;
 use crate::world::Shutdown;
-use crate::writers::{PreparedBatch, append_until_saved};
+use crate::writers::save_request;
 
 const ACCOUNT: AccountId = 0x9e37_79b9_7f4a_7c15;
 const TOPIC: &str = "Zq7-deleted-Kx93";
 const ERASURE_TIMEOUT: Duration = Duration::from_secs(600);
 
-const FAULTS: [Fault; 6] = [
+const FAULTS: [Fault; 8] = [
+    Fault::DrainAndJoin,
+    Fault::SlowDisk,
     Fault::Restart(Shutdown::Crash),
     Fault::Restart(Shutdown::TornPowerLoss),
     Fault::PowerLossDuringWrite,
@@ -50,17 +50,7 @@ async fn append_events(
         payload: writer.finish().into(),
         ..AppendRequest::default()
     };
-    let id = (handle.world().checker.input).add_batch(request.payload.clone(), None);
-    let marker = String::new();
-    append_until_saved(
-        handle,
-        &PreparedBatch {
-            id,
-            marker,
-            request,
-        },
-    )
-    .await?;
+    save_request(handle, request).await?;
     Ok(handle.world().checker.input.last_receipt_epoch().unwrap())
 }
 
@@ -147,15 +137,8 @@ async fn inject_faults(
     epoch: Epoch,
     loses_checkpoints: bool,
 ) -> Result<(), Violation> {
-    let machine_count = handle.world().machines.len();
-    for machine in (0..machine_count).filter(|_| loses_checkpoints) {
-        let mut world = handle.world();
-        world.stop_process(machine, Shutdown::PowerLoss);
-        (world.machines[machine]
-            .disk
-            .remove_directory(Path::new("checkpoints")))
-        .unwrap();
-        world.start_process(machine);
+    if loses_checkpoints {
+        restart_without_checkpoints(handle);
     }
     for epoch in [0, epoch - 100, epoch + handle.draw_number(0..50), 0] {
         wait_for_epoch(handle, epoch).await?;
@@ -165,6 +148,7 @@ async fn inject_faults(
     wait_for_health(handle).await
 }
 
+/// `GYRE_ERASURE_SEED_COUNT` selects more seeds.
 #[test]
 fn no_disk_holds_an_account_once_its_erasure_is_recorded() {
     let seed_count = std::env::var("GYRE_ERASURE_SEED_COUNT").map_or(4, |it| it.parse().unwrap());

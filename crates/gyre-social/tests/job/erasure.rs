@@ -87,6 +87,11 @@ fn assert_account_is_dropped(seed: u64, account_count: u64, window_epochs: Epoch
     for _ in 0..seed * 29 % EXPIRY_INTERVAL {
         fixture.push_unchecked_epoch(&[]);
     }
+    // The last deletion may also find an account that has lost its edges, or even its index.
+    if seed % 7 >= 5 {
+        fixture.push_unchecked_epoch(&[delete_account(ACCOUNT)]);
+        (0..seed % 7 / 6 * 800).for_each(|_| _ = fixture.push_unchecked_epoch(&[]));
+    }
     fixture.push_epoch(&[post(ACCOUNT, &[TOPIC]), delete_account(ACCOUNT)]);
     for index in 0..HISTORY_EPOCHS.max(window_epochs) + HISTORY_EPOCHS + EXPIRY_INTERVAL {
         let events: &[Event] = &[
