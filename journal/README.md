@@ -86,6 +86,8 @@ Bugs have [their own index](bugs/README.md).
 - [Replacing a leader in half a second](leader-failover.md)
 - [Archiving the log to object storage](archiving.md)
 - [Backups](backups.md)
+- [Spacing the seals in front of a pipeline](seal-pacing.md)
+- [Repairing a segment into a new file](segment-repair.md)
 
 ## Checkpoints and recovery
 
@@ -101,6 +103,8 @@ Bugs have [their own index](bugs/README.md).
 - [Recovery without a checkpoint](recomputation.md)
 - [Slow disks on every node](slow-disks.md)
 - [The handover from a leader with a slow disk](handover-from-a-slow-disk.md)
+- [The end of checkpoint skipping](end-of-checkpoint-skipping.md)
+- [Full checkpoints](full-checkpoints.md)
 
 ## Control plane
 
@@ -116,6 +120,7 @@ Bugs have [their own index](bugs/README.md).
 - [Settings in the metadata group](cluster-settings.md)
 - [The cluster's time](cluster-time.md)
 - [Commands that need a fence](required-fences.md)
+- [A second measure of age](running-time.md)
 
 ## History and deployments
 
@@ -128,6 +133,8 @@ Bugs have [their own index](bugs/README.md).
 - [What a deployment may assume about a job's snapshots](snapshot-declarations.md)
 - [Replacing the job's binary](upgrades.md)
 - [Epochs of a replaced extension](replaced-extensions.md)
+- [Erasing archived records without overwriting](archive-replacements.md)
+- [An erasure without a second state](erasure-without-deployment.md)
 
 ## Memory and limits
 
@@ -135,6 +142,8 @@ Bugs have [their own index](bugs/README.md).
 - [Refusing input near the memory limit](memory-limit.md)
 - [Bounding what accepted input can cost](input-bounds.md)
 - [Readers, descriptors, stuck threads and resource limits](environment-limits.md)
+- [One disk budget per node](disk-budget.md)
+- [Memory beyond the limit comes from the disk](memory-overflow.md)
 
 ## Users' jobs
 
@@ -159,6 +168,7 @@ Bugs have [their own index](bugs/README.md).
 - [Access control and request limits](access-control.md)
 - [Rotating certificates](certificate-rotation.md)
 - [A revocation waits for every member](revocation-confirmation.md)
+- [Every part of an input is loaded, provably no edge, or refused](accounting-for-input.md)
 
 ## Kafka
 
@@ -167,6 +177,7 @@ Bugs have [their own index](bugs/README.md).
 - [The bridge continues only with proof](kafka-proofs.md)
 - [Partitions that producers know before the bridge does](kafka-hidden-partitions.md)
 - [Metadata requests of a slow topic](kafka-metadata-requests.md)
+- [What proves the order of a Kafka key](kafka-key-proofs.md)
 
 ## Formats and code layout
 

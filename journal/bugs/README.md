@@ -33,6 +33,10 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [After a restore, pruning ignores the running build's snapshots](restore-forgets-accepted-window.md)
 - [A restore into a used data directory did nothing](restore-ignored-in-used-directory.md)
 - [A restored archived object was reported as missing once more](restored-object-is-still-missing.md)
+- [An erasure destroyed archived input, or left the account in the archive](erasure-destroys-archived-input.md)
+- [The archive was no longer pruned, or reported a false loss](marker-fakes-a-copy.md)
+- [An outdated copy of the bucket became the archive](outdated-copy-gets-archive-id.md)
+- [Two more rewrites trusted an unverified read](rewrites-of-unverified-bytes.md)
 
 ## Clients, commands and input files
 
@@ -61,6 +65,8 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [Three kinds of table with spaces loaded wrong edges](tables-with-spaces-misread.md)
 - [`gyre up` waited forever after most nodes had failed to start](up-waits-without-quorum.md)
 - [`verify` reported more than it had checked](verify-overstates-its-check.md)
+- [Files loaded wrong edges with exit status 0](files-load-wrongly.md)
+- [Users' text ran in terminals and spreadsheets, and exports leaked](output-injection.md)
 
 ## Deployments and builds
 
@@ -113,6 +119,16 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [Four slow or nearly full disks that still held the job back](slow-and-short-disks.md)
 - [Summaries filled the disks of the metadata group](summaries-fill-disks.md)
 - [Replayed state answered queries before its comparison](uncompared-state-answers.md)
+- [One fault rolled all workers back](all-workers-roll-back.md)
+- [No checkpoint was committed, and a lost copy never returned](checkpoints-stop.md)
+- [The cluster filled its own disks, and then stopped](cluster-fills-its-own-disks.md)
+- [A relay of the control tree got a worker, and doubled the leader's messages](fast-relay-gets-a-worker.md)
+- [`redundancy` is `full` when it is not](full-redundancy-beside-known-damage.md)
+- [`gyre init` accepted a retention that could not fit](init-accepts-retention-that-cannot-fit.md)
+- [An unreadable sector or a damaged owner file ends every start](small-damage-prevents-start.md)
+- [A spare was never freed, and never became a regular member](spare-is-never-freed.md)
+- [A former generation was resumed from a checkpoint that nobody had compared](uncompared-checkpoint-is-resumed.md)
+- [Slow copies held a healthy one back, and the healthy node was blamed](waiting-copy-is-blamed.md)
 
 ## History, snapshots and pruning
 
@@ -143,6 +159,8 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [Times and ranges selected the wrong epochs](times-select-wrong-epochs.md)
 - [A restart with `--upgrade` deleted the summaries of a window](upgrade-deletes-window-summaries.md)
 - [Input was deleted for a snapshot that did not replace it](wrong-snapshot.md)
+- [An erasure reported success while the account remained, or never ended](erasure-reports-false-success.md)
+- [A restored cluster pruned by a job file that the original had ignored](job-file-shortens-restored-max-age.md)
 
 ## Input and sealing
 
@@ -151,6 +169,9 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [Deleting a producer broke exactly-once](producer-deletion.md)
 - [`seal_epoch` replied before the seal, and a stale timer sealed](seal-epoch.md)
 - [`blocked_on` was empty while a partition had no quorum](stalled-partition-is-not-named.md)
+- [One burst left a backlog that never drained](burst-leaves-lasting-backlog.md)
+- [The loss of a whole partition goes unnoticed in epoch 0](lost-partition-in-epoch-0.md)
+- [A replica serves entries that Raft has discarded](replica-serves-discarded-entries.md)
 
 ## Kafka
 
@@ -168,6 +189,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [An interrupted `--until-end` exited with status 0](kafka-until-end-signal.md)
 - [A later `--until-end` run skipped the deferred merge](kafka-until-end-skips-deferred-merge.md)
 - [The Kafka sink hung after a short broker restart](sink-loses-its-brokers.md)
+- [The Kafka bridge took timestamps and a duration for proof of a key's order](kafka-timestamps-order-keys.md)
 
 ## Membership and the metadata group
 
@@ -200,6 +222,10 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [A misleading explanation, an early clock, and two late or stale replies](unclear-delays-and-early-clock.md)
 - [The `view` file was trusted more than the log](view-file-is-trusted.md)
 - [The loss of a zone looked like a crash loop](zone-loss-looks-like-a-crash-loop.md)
+- [A node was "drained" while a candidate ran on it](candidate-on-drained-node.md)
+- [One clock deleted history, froze `sealed_at`, or stopped checkpoints](clock-jumps.md)
+- [Late or foreign requests undid acknowledged ones](late-and-foreign-requests.md)
+- [An activation founded a second cluster](second-activation.md)
 
 ## Memory and size limits
 
@@ -215,6 +241,11 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [Readers exhausted a node's memory](readers-exhaust-memory.md)
 - [An accepted initial load can exceed the memory](sparse-initial-load.md)
 - [A deployment of two copies waited for epoch 0](two-copies-wait-for-the-initial-load.md)
+- [Accepted input stopped the job for memory](accepted-input-stops-job-for-memory.md)
+- [A batch above the whole memory budget was refused for ever](batch-above-memory-budget-is-never-admitted.md)
+- [Expired history kept input refused](history-never-expires-without-input.md)
+- [A restore needed more memory than the running worker](restore-exceeds-running-worker.md)
+- [A lost copy of a small worker was never replaced](small-worker-makes-nodes-seem-full.md)
 
 ## Reads and monitoring
 
@@ -232,6 +263,10 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [Waiting requests took all connections](waiting-requests-take-all-connections.md)
 - [The latest epoch was unreadable after many seals without a quorum](workers-outrun-announcements.md)
 - [Provisional results named complete epochs and removed seeds](wrong-provisional-results.md)
+- [A cut-off node trusted its view](cut-off-node-trusts-its-view.md)
+- [Provisional values were impossible](impossible-provisional-values.md)
+- [Readers got another rule, table or range](readers-get-another-rule-or-range.md)
+- [Readers continued in another history](readers-of-another-history.md)
 
 ## Tests
 
