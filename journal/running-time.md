@@ -24,7 +24,7 @@ An epoch whose `sealed_at` is in the future expires by the running time alone. T
 |---|---|
 | Let it decrease after an unconfirmed value | Breaks a promise, and the search by time |
 | Delay a step of the median | A leader whose machine was frozen would see its peers step, and one faulty clock would date epochs early |
-| **Each replica delays a forward step of its own wall clock,** for the step's length and at most 15 minutes, unless a peer shows the same time | Chosen |
+| **Each replica delays a forward step of its own wall clock,** for the step's length and at most 15 minutes, unless the peers show the same time | Chosen |
 | Also delay a step between two processes | It equals an outage. Every morning's start would date epochs in the previous evening. |
 
 A suspended machine would look like a step, so the monotonic clock is now `CLOCK_BOOTTIME`. A virtual machine whose host was suspended still does: alone, it dates epochs early for up to 15 minutes.

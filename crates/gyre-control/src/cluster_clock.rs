@@ -5,7 +5,7 @@
 //!
 //! `sealed_at` never decreases, so a time that is too late outlasts its cause. No single clock may
 //! therefore advance the time by a jump: a gap in the monotonic clock discards the readings, and a
-//! forward step of the wall clock counts only once it has lasted, or a peer has confirmed it.
+//! forward step of the wall clock counts only once it has lasted, or the peers have confirmed it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -52,9 +52,12 @@ pub(super) struct ClusterClock {
     /// The last confirmed offset, on which the time continues while no two clocks agree.
     holdover_offset: Option<Offset>,
     is_local_clock_wrong: bool,
-    /// The highest accepted offset of the local wall clock.
-    max_local_offset: Option<Offset>,
-    /// Since when the local wall clock has been ahead of `max_local_offset`.
+    /// The last accepted offset of the local wall clock. A backward step is accepted at once.
+    accepted_offset: Option<Offset>,
+    /// The highest recently confirmed offset, and when it was last confirmed. A return to it is the
+    /// correction of a backward step, and needs no delay.
+    max_confirmed_offset: Option<(Offset, Instant)>,
+    /// Since when the local wall clock has been ahead of `get_max_trusted_offset`.
     stepped_at: Option<Instant>,
     /// The end of the last gap in the monotonic clock. The offsets do not apply to earlier instants.
     continuous_since: Instant,
@@ -68,6 +71,7 @@ impl ClusterClock {
             return;
         }
         self.samples.clear();
+        self.max_confirmed_offset = None;
         (self.holdover_offset, self.stepped_at, self.continuous_since) = (None, None, now);
     }
 
@@ -92,22 +96,38 @@ impl ClusterClock {
             }
         }
         let wall_offset = read_wall_offset(context);
-        self.accept_wall_offset(now, wall_offset);
+        self.accept_wall_offset(now, context, view, wall_offset);
         self.update_holdover(now, context, view, wall_offset);
     }
 
-    /// Raises `max_local_offset` to `wall_offset`, unless that is a recent step that no peer confirms.
-    fn accept_wall_offset(&mut self, now: Instant, wall_offset: Offset) {
-        let step_micros = wall_offset - self.max_local_offset.unwrap_or(wall_offset);
-        let is_confirmed = (self.samples.values())
-            .any(|sample| (wall_offset - sample.max_offset).abs() <= MAX_SKEW_MICROS);
+    /// Returns the offset above which the local wall clock has made a forward step.
+    fn get_max_trusted_offset(&self) -> Option<Offset> {
+        (self.accepted_offset).max(self.max_confirmed_offset.map(|(offset, _)| offset))
+    }
+
+    /// Sets `accepted_offset` to `wall_offset`, unless that is a recent, unconfirmed forward step.
+    fn accept_wall_offset(
+        &mut self,
+        now: Instant,
+        context: &ServiceContext,
+        view: &ClusterView,
+        wall_offset: Offset,
+    ) {
+        let step_micros = wall_offset - self.get_max_trusted_offset().unwrap_or(wall_offset);
+        let is_within_skew = |offset: Offset| (wall_offset - offset).abs() <= MAX_SKEW_MICROS;
+        let is_confirmed = match self.max_confirmed_offset {
+            // A peer that starts during a step of all clocks shows that step, but is outvoted.
+            Some(_) => (self.find_median_offsets(now, context, view))
+                .is_some_and(|(_, high)| is_within_skew(high)),
+            None => (self.samples.values()).any(|sample| is_within_skew(sample.max_offset)),
+        };
         if step_micros > MAX_SKEW_MICROS && !is_confirmed {
             let delay = Duration::from_micros(step_micros as u64).min(MAX_STEP_DELAY);
             if now - *self.stepped_at.get_or_insert(now) < delay {
                 return;
             }
         }
-        self.max_local_offset = self.max_local_offset.max(Some(wall_offset));
+        self.accepted_offset = Some(wall_offset);
         self.stepped_at = None;
     }
 
@@ -119,7 +139,7 @@ impl ClusterClock {
         {
             return wall_offset;
         }
-        (self.max_local_offset)
+        self.get_max_trusted_offset()
             .filter(|max_offset| wall_offset - max_offset > MAX_SKEW_MICROS)
             .unwrap_or(wall_offset)
     }
@@ -224,6 +244,12 @@ impl ClusterClock {
         };
         if high - low <= MAX_SKEW_MICROS {
             self.holdover_offset = Some(high);
+            let is_superseded = |(offset, confirmed_at): (Offset, Instant)| {
+                offset - high <= MAX_SKEW_MICROS || now - confirmed_at >= MAX_STEP_DELAY
+            };
+            if self.max_confirmed_offset.is_none_or(is_superseded) {
+                self.max_confirmed_offset = Some((high, now));
+            }
         }
         let skew_micros = (wall_offset - low).max(high - wall_offset);
         let is_wrong = skew_micros > MAX_SKEW_MICROS;

@@ -188,6 +188,65 @@ fn brief_step_of_all_wall_clocks_has_no_effect() {
     }
 }
 
+/// Sets all clocks a month ahead for 3 s, and expects the true time for epoch 1.
+#[track_caller]
+fn assert_shared_step_is_ignored(cluster: &mut Cluster) {
+    set_all_clock_errors(cluster, MONTH_SECONDS);
+    cluster.run_for(Duration::from_secs(3));
+    assert_sealed_at_true_time(cluster, 1);
+}
+
+#[test]
+fn corrected_clock_does_not_confirm_a_later_step_of_all_clocks() {
+    for (node, error_seconds) in list_clock_faults() {
+        let mut cluster = Cluster::start(3);
+        cluster.set_clock_error(node, error_seconds);
+        restart_cluster(&mut cluster);
+        cluster.run_for(Duration::from_secs(3));
+        cluster.set_clock_error(node, 0);
+        cluster.run_for(Duration::from_secs(8));
+        assert_shared_step_is_ignored(&mut cluster);
+    }
+}
+
+#[test]
+fn corrected_sole_clock_delays_a_later_step() {
+    let mut cluster = Cluster::start(1);
+    cluster.set_clock_error(NodeId(0), MONTH_SECONDS);
+    restart_cluster(&mut cluster);
+    cluster.activate_nodes();
+    cluster.run_for(Duration::from_secs(3));
+    cluster.set_clock_error(NodeId(0), 0);
+    // The total exceeds `MAX_STEP_DELAY`.
+    (0..31).for_each(|_| cluster.run_for(Duration::from_secs(30)));
+    assert_shared_step_is_ignored(&mut cluster);
+}
+
+#[test]
+fn restarted_replica_does_not_confirm_a_step_of_all_clocks() {
+    for node in (0..3).map(NodeId) {
+        let mut cluster = Cluster::start(3);
+        cluster.run_for(Duration::from_secs(3));
+        set_all_clock_errors(&mut cluster, MONTH_SECONDS);
+        cluster.cut_power(node);
+        cluster.start_node(node);
+        assert_shared_step_is_ignored(&mut cluster);
+    }
+}
+
+#[test]
+fn correction_of_a_backward_step_is_accepted_at_once() {
+    for node_count in [1, 3] {
+        let mut cluster = Cluster::start(node_count);
+        cluster.run_for(Duration::from_secs(3));
+        set_all_clock_errors(&mut cluster, -MONTH_SECONDS);
+        cluster.run_for(Duration::from_secs(10));
+        set_all_clock_errors(&mut cluster, 0);
+        cluster.run_for(Duration::from_secs(2));
+        assert_sealed_at_true_time(&mut cluster, 1);
+    }
+}
+
 #[test]
 fn lasting_step_of_a_sole_wall_clock_is_accepted() {
     let mut cluster = Cluster::start(1);
