@@ -9,7 +9,7 @@ use gyre_fs::OsFileSystem;
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Serialize};
 
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 
 /// The start of a file. The checksum covers every byte after its own digits.
 const CHECKSUM_PREFIX: &str = "{\n  \"checksum\": \"";
@@ -65,7 +65,7 @@ pub fn decode_json<T: DeserializeOwned>(text: &str) -> serde_json::Result<T> {
     }
     match serde_json::from_str::<Versioned<Unparsed>>(text)?.format_version {
         2..=FORMAT_VERSION if has_valid_checksum.is_none() => Err(Error::custom(CHECKSUM_MISMATCH)),
-        // Version 2 lacks only optional fields, and version 1 also the checksum.
+        // Versions 2 and 3 lack only optional fields, and version 1 also the checksum.
         // A flattened field cannot hold a map with integer keys.
         1..=FORMAT_VERSION => serde_json::from_str(text),
         version => Err(Error::custom(format_args!(
@@ -99,10 +99,10 @@ mod tests {
 
     #[test]
     fn later_format_version_is_named_in_the_error() {
-        let result = decode_json::<crate::NodeConfig>(r#"{"format_version":4,"other":1}"#);
+        let result = decode_json::<crate::NodeConfig>(r#"{"format_version":5,"other":1}"#);
         assert_eq!(
             result.unwrap_err().to_string(),
-            "format_version is 4, but this build reads 3"
+            "format_version is 5, but this build reads 4"
         );
     }
 }

@@ -9,7 +9,7 @@ use gyre_dataflow::{Job, catch_panic};
 use gyre_job::{Application, ConfiguredJob};
 use gyre_model::JobSettings;
 use gyre_node::DataDirectory;
-use gyre_protocol::control::{ClusterSettings, EncodedSummary};
+use gyre_protocol::control::{ClusterSettings, EncodedSummary, JobVersion};
 use serde::{Deserialize, Serialize};
 
 use super::files::{Backup, BackupStream};
@@ -174,12 +174,13 @@ impl Backup {
 
 impl PendingImport {
     /// Replaces the replicas in `directory` with those of the backup, or of its copy at `location`.
+    /// Returns the imported job versions.
     pub async fn import_replicas(
         &self,
         directory: &DataDirectory,
         location: Option<&str>,
         build: Option<&str>,
-    ) -> Result<()> {
+    ) -> Result<Vec<JobVersion>> {
         let import = async {
             let backup = Backup::open(location.unwrap_or(&self.location)).await?;
             ensure!(
@@ -193,7 +194,8 @@ impl PendingImport {
             for (index, identity) in &self.job_identities {
                 history.set_job_identity(*index, identity.clone());
             }
-            backup.import_replicas(directory, &history).await
+            backup.import_replicas(directory, &history).await?;
+            Ok(history.job_versions().to_vec())
         };
         import.await.with_context(|| {
             format!(

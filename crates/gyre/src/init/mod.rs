@@ -143,6 +143,7 @@ impl InitCommand {
                 awaits_load: self.await_load,
                 is_insecure: self.insecure,
                 pending_import: None,
+                imported_job_versions: Vec::new(),
                 job_build: None,
             },
         };

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use gyre_http::AccessConfig;
 use gyre_node::{DataDirectory, DirectoryError, NodeConfig};
+use gyre_protocol::control::JobVersion;
 use gyre_protocol::{ClusterId, NodeId};
 use gyre_transport::{Credentials, resolve_address};
 use serde::{Deserialize, Serialize};
@@ -44,6 +45,9 @@ pub struct ServerFile {
     /// The backup that the node has yet to import.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pending_import: Option<PendingImport>,
+    /// The deployed job versions of the imported backup. The node has no stored view before it runs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub imported_job_versions: Vec<JobVersion>,
     /// The build that created the directory, if an upgrade had already made it a part of the cluster.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub job_build: Option<String>,
@@ -233,7 +237,7 @@ pub async fn complete_import(
     location: Option<&str>,
 ) -> Result<()> {
     if let Some(import) = server.pending_import.take() {
-        import
+        server.imported_job_versions = import
             .import_replicas(directory, location, server.job_build.as_deref())
             .await?;
         write_json(&directory.path().join(SERVER_FILE), server)?;

@@ -151,6 +151,7 @@ impl JoinOptions {
             awaits_load: true,
             is_insecure,
             pending_import: None,
+            imported_job_versions: Vec::new(),
             job_build: is_known.then(|| build.name().to_owned()),
         };
         create_data_directory(

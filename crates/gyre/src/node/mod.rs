@@ -181,6 +181,7 @@ impl NodeCommand {
             first_job,
             build,
             stored_view: &stored_view,
+            imported_job_versions: &server.imported_job_versions,
         };
         let token_path = self.admin_token_file.as_deref();
         let proposal = proposal::build_proposal(

@@ -13,7 +13,8 @@ use gyre_model::RankScale;
 use gyre_node::DataDirectory;
 use gyre_protocol::check_same_job;
 use gyre_protocol::control::{
-    BuildDeclaration, ClusterSettings, ClusterView, FirstJob, SettingValues, SettingsProposal,
+    BuildDeclaration, ClusterSettings, ClusterView, FirstJob, JobVersion, SettingValues,
+    SettingsProposal,
 };
 use gyre_tools::read_text;
 
@@ -31,6 +32,7 @@ pub struct NodeJob<'a> {
     pub first_job: FirstJob,
     pub build: JobBuild,
     pub stored_view: &'a ClusterView,
+    pub imported_job_versions: &'a [JobVersion],
 }
 
 impl NodeJob<'_> {
@@ -87,9 +89,11 @@ fn check_given_job(
         }
         identity
     };
-    let versions = (node_job.stored_view.deployments.job_versions.iter()).filter(|version| {
-        check_same_job(&version.identity, &complete_identity(&version.identity)).is_ok()
-    });
+    let versions = (node_job.stored_view.deployments.job_versions.iter())
+        .chain(node_job.imported_job_versions)
+        .filter(|version| {
+            check_same_job(&version.identity, &complete_identity(&version.identity)).is_ok()
+        });
     let mut job_files = Vec::from_iter(versions.map(|it| it.job_file.as_str()));
     let cluster = &directory.config().cluster;
     match cluster.check_job_identity(&complete_identity(&cluster.job_identity)) {
@@ -207,7 +211,7 @@ mod tests {
     use gyre_dataflow::{Grid, Stream};
     use gyre_job::Application;
     use gyre_model::JobSettings;
-    use gyre_protocol::control::{Deployment, JobVersion};
+    use gyre_protocol::control::Deployment;
 
     use super::*;
 

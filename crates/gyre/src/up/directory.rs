@@ -179,6 +179,7 @@ impl ClusterDirectory {
                 awaits_load: true,
                 is_insecure: false,
                 pending_import: None,
+                imported_job_versions: Vec::new(),
                 job_build: None,
             },
         };

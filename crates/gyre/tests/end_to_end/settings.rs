@@ -230,6 +230,29 @@ fn restore_keeps_the_settings_that_were_unset() {
 }
 
 #[test]
+fn first_start_after_a_restore_accepts_the_job_file_of_a_deployed_version() {
+    let files = [
+        ("deployed.toml", "trending.top_k = 5"),
+        (
+            "given.toml",
+            "trending.top_k = 5\nretention.max_age = '30d'",
+        ),
+        ("first.toml", "retention.max_age = '1h'"),
+    ];
+    let original = Cluster::start_with_files(1, &files, "--job first.toml");
+    original.run_client(0, "deploy --job deployed.toml");
+    original.run_client(0, "backup backup");
+    let directory = original.path().display();
+    let restored = Deployment::start_with_command(
+        1,
+        &format!("restore {directory}/backup"),
+        &format!("--job {directory}/given.toml"),
+    );
+    let reply = (restored.get_api(0).get_with_retries("/v1/settings")).expect_json();
+    assert_eq!(reply["settings"]["retention.max_age"], "30days");
+}
+
+#[test]
 fn job_file_at_a_later_start_does_not_shorten_the_restored_max_age() {
     let files = [("job.toml", "retention.max_age = '1h'")];
     let original = Cluster::start_with_files(1, &files, "--job job.toml");
