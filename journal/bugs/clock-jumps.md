@@ -16,7 +16,7 @@ Tests: `service/tests/clocks.rs`, `node_restarts_after_its_monotonic_clock_has_g
 `TrustWallClockStep`. The simulator has no backward jump, because that is a restart.
 
 The simulator first jumped a random machine, and none of 200 seeds found the planted bug: the next reading arrives a millisecond later. With the leader as the target, and one peer's replies blocked, seed 16 finds it.
-With the fix, 120 new sequential seeds passed.
+With the first five fixes, 120 new sequential seeds passed, too few for the sixth bug, which 4 of 850 showed. With all, 330 new seeds passed; the evidence for the last two is their unit tests.
 
 Cost: a few bytes per summary, and an outage no longer counts toward `max_age`. If most clocks are behind for over 15 minutes, their correction is delayed like any forward step.
 
