@@ -30,7 +30,7 @@ pub enum ArchiveError {
     WrongLocation(String),
     /// Two copies of a data directory have stored markers under this prefix.
     #[error(
-        "objects are not deleted, because a copy of a data directory has used this archive, or may have under release 0.1.0; give a copied cluster its own archive_url, and once only one cluster uses this one, delete the objects under {0}/"
+        "objects are not deleted, because a copy of a data directory has used this archive, or may have under release 0.1.0, or a member has changed its address; give a copied cluster its own archive_url, and once only one cluster uses this one, delete the objects under {0}/"
     )]
     Shared(String),
     /// An object with pruned records is not in this cluster's chain, so the cluster does not change it.

@@ -137,7 +137,7 @@ impl Archive {
             .build()?;
         let (store, root) = (Arc::new(store), prefix.join(cluster_name));
         let plain_store = Arc::new(s3::create_plain_store(url)?);
-        let markers = Markers::new(store.clone(), plain_store.clone(), root.clone(), None, 0);
+        let markers = Markers::new(store.clone(), root.clone(), None, 0);
         Ok(Self {
             markers: Some(Arc::new(markers)),
             plain_store,
@@ -172,7 +172,6 @@ impl Archive {
     pub fn with_marker(mut self, marker: Option<DirectoryMarker>, generation: u64) -> Self {
         let markers = Arc::new(Markers::new(
             Arc::clone(&self.store),
-            Arc::clone(&self.plain_store),
             self.root.clone(),
             marker,
             generation,
@@ -182,14 +181,6 @@ impl Archive {
         }
         self.markers = Some(markers);
         self
-    }
-
-    /// Reports that other members have committed the move of this node to `peer_address`. The markers of its
-    /// former addresses then stop counting as copies.
-    pub fn record_move(&self, peer_address: &str) {
-        if let Some(markers) = &self.markers {
-            markers.record_move(peer_address);
-        }
     }
 
     /// Returns the id of an archive in memory. All nodes share that value, so no id is stored in it.

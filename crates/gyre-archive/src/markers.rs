@@ -8,15 +8,14 @@
 //! process, and a node that finds another's contents stores them as a second marker. A checksum and a
 //! second read keep a corrupt request from having that effect.
 //!
-//! A cloned disk usually has another address. So has a member that has moved, but only its cluster can commit
-//! that address, because most members must stay at theirs. The member then deletes its former markers.
+//! A cloned disk usually has another address. So has a member that has moved, and the markers of both cases are
+//! equal. No node deletes a marker, because it may be the only protection of a stopped original's objects.
 //!
 //! With its marker, a node stores a vote for this store. A move copies both, so votes count only for
 //! the generation of the URL in which they were stored. A vote is named by the node's id, which outlasts a wiped disk.
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,9 +26,8 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{ArchiveError, PARTITION_PREFIX, delete_paths, read_object};
+use crate::{ArchiveError, PARTITION_PREFIX, read_object};
 
-const ADDRESS_PREFIX: &str = "peer_address ";
 const VOTE_TEXT: &str = "a node uses this store\n";
 
 /// One corrupt reply among these leaves two consecutive ones that agree.
@@ -65,7 +63,7 @@ impl DirectoryMarker {
     /// Returns the first line of the marker, which names it.
     fn format_instance(&self) -> String {
         format!(
-            "{ADDRESS_PREFIX}{}, {}\n",
+            "peer_address {}, {}\n",
             self.peer_address, self.file_identity
         )
     }
@@ -87,21 +85,6 @@ impl DirectoryMarker {
         );
         format!("{text}{}", format_checksum_line(text.as_bytes()))
     }
-
-    /// Returns whether the object `name` with `contents` is this directory's marker from another address.
-    fn is_former_marker(&self, name: &str, contents: &[u8]) -> bool {
-        let text = String::from_utf8_lossy(contents);
-        let address = (text.strip_prefix(ADDRESS_PREFIX)).and_then(|rest| rest.split_once(", "));
-        address.is_some_and(|(address, _)| {
-            let former = Self {
-                peer_address: address.to_owned(),
-                ..self.clone()
-            };
-            address != self.peer_address
-                && name == self.format_name(former.format_instance().as_bytes())
-                && text.starts_with(&former.format_machine_text())
-        })
-    }
 }
 
 fn format_checksum_line(text: &[u8]) -> String {
@@ -122,54 +105,35 @@ fn is_corrupt_marker(contents: &[u8]) -> bool {
 
 pub(crate) struct Markers {
     store: Arc<dyn ObjectStore>,
-    /// The same store, without retries or bulk requests.
-    plain_store: Arc<dyn ObjectStore>,
     root: Path,
     own_marker: Option<DirectoryMarker>,
     /// The number of changes of the cluster's URL.
     generation: u64,
     /// When this process last stored `own_marker`.
     stored_at: Mutex<Option<Instant>>,
-    /// Whether the cluster has committed a change to the address in `own_marker`.
-    is_move_committed: AtomicBool,
 }
 
 impl Markers {
     pub fn new(
         store: Arc<dyn ObjectStore>,
-        plain_store: Arc<dyn ObjectStore>,
         root: Path,
         own_marker: Option<DirectoryMarker>,
         generation: u64,
     ) -> Self {
         Self {
             store,
-            plain_store,
             root,
             own_marker,
             generation,
             stored_at: Mutex::default(),
-            is_move_committed: AtomicBool::new(false),
-        }
-    }
-
-    /// Reports that other members have committed the move of this node to `peer_address`.
-    pub fn record_move(&self, peer_address: &str) {
-        if (self.own_marker.iter()).any(|marker| marker.peer_address == peer_address) {
-            self.is_move_committed.store(true, Ordering::Relaxed);
         }
     }
 
     /// Keeps this node's marker in the store. It never returns.
     pub async fn publish_own_marker(self: Arc<Self>) {
-        // This happens once, so that the marker of a running copy lasts.
-        let mut are_former_markers_deleted = false;
         loop {
             // A deletion repeats the call, and reports its error.
             _ = self.refresh_own_marker().await;
-            if !are_former_markers_deleted && self.is_move_committed.load(Ordering::Relaxed) {
-                are_former_markers_deleted = self.delete_former_markers().await.is_ok();
-            }
             sleep(REFRESH_INTERVAL).await;
         }
     }
@@ -288,24 +252,6 @@ impl Markers {
             previous = stored;
         }
         Err(ArchiveError::Corrupt(path.to_string()))
-    }
-
-    async fn delete_former_markers(&self) -> Result<(), ArchiveError> {
-        let marker = self.get_own_marker()?;
-        let objects = self.store.list(Some(&self.build_prefix()));
-        let name_prefix = format!("{:016x}-", marker.directory_id);
-        for object in objects.try_collect::<Vec<_>>().await? {
-            let path = object.location;
-            if let Some(name) = path
-                .filename()
-                .filter(|name| name.starts_with(&name_prefix))
-                && let Some(contents) = self.read_marker(&path, "").await?
-                && marker.is_former_marker(name, &contents)
-            {
-                delete_paths(&*self.store, &*self.plain_store, &[path]).await?;
-            }
-        }
-        Ok(())
     }
 
     async fn record_copy(&self, marker: &DirectoryMarker, text: &[u8]) -> Result<(), ArchiveError> {

@@ -19,7 +19,6 @@ fn create_marker(process_nonce: u64) -> DirectoryMarker {
 fn open_markers(store: &Arc<InMemory>, marker: DirectoryMarker) -> Arc<Markers> {
     Arc::new(Markers::new(
         store.clone(),
-        store.clone(),
         "cluster".into(),
         Some(marker),
         0,
@@ -116,15 +115,8 @@ async fn one_corrupt_request_neither_fakes_nor_hides_a_copy() {
     {
         for machine_id in [1, 2] {
             let store = Arc::<FaultyStore>::default();
-            let open_markers = |marker| {
-                Markers::new(
-                    store.clone(),
-                    store.clone(),
-                    "cluster".into(),
-                    Some(marker),
-                    0,
-                )
-            };
+            let open_markers =
+                |marker| Markers::new(store.clone(), "cluster".into(), Some(marker), 0);
             // This is the marker that release 0.4.0 stored.
             let marker = DirectoryMarker {
                 machine_id,
@@ -149,30 +141,23 @@ async fn one_corrupt_request_neither_fakes_nor_hides_a_copy() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn other_address_counts_as_a_copy_until_the_move_is_committed() {
-    for (file_identity, machine_id) in [("inode 1", 1), ("inode 2", 1), ("inode 1", 2)] {
-        let store = Arc::default();
-        assert!(may_delete(&open_markers(&store, create_marker(1))).await);
-        let marker = DirectoryMarker {
-            peer_address: "host:2".to_owned(),
-            file_identity: file_identity.to_owned(),
-            machine_id,
-            ..create_marker(2)
-        };
-        let markers = start_node(&store, marker).await;
-        let is_original = (file_identity, machine_id) == ("inode 1", 1);
-        for (committed_address, expected) in [("host:1", false), ("host:2", is_original)] {
-            markers.record_move(committed_address);
-            sleep(2 * REFRESH_INTERVAL).await;
-            assert_eq!(may_delete(&markers).await, expected);
-        }
-    }
+async fn other_address_counts_as_a_copy() {
+    let store = Arc::default();
+    assert!(may_delete(&open_markers(&store, create_marker(1))).await);
+    let marker = DirectoryMarker {
+        peer_address: "host:2".to_owned(),
+        ..create_marker(2)
+    };
+    let markers = start_node(&store, marker).await;
+    assert!(!may_delete(&markers).await);
+    delete_markers(&markers).await;
+    assert!(may_delete(&markers).await);
 }
 
 #[tokio::test(start_paused = true)]
 async fn node_without_a_marker_deletes_nothing() {
     let store = Arc::<InMemory>::default();
-    let markers = Markers::new(store.clone(), store, Path::default(), None, 0);
+    let markers = Markers::new(store, Path::default(), None, 0);
     assert!(markers.check_exclusive_use().await.is_err());
 }
 
@@ -207,13 +192,7 @@ async fn votes_of_an_earlier_generation_do_not_count() {
         for directory_id in 1..=3 {
             let mut marker = create_marker(1);
             (marker.node_id, marker.directory_id) = (directory_id as u32, directory_id);
-            let markers = Markers::new(
-                store.clone(),
-                store.clone(),
-                "cluster".into(),
-                Some(marker),
-                generation,
-            );
+            let markers = Markers::new(store.clone(), "cluster".into(), Some(marker), generation);
             assert_eq!(
                 markers.check_majority(&[1, 2, 3]).await.is_ok(),
                 directory_id >= 2

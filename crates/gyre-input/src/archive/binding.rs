@@ -28,7 +28,7 @@ pub(super) fn get_archive_id(view: &ClusterView) -> Option<ArchiveId> {
 }
 
 /// Returns the ids of the nodes, down ones included, whose majority determines the archive's store.
-pub(crate) fn list_members(view: &ClusterView) -> Vec<u32> {
+pub(super) fn list_members(view: &ClusterView) -> Vec<u32> {
     let removed_nodes = BTreeSet::from_iter(view.removed_nodes());
     let node_ids = 0..view.next_node_id;
     Vec::from_iter(node_ids.filter(|&id| !removed_nodes.contains(&NodeId(id))))

@@ -8,7 +8,6 @@ mod writer;
 
 use std::time::Duration;
 
-pub(super) use binding::list_members;
 pub(super) use reader::{ArchiveReader, ReadOutcome};
 pub(super) use writer::ArchiveWriter;
 

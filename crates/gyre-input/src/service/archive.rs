@@ -5,24 +5,12 @@ use gyre_protocol::input::REQUEST_TIMEOUT;
 use gyre_protocol::{Instant, Outbox};
 
 use super::{LogService, Owner};
-use crate::archive::{ReadOutcome, list_members};
+use crate::archive::ReadOutcome;
 
 impl LogService {
     /// Returns the number of changes of `archive_url` that this node has adopted.
     pub(super) fn get_archive_generation(&self) -> u64 {
         (self.view.settings.as_ref()).map_or(0, |settings| settings.get_archive_generation())
-    }
-
-    /// Tells the archive if the view has a changed address of this node. A sole member commits its own move,
-    /// so its clone could too.
-    pub(super) fn report_move_to_archive(&self) {
-        if let Some(archive) = &self.context.archive
-            && let Some(info) = self.view.nodes.get(&self.context.node_id)
-            && info.has_changed_address
-            && list_members(&self.view).len() > 1
-        {
-            archive.record_move(&info.peer_address);
-        }
     }
 
     pub(super) fn start_archive_read(&mut self, now: Instant, owner: Owner, range: ArchivedRange) {

@@ -182,7 +182,6 @@ impl LogService {
             total_bytes: partition_bytes * view.partitions.len() as u64,
         });
         self.view = view;
-        self.report_move_to_archive();
     }
 
     fn update_clocks(&mut self, now: Instant) {

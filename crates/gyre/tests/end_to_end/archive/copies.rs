@@ -1,11 +1,14 @@
 //! A copy of a cluster's data directories that uses the original's archive.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use super::{EVENTS_PER_EPOCH, complete_epochs, count_saved_events, wait_until_archived};
 use crate::support::*;
+
+const COPY_ERROR: &str = "a copy of a data directory";
 
 #[test]
 fn copied_cluster_deletes_no_object_until_it_is_the_only_user() {
@@ -32,7 +35,7 @@ fn copied_cluster_deletes_no_object_until_it_is_the_only_user() {
     wait_until("the refusal to delete objects", || {
         api.complete_epoch();
         assert!(paths.iter().all(|path| path.exists()));
-        (cluster.up.get_output()).contains("a copy of a data directory")
+        (cluster.up.get_output()).contains(COPY_ERROR)
     });
 
     cluster.stop();
@@ -64,4 +67,87 @@ fn copied_cluster_deletes_no_object_until_it_is_the_only_user() {
         api.complete_epoch();
         pruned_paths.iter().all(|path| !path.exists())
     });
+}
+
+/// Archives a few epochs, stops the cluster, and runs its nodes again, node 0 at the address with index `node_count`.
+/// Returns the cluster, the processes of its nodes and the last epoch.
+fn restart_archived_cluster_with_new_address(
+    bucket: &Bucket,
+    node_count: usize,
+) -> (Cluster, Vec<Process>, u64) {
+    let options = "--set archive_object_bytes=65536 --set checkpoint_interval=1ms";
+    let options = format!("{} {options}", bucket.up_options);
+    let mut cluster = super::start_cluster_with_node_count(node_count, &options);
+    let api = cluster.get_api(0);
+    complete_epochs(&api, 1);
+    wait_until("an object", || {
+        api.complete_epoch();
+        cluster.sum_metric(node_count, "gyre_archive_uploaded_bytes_total") > 0
+    });
+    let last_epoch = api.complete_epochs(5);
+    cluster.stop();
+    let address = cluster.ports.get_address(node_count);
+    let options = format!("--address {address} {}", bucket.variables);
+    let mut nodes = vec![cluster.spawn_node(0, &options)];
+    nodes.extend((1..node_count).map(|index| cluster.spawn_node(index, &bucket.variables)));
+    let api = cluster.get_api(node_count);
+    api.wait_until_ready();
+    wait_until("the new address", || {
+        api.get_with_retries("/v1/status").expect_json()["nodes"][0]["http_address"] == *address
+    });
+    (cluster, nodes, last_epoch)
+}
+
+/// Prunes through the address with `port_index`, and returns whether one of `nodes` reports a copy before an object in
+/// `bucket_directory` is deleted.
+fn is_deletion_refused(
+    cluster: &Cluster,
+    port_index: usize,
+    nodes: &[Process],
+    before_epoch: u64,
+    bucket_directory: &Path,
+) -> bool {
+    let mut paths = list_files(bucket_directory);
+    paths.retain(|path| path.parent().unwrap().ends_with("partition-0"));
+    assert!(!paths.is_empty());
+    cluster.run_client(port_index, &format!("prune --before-epoch {before_epoch}"));
+    let api = cluster.get_api(port_index);
+    wait_for("a deletion or its refusal", || {
+        api.complete_epoch();
+        let is_refused = (nodes.iter()).any(|node| node.get_output().contains(COPY_ERROR));
+        let is_deleted = paths.iter().any(|path| !path.exists());
+        (is_refused || is_deleted).then_some(!is_deleted)
+    })
+}
+
+/// A directory at a new address equals a cloned disk whose original is stopped.
+#[test]
+fn clone_of_a_sole_member_deletes_no_object_after_a_join() {
+    let directory = tempfile::tempdir().unwrap();
+    let bucket = Bucket::serve(directory.path().to_owned());
+    let (cluster, mut nodes, epoch) = restart_archived_cluster_with_new_address(&bucket, 1);
+    let [clone_address, address] = [1, 2].map(|index| cluster.ports.get_address(index));
+    let options = format!("--join {clone_address} --address {address}");
+    nodes.push(cluster.spawn_node(1, &format!("{options} {}", bucket.variables)));
+    cluster.get_api(2).wait_until_ready();
+    // Nodes refresh their markers every 5 s.
+    std::thread::sleep(Duration::from_secs(6));
+    assert!(is_deletion_refused(
+        &cluster,
+        1,
+        &nodes,
+        epoch,
+        directory.path()
+    ));
+}
+
+/// A known issue: the marker of a member's former address equals that of a cloned disk's original.
+#[test]
+#[should_panic(expected = "the moved member counts as a copy")]
+fn archive_is_pruned_after_a_change_of_address() {
+    let directory = tempfile::tempdir().unwrap();
+    let bucket = Bucket::serve(directory.path().to_owned());
+    let (cluster, nodes, epoch) = restart_archived_cluster_with_new_address(&bucket, 3);
+    let is_refused = is_deletion_refused(&cluster, 3, &nodes, epoch, directory.path());
+    assert!(!is_refused, "the moved member counts as a copy");
 }
