@@ -81,12 +81,12 @@ impl LogService {
     /// Sets the free space that the copy of each partition to this node must leave.
     fn limit_learners(&mut self) {
         let full_nodes = self.partitions.environment_mut().full_nodes.clone();
-        let is_full = |node: &&NodeId| full_nodes.iter().any(|&(full_node, _)| full_node == node.0);
+        let is_full = |node: &NodeId| full_nodes.iter().any(|&(full_node, _)| full_node == node.0);
         let partitions = self.view.hosted_partitions(self.context.node_id);
         let reserves = partitions.map(|partition| {
             let replicas = &self.view.partitions[partition].replicas;
-            let full_count = replicas.iter().filter(is_full).count();
-            let class = match self.disk_shortage.is_some() && full_count > 1 {
+            let mut others = replicas.iter().filter(|&&it| it != self.context.node_id);
+            let class = match others.any(is_full) {
                 true => WriteClass::UrgentCopy,
                 false => WriteClass::Copy,
             };

@@ -64,6 +64,13 @@ impl NodeDisk<'_> {
     fn project_usable_bytes(&self) -> i128 {
         self.count_usable_bytes() - self.incoming_bytes + self.outgoing_bytes
     }
+
+    /// Returns the usable bytes that deleting the local replica of `partition` would free.
+    fn count_local_bytes(&self, partition: usize) -> i128 {
+        (self.usage.replica_bytes.get(&partition)).map_or(0, |byte_count| {
+            i128::from(byte_count + self.usage.snapshot_bytes_per_replica)
+        })
+    }
 }
 
 /// The disks of the live nodes that have reported theirs. Nothing fits on any other.
@@ -139,12 +146,8 @@ impl<'a> DiskSpace<'a> {
                 };
                 let missing_bytes = self.count_missing_bytes(disk, partition);
                 let disk = self.disks.get_mut(node).expect("the node has a disk");
-                let local_bytes = (disk.usage.replica_bytes.get(&partition))
-                    .map_or(0, |byte_count| {
-                        byte_count + disk.usage.snapshot_bytes_per_replica
-                    });
                 disk.incoming_bytes += sign * missing_bytes;
-                disk.outgoing_bytes -= sign * i128::from(local_bytes);
+                disk.outgoing_bytes -= sign * disk.count_local_bytes(partition);
                 disk.log_bytes += sign * i128::from(self.partition_bytes[partition]);
                 disk.replica_count = disk.replica_count.saturating_add_signed(sign as isize);
             }
@@ -166,16 +169,27 @@ impl<'a> DiskSpace<'a> {
         missing_bytes + missing_bytes / GROWTH_DIVISOR
     }
 
+    /// Returns by how much placing `partition` on `disk` lowers its [projection](NodeDisk::project_usable_bytes),
+    /// which counts a former replica of `partition` as deleted.
+    fn project_replica_bytes(&self, disk: &NodeDisk, partition: usize) -> i128 {
+        self.count_required_bytes(disk, partition) + disk.count_local_bytes(partition)
+    }
+
     /// Returns whether `node` refuses input.
     pub fn is_short(&self, node: NodeId) -> bool {
         (self.disks.get(&node)).is_some_and(|disk| disk.count_usable_bytes() < 0)
     }
 
+    /// Returns whether another of `replicas` than `node` refuses input, which makes a copy to `node` a
+    /// [`WriteClass::UrgentCopy`].
+    fn is_copy_urgent(&self, node: NodeId, replicas: &[NodeId]) -> bool {
+        (replicas.iter()).any(|&other| other != node && self.is_short(other))
+    }
+
     /// Returns the bytes that `node` could write now for a copy from `replicas`, as its Log service decides.
     fn count_copyable_bytes(&self, node: NodeId, replicas: &[NodeId]) -> i128 {
         let disk = &self.disks[&node];
-        let mut others = replicas.iter().filter(|&&other| other != node);
-        if self.is_short(node) && others.any(|&other| self.is_short(other)) {
+        if self.is_copy_urgent(node, replicas) {
             i128::from(disk.usage.available_bytes)
                 - i128::from(disk.usage.urgent_copy_reserve_bytes)
         } else {
@@ -183,12 +197,16 @@ impl<'a> DiskSpace<'a> {
         }
     }
 
-    /// Returns whether `partition`, which is placed on `replicas`, can be copied to `node` beside the
+    /// Returns whether `partition`, which stays on `replicas`, can be copied to `node` beside the
     /// copies that are under way.
     pub fn can_fit(&self, node: NodeId, partition: usize, replicas: &[NodeId]) -> bool {
         self.disks.get(&node).is_some_and(|disk| {
-            self.count_copyable_bytes(node, replicas)
-                >= disk.incoming_bytes + self.count_required_bytes(disk, partition)
+            // A partition that refuses input does not grow during its copy.
+            let required_bytes = match self.is_copy_urgent(node, replicas) {
+                true => self.count_missing_bytes(disk, partition),
+                false => self.count_required_bytes(disk, partition),
+            };
+            self.count_copyable_bytes(node, replicas) >= disk.incoming_bytes + required_bytes
         })
     }
 
@@ -210,7 +228,7 @@ impl<'a> DiskSpace<'a> {
     /// Returns whether `node` [would be filling](Self::is_filling) with a replica of `partition`.
     pub fn would_be_filling(&self, node: NodeId, partition: usize) -> bool {
         self.disks.get(&node).is_none_or(|disk| {
-            disk.project_usable_bytes() - self.count_required_bytes(disk, partition)
+            disk.project_usable_bytes() - self.project_replica_bytes(disk, partition)
                 < disk.log_bytes + i128::from(self.partition_bytes[partition])
         })
     }
@@ -229,7 +247,7 @@ impl<'a> DiskSpace<'a> {
             return false;
         };
         let target_bytes =
-            target.project_usable_bytes() - self.count_required_bytes(target, partition);
+            target.project_usable_bytes() - self.project_replica_bytes(target, partition);
         let source_share = source.project_usable_bytes() as f64 / source.replica_count as f64;
         target_bytes as f64 / (target.replica_count + 1) as f64
             > source_share.max(0.0) * MIN_BALANCE_GAIN
@@ -291,7 +309,7 @@ impl<'a> DiskSpace<'a> {
             (candidates.filter(|(_, node)| !list_replicas(partition).contains(node)))
                 .max()
                 .is_some_and(|(free_bytes, node)| {
-                    *free_bytes -= self.count_required_bytes(&self.disks[node], partition);
+                    *free_bytes -= self.project_replica_bytes(&self.disks[node], partition);
                     *free_bytes < 0
                 })
         })

@@ -226,7 +226,7 @@ impl ReplicaPlanner<'_> {
                 || !draft.view.is_live(node)
                 || draft.has_unusable_disk(node)
                 || (group.is_partition
-                    && !(self.space).can_fit(node, group.report.partition, group.replicas));
+                    && !(self.space).can_fit(node, group.report.partition, &others));
             (!is_excluded && is_eligible(node)).then(|| {
                 let is_draining = draft.get_state(node) == NodeState::Draining;
                 (is_draining, draft.zones.count_zone_peers(node, &others))
@@ -455,7 +455,7 @@ fn colocate_with_worker(
         || health
             .get_slow_disk_quarantine_end(worker.primary)
             .is_some()
-        || !space.can_fit(worker.primary, partition, replicas)
+        || !space.can_fit(worker.primary, partition, &[])
         || space.would_be_filling(worker.primary, partition)
         || !draft.is_caught_up(worker.primary, reader)
         || !is_settled(replicas, report)

@@ -1,5 +1,7 @@
 //! Log replicas that take a large part of the disks.
 
+use std::time::Duration;
+
 use gyre_protocol::NodeId;
 use gyre_protocol::control::{AdminCommand, ErasureCommand, Redundancy};
 
@@ -93,6 +95,55 @@ fn filling_disks_share_their_replicas_with_a_spare_and_then_keep_them() {
     let partitions = model.view.partitions.clone();
     model.run_for_seconds(120);
     assert_eq!(model.view.partitions, partitions);
+}
+
+#[test]
+fn replica_does_not_return_to_a_disk_that_has_yet_to_delete_it() {
+    for spare_percent in [250, 345, 400] {
+        let mut model = start_model(3, 1);
+        model.replica_deletion_delay = Duration::from_secs(2);
+        let capacities = [385, 385, 345, spare_percent].map(|it| REPLICA_BYTES * it / 100);
+        model.log_capacities = (0..4).map(NodeId).zip(capacities).collect();
+        model.run_for_seconds(60);
+        assert_ne!(count_replicas(&model)[3], 0);
+        let partitions = model.view.partitions.clone();
+        for _ in 0..300 {
+            model.run_step();
+            assert_eq!(
+                model.view.partitions, partitions,
+                "spare_percent {spare_percent}"
+            );
+        }
+    }
+}
+
+/// Replaces one of three nodes by an empty one. Each disk has `usable_bytes` beside three replicas.
+fn replace_node_by_equal_one(usable_bytes: i64, is_drain: bool) -> Model {
+    let mut model = start_model(3, 1);
+    let capacity_bytes = (3 * REPLICA_BYTES).saturating_add_signed(usable_bytes);
+    model.log_capacities = (0..4).map(|id| (NodeId(id), capacity_bytes)).collect();
+    match is_drain {
+        true => _ = model.administer(AdminCommand::Drain(NodeId(2))).unwrap(),
+        false => _ = model.stopped_nodes.insert(NodeId(2)),
+    }
+    model.run_for_seconds(60);
+    model
+}
+
+#[test]
+fn equal_disk_takes_all_replicas_of_one_that_input_has_filled() {
+    for is_drain in [false, true] {
+        let model = replace_node_by_equal_one(-(1 << 20), is_drain);
+        assert_eq!(count_replicas(&model), [3, 3, 0, 3], "is_drain {is_drain}");
+    }
+}
+
+/// Known issue: the margins of a copy apply until a replica of its partition refuses input.
+#[test]
+#[should_panic(expected = "a replica is missing")]
+fn equal_disk_takes_all_replicas_of_one_that_is_almost_full() {
+    let model = replace_node_by_equal_one(1 << 20, false);
+    assert_eq!(count_replicas(&model)[3], 3, "a replica is missing");
 }
 
 #[test]

@@ -57,6 +57,10 @@ pub struct Model {
     pub short_disk_nodes: BTreeSet<NodeId>,
     /// The size of every log replica.
     pub replica_bytes: u64,
+    /// The time that a node keeps a replica after it is placed elsewhere.
+    pub replica_deletion_delay: Duration,
+    /// When each stored replica is deleted unless it stays placed, by node and partition.
+    replica_deletion_times: BTreeMap<(NodeId, usize), Instant>,
     /// The space for replicas and input, by node, if it is limited.
     pub log_capacities: BTreeMap<NodeId, u64>,
     /// The voter that stays a member while a learner has no space, and that learner, by partition.
@@ -176,6 +180,8 @@ impl Model {
             disk_faults: BTreeMap::new(),
             short_disk_nodes: BTreeSet::new(),
             replica_bytes: 0,
+            replica_deletion_delay: Duration::ZERO,
+            replica_deletion_times: BTreeMap::new(),
             log_capacities: BTreeMap::new(),
             stopped_copies: BTreeMap::new(),
             unhealthy_replica_nodes: BTreeSet::new(),
@@ -323,6 +329,7 @@ impl Model {
             self.elect_leader(leader.expect("a metadata replica is running"), true);
         }
         self.advance_nodes();
+        self.update_stored_replicas();
         for &node in &self.stopped_nodes {
             if self.monitor.is_connected(node) {
                 self.monitor.record_disconnect(self.now, node);
@@ -448,8 +455,20 @@ impl Model {
         report
     }
 
+    fn update_stored_replicas(&mut self) {
+        let deletion_time = self.now + self.replica_deletion_delay;
+        for (partition, placement) in self.view.partitions.iter().enumerate() {
+            let replicas = placement.replicas.iter();
+            (self.replica_deletion_times)
+                .extend(replicas.map(|&it| ((it, partition), deletion_time)));
+        }
+        (self.replica_deletion_times).retain(|_, time| *time > self.now);
+    }
+
     fn describe_disk(&self, node: NodeId) -> DiskUsage {
-        let partitions = self.view.hosted_partitions(node);
+        let stored = (self.replica_deletion_times).range((node, 0)..=(node, usize::MAX));
+        let stored_partitions = stored.map(|(&(_, partition), _)| partition);
+        let partitions = self.view.hosted_partitions(node).chain(stored_partitions);
         let replica_bytes = BTreeMap::from_iter(partitions.map(|it| (it, self.replica_bytes)));
         let input_reserve_bytes = self.settings.min_free_disk_bytes;
         let capacity_bytes = self.log_capacities.get(&node).map_or(1 << 40, |it| *it);
