@@ -70,7 +70,9 @@ pub(super) struct PruneState {
     reported_failure: Mutex<Option<String>>,
     /// Why the erasure is overdue, if this node is the pruner.
     pub erasure_issue: Mutex<Option<String>>,
-    /// The pruner's `erasure_issue`, as it has last reported that to this node.
+    /// Why the scans for pruned deletions keep failing, if this node is the pruner.
+    pub scan_failure: Mutex<Option<String>>,
+    /// The pruner's `erasure_issue` or `scan_failure`, as it has last reported that to this node.
     reported_erasure_issue: Mutex<Option<String>>,
 }
 
@@ -91,7 +93,8 @@ impl HistoryAccess {
                     Request::CountInput(read) => encode(&history.count_page(read).await),
                     Request::GetErasureIssue => {
                         let issue = history.prune_state.erasure_issue.lock().clone();
-                        encode(&Ok::<_, ApiError>(issue))
+                        let scan_failure = history.prune_state.scan_failure.lock().clone();
+                        encode(&Ok::<_, ApiError>(issue.or(scan_failure)))
                     }
                     Request::GetPruneProgress(epoch) => encode(&history.describe_attempts(epoch)),
                     Request::ForceSnapshot(epoch) => {
@@ -127,7 +130,7 @@ impl HistoryAccess {
                 continue;
             };
             let call = call_node(&self.node, pruner, &Request::GetErasureIssue);
-            if view.deployments.erasure.is_none() {
+            if view.get_first_unerased_epoch(view.oldest_epoch).is_none() {
                 *self.prune_state.reported_erasure_issue.lock() = None;
             } else if let Ok(Ok(issue)) = timeout(FAILURE_POLL_INTERVAL, call).await {
                 *self.prune_state.reported_erasure_issue.lock() = issue;

@@ -40,8 +40,11 @@ pub(super) async fn list_pins(
         ApiError::new(ErrorCode::Unavailable, message)
     })?;
     // Until the pruned input is scanned, `first_unerased_epoch` must assume that it has a deletion.
-    let is_scanned = |next: &ClusterView| next.get_first_unscanned_epoch() >= view.oldest_epoch;
-    let scanned_view = wait_for_condition(&server.node, is_scanned).await;
+    // If the erasure is overdue, a deletion is already recorded, or the scan fails.
+    let is_overdue = server.history.get_erasure_issue().is_some();
+    let is_known =
+        |next: &ClusterView| is_overdue || next.get_first_unscanned_epoch() >= view.oldest_epoch;
+    let scanned_view = wait_for_condition(&server.node, is_known).await;
     let Json(retention) = describe_retention(&view);
     Ok(Json(Retention {
         first_unerased_epoch: (scanned_view.as_ref().unwrap_or(&view))

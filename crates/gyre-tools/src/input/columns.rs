@@ -369,6 +369,12 @@ impl<const N: usize> Columns<N> {
                 .any(|(left, right)| second.has_name(left) && first.has_name(right))
     }
 
+    /// Returns whether `key` is the name of one of the columns, or of an account.
+    pub fn is_id_name(&self, key: &str) -> bool {
+        let name = normalize_name(key.as_bytes());
+        is_account_name(&strip_digits(&name)) || self.0.iter().any(|column| column.has_name(&name))
+    }
+
     /// Returns whether the integer column `key`, which is not stored among a file's columns, may hold
     /// the ids. `selection` has the file's own schema and id columns, if it has any.
     pub fn may_have_ids_in(&self, key: &str, selection: Option<(&Schema, [usize; N])>) -> bool {

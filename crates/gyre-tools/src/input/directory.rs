@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 
@@ -33,6 +33,8 @@ pub(super) struct PartitionColumn {
     /// Empty unless the directory's name has the form `KEY=VALUE`.
     pub key: String,
     pub value: String,
+    /// Whether it lies above the table's root, beyond a directory without a key, as in `run=7/input`.
+    pub is_location: bool,
 }
 
 /// A file of a table.
@@ -66,13 +68,9 @@ impl Listing {
             .and_then(|directory| directory.ancestors().find(|ancestor| is_common(ancestor)));
         for (path, directory) in paths.iter().zip(&directories) {
             let mut columns = Vec::new();
-            for ancestor in directory.iter().flat_map(|directory| directory.ancestors()) {
-                // From the root upwards, a name without a key is only the location of the table.
-                let is_below_root = root.is_some_and(|root| !root.starts_with(ancestor));
-                let column = parse_partition(ancestor);
-                columns.extend(column.filter(|it| is_below_root || !it.key.is_empty()));
-            }
-            if directory.is_some() {
+            if let Some((directory, root)) = directory.as_ref().zip(root) {
+                columns = list_partitions(directory, root);
+                append_target_partitions(directory, &mut columns)?;
                 listing.check_ancestors(path)?;
             }
             if is_directory(path) {
@@ -111,6 +109,7 @@ impl Listing {
             let mut partition_columns = columns.to_vec();
             if metadata.is_dir() {
                 partition_columns.extend(parse_partition(&path));
+                append_target_partitions(&path, &mut partition_columns)?;
                 self.append_parts(&path, &partition_columns)?;
             } else {
                 ensure!(
@@ -168,7 +167,8 @@ fn describe_failure(path: &Path) -> String {
     format!("cannot read {}", path.display())
 }
 
-/// Returns the canonical directory that `path` is or lies in, unless it is a pipe or is missing.
+/// Returns the absolute directory that `path` is or lies in, unless it is a pipe or is missing. It
+/// keeps the names of symbolic links.
 fn resolve_directory(path: &Path) -> Result<Option<PathBuf>> {
     let mut directory = path.to_owned();
     if can_read_twice(path) {
@@ -176,9 +176,46 @@ fn resolve_directory(path: &Path) -> Result<Option<PathBuf>> {
     } else if !is_directory(path) {
         return Ok(None);
     }
-    let directory = (directory.canonicalize()).with_context(|| describe_failure(path))?;
+    let canonicalize = |it: &Path| it.canonicalize().with_context(|| describe_failure(path));
     // The directory of a descriptor's path has the process id in its name.
-    Ok(Some(directory).filter(|it| !it.starts_with("/proc") && it != Path::new("/dev")))
+    let target = canonicalize(&directory)?;
+    if target.starts_with("/proc") || target == Path::new("/dev") {
+        return Ok(None);
+    }
+    let mut absolute_path = PathBuf::new();
+    for component in std::path::absolute(directory)?.components() {
+        absolute_path.push(component);
+        if component == Component::ParentDir {
+            absolute_path = canonicalize(&absolute_path)?;
+        }
+    }
+    Ok(Some(absolute_path))
+}
+
+/// Returns the partition columns of `directory` and its ancestors, in a table at `root`.
+fn list_partitions(directory: &Path, root: &Path) -> Vec<PartitionColumn> {
+    let (mut columns, mut is_location) = (Vec::new(), false);
+    for ancestor in directory.ancestors() {
+        match parse_partition(ancestor) {
+            // From the root upwards, a name without a key is only the location of the table.
+            Some(column) if column.key.is_empty() && root.starts_with(ancestor) => {
+                is_location = true
+            }
+            column => columns.extend(column.map(|it| PartitionColumn { is_location, ..it })),
+        }
+    }
+    columns
+}
+
+/// Appends to `columns` those that only the canonical path of `directory` has.
+fn append_target_partitions(directory: &Path, columns: &mut Vec<PartitionColumn>) -> Result<()> {
+    let target = (directory.canonicalize()).with_context(|| describe_failure(directory))?;
+    for column in list_partitions(&target, &target) {
+        if !(columns.iter()).any(|it| it.key == column.key && it.value == column.value) {
+            columns.push(column);
+        }
+    }
+    Ok(())
 }
 
 fn parse_partition(directory: &Path) -> Option<PartitionColumn> {
@@ -187,14 +224,25 @@ fn parse_partition(directory: &Path) -> Option<PartitionColumn> {
     Some(PartitionColumn {
         key: key.to_owned(),
         value: value.to_owned(),
+        is_location: false,
     })
 }
 
 fn find_table_format(directory: &Path) -> Option<&'static str> {
-    let is_iceberg_metadata =
-        |entry: fs::DirEntry| (entry.file_name().to_string_lossy()).contains(".metadata.json");
-    let is_iceberg = fs::read_dir(directory.join("metadata"))
-        .is_ok_and(|entries| entries.flatten().any(is_iceberg_metadata));
+    let entries = fs::read_dir(directory.join("metadata"))
+        .into_iter()
+        .flatten()
+        .flatten();
+    let names =
+        Vec::from_iter(entries.map(|entry| entry.file_name().to_string_lossy().into_owned()));
+    // Iceberg's metadata has a version, as in `v2` and `00002-UUID`, or manifests beside it.
+    let has_manifests = names.iter().any(|name| name.ends_with(".avro"));
+    let has_version = |name: &str| {
+        name.trim_start_matches('v')
+            .starts_with(|it: char| it.is_ascii_digit())
+    };
+    let is_iceberg = (names.iter())
+        .any(|name| name.contains(".metadata.json") && (has_manifests || has_version(name)));
     let marker = (TABLE_MARKERS.iter()).find(|(name, _)| directory.join(name).exists());
     (marker.map(|&(_, format)| format)).or(is_iceberg.then_some("Iceberg"))
 }

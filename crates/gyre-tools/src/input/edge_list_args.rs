@@ -33,4 +33,7 @@ pub struct EdgeListArgs {
     /// Accept long ids that all look rounded by a spreadsheet or by a floating-point type
     #[arg(long)]
     pub(crate) accept_round_ids: bool,
+    /// Whether the rows are undirected, if a partition directory declares their direction.
+    #[arg(skip)]
+    pub(crate) partition_direction: Option<bool>,
 }

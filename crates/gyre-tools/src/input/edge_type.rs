@@ -71,8 +71,12 @@ pub(super) struct TypeColumns<const N: usize> {
     pub indexes: Vec<usize>,
     /// The only relation of each column, once a row has shown it.
     relations: Vec<OnceLock<Vec<u8>>>,
-    /// Whether the first rows have a direction there, which rules out relations.
+    /// For each column, whether its first rows have a relation and nothing that resembles a direction.
+    are_relation_columns: Vec<bool>,
+    /// Whether the first rows have a direction in any column. Then only relation columns may have relations.
     has_directions: bool,
+    /// See [`EdgeListArgs::partition_direction`].
+    partition_direction: Option<bool>,
     /// Whether the rows are edges whose direction no option overrides.
     pub reads_directions: bool,
 }
@@ -82,7 +86,9 @@ impl<const N: usize> TypeColumns<N> {
         Self {
             indexes: Vec::new(),
             relations: Vec::new(),
+            are_relation_columns: Vec::new(),
             has_directions: false,
+            partition_direction: args.partition_direction,
             reads_directions: N > 1 && !args.undirected && !args.directed,
         }
     }
@@ -90,28 +96,39 @@ impl<const N: usize> TypeColumns<N> {
     /// Adds the column at `index`, whose first values are `sample`.
     pub fn add_column<'a>(&mut self, index: usize, sample: impl Iterator<Item = &'a [u8]> + Clone) {
         self.indexes.push(index);
-        self.has_directions |= sample.clone().any(is_direction);
+        let has_directions = sample.clone().any(is_direction);
+        self.has_directions |= has_directions;
         let first_value = sample.into_iter().find(|field| !field.is_empty());
         let relation = first_value.filter(|field| is_relation(field) && !is_direction(field));
+        let differs_from_directed =
+            |field| strsim::osa_distance(&normalize_name(field), "directed") > 2;
+        (self.are_relation_columns)
+            .push(!has_directions && relation.is_some_and(differs_from_directed));
         self.relations
             .push(relation.map_or_else(OnceLock::new, |it| it.to_vec().into()));
     }
 
-    /// Returns the relations of the first rows, unless an option has declared all rows to be edges.
-    pub fn list_relations(&self) -> Vec<Vec<u8>> {
-        let relations = self.relations.iter().filter_map(OnceLock::get);
-        let is_read = self.reads_directions && !self.has_directions;
-        Vec::from_iter(relations.filter(|_| is_read).cloned())
+    /// Returns whether the type column at `position` must have directions instead of a relation.
+    fn requires_direction(&self, position: usize) -> bool {
+        self.has_directions && !self.are_relation_columns[position]
     }
 
-    /// Returns whether the row with `fields` is undirected, if it declares a direction.
+    /// Returns the relations of the first rows, unless an option has declared all rows to be edges.
+    pub fn list_relations(&self) -> Vec<Vec<u8>> {
+        (0..self.relations.len())
+            .filter(|&position| self.reads_directions && !self.requires_direction(position))
+            .filter_map(|position| self.relations[position].get().cloned())
+            .collect()
+    }
+
+    /// Returns whether the row with `fields` is undirected, if it or its partition declares a direction.
     pub fn read_direction(&self, fields: &[&[u8]]) -> Result<Option<bool>, String> {
         let refuse = |index: usize, cause: &str| {
             let (value, number) = (quote_excerpt(fields[index]), index + 1);
             Err(format!("{value} in column {number} {cause}"))
         };
         let mut direction = None;
-        for (&index, relation) in self.indexes.iter().zip(&self.relations) {
+        for (position, (&index, relation)) in self.indexes.iter().zip(&self.relations).enumerate() {
             let field = fields.get(index).copied().unwrap_or_default();
             let other_events: &[&[u8]] = match N {
                 1 => &[b"message", b"follow"],
@@ -123,15 +140,21 @@ impl<const N: usize> TypeColumns<N> {
             } else if !self.reads_directions || field.is_empty() {
                 continue;
             }
+            let requires_direction = self.requires_direction(position);
             let is_directed = self.has_directions && field.eq_ignore_ascii_case(b"directed");
             match parse_direction(field).or(is_directed.then_some(false)) {
                 Some(is_undirected) if direction == Some(!is_undirected) => {
                     let cause = "contradicts another edge type; rename one column";
                     return refuse(index, &format!("{cause}, {OVERRIDE}"));
                 }
+                Some(is_undirected) if self.partition_direction == Some(!is_undirected) => {
+                    let cause =
+                        "contradicts the edge type in a directory's name; rename the directory";
+                    return refuse(index, &format!("{cause}, {OVERRIDE}"));
+                }
                 Some(is_undirected) => direction = Some(is_undirected),
-                None if !self.has_directions && relation.get().is_some_and(|it| it == field) => {}
-                None if !self.has_directions && is_relation(field) => {
+                None if !requires_direction && relation.get().is_some_and(|it| it == field) => {}
+                None if !requires_direction && is_relation(field) => {
                     let expected = relation.get_or_init(|| field.to_vec());
                     if !expected.eq_ignore_ascii_case(field) {
                         return Err(describe_second_relation(field, expected));
@@ -144,16 +167,19 @@ impl<const N: usize> TypeColumns<N> {
             }
         }
         if !self.reads_directions || fields.len() == N {
-            return Ok(direction);
+            return Ok(direction.or(self.partition_direction));
         }
+        let is_other_direction = |field: &[u8]| {
+            parse_direction(field).is_some_and(|it| Some(it) != self.partition_direction)
+        };
         let is_type =
-            |field: &&[u8]| direction.is_none() && is_direction(field) || is_removal(field);
+            |field: &&[u8]| direction.is_none() && is_other_direction(field) || is_removal(field);
         match fields.iter().position(is_type) {
             Some(index) => {
                 let cause = "may be an edge type; put it under the header Type";
                 refuse(index, &format!("{cause}, {OVERRIDE}"))
             }
-            None => Ok(direction),
+            None => Ok(direction.or(self.partition_direction)),
         }
     }
 }

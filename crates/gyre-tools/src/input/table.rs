@@ -109,9 +109,10 @@ impl<const N: usize> Table<N> {
         let has_rows = selection.is_some();
         let id_column = partition_columns.iter().find(|column| {
             parse_id(column.value.as_bytes()).is_some()
+                && (!column.is_location || columns.is_id_name(&column.key))
                 && columns.may_have_ids_in(&column.key, selection)
         });
-        let reason = id_column.map(|PartitionColumn { key, value }| {
+        let reason = id_column.map(|PartitionColumn { key, value, .. }| {
             format!(
                 "the partition column {} with the value {value} could hold ids, which are not read \
                  from directory names; if it does, write it into the files",
@@ -240,7 +241,7 @@ fn apply_partition_type<const N: usize>(
     let mut type_columns = TypeColumns::<N>::new(args);
     if is_type_name(&normalize_name(column.key.as_bytes())) {
         type_columns.add_column(0, std::iter::once(value));
-        args.undirected |= type_columns.read_direction(&[value])? == Some(true);
+        args.partition_direction = type_columns.read_direction(&[value])?;
         relations.extend(type_columns.list_relations());
     } else if type_columns.reads_directions && is_type_value(value) {
         return Err(format!(

@@ -209,7 +209,9 @@ impl<const N: usize> Layout<N> {
     }
 
     pub fn describe_columns(&self) -> String {
-        let is_undirected = self.args.undirected || self.declarations.is_undirected;
+        let is_undirected = self.args.undirected
+            || self.declarations.is_undirected
+            || self.args.partition_direction == Some(true);
         let type_index = self.type_columns.indexes.first().copied();
         self.columns.describe_selection(
             &self.schema,

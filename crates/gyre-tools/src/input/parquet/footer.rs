@@ -115,9 +115,32 @@ pub(super) fn list_pandas_indexes(metadata: &ParquetMetaData) -> Result<Vec<Pand
         .find(|entry| entry.key == "pandas")
         .and_then(|entry| entry.value.as_ref())
     {
-        Some(json) => Ok(serde_json::from_str::<Frame>(json)
-            .context("its pandas metadata is invalid")?
-            .index_columns),
+        Some(json) => Ok(
+            serde_json::from_str::<Frame>(&replace_non_finite_numbers(json))
+                .context("its pandas metadata is invalid")?
+                .index_columns,
+        ),
         None => Ok(Vec::new()),
     }
+}
+
+/// Returns `json` with 0 for each `NaN` and `Infinity`, which Python writes although JSON lacks them.
+fn replace_non_finite_numbers(mut json: &str) -> String {
+    let mut output = String::with_capacity(json.len());
+    let (mut is_in_string, mut is_escaped) = (false, false);
+    while let Some(character) = json.chars().next() {
+        if !is_in_string
+            && let Some(suffix) =
+                (json.strip_prefix("NaN")).or_else(|| json.strip_prefix("Infinity"))
+        {
+            output.push('0');
+            json = suffix;
+            continue;
+        }
+        is_in_string ^= character == '"' && !is_escaped;
+        is_escaped = character == '\\' && !is_escaped;
+        output.push(character);
+        json = &json[character.len_utf8()..];
+    }
+    output
 }

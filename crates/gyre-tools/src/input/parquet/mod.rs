@@ -16,7 +16,7 @@ use self::batches::{RowBatch, RowCursor};
 use self::footer::{PandasIndex, list_pandas_indexes, open_reader};
 use self::values::{ColumnValues, Value, ValueType, describe_type};
 use super::columns::{Columns, IdRow, SAMPLE_ROW_COUNT, Schema, could_be_ids, normalize_name};
-use super::edge_type::{TypeColumns, is_type_name};
+use super::edge_type::{TypeColumns, is_type_name, is_type_value};
 use super::{EdgeListArgs, InputSource, quote_excerpt};
 use crate::parallel::map_in_parallel;
 
@@ -35,6 +35,8 @@ pub(super) struct ParquetFile<const N: usize> {
     schema: Schema,
     indexes: [usize; N],
     type_columns: TypeColumns<N>,
+    /// The other text columns, which are searched for directions and removals.
+    text_indexes: Vec<usize>,
     is_undirected: bool,
 }
 
@@ -51,13 +53,14 @@ impl<const N: usize> ParquetFile<N> {
             columns,
             schema: Schema::default(),
             type_columns: TypeColumns::new(args),
-            is_undirected: args.undirected,
+            text_indexes: Vec::new(),
+            is_undirected: args.undirected || args.partition_direction == Some(true),
         };
         if file.has_rows() {
             file.select_id_columns()?;
             file.select_type_columns()?;
             // A column of long text is refused before many blocks of it are in memory.
-            file.parse_block(&file.read_rows(&mut file.create_cursor(), 1)?)?;
+            file.parse_block(&file.read_block(&mut file.create_cursor(), 1)?)?;
         }
         Ok(file)
     }
@@ -158,14 +161,18 @@ impl<const N: usize> ParquetFile<N> {
 
     fn select_type_columns(&mut self) -> Result<()> {
         for (index, name) in self.schema.names.iter().enumerate() {
-            if is_type_name(name)
-                && ValueType::from_column(&self.get_descriptors()[index]).is_some()
-            {
+            let value_type = ValueType::from_column(&self.get_descriptors()[index]);
+            if is_type_name(name) && value_type.is_some() {
                 let sample = self.read_sample(index)?;
                 let values = sample.iter().flat_map(ColumnValues::iter);
                 let texts = Vec::from_iter(values.map(Value::to_text));
                 self.type_columns
                     .add_column(index, texts.iter().map(AsRef::as_ref));
+            } else if value_type == Some(ValueType::Text)
+                && self.type_columns.reads_directions
+                && !self.indexes.contains(&index)
+            {
+                self.text_indexes.push(index);
             }
         }
         Ok(())
@@ -183,9 +190,27 @@ impl<const N: usize> ParquetFile<N> {
             .collect())
     }
 
-    /// Returns a cursor over the id columns, followed by the edge type columns.
+    /// Returns a cursor over the id columns, followed by the edge type columns and the other text columns.
     fn create_cursor(&self) -> RowCursor {
-        RowCursor::new([&self.indexes[..], &self.type_columns.indexes].concat())
+        RowCursor::new(
+            [
+                &self.indexes[..],
+                &self.type_columns.indexes,
+                &self.text_indexes,
+            ]
+            .concat(),
+        )
+    }
+
+    /// Reads `row_count` rows from a result of [`Self::create_cursor`], without irrelevant text.
+    fn read_block(&self, cursor: &mut RowCursor, row_count: usize) -> Result<Vec<RowBatch>> {
+        let mut batches = self.read_rows(cursor, row_count)?;
+        for batch in &mut batches {
+            for values in &mut batch.columns[N + self.type_columns.indexes.len()..] {
+                values.retain_texts(is_type_value);
+            }
+        }
+        Ok(batches)
     }
 
     fn read_rows(&self, cursor: &mut RowCursor, row_count: usize) -> Result<Vec<RowBatch>> {
@@ -222,7 +247,7 @@ impl<const N: usize> ParquetFile<N> {
         let mut cursor = self.has_rows().then(|| self.create_cursor());
         let file = Arc::new(self);
         let parser = Arc::clone(&file);
-        let read_block = move || match file.read_rows(cursor.as_mut()?, BLOCK_ROW_COUNT) {
+        let read_block = move || match file.read_block(cursor.as_mut()?, BLOCK_ROW_COUNT) {
             Ok(batches) if batches.is_empty() => None,
             block => Some(block.inspect_err(|_| cursor = None)),
         };
@@ -273,7 +298,8 @@ impl<const N: usize> ParquetFile<N> {
         let type_texts = Vec::from_iter(type_columns.iter().map(list_texts));
         let mut fields = vec![&[][..]; self.schema.names.len()];
         for (offset, row) in rows.iter_mut().enumerate() {
-            for (texts, &index) in type_texts.iter().zip(&self.type_columns.indexes) {
+            let indexes = self.type_columns.indexes.iter().chain(&self.text_indexes);
+            for (texts, &index) in type_texts.iter().zip(indexes) {
                 fields[index] = &texts[offset];
             }
             let direction = self.type_columns.read_direction(&fields);

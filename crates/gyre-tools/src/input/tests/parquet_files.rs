@@ -341,3 +341,25 @@ fn changed_id_within_the_statistics_is_refused() {
         "the changed id was loaded"
     );
 }
+
+#[test]
+fn removal_in_any_text_column_and_row_is_refused() {
+    let fields = format!("{INTEGER_FIELDS} optional binary kind (STRING);");
+    let follows = "1,2,follow 3,4,null ".repeat(20_000);
+    assert_eq!(read_parquet(&fields, &[&follows]).unwrap().len(), 40_000);
+    assert_refused(
+        read_parquet(&fields, &[&follows, "1,2,unfollow"]),
+        &["row 40001: \"unfollow\" in column 3"],
+    );
+}
+
+#[test]
+fn pandas_metadata_may_have_non_finite_numbers() {
+    let read_frame = |names: &[&str]| {
+        // The brackets end the list of indexes, so that attributes can follow.
+        let index = r#""NaN"],"attrs":["\"\\",NaN,Infinity,-Infinity"#;
+        read_bytes(&encode_frame(names, index), &EdgeListArgs::default())
+    };
+    assert_eq!(read_frame(&["source", "target"]), Ok(vec![(1, 2)]));
+    assert_refused(read_frame(&["a", "NaN"]), &["is a pandas index"]);
+}

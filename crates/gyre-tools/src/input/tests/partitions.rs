@@ -11,12 +11,12 @@ use crate::input::visit_parts;
 
 /// Creates `files`, and returns the sorted edges of the paths `arguments` among them.
 fn read_table(files: &[(&str, &[u8])], arguments: &[&str]) -> Result<Vec<(u64, u64)>, String> {
-    let directory = create_directory(files);
-    let paths = Vec::from_iter(
-        arguments
-            .iter()
-            .map(|it| directory.path().join(Path::new(it))),
-    );
+    read_paths(create_directory(files).path(), arguments)
+}
+
+/// Returns the sorted edges of the paths `arguments` in `directory`.
+fn read_paths(directory: &Path, arguments: &[&str]) -> Result<Vec<(u64, u64)>, String> {
+    let paths = Vec::from_iter(arguments.iter().map(|it| directory.join(it)));
     let mut edges = Vec::new();
     visit_parts(
         &paths,
@@ -129,5 +129,76 @@ fn unfinished_or_truncated_part_is_refused() {
     assert_eq!(
         read_table(&[("a", b"1,2\n"), ("b", b"")], &["."]),
         Ok(vec![(1, 2)])
+    );
+}
+
+#[test]
+fn partition_of_types_overrides_no_row() {
+    let read_part = |text: &str| {
+        let path = "type=undirected/derived/part";
+        read_table(&[(path, text.as_bytes())], &[path])
+    };
+    for (text, expected_cause) in [
+        ("source,target,type\n1,2,Directed\n", "directory's name"),
+        ("# Directed graph\n1 2\n", "declaration"),
+        ("1,2,Directed\n", "may be an edge type"),
+        ("source,target,kind\n1,2,unfollow\n", "unfollow"),
+    ] {
+        assert_refused(read_part(text), &[expected_cause]);
+    }
+    for text in ["source,target,type\n1,2,Undirected\n", "1,2,Undirected\n"] {
+        assert_eq!(read_part(text), Ok(vec![(1, 2), (2, 1)]));
+    }
+}
+
+#[test]
+fn link_and_its_target_are_both_partitions() {
+    for (link, target) in [("type=Undirected", "store"), ("latest", "type=Undirected")] {
+        let directory = create_directory(&[(&format!("{target}/part"), b"1,2\n")]);
+        let (root, link) = (directory.path(), format!("table/{link}"));
+        std::fs::create_dir(root.join("table")).unwrap();
+        std::os::unix::fs::symlink(root.join(target), root.join(&link)).unwrap();
+        for argument in ["table", &link, &format!("table/../{link}/part")] {
+            let edges = read_paths(root, &[argument]);
+            assert_eq!(edges, Ok(vec![(1, 2), (2, 1)]), "{argument}");
+        }
+    }
+}
+
+#[test]
+fn location_with_a_key_holds_ids_only_if_it_names_accounts() {
+    let read_part = |path| read_table(&[(path, b"10 20\n")], &[path]);
+    assert_eq!(read_part("run=7/input/part"), Ok(vec![(10, 20)]));
+    assert_refused(read_part("user=7/input/part"), &["partition column"]);
+}
+
+#[test]
+fn metadata_without_a_version_or_manifests_is_not_iceberg() {
+    let files = [
+        ("part", &b"1,2\n"[..]),
+        ("metadata/dataset.metadata.json", b"{}"),
+        ("metadata/snap-1.avro", b""),
+    ];
+    assert_eq!(read_table(&files[..2], &["part"]), Ok(vec![(1, 2)]));
+    assert_refused(read_table(&files, &["part"]), &["Iceberg"]);
+}
+
+#[test]
+fn relation_beside_a_direction_is_the_same_in_all_parts() {
+    let first = (
+        "a",
+        &b"Source,Target,Type,action\n1,2,Directed,add\n3,4,Undirected,add\n"[..],
+    );
+    let second = (
+        "b",
+        &b"Source,Target,Type,action\n1,2,Directed,remove\n"[..],
+    );
+    assert_eq!(
+        read_table(&[first], &["."]),
+        Ok(vec![(1, 2), (3, 4), (4, 3)])
+    );
+    assert_refused(
+        read_table(&[first, second], &["."]),
+        &["\"add\" and \"remove\""],
     );
 }

@@ -357,3 +357,31 @@ fn minority_with_most_metadata_replicas_commits_no_object_to_a_copy_of_the_bucke
             .any(|it| it.get_output().contains("give all nodes the same"))
     });
 }
+
+#[test]
+fn erasure_is_overdue_while_the_pruned_input_is_unreadable() {
+    let directory = tempfile::tempdir().unwrap();
+    let bucket = Bucket::serve(directory.path().to_owned());
+    let options = format!("{OPTIONS} --set erasure_interval=1s {}", bucket.variables);
+    let cluster = start_cluster_with_options(&options);
+    let api = cluster.get_api(0);
+    cluster.run_client(0, "settings set archive_url s3://logs");
+    let epoch = complete_epochs(&api, 20);
+    super::wait_until_archived(&cluster);
+    cluster.run_client(0, "settings unset archive_url");
+    let path = format!("/v1/prune?before_epoch={epoch}");
+    (api.send_with_retries(reqwest::Method::POST, &path)).expect_json();
+    wait_until("the overdue erasure", || {
+        cluster.sum_metric(3, "gyre_erasure_overdue") == 3
+    });
+    let output = cluster.run_client(2, "status");
+    assert!(
+        output.contains("cannot be scanned for deletions"),
+        "{output}"
+    );
+
+    cluster.run_client(0, "settings set archive_url s3://logs");
+    wait_until("the scan", || {
+        cluster.sum_metric(3, "gyre_erasure_overdue") == 0
+    });
+}
