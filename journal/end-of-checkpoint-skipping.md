@@ -24,17 +24,22 @@ In both designs, senders release batches only at a commit.
 
 Retaining does not meet the requirement that a restart replays only seconds. It also gives back most of what skipping saved, because the batches are about as large as the skipped
 deltas, and its burst every two minutes works against the slowest epochs. A shorter `max_checkpoint_interval` would rewrite all ranks more often, which costs more than their logs from about a minute down.
-So skipping is deleted. The choice rests on these counts; the next section has the measurements.
+So skipping is deleted. The choice rested on these counts, and the measurements came later.
 
 ## Cost
 
-Not measured yet. The estimate is 130 more disk bytes per event than in 0.4.0, which misses the target of 250.
+Six nodes with two copies ran 125 million edges at 562,500 events/s for 60 s, on 32 otherwise idle cores. Cells are the median and range of three verified runs. The columns of each pair alternated on one machine.
 
-| Per event, with two copies | 0.4.0 | Skip and retain | No skipping |
-|---|---|---|---|
-| Disk bytes | | | |
-| Processor time | | | |
-| Freshness p50 and p99 | | | |
+| | Skip and retain (6d8db7d7) | No skipping (aa0eb933) | 0.4.0 | No skipping, with the other fixes (612ea8fc) |
+|---|---|---|---|---|
+| Disk bytes per event | 211 (203–218) | 274 (273–280) | 120 (119–120) | 274 (271–278) |
+| Processor time per event, µs | 11.0 (10.1–11.9) | 11.7 (11.4–12.9) | 10.5 (10.1–10.5) | 11.9 (11.3–11.9) |
+| Resident bytes per edge | 59.2 (59.1–59.3) | 62.7 (62.7–63.3) | 56.4 (56.3–56.6) | 62.6 (62.5–62.8) |
+| Freshness p99, ms | 199 (196–206) | 202 (199–222) | 196 (195–197) | 207 (198–207) |
+
+The 60 s need not include the commit that skipping makes every 130 s, so they flatter both designs with it: over 135 s, 0.4.0 [wrote 146 bytes and took 10.8 µs](cost-of-0.4.0.md).
+Retaining saves 63 disk bytes at most, and no time outside its own range. Against 0.4.0, the processor time rose by 13%, which **misses the limit of 10%**, and the disk writes miss the target of 250.
+The second and the last column come from different machines, so they do not show what the other fixes cost.
 
 ## Upgrades
 

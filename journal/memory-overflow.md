@@ -18,8 +18,8 @@ The worker then waited for memory that only later epochs would free, so the job 
 
 ## Design
 
-- A guarded thread already counts its allocations and measures the process now and then. From 88% of the limit, it takes them from a mimalloc heap in a shared mapping of an unnamed file. The path below that level is unchanged,
-  apart from one test in `realloc`.
+- A guarded thread already counts its allocations and measures the process now and then. From 88% of the limit, it takes them from a mimalloc heap in a shared mapping of an unnamed file. The path below that level gains
+  one comparison of the size, and one test in `realloc`.
 - The arena's commit callback calls `fallocate`, so a full disk fails an allocation instead of raising `SIGBUS`. A purge punches a hole. The worker waits as before if the disk is full too.
 - A `LargeArray` that may not grow its mapping moves to that heap, and back at a later resize. So does any block that is reallocated. Other blocks stay in the file until they are freed.
 - The overflow counts as used memory, so input stays refused, and the rebalancer moves the worker if a larger node exists.
@@ -29,7 +29,7 @@ The reserve for views and the charge for deletions are deleted. The arbiter of l
 
 ## Results
 
-Test builds under a limit of 256 MiB, at a load average of 55 to 80, one run each. The machine had free memory, so unmapped pages stayed in its cache. **The speed under a real limit, where they are read from the disk, was not measured.**
+Test builds under a limit of 256 MiB, at a load average of 55 to 80, one run each. The machine had free memory, so unmapped pages stayed in its cache. **Under a real limit it is far slower.** In control groups on a busy disk, an independent model tester saw a view's epoch unfinished after 125 s and 9 GB of writes, and nodes marked as down.
 
 | Case | Before | With the overflow | Highest `VmHWM` |
 |---|---|---|---|
@@ -53,5 +53,6 @@ Running them in every epoch would add rounds to each idle epoch.
 ## What remains
 
 - A restore still peaks at over 110% in one test: `contract nodes` decodes a large record whole (123%), and `graph.edit` saves the expiry of its history only in its next run.
-- Only workers overflow. The Store's encoded delta, the network's buffers and requests do not.
+- Other threads overflow only with [blocks of 16 KiB or more](bugs/checkpoint-after-overflow-kills-nodes.md). Requests should fail instead.
+- Without space on the disk, a view that the reserve refused now stops the job. `view_without_space_to_overflow_does_not_stop_the_job` is expected to fail.
 - A copy-on-write file system can need new blocks for a page that has some. On a full disk, that ends the node with `SIGBUS`.

@@ -100,7 +100,7 @@ fn explain_memory_wait(memory: Option<MemoryUsage>, unspilled_bytes: u64) -> Opt
             "free space on its disk for {} MiB of retained batches, ",
             unspilled_bytes >> 20
         ),
-        false => String::new(),
+        false => "free space on its disk, ".to_owned(),
     };
     Some(format!(
         "the node uses {} MiB of its memory limit of {} MiB{demand}, and the worker waits instead \

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use gyre_dataflow::MappingEvent;
 
 use super::MemoryLimit;
+use super::large_blocks;
 use super::overflow::{Overflow, get_overflow};
 use super::page_release::release_free_pages;
 use crate::control::MemoryUsage;
@@ -33,8 +34,8 @@ const BLOCK_PERCENT: u64 = 96;
 
 /// A thread measures again after allocating this fraction of the headroom, which leaves space for
 /// the node's other threads.
-const HEADROOM_DIVISOR: u64 = 8;
-const MIN_BUDGET_BYTES: u64 = 1 << 20;
+pub(super) const HEADROOM_DIVISOR: u64 = 8;
+pub(super) const MIN_BUDGET_BYTES: u64 = 1 << 20;
 
 /// The measurements after which a blocked thread starts to call its [handler](set_block_handler).
 const HANDLER_RETRY_COUNT: u32 = 10;
@@ -85,8 +86,8 @@ pub fn set_block_handler(handler: impl Fn() + 'static) {
 
 /// A global allocator that keeps the workers of a node within its memory limit.
 ///
-/// It passes every request that fits to `A`, and affects no other thread. Without it, a node still refuses
-/// input near its limit, but its workers neither overflow nor wait.
+/// It passes every request that fits to `A`. Other threads never wait, but their large blocks overflow too.
+/// Without it, a node still refuses input near its limit, but its workers neither overflow nor wait.
 #[derive(Debug)]
 pub struct GuardedAllocator<A>(pub A);
 
@@ -172,6 +173,9 @@ fn allocate_overflow(layout: Layout, is_zeroed: bool) -> Option<*mut u8> {
 /// Returns the overflow if `byte_count` more bytes must come from there.
 #[inline]
 fn charge_bytes(byte_count: usize) -> Option<&'static dyn Overflow> {
+    if byte_count >= large_blocks::MIN_BLOCK_BYTES && LIMIT.get().is_none() {
+        return large_blocks::must_overflow(byte_count as u64).then(get_overflow)?;
+    }
     if let Some(budget_bytes) = BUDGET_BYTES.get().checked_sub(byte_count) {
         BUDGET_BYTES.set(budget_bytes);
         return None;
@@ -201,6 +205,7 @@ extern "C" fn select_memory(byte_count: u64, may_overflow: bool) -> bool {
         && let Some(usage) = measure_after_release(limit)
     {
         IS_NEAR_LIMIT.set(limit.requires_pause(usage));
+        large_blocks::set_limit(limit);
         let get_headroom = |percent: u64, byte_count| {
             let needed_bytes = usage
                 .without_overflow()

@@ -1,6 +1,7 @@
 //! How much memory the process uses, and how much more the system would give it.
 
 mod guard;
+mod large_blocks;
 #[cfg(target_os = "linux")]
 mod linux;
 mod overflow;

@@ -31,7 +31,7 @@ pub struct JobQueryArgs {
     /// Print JSON, one page per line
     #[arg(long)]
     json: bool,
-    /// Read what the node knows, even without a metadata quorum; latest may lag
+    /// Read what the node knows; latest may lag. Without tokens, it needs no metadata quorum
     #[arg(long)]
     allow_stale: bool,
     #[command(flatten)]

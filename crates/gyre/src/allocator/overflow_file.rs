@@ -209,6 +209,9 @@ impl OverflowFile {
         let Some(arena) = self.arena.wait() else {
             return;
         };
+        // Other threads map pages while this one waits for a core. It fails without the privilege.
+        // SAFETY: `setpriority` takes no pointers, and on Linux affects only the calling thread.
+        unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, -20) };
         while let Some((resident_bytes, file_bytes)) = self.measure_resident_bytes() {
             let max_bytes = self.limit_bytes.load(Ordering::Relaxed) / 100 * UNMAP_PERCENT;
             if resident_bytes > max_bytes {

@@ -29,7 +29,10 @@ fn check_batch_near_the_memory_limit(mut cluster: Cluster, epoch: u64, batch: &s
         );
         status["complete_epoch"].as_u64() >= Some(epoch)
     });
-    assert_peaks_below(&[cluster.get_pid(0)], LIMIT_BYTES + LIMIT_BYTES / 10);
+    wait_until("a checkpoint of the batch", || {
+        get_status()["checkpoint_epoch"].as_u64() >= Some(epoch)
+    });
+    assert_peaks_below(&[cluster.get_pid(0)], LIMIT_BYTES + LIMIT_BYTES / 20);
 }
 
 /// Rank allocates its masses when they first reach the accounts.
@@ -49,8 +52,8 @@ fn first_seed_completes() {
 /// Each count that moves to another community takes two entries until the next checkpoint.
 #[test]
 fn follows_that_move_many_topics_complete() {
-    // The counts take about 60% of `LIMIT_BYTES`.
-    const AUTHOR_COUNT: u64 = 150;
+    // The counts take about 70% of `LIMIT_BYTES`.
+    const AUTHOR_COUNT: u64 = 220;
     const MESSAGES_PER_AUTHOR: u64 = 100;
     const TOPICS_PER_MESSAGE: u64 = 64;
     let files = [("job.toml", "trending.window_epochs = 100_000")];

@@ -407,8 +407,8 @@ fn create_edge_event(kind: &str, source: u64, target: u64) -> Value {
 }
 
 impl StarWithView {
-    fn start(limit_bytes: u64) -> Self {
-        let options = format!("--set memory_limit_bytes={limit_bytes}");
+    fn start(limit_bytes: u64, options: &str) -> Self {
+        let options = format!("--set memory_limit_bytes={limit_bytes} {options}");
         let cluster = Cluster::start_with_files(1, &[], &options);
         let api = cluster.get_api(0);
         api.complete_epoch();
@@ -463,7 +463,7 @@ impl StarWithView {
 
 #[test]
 fn graph_whose_view_fits_in_memory_is_accepted_and_can_match_at_once() {
-    let mut star = StarWithView::start(1280 << 20);
+    let mut star = StarWithView::start(1280 << 20, "");
     star.grow_to(400_000);
     star.match_all_accounts();
 }
@@ -471,8 +471,18 @@ fn graph_whose_view_fits_in_memory_is_accepted_and_can_match_at_once() {
 /// The view needs more memory than the graph leaves.
 #[test]
 fn view_that_was_defined_on_an_empty_graph_does_not_stop_the_job() {
-    let mut star = StarWithView::start(memory::LIMIT_BYTES);
+    let mut star = StarWithView::start(memory::LIMIT_BYTES, "");
     star.grow_to(400_000);
     star.match_all_accounts();
     send_rule(&star.api, "a", None).expect_json();
+    star.grow_to(401_000);
+}
+
+/// A known issue: nothing refuses a view that fits neither in memory nor on the disk.
+#[test]
+#[should_panic(expected = "the view waits for memory")]
+fn view_without_space_to_overflow_does_not_stop_the_job() {
+    let mut star = StarWithView::start(memory::LIMIT_BYTES, "--set max_overflow_bytes=0");
+    star.grow_to(400_000);
+    star.match_all_accounts();
 }

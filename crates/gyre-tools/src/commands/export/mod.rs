@@ -67,7 +67,7 @@ struct DownloadArgs {
     /// File to create once the export is whole [default: standard output]
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
-    /// Read what the node knows, even without a metadata quorum; latest may lag
+    /// Read what the node knows; latest may lag. Without tokens, it needs no metadata quorum
     #[arg(long)]
     allow_stale: bool,
     #[command(flatten)]
