@@ -67,6 +67,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [`verify` reported more than it had checked](verify-overstates-its-check.md)
 - [Files loaded wrong edges with exit status 0](files-load-wrongly.md)
 - [Users' text ran in terminals and spreadsheets, and exports leaked](output-injection.md)
+- [A restored node refused the job file of a deployed version](restored-node-refuses-deployed-job-file.md)
 
 ## Deployments and builds
 
@@ -246,6 +247,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [Expired history kept input refused](history-never-expires-without-input.md)
 - [A restore needed more memory than the running worker](restore-exceeds-running-worker.md)
 - [A lost copy of a small worker was never replaced](small-worker-makes-nodes-seem-full.md)
+- [The checkpoint after an overflow got the nodes killed](checkpoint-after-overflow-kills-nodes.md)
 
 ## Reads and monitoring
 
