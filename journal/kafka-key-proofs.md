@@ -45,3 +45,4 @@ together with a misplaced key in that moment.
 
 A partition that every broker hides is now noticed with `CreateTime` too, and at once if it moves a key between old partitions under a known partitioner. If it does not, and its timestamps
 are later than the saved ones, its bytes equal those of a later growth: `hidden_partition_with_later_timestamps_keeps_the_order_or_stops_the_bridge` is expected to fail.
+So is [a misplaced record that matches the count after a growth](bugs/kafka-key-proof-gaps.md).

@@ -242,10 +242,13 @@ impl<'a> Copier<'a> {
         let mut unproven_position = None;
         for (index, record) in self.reader.drain_records() {
             let is_proven = |key| match self.key_proof {
-                None | Some(KeyProof::Merge) => true,
+                None => true,
+                Some(KeyProof::Merge) => (self.state.former_proof).is_none_or(|proof| {
+                    proof.allows_partition(key, self.state.partition_count, index)
+                }),
                 Some(KeyProof::Missing) => false,
                 Some(KeyProof::Partitioner(partitioner)) => {
-                    partitioner.select_partition(key, self.state.partition_count) == index
+                    partitioner.allows_partition(key, self.state.partition_count, index)
                 }
             };
             if !record.key.as_deref().is_none_or(is_proven) && record.get_ordering_key().is_some() {
@@ -284,7 +287,13 @@ impl<'a> Copier<'a> {
                     let is_paused = |index| merger.is_paused(index);
                     self.reader.pause_partitions(is_paused)?;
                 }
-                MergeStep::Wait => break,
+                MergeStep::Wait => {
+                    // At lag 0 the topic may grow, so the proofs are saved with the last records.
+                    if merger.has_caught_up() {
+                        self.update_cursors().await?;
+                    }
+                    break;
+                }
                 MergeStep::Finish if self.key_proof == Some(KeyProof::Merge) => {
                     _ = self.save_proofs().await?;
                     return Ok(ControlFlow::Break(()));
@@ -298,21 +307,31 @@ impl<'a> Copier<'a> {
     /// Handles the unmerged record at `offset` of partition `index`, which `key_proof` does not cover.
     /// Fails unless a merge can order it.
     async fn handle_unproven_key(&self, index: i32, offset: i64) -> Result<()> {
-        let Some(KeyProof::Partitioner(partitioner)) = self.key_proof else {
-            let begin_merge = |state: &mut MergeState| {
-                if state.key_proof == KeyProof::Missing {
-                    state.key_proof = KeyProof::Merge;
-                }
-            };
-            return update_state(&self.destination, begin_merge).await.map(drop);
-        };
         let (monitor, partition_count) = (&self.destination.monitor, self.partition_count);
+        let (partitioner, counts, affected_keys) = match (self.key_proof, self.state.former_proof) {
+            (Some(KeyProof::Partitioner(partitioner)), _) => {
+                (partitioner, partition_count.to_string(), "their keys")
+            }
+            (Some(KeyProof::Merge), Some(proof)) => (
+                proof.partitioner,
+                format!("{} or {partition_count}", proof.partition_count),
+                "all keys that this run saves",
+            ),
+            _ => {
+                let begin_merge = |state: &mut MergeState| {
+                    if state.key_proof == KeyProof::Missing {
+                        state.key_proof = KeyProof::Merge;
+                    }
+                };
+                return update_state(&self.destination, begin_merge).await.map(drop);
+            }
+        };
         let observation = monitor.confirm_partition_count(Instant::now(), partition_count);
         if observation.await?.partition_count() > partition_count {
             return Ok(());
         }
         bail!(
-            "the key at offset {offset} of {} partition {index} is not where the {partitioner:?} partitioner of the earlier keys puts it among {partition_count} partitions, so a later record of that key may be saved already; restart the producers that use another partition count or partitioner, run the bridge once with --ignore-keys --until-end, and resend the last events of their keys",
+            "the key at offset {offset} of {} partition {index} is not where the {partitioner:?} partitioner of the earlier keys puts it among {counts} partitions, so a later record of that key may be saved already; restart the producers that use another partition count or partitioner, run the bridge once with --ignore-keys --until-end, and resend the last events of {affected_keys}",
             self.args.topic
         )
     }
@@ -334,6 +353,12 @@ impl<'a> Copier<'a> {
         };
         if self.state.merge_until.take().is_some() {
             update_state(&self.destination, |state| state.merge_until = None).await?;
+        }
+        if let Some(proof) = self.state.former_proof.take() {
+            let remove_proof = |state: &mut MergeState| {
+                state.former_proof.take_if(|saved| *saved == proof);
+            };
+            update_state(&self.destination, remove_proof).await?;
         }
         let result = keys.find_partitioner(std::time::Instant::now());
         let Some((partitioner, needs_barrier)) =

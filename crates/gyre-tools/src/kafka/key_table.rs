@@ -104,7 +104,7 @@ impl KeyTable {
     pub fn add_key(&mut self, key: &[u8], partition: i32) -> KeyCheck {
         let (hash, round) = (xxh3_64(key), self.round);
         for (partitioner, state) in Partitioner::ALL.into_iter().zip(&mut self.matches) {
-            if partitioner.select_partition(key, self.partition_count) != partition {
+            if !partitioner.allows_partition(key, self.partition_count, partition) {
                 state.matching_keys.clear();
                 (state.last_mismatch_round, state.has_new_mismatch) = (Some(round), true);
             } else if state.matching_keys.len() < MIN_MATCHING_KEY_COUNT {
@@ -120,7 +120,12 @@ impl KeyTable {
             ));
         }
         let previous = (self.locations).insert(hash, KeyLocation { partition, round });
-        let previous = previous.filter(|previous| previous.partition != partition);
+        // An empty key has no order while librdkafka's default partitioner explains all keys.
+        let is_unordered = key.is_empty()
+            && (Partitioner::ALL.into_iter().zip(&self.matches)).any(|(partitioner, state)| {
+                partitioner == Partitioner::Crc32 && state.last_mismatch_round.is_none()
+            });
+        let previous = previous.filter(|previous| previous.partition != partition && !is_unordered);
         if let Some(previous) = previous.filter(|previous| !self.is_ordered(previous.round)) {
             return KeyCheck::Unproven(format!("is in partition {} too", previous.partition));
         }
@@ -197,6 +202,16 @@ mod tests {
         let steps = add_keys(&mut table, 500..1500, false);
         assert_eq!(steps.replace('.', ""), "|");
         assert_eq!(add_keys(&mut table, 499..501, true), ".!");
+    }
+
+    #[test]
+    fn empty_key_has_an_order_once_other_keys_exclude_librdkafka() {
+        let mut table = KeyTable::new(2, false, 1000);
+        for partition in [0, 1] {
+            assert!(matches!(table.add_key(b"", partition), KeyCheck::Ordered));
+        }
+        add_keys(&mut table, 0..64, true);
+        assert!(matches!(table.add_key(b"", 0), KeyCheck::Unproven(_)));
     }
 
     #[test]

@@ -163,6 +163,11 @@ impl RecordMerger {
             })
     }
 
+    /// Returns whether every received record, and every record before the end offsets, is merged.
+    pub fn has_caught_up(&self) -> bool {
+        self.heads.is_empty() && self.awaited_partitions.is_empty()
+    }
+
     pub fn keys_mut(&mut self) -> Option<&mut KeyTable> {
         self.keys.as_mut()
     }
@@ -194,9 +199,10 @@ impl RecordMerger {
 
     pub fn take_step(&mut self) -> MergeStep {
         let is_awaiting = !self.awaited_partitions.is_empty();
+        let has_caught_up = self.has_caught_up();
         if let Some(keys) = &mut self.keys {
             // Every merged record existed before the current end offsets were requested.
-            if self.heads.is_empty() && !is_awaiting {
+            if has_caught_up {
                 keys.begin_round();
                 self.proof_offsets = Some(Offsets::new());
             }

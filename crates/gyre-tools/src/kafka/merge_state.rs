@@ -26,11 +26,33 @@ pub(super) enum KeyProof {
     Partitioner(Partitioner),
 }
 
+/// The [`KeyProof::Partitioner`] under which records were saved before a growth.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct FormerProof {
+    pub partitioner: Partitioner,
+    pub partition_count: i32,
+}
+
+impl FormerProof {
+    /// Returns whether a record with `key` in `partition` agrees with the proof, or can have been
+    /// appended after the growth to `new_count` partitions.
+    pub fn allows_partition(self, key: &[u8], new_count: i32, partition: i32) -> bool {
+        partition >= self.partition_count
+            || [self.partition_count, new_count]
+                .into_iter()
+                .any(|count| self.partitioner.allows_partition(key, count, partition))
+    }
+}
+
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct MergeState {
     pub partition_count: i32,
     #[serde(default)]
     pub key_proof: KeyProof,
+    /// Is set until a merge has passed the records that were unread at the growth. No merge knows the
+    /// keys that were saved under that proof, so those records must still be checked against it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub former_proof: Option<FormerProof>,
     /// The time before which no partitioner replaces the merge.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_merge_end: Option<Timestamp>,
@@ -43,6 +65,12 @@ impl MergeState {
     /// Adapts the state to a bridge that sees `partition_count` partitions.
     pub fn open_topic(&mut self, partition_count: i32, ignores_keys: bool) {
         if self.partition_count < partition_count {
+            if let KeyProof::Partitioner(partitioner) = self.key_proof {
+                self.former_proof = Some(FormerProof {
+                    partitioner,
+                    partition_count: self.partition_count,
+                });
+            }
             let has_grown = std::mem::replace(&mut self.partition_count, partition_count) > 0;
             self.min_merge_end = has_grown.then(|| Timestamp::now() + MIN_MERGE_DURATION);
             if self.key_proof != KeyProof::Merge {
@@ -51,6 +79,7 @@ impl MergeState {
         }
         if ignores_keys {
             (self.key_proof, self.merge_until) = (KeyProof::Missing, None);
+            self.former_proof = None;
         }
     }
 }

@@ -19,6 +19,13 @@ pub(super) enum Partitioner {
 impl Partitioner {
     pub const ALL: [Self; 3] = [Self::Murmur2, Self::Crc32, Self::Fnv1a];
 
+    /// Returns whether `key` can be in `partition` of `partition_count`. librdkafka's default selects a
+    /// random partition for an empty key, and the others hash it.
+    pub fn allows_partition(self, key: &[u8], partition_count: i32, partition: i32) -> bool {
+        self == Self::Crc32 && key.is_empty()
+            || self.select_partition(key, partition_count) == partition
+    }
+
     /// Returns the partition of `key` among `partition_count`, which must be positive.
     pub fn select_partition(self, key: &[u8], partition_count: i32) -> i32 {
         let function = match self {

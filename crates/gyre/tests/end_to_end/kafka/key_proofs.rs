@@ -182,6 +182,72 @@ fn new_key_of_a_second_partitioner_does_not_stop_the_bridge() {
     run_to_end(&cluster, &broker.format_options(), "").unwrap();
 }
 
+#[test]
+fn empty_key_of_librdkafka_may_be_in_every_partition() {
+    let (broker, cluster) = (start_broker(2), Cluster::start(""));
+    // The first run merges, and the second checks the partitioner.
+    for number in 0..2 {
+        produce_hashed_round(&mut broker.lock_state(), 2, number);
+        for log in &mut broker.lock_state().partitions {
+            log.append_keyed_event(KEY_COUNT, number, number as i64);
+            log.set_last_key("");
+        }
+        run_to_end(&cluster, &broker.format_options(), "").unwrap();
+        wait_for_partitioner(&cluster);
+    }
+    assert_eq!(read_saved_offsets(&cluster)[&(KEY_COUNT as u64)].len(), 4);
+}
+
+/// Returns a topic that has grown from 2 to 3 partitions. Partition 1 has an unread record, and shard 0
+/// has saved a later one of its key from partition 0. `Crc32` puts that key in `new_partition` of 3.
+fn grow_with_misplaced_key(new_partition: u32) -> (FakeBroker, Cluster) {
+    let (broker, cluster) = (start_broker(2), Cluster::start(""));
+    produce_hashed_round(&mut broker.lock_state(), 2, 0);
+    run_to_end(&cluster, &broker.format_options(), "").unwrap();
+    let key = (0..KEY_COUNT).find(|key| {
+        let hash = crc_fast::crc32_iso_hdlc(key.to_string().as_bytes());
+        (hash % 2, hash % 3) == (0, new_partition)
+    });
+    for (partition, number) in [(1, 1), (0, 2)] {
+        broker.lock_state().partitions[partition].append_keyed_event(key.unwrap(), number, 1);
+    }
+    run_to_end(&cluster, &broker.format_options(), "--shard 0/2").unwrap();
+    broker.lock_state().partitions.push(Default::default());
+    (broker, cluster)
+}
+
+#[test]
+fn misplaced_key_stops_every_run_after_a_growth() {
+    let (broker, cluster) = grow_with_misplaced_key(2);
+    expect_stop_of_every_run(&cluster, &broker, "is not where the Crc32 partitioner");
+    for options in ["--ignore-keys", ""] {
+        run_to_end(&cluster, &broker.format_options(), options).unwrap();
+    }
+}
+
+/// A known issue: Kafka does not record that the misplaced record precedes the growth.
+#[test]
+#[should_panic(expected = "the key is reordered")]
+fn misplaced_key_that_matches_the_new_partition_count_stops_the_bridge() {
+    let (broker, cluster) = grow_with_misplaced_key(1);
+    let has_stopped = run_to_end(&cluster, &broker.format_options(), "").is_err();
+    let is_ordered = (read_saved_offsets(&cluster).values()).all(|numbers| numbers.is_sorted());
+    assert!(has_stopped || is_ordered, "the key is reordered");
+}
+
+#[test]
+fn key_may_move_as_soon_as_the_lag_is_zero() {
+    let (broker, cluster) = (start_broker(2), Cluster::start(""));
+    broker.lock_state().partitions[0].append_keyed_event(7, 0, 0);
+    let mut bridge = spawn_bridge(&cluster, &broker.format_options(), "");
+    wait_for_cursor(&cluster, 0, 1);
+    bridge.stop(libc::SIGKILL);
+    broker.lock_state().partitions.push(Default::default());
+    broker.lock_state().partitions[2].append_keyed_event(7, 1, 1);
+    run_to_end(&cluster, &broker.format_options(), "").unwrap();
+    assert_eq!(read_saved_offsets(&cluster)[&7], [0, 1]);
+}
+
 /// Replaces the merge state with one that release 0.4.0 has written.
 fn save_former_state(cluster: &Cluster, fields: &str) {
     let runtime = tokio::runtime::Runtime::new().unwrap();

@@ -51,6 +51,11 @@ impl PartitionLog {
         (record.key, record.timestamp) = (Some(key.to_string().into()), timestamp);
     }
 
+    /// Replaces the key of the last record.
+    pub fn set_last_key(&mut self, key: &'static str) {
+        self.records.last_mut().unwrap().key = Some(key.into());
+    }
+
     /// Appends `record_count` records of `byte_count` bytes that hold no events.
     pub fn append_blank_records(&mut self, record_count: usize, byte_count: usize) {
         let value = Bytes::from(vec![b' '; byte_count]);
