@@ -30,4 +30,4 @@ The divisor `G` + 1 won where an epoch has a high fixed cost: at 150 ms per grou
 
 ## Test
 
-`backlog_drains_in_every_pipeline` in `gyre-input` runs the real Log service in front of that model. With the former timer, freshness rose from 0.66 s to 38 s.
+`backlog_drains_in_every_pipeline` in `gyre-input` runs the real Log service in front of that model. With the former timer, freshness rose from 0.66 s to 38 s. It has not run on separate machines.

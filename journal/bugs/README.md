@@ -130,6 +130,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [A spare was never freed, and never became a regular member](spare-is-never-freed.md)
 - [A former generation was resumed from a checkpoint that nobody had compared](uncompared-checkpoint-is-resumed.md)
 - [Slow copies held a healthy one back, and the healthy node was blamed](waiting-copy-is-blamed.md)
+- [Placement misjudged nearly full disks](placement-misjudges-nearly-full-disks.md)
 
 ## History, snapshots and pruning
 
@@ -191,6 +192,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [A later `--until-end` run skipped the deferred merge](kafka-until-end-skips-deferred-merge.md)
 - [The Kafka sink hung after a short broker restart](sink-loses-its-brokers.md)
 - [The Kafka bridge took timestamps and a duration for proof of a key's order](kafka-timestamps-order-keys.md)
+- [The Kafka key proofs missed one reorder and stopped twice without need](kafka-key-proof-gaps.md)
 
 ## Membership and the metadata group
 

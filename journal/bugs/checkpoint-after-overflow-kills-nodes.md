@@ -9,3 +9,4 @@
 **Fix.** On every other thread, a block of 16 KiB or more overflows from 91% of the limit. Those threads never wait, and their small blocks stay in memory, so that a heartbeat does not wait for the disk.
 
 **Test:** `follows_that_move_many_topics_complete` now has more topics, and waits for the checkpoint. Under a limit of 256 MiB it peaked at 274 and 314 MiB before, and at 243 to 248 MiB in three runs afterwards.
+The tester's script then had no kill in two runs, of which one reached the next committed checkpoint. A third failed in its set-up.
