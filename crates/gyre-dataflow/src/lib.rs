@@ -58,6 +58,7 @@ mod state;
 mod stored_outputs;
 pub mod testing;
 mod timestamp;
+pub mod trace;
 mod worker;
 
 pub use batch::Batch;

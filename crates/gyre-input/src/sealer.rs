@@ -171,6 +171,9 @@ impl Sealer {
         self.record_sealed_epoch(committed_epoch);
         let first_incomplete_epoch = partitions.environment_mut().first_incomplete_epoch;
         let due_epoch = self.run_timer(now, partitions, view, first_incomplete_epoch);
+        if let Some(epoch) = due_epoch {
+            gyre_protocol::trace::record_event(format_args!("seal {epoch}"));
+        }
         partitions.seal_through(|partition| match partition {
             0 => self.sealed_epoch.max(due_epoch),
             _ => self.sealed_epoch,

@@ -35,6 +35,7 @@ pub use config::{
 pub use delivery_queue::DeliveryQueue;
 pub use disk_budget::{DiskBudget, DiskUsage, WriteClass};
 pub use disk_forecast::{DiskForecast, DiskForecaster};
+pub use gyre_dataflow::trace;
 pub use gyre_log::{CopyBudget, CopyDirection, CopyStream};
 pub use history::NodeHistory;
 pub use memory::{GuardedAllocator, MemoryReading, guard_mapping, set_release_hook};

@@ -28,6 +28,7 @@ use crate::batch::HopWriter;
 use crate::graph::{Channel, Link, Schedule, UnsentIndex, Validator, Vertex};
 use crate::profiling::observe_call;
 use crate::progress::{Edge, Location, Pointstamp, Reachability};
+use crate::trace::{self, Span};
 use crate::{
     Batch, CheckpointReader, Dataflow, Epoch, EpochInput, GraphError, HISTORY_EPOCHS, InputBatch,
     Iteration, Job, Output, QueryClass, QueryError, QueryHandler, SortedMap, StateDelta,
@@ -315,6 +316,7 @@ impl Worker {
             self.next_input_epoch(),
             "input epochs must be consecutive"
         );
+        trace::record_event(format_args!("input {} {}", self.config.index, input.epoch));
         self.queued_inputs.push_back(input);
     }
 
@@ -340,7 +342,12 @@ impl Worker {
     /// A driver that minimizes latency calls this instead of [`Self::step`], and only after it has
     /// sent the batches of [`Self::advance_epochs`].
     pub fn do_idle_work(&mut self) -> Result<bool, WorkerError> {
-        Ok(self.run_idle_operator()? || self.advance_checkpoint(Epoch::MAX)?)
+        let span = Span::start();
+        let has_worked = self.run_idle_operator()? || self.advance_checkpoint(Epoch::MAX)?;
+        if has_worked {
+            span.finish(format_args!("idle_work {}", self.config.index));
+        }
+        Ok(has_worked)
     }
 
     /// Returns whether [`Self::do_idle_work`] may have something to do.
@@ -357,7 +364,9 @@ impl Worker {
             .front()
             .is_some_and(|state| state.phase == Phase::Finished)
         {
+            let (span, epoch) = (Span::start(), self.oldest_epoch);
             self.retire_oldest_epoch()?;
+            span.finish(format_args!("retire {} {epoch}", self.config.index));
             return Ok(true);
         }
         for index in 0..self.epochs.len() {
@@ -470,40 +479,62 @@ impl Worker {
 
     /// Does one unit of work for `epochs[index]`, and returns whether there was any.
     fn advance_epoch(&mut self, index: usize) -> Result<bool, WorkerError> {
-        let epoch = self.epochs[index].epoch;
-        match self.epochs[index].phase {
+        let (span, state) = (Span::start(), &mut self.epochs[index]);
+        if state.phase == Phase::Selecting
+            && let Some(task) = state.select_task(&self.vertices, &self.links, &self.reachability)
+        {
+            state.phase = Phase::Selected(task);
+        }
+        let (epoch, round, phase) = (state.epoch, state.round, state.phase);
+        let has_advanced = match phase {
             Phase::Selecting => {
-                match self.epochs[index].select_task(
-                    &self.vertices,
-                    &self.links,
-                    &self.reachability,
-                ) {
-                    Some(task) => {
-                        self.epochs[index].phase = Phase::Selected(task);
-                        return self.advance_epoch(index);
-                    }
-                    None => {
-                        self.catch_routing_panic("exchange", epoch, |it| it.end_round(index))?
-                    }
-                }
+                self.catch_routing_panic("exchange", epoch, |it| it.end_round(index))?;
+                true
+            }
+            Phase::Selected(task) => self.run_selected_task(index, task)?,
+            Phase::Exchanging { .. } if state.is_paused => false,
+            Phase::Exchanging { hop } => {
+                self.catch_routing_panic("exchange", epoch, |it| it.receive_hop(index, hop))??
+            }
+            Phase::Finished => false,
+        };
+        if has_advanced && trace::is_enabled() {
+            let (kind, hop, name) = self.describe_phase(phase);
+            let worker = self.config.index;
+            span.finish(format_args!("{kind} {worker} {epoch} {round} {hop} {name}"));
+        }
+        Ok(has_advanced)
+    }
+
+    /// Runs `task` of `epochs[index]` unless it must wait, and returns whether it did.
+    fn run_selected_task(&mut self, index: usize, task: Task) -> Result<bool, WorkerError> {
+        match self.vertices[task.pointstamp.location].schedule {
+            Schedule::LinkSender(link) => {
+                let epoch = self.epochs[index].epoch;
+                self.catch_routing_panic("link", epoch, |it| {
+                    it.send_link_batches(index, task, link)
+                })?;
                 Ok(true)
             }
-            Phase::Selected(task) => match self.vertices[task.pointstamp.location].schedule {
-                Schedule::LinkSender(link) => {
-                    self.catch_routing_panic("link", epoch, |it| {
-                        it.send_link_batches(index, task, link)
-                    })?;
-                    Ok(true)
+            Schedule::LinkReceiver(link) => Ok(self.receive_link_batches(index, task, link)),
+            _ if self.find_blocking_epoch(index, &task.pointstamp).is_some() => Ok(false),
+            _ => self.run_task(index, task).map(|()| true),
+        }
+    }
+
+    /// Returns the kind, the hop and the operator by which the trace names the work of `phase`.
+    fn describe_phase(&self, phase: Phase) -> (&'static str, usize, &str) {
+        match phase {
+            Phase::Selected(task) => {
+                let vertex = &self.vertices[task.pointstamp.location];
+                match vertex.schedule {
+                    Schedule::LinkSender(_) => ("encode", Batch::LINK_HOP, &vertex.name),
+                    Schedule::LinkReceiver(_) => ("decode", Batch::LINK_HOP, &vertex.name),
+                    _ => ("run", 0, &vertex.name),
                 }
-                Schedule::LinkReceiver(link) => Ok(self.receive_link_batches(index, task, link)),
-                _ if self.find_blocking_epoch(index, &task.pointstamp).is_some() => Ok(false),
-                _ => self.run_task(index, task).map(|()| true),
-            },
-            Phase::Exchanging { .. } if self.epochs[index].is_paused => Ok(false),
-            Phase::Exchanging { hop } => {
-                self.catch_routing_panic("exchange", epoch, |it| it.receive_hop(index, hop))?
             }
-            Phase::Finished => Ok(false),
+            Phase::Exchanging { hop } => ("decode", hop, "decode"),
+            Phase::Selecting | Phase::Finished => ("encode", 0, "encode"),
         }
     }
 

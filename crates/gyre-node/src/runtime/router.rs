@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use gyre_protocol::execution::{SentHop, WorkerMessage};
+use gyre_dataflow::trace::{self, Span};
+use gyre_protocol::execution::{ExchangeMessage, RoundPosition, SentHop, WorkerMessage};
 use gyre_protocol::{
     Address, Clock, Delivery, Envelope, Fatal, Instant, Lane, Message, NodeHistory, NodeId, Notice,
     ServiceId, WorkerId,
@@ -188,7 +189,11 @@ impl Dispatcher {
             deferred_writes.take_due_peers(&mut peers, now);
         }
         self.wake_receivers();
-        (peers.iter()).for_each(|&peer| self.router.transport.write_queue(peer));
+        for &peer in &peers {
+            let span = Span::start();
+            self.router.transport.write_queue(peer);
+            span.finish(format_args!("write {} {peer}", worker.index));
+        }
         peers.len()
     }
 
@@ -244,6 +249,9 @@ impl Dispatcher {
             {
                 (self.router.query_deadlines).add_query(from, request_id, worker);
             }
+            if trace::is_enabled() {
+                trace_arrival(from, to, &message);
+            }
             let get_time = || *(self.arrival_time).get_or_insert_with(|| self.router.clock.now());
             self.wakeups.deliver(
                 mailbox,
@@ -265,6 +273,24 @@ impl Dispatcher {
         } else if let Some(mailbox) = self.router.mailboxes.read().get(&to) {
             let notice = Notice::Undeliverable(target);
             self.wakeups.deliver_notice(mailbox, notice);
+        }
+    }
+}
+
+/// Adds the batches that `message` completes to the trace.
+fn trace_arrival(from: Address, to: ServiceId, message: &Message) {
+    if let Message::Worker(WorkerMessage::Exchange(ExchangeMessage::Batches { fragments, .. })) =
+        message
+        && let (ServiceId::Worker(sender), ServiceId::Worker(receiver)) = (from.service, to)
+        && !receiver.is_rebuild()
+    {
+        for fragment in fragments.iter().filter(|fragment| fragment.is_last) {
+            let (RoundPosition { epoch, round }, hop) = (fragment.position, fragment.hop);
+            let byte_count = fragment.offset + fragment.data.len() as u64;
+            trace::record_event(format_args!(
+                "arrival {} {epoch} {round} {hop} {} {} {byte_count}",
+                receiver.index, sender.index, from.node
+            ));
         }
     }
 }

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use gyre_dataflow::trace::{self, Span};
 use gyre_dataflow::{Epoch, Job};
 use gyre_protocol::control::{ClusterView, ControlMessage, DiskFault, WatchdogReport};
 use gyre_protocol::input::LogMessage;
@@ -286,6 +287,7 @@ impl Supervisor {
                 Err(Closure::NodeStopped) => return Ok(()),
                 Err(Closure::Removed) => break,
             }
+            let span = Span::start();
             service.handle_deliveries(clock.now(), &mut deliveries, &mut outbox)?;
             if worker.is_some() && outbox.has_reply() {
                 self.dispatch_outbox(id, &mut outbox, &mut dispatcher)?;
@@ -305,6 +307,7 @@ impl Supervisor {
                 sent_hops.clear();
                 service.take_sent_hops(&mut sent_hops);
                 let write_count = dispatcher.flush_worker(worker, &sent_hops, now);
+                span.finish(format_args!("poll {}", worker.index));
                 deadline = deadline
                     .into_iter()
                     .chain(dispatcher.write_deadline())
@@ -359,6 +362,7 @@ impl Supervisor {
                 Output::Publish(notice) => {
                     dispatcher.publish(Some(id), &notice);
                     if let Notice::Complete(epoch) = notice {
+                        trace::record_event(format_args!("complete {epoch}"));
                         self.complete_epoch.send_replace(Some(epoch));
                     }
                 }

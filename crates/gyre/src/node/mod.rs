@@ -14,7 +14,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use gyre_http::{NodeCertificates, ServerConfig, create_router, create_tls_acceptor, serve};
 use gyre_job::Application;
 use gyre_node::{DataDirectory, Node, NodeHandle};
@@ -99,6 +99,9 @@ pub struct NodeCommand {
     /// Stop at the end of standard input. This ties a node's lifetime to that of `gyre up`
     #[arg(long, hide = true)]
     stop_with_stdin: bool,
+    /// A named pipe whose reader gets a trace of the rounds, for benchmarks/analyze_trace.py
+    #[arg(long, hide = true, value_name = "PATH")]
+    trace_pipe: Option<PathBuf>,
 }
 
 impl NodeCommand {
@@ -106,6 +109,10 @@ impl NodeCommand {
         start_logging(self.log_format, tracing::Level::INFO)?;
         let stop_signal = process::listen_for_stop_signal()?;
         process::ignore_reload_signals()?;
+        if let Some(path) = &self.trace_pipe {
+            gyre_dataflow::trace::serve_pipe(path.clone())
+                .with_context(|| format!("cannot use --trace-pipe {}", path.display()))?;
+        }
         let end_of_stdin =
             async { tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await };
         tokio::select! {
