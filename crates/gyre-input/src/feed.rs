@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 
 use gyre_log::Groups;
-use gyre_log::partition::{PartitionRequest, PartitionState, RecordPage, RecordRange, SavedRecord};
+use gyre_log::partition::{
+    PartitionRequest, PartitionState, Partitions, RecordPage, RecordRange, SavedRecord,
+};
 use gyre_protocol::control::InputSnapshot;
 use gyre_protocol::input::{
     BatchKind, InputDelivery, LogError, LogMessage, OffsetVerifier, SavedBatch, SnapshotPartDecoder,
@@ -21,7 +23,8 @@ pub(super) fn count_payload_bytes(page: &RecordPage) -> usize {
 /// One worker's subscription to one partition.
 ///
 /// It keeps one blocking read outstanding at the partition's leader, which answers as soon as the
-/// next seal commits. A read names its position, so any leader can continue it.
+/// next seal commits. A read names its position, so any leader can continue it. A node with a follower
+/// usually has the epoch earlier, and then abandons that read.
 pub(super) struct PartitionFeed {
     subscription_id: u64,
     /// `None` if the worker needs only the seals.
@@ -116,6 +119,29 @@ impl PartitionFeed {
                     && self.cursor.is_some()
                     && !std::mem::take(&mut self.is_replica_behind),
         }))
+    }
+
+    /// Returns the next page if the local replica has it, and then abandons the outstanding read.
+    ///
+    /// Only a leader can tell that a log has lost input, so the first page comes from the leader.
+    pub fn read_local_page<Ticket>(
+        &mut self,
+        partitions: &Partitions<Ticket>,
+    ) -> Option<RecordPage> {
+        if self.cursor.is_none() || self.snapshot.is_some() || !self.has_credit() {
+            return None;
+        }
+        let range = RecordRange {
+            from_epoch: self.next_epoch,
+            to_epoch: self.through_epoch,
+            cursor: self.cursor,
+            is_blocking: false,
+            is_raw: false,
+            omits_batches: false,
+        };
+        let page = partitions.read_sealed_page(self.partition?, range)?;
+        (self.read_id, self.is_replica_behind) = (None, false);
+        Some(page)
     }
 
     /// Ends the outstanding read, and returns whether it is `read_id`.

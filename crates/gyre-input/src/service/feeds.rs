@@ -70,6 +70,26 @@ impl LogService {
         }
     }
 
+    /// Asks the leaders of the partitions that the active workers read to expedite their seals.
+    pub(super) fn update_read_groups(&mut self) {
+        let is_read = |partition| {
+            (self.feeds.keys())
+                .any(|key| key.partition == partition && !key.is_background(&self.view))
+        };
+        self.partitions.groups_mut().set_read_groups(is_read);
+    }
+
+    /// Passes one page of the local replica to each feed of an active worker that has not received it yet.
+    pub(super) fn read_local_pages(&mut self, now: Instant, outbox: &mut Outbox) {
+        let pages: Vec<_> = (self.feeds.iter_mut())
+            .filter(|(key, _)| !key.is_background(&self.view))
+            .filter_map(|(&key, feed)| Some((key, feed.read_local_page(&self.partitions)?)))
+            .collect();
+        for (key, page) in pages {
+            self.deliver_input(now, key, Ok(PartitionResponse::Records(page)), outbox);
+        }
+    }
+
     pub(super) fn start_feed_reads(&mut self, now: Instant) {
         let may_background_read = self.rebuild_limiter.get_deadline(now).is_none();
         for (&key, feed) in &mut self.feeds {
@@ -101,12 +121,22 @@ impl LogService {
         result: PartitionResult,
         outbox: &mut Outbox,
     ) {
+        if (self.feeds.get_mut(&key)).is_some_and(|feed| feed.finish_read(read_id)) {
+            self.deliver_input(now, key, result, outbox);
+        }
+    }
+
+    /// Sends the epochs that `result` completes, or its error, to the worker of the feed `key`.
+    fn deliver_input(
+        &mut self,
+        now: Instant,
+        key: FeedKey,
+        result: PartitionResult,
+        outbox: &mut Outbox,
+    ) {
         let Some(feed) = self.feeds.get_mut(&key) else {
             return;
         };
-        if !feed.finish_read(read_id) {
-            return;
-        }
         let deliveries = result.and_then(|response| match response {
             PartitionResponse::Records(mut page) => {
                 if !feed.restore_batches(&mut page, self.partitions.groups()) {

@@ -255,6 +255,7 @@ impl LogService {
     fn run_housekeeping(&mut self, now: Instant, outbox: &mut Outbox) -> Result<(), Fatal> {
         self.next_housekeeping_at = now + HOUSEKEEPING_INTERVAL;
         self.update_disk_space(now)?;
+        self.update_read_groups();
 
         let min_interval = (self.health.sync_monitor).compute_min_checkpoint_interval(&self.view);
         self.partitions.config_mut().checkpoint_interval =
@@ -413,6 +414,7 @@ impl Service for LogService {
         self.submit_claims(now);
         self.flush_peers(now, outbox);
         self.sealer.report_seal(now, &self.view, outbox);
+        self.read_local_pages(now, outbox);
         self.start_feed_reads(now);
 
         let groups_deadline = Instant::from_origin(self.partitions.groups().get_deadline());

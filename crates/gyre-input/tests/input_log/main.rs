@@ -7,6 +7,7 @@ mod cluster;
 mod contract;
 mod deletions;
 mod faults;
+mod follower_feeds;
 mod history;
 mod memory_budget;
 mod overload;

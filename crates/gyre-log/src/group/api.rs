@@ -65,6 +65,20 @@ impl<S: StateMachine> Groups<S> {
         replica.propose(command)
     }
 
+    /// Lets the followers that [read](Groups::set_read_groups) `group` apply its last proposal as soon as
+    /// they and the leader have synced it. It costs one message to each of them.
+    pub fn expedite_commit(&mut self, group: GroupId) -> Result<(), NotLeader> {
+        let replica = self.replicas.get_mut(&group).ok_or(NotLeader)?;
+        replica.expedite_commit()
+    }
+
+    /// Selects the current replicas whose readers wait for [expedited](Groups::expedite_commit) commits.
+    pub fn set_read_groups(&mut self, is_read: impl Fn(GroupId) -> bool) {
+        for (&group, replica) in &mut self.replicas {
+            replica.set_early_commit(is_read(group));
+        }
+    }
+
     /// Lets the proposals of all groups wait for later ones until `submit_at`, or until the next tick.
     pub fn delay_proposals(&mut self, submit_at: Duration) {
         self.submit_at = submit_at;

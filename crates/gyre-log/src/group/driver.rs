@@ -92,6 +92,12 @@ impl<Output> Shared<Output> {
         })
     }
 
+    /// Returns a number that no replica of this node has used.
+    pub fn draw_nonce(&mut self) -> u64 {
+        self.next_nonce = self.next_nonce.wrapping_add(1);
+        self.next_nonce
+    }
+
     pub fn send(&mut self, to: NodeId, group: GroupId, body: Body) {
         let is_bulk = false;
         let message = GroupMessage {

@@ -63,6 +63,16 @@ pub(super) enum Body {
     Resign {
         term: u64,
     },
+    Synced(SyncNotice),
+}
+
+/// The leader of `term` has synced its entry at `index`, and forms a quorum with the receiver.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct SyncNotice {
+    pub term: u64,
+    pub index: u64,
+    /// The receiver's last [`FollowerState::notice_token`].
+    pub token: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -126,6 +136,8 @@ pub(super) struct FollowerState {
     pub copy_bytes_per_second: u64,
     /// See [`GroupStatus::is_damaged`](super::GroupStatus::is_damaged).
     pub is_damaged: bool,
+    /// Present if the follower asks for each [`SyncNotice`].
+    pub notice_token: Option<u64>,
 }
 
 impl RaftMessage {

@@ -403,6 +403,7 @@ impl<Ticket> Leader<Ticket> {
                 }
             }
             self.propose(Header::Seal(seal), &Bytes::new(), context);
+            _ = context.groups.expedite_commit(self.partition);
         }
     }
 

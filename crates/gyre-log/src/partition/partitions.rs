@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use super::group_commit::GroupCommit;
 use super::leader::{Leader, LeaderContext, SealClaim};
-use super::reader::{find_pruned_epoch, find_seal};
+use super::reader::{find_pruned_epoch, find_seal, read_page};
 use super::{
-    LedArchive, ObjectId, Outcome, PartitionEnvironment, PartitionRequest, PartitionState,
-    PartitionsConfig, RequestOrigin,
+    LedArchive, ObjectId, Outcome, PartitionEnvironment, PartitionRequest, PartitionResponse,
+    PartitionState, PartitionsConfig, RecordPage, RecordRange, RequestOrigin,
 };
 use crate::{Epoch, GroupEvent, Groups};
 
@@ -107,6 +107,18 @@ impl<Ticket> Partitions<Ticket> {
             .iterate_groups()
             .filter_map(|group| groups.get_state(group));
         states.map(PartitionState::open_epoch).max()
+    }
+
+    /// Returns the first page of `range` if the local replica of `partition` follows a leader, and has applied a
+    /// seal in the range.
+    pub fn read_sealed_page(&self, partition: usize, range: RecordRange) -> Option<RecordPage> {
+        if self.groups().get_leader(partition).is_none() || self.leaders.contains_key(&partition) {
+            return None;
+        }
+        match read_page(self.groups(), partition, range) {
+            Ok(PartitionResponse::Records(page)) if page.cursor != range.cursor => Some(page),
+            _ => None,
+        }
     }
 
     /// Handles `request` if this node leads `partition` in `term`.

@@ -3,6 +3,7 @@
 mod copy_rate;
 mod disk_faults;
 mod disk_space;
+mod early_commits;
 mod network;
 mod protocol;
 mod random_schedules;

@@ -50,6 +50,10 @@ pub struct Network {
     pub packets: Vec<Packet>,
     /// The node whose messages are dropped.
     pub isolated_node: Option<NodeId>,
+    /// Whether the followers ask for the notices of their leader's syncs.
+    pub has_early_commits: bool,
+    /// The tokens of the reads that have become ready.
+    pub ready_reads: Vec<u64>,
     /// The owner that nodes start with.
     pub owner: gyre_log::LogOwner,
     initial_placement: Placement,
@@ -82,6 +86,8 @@ impl Network {
             nodes: BTreeMap::new(),
             packets: Vec::new(),
             isolated_node: None,
+            has_early_commits: false,
+            ready_reads: Vec::new(),
             owner,
             initial_placement: build_placement(replicas),
             placement: build_placement(replicas),
@@ -164,6 +170,7 @@ impl Network {
                 let mut command = self.next_unique_value.to_le_bytes().to_vec();
                 command.resize(length, 0);
                 _ = groups.propose(GROUP, command.into());
+                _ = groups.expedite_commit(GROUP);
             }
         }
     }
@@ -181,6 +188,7 @@ impl Network {
         let Some(groups) = self.nodes.get_mut(&node) else {
             return;
         };
+        groups.set_read_groups(|_| self.has_early_commits);
         groups.poll(self.now).unwrap();
         let messages = groups.drain_messages();
         self.packets.extend(messages.map(|(to, message)| Packet {
@@ -195,6 +203,8 @@ impl Network {
                     output, expected_hash,
                     "node {node} diverges at index {index}"
                 );
+            } else if let GroupEvent::ReadReady { token, .. } = event {
+                self.ready_reads.push(token);
             }
         }
     }

@@ -103,6 +103,7 @@ fn run_schedule(seed: u64) {
         delayed_packets: Vec::new(),
         has_erasures: seed % 80 >= 40,
     };
+    schedule.network.has_early_commits = seed % 160 >= 80;
     let victim = schedule.random.random_range(0..MEMBER_COUNT);
     let mut images = vec![DiskImage::default()];
     for _ in 0..PHASE_COUNT {
@@ -126,7 +127,7 @@ fn run_schedule(seed: u64) {
 /// `GYRE_GROUP_SEEDS=FIRST..END` selects other schedules.
 #[test]
 fn replicas_agree_and_converge() {
-    let seeds = std::env::var("GYRE_GROUP_SEEDS").unwrap_or("0..80".into());
+    let seeds = std::env::var("GYRE_GROUP_SEEDS").unwrap_or("0..160".into());
     let bounds: Vec<u64> = seeds
         .split("..")
         .map(|text| text.parse().unwrap())

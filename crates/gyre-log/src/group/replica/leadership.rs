@@ -42,6 +42,8 @@ pub(super) struct Leadership {
     is_commit_late: bool,
     transfer_started_tick: Option<usize>,
     queued_proposals: Vec<Entry>,
+    /// The entry whose sync is [reported](super::early_commit) to the followers.
+    pub expedited_index: Option<u64>,
     /// The tick of the last heartbeat to each follower.
     heartbeat_ticks: BTreeMap<NodeId, usize>,
     paced_appends: BTreeMap<NodeId, PacedAppends>,
@@ -59,6 +61,8 @@ struct Follower {
     nonce: Option<u64>,
     /// Whether the last response reported a damaged log.
     is_damaged: bool,
+    /// That of the last response.
+    notice_token: Option<u64>,
 }
 
 impl Follower {
@@ -190,6 +194,7 @@ impl<S: StateMachine> Replica<S> {
             follower.last_response_tick = leadership.tick_count;
             follower.incarnation = Some(state.incarnation);
             follower.is_damaged = state.is_damaged;
+            follower.notice_token = state.notice_token;
             if message.msg_type == MessageType::MsgAppendResponse {
                 follower.last_append_response_tick = Some(leadership.tick_count);
             }
@@ -413,6 +418,13 @@ impl<S: StateMachine> Replica<S> {
 }
 
 impl Leadership {
+    /// Returns the followers that have asked for notices of syncs, each with its token.
+    pub fn list_notice_tokens(&self) -> Vec<(NodeId, u64)> {
+        (self.followers.iter())
+            .filter_map(|(&node, follower)| Some((node, follower.notice_token?)))
+            .collect()
+    }
+
     /// Stops counting `node` as healthy until it responds again, because its process may have ended.
     pub fn record_disconnect(&mut self, node: NodeId) {
         if let Some(follower) = self.followers.get_mut(&node) {

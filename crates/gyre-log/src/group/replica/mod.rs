@@ -1,5 +1,6 @@
 //! One node's replica of one group.
 
+mod early_commit;
 mod elections;
 mod leadership;
 mod lost_voter;
@@ -28,6 +29,7 @@ use crate::storage::{
     WalRecord,
 };
 use crate::{GroupId, NodeId};
+use early_commit::EarlyCommit;
 use leadership::Leadership;
 
 pub(super) struct Replica<S> {
@@ -58,6 +60,8 @@ pub(super) struct Replica<S> {
     is_removed: bool,
     /// Entries for a repair that wait to be written, with their sender and first index.
     fetched_entries: Option<(NodeId, u64, Vec<Entry>)>,
+
+    early_commit: EarlyCommit,
 
     leadership: Option<Leadership>,
     /// The leader and leader term as of the last `LeaderChanged` event.
@@ -160,6 +164,7 @@ impl<S: StateMachine> Replica<S> {
             ticks_until_probe: 0,
             is_removed: false,
             fetched_entries: None,
+            early_commit: EarlyCommit::default(),
             leadership: None,
             announced_leader: (None, None),
             previous_leader: None,
@@ -271,6 +276,7 @@ impl<S: StateMachine> Replica<S> {
                 self.suspect_leader(from, shared);
             }
             Body::Resign { .. } => {}
+            Body::Synced(notice) => self.record_sync_notice(from, notice),
         }
     }
 

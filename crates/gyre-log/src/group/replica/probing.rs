@@ -29,8 +29,8 @@ impl<S: StateMachine> Replica<S> {
 
     /// A leader forgets this replica's acknowledgements once for each nonce that it is probed with.
     fn renew_nonce(&mut self, shared: &mut Shared<S::Output>) {
-        self.nonce = shared.next_nonce;
-        shared.next_nonce = shared.next_nonce.wrapping_add(1);
+        self.nonce = shared.draw_nonce();
+        self.renew_notice_token(shared);
     }
 
     pub(super) fn finish_rejoin_if_caught_up(&mut self) {
@@ -152,6 +152,7 @@ impl<S: StateMachine> Replica<S> {
         shared: &mut Shared<S::Output>,
     ) {
         if is_rejoining {
+            self.renew_notice_token(shared);
             self.reset_follower_progress(from, nonce);
             if self.membership.learners.contains(&from) {
                 _ = self.queue_read(Read::Probe { node: from, nonce });

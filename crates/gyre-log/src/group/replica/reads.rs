@@ -17,6 +17,8 @@ pub(super) struct PendingReads {
     /// Reads whose round of heartbeats has started, oldest first.
     rounds: VecDeque<ReadRound>,
     next_round_id: u64,
+    /// The last entry that a follower may have [committed](super::early_commit) before the leader.
+    pub min_index: u64,
 }
 
 impl PendingReads {
@@ -39,6 +41,8 @@ pub(super) enum Read {
 struct ReadRound {
     id: u64,
     reads: Vec<Read>,
+    /// [`PendingReads::min_index`] at the start of the round.
+    min_index: u64,
     /// Set once a quorum has answered.
     commit_index: Option<u64>,
 }
@@ -61,6 +65,8 @@ impl<S: StateMachine> Replica<S> {
             && self.get_leader_term() == Some(voter_term)
             && (self.membership).is_quorum(|node| node == self.node || node == voter)
             && self.applied_index() == raft.raft_log.committed
+            && (self.leadership.as_ref())
+                .is_some_and(|it| it.reads.min_index <= self.applied_index())
     }
 
     pub(super) fn queue_read(&mut self, read: Read) -> Result<(), NotLeader> {
@@ -77,6 +83,7 @@ impl<S: StateMachine> Replica<S> {
             leadership.reads.rounds.push_back(ReadRound {
                 id,
                 reads: std::mem::take(&mut leadership.reads.queued),
+                min_index: leadership.reads.min_index,
                 commit_index: None,
             });
             self.raw_node.read_index(encode(&(leadership.term, id)));
@@ -92,7 +99,7 @@ impl<S: StateMachine> Replica<S> {
             if let Some(round) =
                 rounds.find(|round| encode(&(leadership.term, round.id)) == read_state.request_ctx)
             {
-                round.commit_index = Some(read_state.index);
+                round.commit_index = Some(read_state.index.max(round.min_index));
             }
         }
     }

@@ -27,6 +27,7 @@ impl<S: StateMachine> Replica<S> {
     pub fn process_ready(&mut self, shared: &mut Shared<S::Output>) -> io::Result<()> {
         tolerate_full_disk(self.continue_repair(shared))?;
         self.submit_reads();
+        self.commit_noticed_entry();
         while self.raw_node.has_ready() {
             let mut ready = self.raw_node.ready();
             let has_new_term = ready
@@ -85,6 +86,7 @@ impl<S: StateMachine> Replica<S> {
                 self.raw_node.advance_apply_to(self.log().base().index);
             }
             shared.messages.append(&mut self.held_messages);
+            self.send_sync_notices(shared);
         }
     }
 
@@ -225,6 +227,7 @@ impl<S: StateMachine> Replica<S> {
                     incarnation: shared.incarnation,
                     copy_bytes_per_second: shared.copy_bytes_per_second,
                     is_damaged: self.log().is_damaged(),
+                    notice_token: self.get_notice_token(),
                 };
                 Body::Raft(RaftMessage::from_raft(message, follower))
             }
