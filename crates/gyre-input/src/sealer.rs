@@ -20,7 +20,7 @@ use gyre_protocol::control::{ClusterView, ControlMessage};
 use gyre_protocol::input::{PeerBody, PeerQueue, list_seal_branches};
 use gyre_protocol::{Address, ClusterConfig, Epoch, Instant, NodeId, Outbox, Settings};
 
-use crate::backlog::{SealBacklog, has_input_spike};
+use crate::backlog::{Pipeline, SealBacklog};
 
 /// The delay after which the seal of an incomplete epoch is announced again.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
@@ -242,17 +242,14 @@ impl Sealer {
         // A pipeline must not reach this limit in a burst, because that would create a large epoch.
         let max_incomplete_count = self.max_epochs_in_flight * u64::from(group_count);
         let end_epoch = (open_epoch + due_count).min(first_incomplete_epoch + max_incomplete_count);
-        let is_held = if group_count == 1 {
-            self.backlog.is_full(interval)
-                || committed_state
-                    .is_some_and(|state| has_input_spike(state, first_incomplete_epoch))
-        } else {
-            self.earliest_seal_at = self.backlog.get_earliest_seal_time(interval, group_count);
-            self.earliest_seal_at > Some(now)
+        let pipeline = Pipeline {
+            group_count,
+            has_network: view.nodes.len() > 1 && !self.cluster.is_on_one_machine(),
         };
+        self.earliest_seal_at = self.backlog.get_earliest_seal_time(interval, pipeline);
         if open_epoch < end_epoch
             && open_epoch < committed_open_epoch + MAX_UNCOMMITTED_SEALS
-            && !is_held
+            && self.earliest_seal_at <= Some(now)
         {
             let seal_at = seal_at + interval * (due_count - 1) as u32;
             // Keep the rate despite late wake-ups, but do not make up for a long delay.

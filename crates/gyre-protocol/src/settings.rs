@@ -41,6 +41,8 @@ pub struct Settings {
     pub failure_timeout: Duration,
     /// The bytes of accepted but incomplete input per partition above which input is refused.
     pub max_pending_bytes: u64,
+    /// The time within which accepted input should complete. Input beyond the rate that allows it is refused.
+    pub max_pending_time: Duration,
     /// The free disk space below which input is refused.
     pub min_free_disk_bytes: u64,
     /// Where old input is archived, as `s3://BUCKET[/PREFIX]`. If empty, it stays on the disks.
@@ -140,6 +142,7 @@ impl Default for Settings {
             heartbeat_interval: Duration::from_millis(200),
             failure_timeout: Duration::from_millis(1000),
             max_pending_bytes: 64 << 20,
+            max_pending_time: Duration::from_secs(3),
             min_free_disk_bytes: 256 << 20,
             archive_url: String::new(),
             archive_object_bytes: 8 << 20,

@@ -24,7 +24,7 @@ use gyre_protocol::input::{
 };
 use gyre_protocol::{
     Address, Fatal, Instant, Message, NodeId, Notice, Outbox, RateLimiter, Reply, Service,
-    ServiceContext, ServiceId,
+    ServiceContext, ServiceId, Settings,
 };
 
 use self::feeds::FeedKey;
@@ -40,6 +40,8 @@ use crate::searches::PendingSearches;
 
 /// The time between checks of the disk space and the request deadlines, and between reports.
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
+/// Input may be pending for this many epoch intervals, if that exceeds `max_pending_time`.
+const MIN_PENDING_INTERVALS: u32 = 5;
 
 /// What a routed request belongs to.
 enum Owner {
@@ -105,6 +107,7 @@ impl LogService {
         groups.share_copy_budget(Arc::clone(&context.copy_budget), CopyStream::InputLog);
         let partitions_config = PartitionsConfig {
             max_pending_bytes: settings.max_pending_bytes,
+            max_pending_time: get_max_pending_time(settings, settings.epoch_interval),
             has_seal_timer: !settings.epoch_interval.is_zero(),
             checkpoint_interval: settings.checkpoint_interval,
         };
@@ -134,7 +137,9 @@ impl LogService {
     fn adopt_settings(&mut self, settings: &ClusterSettings) {
         let interval = settings.get_epoch_interval();
         self.sealer.set_interval(interval, settings.version);
-        self.partitions.config_mut().has_seal_timer = !interval.is_zero();
+        let config = self.partitions.config_mut();
+        config.has_seal_timer = !interval.is_zero();
+        config.max_pending_time = get_max_pending_time(&self.context.settings, interval);
         let key = ClusterSettings::ARCHIVE_URL;
         let url = settings.get_value(key);
         let generation = settings.get_archive_generation();
@@ -256,6 +261,7 @@ impl LogService {
         self.next_housekeeping_at = now + HOUSEKEEPING_INTERVAL;
         self.update_disk_space(now)?;
         self.update_read_groups();
+        self.partitions.sample_pending_times();
 
         let min_interval = (self.health.sync_monitor).compute_min_checkpoint_interval(&self.view);
         self.partitions.config_mut().checkpoint_interval =
@@ -435,6 +441,10 @@ impl Service for LogService {
                 .max(now),
         ))
     }
+}
+
+fn get_max_pending_time(settings: &Settings, epoch_interval: Duration) -> Duration {
+    (settings.max_pending_time).max(epoch_interval * MIN_PENDING_INTERVALS)
 }
 
 fn convert_placement(placement: &PartitionPlacement) -> Placement {

@@ -303,22 +303,6 @@ fn stalled_completion_holds_the_epoch_open_and_then_refuses_input() {
 }
 
 #[test]
-fn burst_stays_in_one_epoch_until_the_backlog_is_complete() {
-    let mut cluster = Cluster::start(1, 3, 1, Settings::default());
-    cluster.is_completion_stalled = true;
-    let lengths = [1 << 20, 10, 1 << 18, 11, 12];
-    let [large, small, burst, later @ ..] = lengths.map(|length| {
-        let receipt = cluster.append(0, create_batch(None, vec![1; length]));
-        cluster.run_for(200);
-        receipt.unwrap().epoch
-    });
-    assert!(large < small && small < burst, "{large}, {small}, {burst}");
-    assert_eq!(later, [burst; 2]);
-    cluster.is_completion_stalled = false;
-    cluster.wait_until_complete(burst);
-}
-
-#[test]
 fn nearly_full_disk_of_any_replica_refuses_input() {
     let mut cluster = Cluster::start(1, 3, 1, Settings::default());
     for node in [0, 2] {

@@ -10,8 +10,14 @@ use crate::workload::create_batch;
 
 #[test]
 fn slow_epochs_become_longer_instead_of_queueing() {
-    for (epoch_millis, max_latency_millis) in [(150, 900), (400, 900), (1000, 2100)] {
-        let mut cluster = Cluster::start(1, 3, 3, Settings::default());
+    // These epochs never overlap. On several machines the timer still leaves room for the network.
+    let cases = [
+        (1, [(150, 900), (400, 900), (1000, 2100)]),
+        (3, [(150, 1200), (400, 1700), (1000, 3500)]),
+    ];
+    let cases = (cases.into_iter()).flat_map(|(count, limits)| limits.map(|limit| (count, limit)));
+    for (node_count, (epoch_millis, max_latency_millis)) in cases {
+        let mut cluster = Cluster::start(1, node_count, node_count, Settings::default());
         for epoch in 1..=60 {
             cluster.max_complete_epoch = epoch - 1;
             cluster
@@ -22,7 +28,7 @@ fn slow_epochs_become_longer_instead_of_queueing() {
         let latency = cluster.now().since_origin() - cluster.seal_times[&60];
         assert!(
             latency < Duration::from_millis(max_latency_millis),
-            "{latency:?} with epochs of {epoch_millis} ms"
+            "{latency:?} with epochs of {epoch_millis} ms on {node_count} nodes"
         );
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::fair_shares::{FairShares, SourceId};
+use super::pending_time::PendingTime;
 use super::{
     AppendRequest, BatchKind, LogError, MAX_CURSOR_LENGTH, MAX_PAYLOAD_LENGTH,
     MAX_PRODUCER_NAME_LENGTH, PartitionState,
@@ -33,6 +34,8 @@ pub(super) fn count_charged_bytes(payload_length: usize, event_count: u32) -> u6
 pub struct PartitionsConfig {
     /// The payload bytes of incomplete epochs per partition at which batches are refused.
     pub max_pending_bytes: u64,
+    /// The time within which accepted events should complete, if a timer seals epochs.
+    pub max_pending_time: Duration,
     /// Whether a timer seals epochs.
     pub has_seal_timer: bool,
     /// The least time between two seals that ask for a checkpoint.
@@ -128,6 +131,8 @@ pub(super) struct Load<'a> {
     /// The state at the end of the leader's log.
     pub state: &'a PartitionState,
     pub shares: &'a FairShares,
+    /// It is absent until the first incomplete epoch is known.
+    pub pending_time: Option<&'a mut PendingTime>,
     pub source: SourceId,
     pub now: Duration,
     pub uncommitted_bytes: usize,
@@ -140,7 +145,7 @@ pub(super) struct Load<'a> {
 /// Decides whether the partition takes `request`, which is not a duplicate.
 pub(super) fn admit_batch(
     config: &PartitionsConfig,
-    load: &Load,
+    load: Load,
     request: &AppendRequest,
 ) -> Result<(), LogError> {
     let state = load.state;
@@ -225,6 +230,23 @@ pub(super) fn admit_batch(
             reason: format!(
                 "pending_bytes {pending_bytes} is near the limit of {limit}, and this producer has sent {} of them",
                 load.shares.get_bytes(load.source)
+            ),
+            retry_after: Duration::from_millis(200),
+        });
+    }
+    if let Some(pending_time) = load.pending_time
+        && config.has_seal_timer
+        && request.kind == BatchKind::Events
+        && byte_count > 0
+        && pending_time.is_overloaded()
+        && !(load.shares).is_below_share(load.source, byte_count)
+    {
+        pending_time.record_refusal();
+        return Err(LogError::Overloaded {
+            reason: format!(
+                "input arrives faster than it can complete within max_pending_time {:?}; the oldest has waited for {} ms",
+                config.max_pending_time,
+                pending_time.get_age().as_millis()
             ),
             retry_after: Duration::from_millis(200),
         });

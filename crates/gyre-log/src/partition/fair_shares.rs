@@ -85,9 +85,19 @@ impl FairShares {
             Some((_, idle_since)) if now < idle_since + SOURCE_LIFETIME => 0,
             _ => self.source_counts.keys().next().copied().unwrap_or(0),
         };
-        // Unlike the plain mean, this one does not fall with the number of tiny sources.
-        let weighted_mean = (self.sum_of_squares / u128::from(self.total_bytes.max(1))) as u64;
-        min_bytes < own_bytes / 4 * 3 && own_bytes + byte_count > weighted_mean.min(2 * free_bytes)
+        min_bytes < own_bytes / 4 * 3
+            && own_bytes + byte_count > self.get_weighted_mean().min(2 * free_bytes)
+    }
+
+    /// Returns whether `source` has clearly less pending input than the largest ones, even with a further
+    /// `byte_count` bytes.
+    pub fn is_below_share(&self, source: SourceId, byte_count: u64) -> bool {
+        self.get_bytes(source) + byte_count < self.get_weighted_mean() / 4 * 3
+    }
+
+    /// Unlike the plain mean, this one does not fall with the number of tiny sources.
+    fn get_weighted_mean(&self) -> u64 {
+        (self.sum_of_squares / u128::from(self.total_bytes.max(1))) as u64
     }
 
     fn find_other_idle_source(&self, source: SourceId) -> Option<(SourceId, Duration)> {

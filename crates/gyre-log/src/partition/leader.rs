@@ -12,6 +12,7 @@ pub use self::early_batches::SealClaim;
 use super::admission::{Load, PartitionEnvironment, PartitionsConfig, admit_batch};
 use super::fair_shares::{FairShares, SourceId};
 use super::group_commit::GroupCommit;
+use super::pending_time::PendingTime;
 use super::reader::read_page;
 use super::record::{BatchHeader, Header};
 use super::{
@@ -38,6 +39,8 @@ pub(super) struct LeaderContext<Ticket> {
     pub environment: PartitionEnvironment,
     pub groups: Groups<PartitionState>,
     pub group_commit: GroupCommit,
+    /// By partition, for each local replica.
+    pub pending_times: BTreeMap<usize, PendingTime>,
     pub outcomes: Vec<(Ticket, Outcome)>,
     pub next_read_token: u64,
     pub last_checkpoint_at: Duration,
@@ -112,6 +115,11 @@ impl<Ticket> Leader<Ticket> {
 
     pub fn term(&self) -> u64 {
         self.term
+    }
+
+    /// Returns the state after all proposals so far.
+    pub fn projected_state(&self) -> &PartitionState {
+        &self.projected_state
     }
 
     /// Returns the open epoch, counting seals that are not committed yet.
@@ -339,9 +347,14 @@ impl<Ticket> Leader<Ticket> {
         };
         let (now, source_id) = (environment.now, SourceId::new(origin, &request));
         (self.shares).remove_complete_epochs(now, environment.first_incomplete_epoch);
+        let mut pending_time = context.pending_times.get_mut(&self.partition);
+        if let Some(pending_time) = &mut pending_time {
+            pending_time.record_sample(state, environment, &context.config);
+        }
         let load = Load {
             state,
             shares: &self.shares,
+            pending_time,
             source: source_id,
             now,
             uncommitted_bytes: self.uncommitted_bytes,
@@ -351,7 +364,7 @@ impl<Ticket> Leader<Ticket> {
             first_incomplete_epoch: environment.first_incomplete_epoch,
             memory_budget: environment.memory_budget,
         };
-        admit_batch(&context.config, &load, &request)?;
+        admit_batch(&context.config, load, &request)?;
 
         let receipt = Receipt {
             epoch: open_epoch,

@@ -15,6 +15,7 @@ mod leader;
 mod offload;
 mod offsets;
 mod partitions;
+mod pending_time;
 mod producers;
 mod protocol;
 mod reader;

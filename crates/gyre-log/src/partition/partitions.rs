@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::group_commit::GroupCommit;
 use super::leader::{Leader, LeaderContext, SealClaim};
+use super::pending_time::PendingTime;
 use super::reader::{find_pruned_epoch, find_seal, read_page};
 use super::{
     LedArchive, ObjectId, Outcome, PartitionEnvironment, PartitionRequest, PartitionResponse,
@@ -36,6 +37,7 @@ impl<Ticket> Partitions<Ticket> {
             environment: PartitionEnvironment::default(),
             groups,
             group_commit: GroupCommit::default(),
+            pending_times: BTreeMap::new(),
             outcomes: Vec::new(),
             next_read_token: 0,
             last_checkpoint_at: Duration::ZERO,
@@ -98,6 +100,24 @@ impl<Ticket> Partitions<Ticket> {
             _ => state.count_bytes_from(first_incomplete_epoch) / TYPICAL_EVENT_BYTES,
         };
         states.map(estimate).sum()
+    }
+
+    /// Measures the input and the completions of the local replicas. Call it about ten times per second.
+    pub fn sample_pending_times(&mut self) {
+        let context = &mut self.context;
+        let (groups, environment) = (&context.groups, &context.environment);
+        if !environment.is_completion_known {
+            return;
+        }
+        (context.pending_times).retain(|&partition, _| groups.get_state(partition).is_some());
+        for partition in groups.iterate_groups() {
+            let projected_state = self.leaders.get(&partition).map(Leader::projected_state);
+            if let Some(state) = projected_state.or(groups.get_state(partition)) {
+                (context.pending_times.entry(partition))
+                    .or_insert_with(|| PendingTime::new(state, environment))
+                    .record_sample(state, environment, &context.config);
+            }
+        }
     }
 
     /// Returns the highest open epoch among the local replicas, counting only committed seals.
