@@ -8,6 +8,7 @@ mod balance;
 mod input;
 mod lockstep;
 mod operators;
+mod paced;
 mod peaks;
 mod restore;
 mod usage;
@@ -87,6 +88,12 @@ struct Arguments {
     /// Like `--lockstep` with one epoch in flight, and prints each region's worst epochs.
     #[arg(long)]
     peaks: bool,
+    /// Runs in virtual time, in which a batch takes this many microseconds, and measures the latency.
+    #[arg(long, conflicts_with_all = ["lockstep", "peaks", "restore", "seed_steps", "views", "deleted_followers"], value_parser = clap::value_parser!(u64).range(1..))]
+    hop_latency_us: Option<u64>,
+    /// The virtual time from one epoch to the next, with `--hop-latency-us`.
+    #[arg(long, default_value_t = 100_000, requires = "hop_latency_us")]
+    epoch_interval_us: u64,
     /// Prints the processor time and the memory of each operator after each row.
     #[arg(long)]
     operators: bool,
@@ -163,6 +170,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
     let summary = if arguments.lockstep {
         SummaryContent::decode(&lockstep::measure_rounds(&*job, &workload, &arguments))?
+    } else if let Some(latency) = arguments.hop_latency_us.map(Duration::from_micros) {
+        SummaryContent::decode(&paced::measure_latency(
+            &*job, &workload, &arguments, latency,
+        ))?
     } else if arguments.peaks {
         SummaryContent::decode(&peaks::measure_peaks(&*job, &workload, &arguments))?
     } else {

@@ -11,6 +11,8 @@ struct OperatorUsage {
     name: OnceLock<String>,
     nanoseconds: AtomicU64,
     max_nanoseconds: AtomicU64,
+    /// The sum of the squares of the calls' microseconds.
+    square_sum: AtomicU64,
     byte_count: AtomicIsize,
     peak_byte_count: AtomicIsize,
 }
@@ -21,6 +23,7 @@ static OPERATORS: [OperatorUsage; 256] = [const {
         name: OnceLock::new(),
         nanoseconds: AtomicU64::new(0),
         max_nanoseconds: AtomicU64::new(0),
+        square_sum: AtomicU64::new(0),
         byte_count: AtomicIsize::new(0),
         peak_byte_count: AtomicIsize::new(0),
     }
@@ -64,20 +67,23 @@ pub fn measure_call(name: &str, call: &mut dyn FnMut()) {
     for usage in [&OPERATORS[usize::from(tag)], TOTAL] {
         usage.nanoseconds.fetch_add(nanoseconds, Relaxed);
         usage.max_nanoseconds.fetch_max(nanoseconds, Relaxed);
+        (usage.square_sum).fetch_add((nanoseconds / 1000).pow(2), Relaxed);
     }
 }
 
 /// Prints the usage since the last call. Memory belongs to the operator that allocated it, and the
-/// times exclude checkpoints and exchanges.
+/// times exclude checkpoints and exchanges. `typical ms` is the mean of the calls, weighted by their time.
 pub fn print_operator_usage(event_count: u64, edge_count: u64) {
     TOTAL.name.get_or_init(|| "all operators".into());
     println!(
-        "{:>36}  ns/event  longest ms  bytes/edge  peak bytes/edge",
+        "{:>36}  ns/event  typical ms  longest ms  bytes/edge  peak bytes/edge",
         "operator"
     );
     for usage in &OPERATORS {
         let byte_count = usage.byte_count.load(Relaxed);
-        let nanoseconds = usage.nanoseconds.swap(0, Relaxed) as f64 / event_count as f64;
+        let total_nanoseconds = usage.nanoseconds.swap(0, Relaxed) as f64;
+        let nanoseconds = total_nanoseconds / event_count as f64;
+        let typical_milliseconds = usage.square_sum.swap(0, Relaxed) as f64 / total_nanoseconds;
         let max_milliseconds = usage.max_nanoseconds.swap(0, Relaxed) as f64 / 1e6;
         let [bytes, peak_bytes] = [byte_count, usage.peak_byte_count.swap(byte_count, Relaxed)]
             .map(|byte_count| byte_count as f64 / edge_count as f64);
@@ -85,7 +91,8 @@ pub fn print_operator_usage(event_count: u64, edge_count: u64) {
             && (nanoseconds >= 1.0 || peak_bytes >= 0.02)
         {
             println!(
-                "{name:>36} {nanoseconds:9.0} {max_milliseconds:11.1} {bytes:11.2} {peak_bytes:16.2}"
+                "{name:>36} {nanoseconds:9.0} {typical_milliseconds:11.2} {max_milliseconds:11.1} \
+                 {bytes:11.2} {peak_bytes:16.2}"
             );
         }
     }
