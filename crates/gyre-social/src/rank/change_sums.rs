@@ -1,5 +1,7 @@
 //! Sums of changes by index, without sorting.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use hashbrown::HashMap;
 
@@ -59,9 +61,16 @@ impl<const IS_DENSE: bool> ChangeSums<IS_DENSE> {
     }
 
     /// Resets the sums, and passes the nonzero ones to `visit`, in slices, in ascending order of index.
-    #[inline(never)]
     pub fn drain(&mut self, visit: &mut dyn FnMut(&[Change])) {
-        let mut overflows = Vec::from_iter(std::mem::take(&mut self.overflows));
+        self.drain_range(0..self.sums.len(), visit);
+        self.overflows.shrink_to_fit();
+    }
+
+    /// Like [`Self::drain`], for `indexes`, whose bounds must be multiples of 64.
+    #[inline(never)]
+    pub fn drain_range(&mut self, indexes: Range<usize>, visit: &mut dyn FnMut(&[Change])) {
+        let is_in_range = |&index: &u32, _: &mut i64| indexes.contains(&(index as usize));
+        let mut overflows = Vec::from_iter(self.overflows.extract_if(is_in_range));
         overflows.sort_unstable();
         // The whole sum moves to `overflows`, and 1 marks it.
         overflows.retain_mut(|(index, overflow)| {
@@ -82,7 +91,12 @@ impl<const IS_DENSE: bool> ChangeSums<IS_DENSE> {
         };
         let (mut buffer, mut length) = ([Change::default(); SLICE_LENGTH + GROUP_LENGTH], 0);
         let (groups, _) = self.sums.as_chunks_mut::<GROUP_LENGTH>();
-        for (number, group) in groups.iter_mut().enumerate() {
+        let groups = (groups
+            .iter_mut()
+            .enumerate()
+            .take(indexes.end / GROUP_LENGTH))
+        .skip(indexes.start / GROUP_LENGTH);
+        for (number, group) in groups {
             let mut bits = match IS_DENSE {
                 true => pack_flag_word(&std::array::from_fn(|offset| u8::from(group[offset] != 0))),
                 false => std::mem::take(&mut self.changed_bits[number]),

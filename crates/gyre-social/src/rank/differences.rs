@@ -50,7 +50,7 @@ impl RankResults {
         let mut changes = changes.iterate_from(start_index);
         let selected: Vec<_> = (changes.by_ref().take(MAX_VISITED_CHANGE_COUNT))
             .filter(|change| change.difference.unsigned_abs() >= min_change)
-            .take(MAX_LOOKUP_COUNT / (1 + self.history.iterate_after(epoch).count()))
+            .take(MAX_LOOKUP_COUNT / (1 + self.history.count_epochs_after(epoch)))
             .collect();
         let ranks = self.look_up_ranks(epoch, selected.iter().map(|change| change.index));
         let rows = (selected.iter().zip(ranks)).map(|(change, (index, units))| RankDifference {

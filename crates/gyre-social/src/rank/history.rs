@@ -1,48 +1,95 @@
 //! The rank changes of the recent epochs, which queries undo.
 
+use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 
 use bytes::Bytes;
 use gyre_dataflow::{DecodeError, Epoch, HISTORY_EPOCHS, TableDelta, codec};
 
-use super::changes::{Change, ChangeDecoder, Changes, VALID_LIST};
+use super::changes::{Change, ChangeDecoder, ChangeEncoder, Changes, VALID_LIST};
 use super::chunk::Chunk;
+
+/// The number of changes that one step packs, in about 0.1 ms.
+const PACKING_STEP_LENGTH: usize = if cfg!(test) { 4 } else { 1 << 14 };
 
 /// The changes of each recent epoch that has any.
 #[derive(Debug, Default)]
 pub(super) struct RankHistory {
     epochs: BTreeMap<Epoch, PackedChanges>,
+    /// It follows all of `epochs`.
+    newest: Option<UnpackedEpoch>,
     /// The epochs that the checkpoint holds, in ascending order.
     saved_epochs: VecDeque<Epoch>,
 }
 
 impl RankHistory {
     pub fn get(&self, epoch: Epoch) -> Option<&PackedChanges> {
-        self.epochs.get(&epoch)
+        match &self.newest {
+            Some(newest) if newest.epoch == epoch => Some(newest.get_packed()),
+            _ => self.epochs.get(&epoch),
+        }
+    }
+
+    pub fn count_epochs_after(&self, epoch: Epoch) -> usize {
+        let has_newest = self.newest.as_ref().is_some_and(|it| it.epoch > epoch);
+        self.epochs.range(epoch + 1..).count() + usize::from(has_newest)
     }
 
     pub fn iterate_after(&self, epoch: Epoch) -> impl Iterator<Item = &PackedChanges> {
+        let newest = self.newest.iter().filter(move |it| it.epoch > epoch);
         (self
             .epochs
             .range((Bound::Excluded(epoch), Bound::Unbounded)))
         .map(|(_, changes)| changes)
+        .chain(newest.map(UnpackedEpoch::get_packed))
     }
 
-    pub fn insert(&mut self, epoch: Epoch, list: Bytes) -> Result<(), DecodeError> {
-        if !list.is_empty() {
-            self.epochs.insert(epoch, PackedChanges::new(list)?);
+    /// Adds the newest `epoch`, whose changes are those of `encoder` followed by the sum of the two
+    /// ascending `parts`. They are packed by [`Self::advance_packing`], or else by the first read.
+    pub fn insert_sum(&mut self, epoch: Epoch, encoder: ChangeEncoder, parts: [Vec<Change>; 2]) {
+        self.finish_packing();
+        let is_packed = parts.iter().all(Vec::is_empty);
+        let parts = parts.map(Vec::into_iter);
+        self.newest = Some(UnpackedEpoch {
+            epoch,
+            packer: RefCell::new(Box::new(Packer { encoder, parts })),
+            packed: OnceCell::new(),
+        });
+        if is_packed {
+            self.finish_packing();
         }
-        Ok(())
+    }
+
+    /// Packs some changes of the newest epoch, and returns whether it was unpacked.
+    pub fn advance_packing(&mut self) -> bool {
+        let Some(newest) = &mut self.newest else {
+            return false;
+        };
+        if !newest.packer.get_mut().pack_changes() {
+            self.finish_packing();
+        }
+        true
+    }
+
+    fn finish_packing(&mut self) {
+        if let Some(newest) = self.newest.take() {
+            newest.get_packed();
+            let changes = newest.packed.into_inner().filter(|it| !it.list.is_empty());
+            self.epochs.extend(changes.map(|it| (newest.epoch, it)));
+        }
     }
 
     /// Removes the changes that no query reads or lists once `epoch` has started.
     pub fn remove_expired(&mut self, epoch: Epoch) {
-        self.epochs = self.epochs.split_off(&epoch.saturating_sub(HISTORY_EPOCHS));
+        let first_epoch = epoch.saturating_sub(HISTORY_EPOCHS);
+        self.newest.take_if(|newest| newest.epoch < first_epoch);
+        self.epochs = self.epochs.split_off(&first_epoch);
     }
 
     /// Writes the difference from the previous call, without copying any list.
     pub fn write(&mut self, table: &mut TableDelta) {
+        self.finish_packing();
         let first_epoch = self.epochs.keys().next().copied().unwrap_or(Epoch::MAX);
         while let Some(epoch) = self.saved_epochs.pop_front_if(|epoch| *epoch < first_epoch) {
             table.delete(&epoch.to_be_bytes());
@@ -62,7 +109,48 @@ impl RankHistory {
     pub fn restore(&mut self, mut key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
         let epoch = Epoch::from_be_bytes(codec::take_array(&mut key)?);
         self.saved_epochs.push_back(epoch);
-        self.insert(epoch, Bytes::copy_from_slice(value))
+        (self.epochs).insert(epoch, PackedChanges::new(Bytes::copy_from_slice(value))?);
+        Ok(())
+    }
+}
+
+/// An epoch whose changes are not packed yet, because its summary need not wait for that.
+#[derive(Debug)]
+struct UnpackedEpoch {
+    epoch: Epoch,
+    packer: RefCell<Box<Packer>>,
+    packed: OnceCell<PackedChanges>,
+}
+
+impl UnpackedEpoch {
+    fn get_packed(&self) -> &PackedChanges {
+        self.packed.get_or_init(|| {
+            let mut packer = self.packer.borrow_mut();
+            while packer.pack_changes() {}
+            PackedChanges::new(packer.encoder.take_list()).expect("an epoch's changes fit in 4 GiB")
+        })
+    }
+}
+
+/// Merges two ascending lists into an encoder, which sums the changes of equal indexes.
+#[derive(Debug)]
+struct Packer {
+    encoder: ChangeEncoder,
+    parts: [std::vec::IntoIter<Change>; 2],
+}
+
+impl Packer {
+    /// Packs up to [`PACKING_STEP_LENGTH`] changes, and returns whether there were any.
+    fn pack_changes(&mut self) -> bool {
+        let [first, second] = &mut self.parts;
+        let length = PACKING_STEP_LENGTH.min(first.len() + second.len());
+        // The second list is much shorter, so the branch is predictable.
+        let take_least = |_| match (first.as_slice(), second.as_slice()) {
+            ([left, ..], [right, ..]) if right.index < left.index => second.next(),
+            _ => first.next().or_else(|| second.next()),
+        };
+        self.encoder.extend((0..length).map_while(take_least));
+        length > 0
     }
 }
 

@@ -15,6 +15,7 @@ mod chunk;
 mod column;
 mod delta;
 mod differences;
+mod early_changes;
 mod edit;
 mod history;
 mod mass_block;
@@ -102,7 +103,7 @@ pub fn build(
     let resumed_epoch = resumed_scale.map(|resumed| resumed.last_epoch);
     let local_activity = seed_activity::build(dataflow, graph, settings, resumed_epoch);
     let activity = local_activity.all_reduce(SeedActivity::merge);
-    let results = Rc::new(RefCell::new(RankResults::new(top_k)));
+    let results = Rc::new(RefCell::new(RankResults::new(top_k, settings.iterations)));
     let plans = units::build(
         &graph.totals,
         &activity,

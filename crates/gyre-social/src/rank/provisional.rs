@@ -11,7 +11,7 @@ use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
 use super::changes::{Change, decode_lists, sum_changes_at};
-use super::results::{FinishedRanks, PendingEpoch};
+use super::results::PendingEpoch;
 use super::top::TopCandidates;
 use super::{RankResults, RankSummary, RankedAccount};
 use crate::graph::Graph;
@@ -122,12 +122,11 @@ struct AllRanks {
 }
 
 impl AllRanks {
-    fn new(finished: &FinishedRanks, graph: &Graph) -> Self {
-        let indexes = 0..graph.index_count() as u32;
+    fn new(results: &RankResults, graph: &Graph) -> Self {
+        let mut rank_units = vec![0; graph.index_count()];
+        results.read_finished_ranks(0, &mut rank_units);
         Self {
-            rank_units: indexes
-                .map(|index| finished.ranks.get(index) as i64)
-                .collect(),
+            rank_units: rank_units.into_iter().map(|units| units as i64).collect(),
             next_epoch: 0,
         }
     }
@@ -186,7 +185,7 @@ impl RankResults {
 
     /// Estimates the `rank_units` of the account at `index`, or of an unknown account.
     pub fn estimate_account(&self, index: Option<u32>) -> Estimates<u64> {
-        let finished = index.map_or(0, |index| self.finished.ranks.get(index));
+        let finished = index.map_or(0, |index| self.get_finished_rank(index));
         let mut value = finished;
         let pending = self
             .pending_epochs
@@ -239,11 +238,11 @@ impl RankResults {
         let end_epoch = self.find_overtaking_epoch();
         self.update_samples(end_epoch);
         let (finished, pending_epochs) = (&self.finished, &self.pending_epochs);
-        let (candidates, mut total) = (&finished.top_candidates, finished.total_rank_units);
+        let (candidates, mut total) = (&finished.top_candidates, finished.totals.rank_units);
         let mut ranks: HashMap<u32, i64> = (self.sampled_accounts.indexes.iter())
             // A report can precede its epoch on a worker that is catching up.
             .filter(|&&index| (index as usize) < graph.index_count())
-            .map(|&index| (index, finished.ranks.get(index) as i64))
+            .map(|&index| (index, self.get_finished_rank(index) as i64))
             .collect();
         let summarize = |total_rank_units, top_ranks| RankSummary {
             total_rank_units,
@@ -267,7 +266,7 @@ impl RankResults {
                 let mut top_ranks =
                     list_top_accounts(sample, candidates.threshold_units(), top_k, graph);
                 if top_ranks.len() < top_k && !candidates.is_exhaustive() {
-                    let all_ranks = all_ranks.get_or_insert_with(|| AllRanks::new(finished, graph));
+                    let all_ranks = all_ranks.get_or_insert_with(|| AllRanks::new(self, graph));
                     all_ranks.advance_to(epoch, pending_epochs);
                     let sums = (0..).zip(all_ranks.rank_units.iter().copied());
                     top_ranks = list_top_accounts(sums, 0, top_k, graph);
@@ -280,7 +279,7 @@ impl RankResults {
             });
         Estimates {
             pending: pending.collect(),
-            finished: summarize(finished.total_rank_units, candidates.list_top_candidates()),
+            finished: summarize(finished.totals.rank_units, candidates.list_top_candidates()),
         }
     }
 }
@@ -293,10 +292,10 @@ mod tests {
 
     #[test]
     fn epoch_has_no_estimate_until_the_previous_one_has_reported_its_iterations() {
-        let mut results = RankResults::new(1);
+        let mut results = RankResults::new(1, 30);
         [1, 3]
             .into_iter()
-            .for_each(|epoch| results.record_plan(epoch));
+            .for_each(|epoch| results.record_plan(epoch, true));
         for (epoch, iterations, difference, expected_estimates) in [
             (3, 0..2, -5, &[][..]),
             (1, 0..4, 5, &[(1, 5), (3, 0)]),

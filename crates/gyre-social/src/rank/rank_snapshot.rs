@@ -4,7 +4,7 @@ use gyre_dataflow::{DecodeError, Epoch, HISTORY_EPOCHS, TableDelta, codec};
 
 use super::history::RankHistory;
 use super::mass_block::MassBlock;
-use super::narrow_array::{BLOCK_LENGTH, NarrowArray};
+use super::narrow_array::BLOCK_LENGTH;
 use crate::state::LargeArray;
 
 /// A block is rewritten once in this many epochs, before the history drops a change that it lacks.
@@ -18,10 +18,16 @@ pub(super) struct RankSnapshot {
 }
 
 impl RankSnapshot {
-    /// Writes the blocks of `ranks` that are due at the checkpoint of `epoch`.
-    pub fn write(&mut self, table: &mut TableDelta, epoch: Epoch, ranks: &NarrowArray<u32>) {
-        // After a restore, `ranks` ends at the last nonzero rank. Later blocks still expire.
-        let block_count = (ranks.len().div_ceil(BLOCK_LENGTH)).max(self.block_epochs.len());
+    /// Writes the blocks of `rank_count` ranks that are due at the checkpoint of `epoch`.
+    pub fn write(
+        &mut self,
+        table: &mut TableDelta,
+        epoch: Epoch,
+        rank_count: usize,
+        mut copy_block: impl FnMut(usize) -> MassBlock,
+    ) {
+        // After a restore, the ranks end at the last nonzero rank. Later blocks still expire.
+        let block_count = (rank_count.div_ceil(BLOCK_LENGTH)).max(self.block_epochs.len());
         if table.start_rewrite() {
             self.block_epochs.truncate(0);
         }
@@ -33,7 +39,7 @@ impl RankSnapshot {
             }
             self.block_epochs.grow_to(number + 1);
             self.block_epochs[number] = epoch;
-            let block = ranks.copy_block(number);
+            let block = copy_block(number);
             table.defer(move |table| {
                 let value = [&epoch.to_le_bytes()[..], &block.encode()].concat();
                 table.put(&(number as u32).to_be_bytes(), &value);

@@ -11,9 +11,10 @@ use serde::{Deserialize, Serialize};
 use super::change_sums::ChangeSums;
 use super::changes::{Change, ChangeEncoder, SLICE_LENGTH};
 use super::column::count_bytes;
+use super::early_changes::{EarlyChanges, add_multiple};
 use super::history::RankHistory;
 use super::messages::MassReport;
-use super::narrow_array::NarrowArray;
+use super::narrow_array::{BLOCK_LENGTH, NarrowArray};
 use super::plan::RankPlan;
 use super::provisional::{ChangeSample, SampledAccounts};
 use super::rank_snapshot::RankSnapshot;
@@ -58,13 +59,15 @@ impl RankSummary {
 pub(super) struct PendingEpoch {
     /// Whether this worker has planned the epoch, and therefore knows all earlier ones in flight.
     pub is_planned: bool,
+    /// Whether the epoch is planned, and has no shadow.
+    pub is_live_only: bool,
     /// The number of leading iterations that have been reported.
     reported_count: u32,
     /// The start and the end of each reported range of iterations that follows an unreported one.
     early_reports: BTreeMap<u32, u32>,
     /// The changes to the masses so far.
     pub lists: Vec<Bytes>,
-    byte_count: usize,
+    pub byte_count: usize,
     /// What provisional queries have read of `lists`.
     pub sample: ChangeSample,
 }
@@ -90,7 +93,8 @@ impl PendingEpoch {
             .all(is_reported)
     }
 
-    fn add_report(&mut self, report: &MassReport, sums: &mut ChangeSums) {
+    /// Adds `report`, and returns whether [`Self::consolidate_lists`] is due.
+    fn add_report(&mut self, report: &MassReport) -> bool {
         let Range { start, end } = report.iterations;
         match start == self.reported_count {
             true => self.reported_count = end,
@@ -101,45 +105,82 @@ impl PendingEpoch {
         }
         self.byte_count += count_bytes(&report.lists);
         self.lists.extend_from_slice(&report.lists);
-        if self.byte_count > MIN_SUMMED_BYTES && self.byte_count > 4 * self.lists[0].len() {
-            self.lists = vec![sums.consolidate_lists(&self.lists)];
-            (self.byte_count, self.sample) = (self.lists[0].len(), ChangeSample::default());
+        self.byte_count > MIN_SUMMED_BYTES && self.byte_count > 4 * self.lists[0].len()
+    }
+
+    fn consolidate_lists(&mut self, sums: &mut ChangeSums) {
+        self.lists = vec![sums.consolidate_lists(&self.lists)];
+        (self.byte_count, self.sample) = (self.lists[0].len(), ChangeSample::default());
+    }
+}
+
+/// The wrapping sums of [`RankSummary`], or differences of them.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct RankTotals {
+    pub rank_units: u64,
+    digest: u64,
+}
+
+impl RankTotals {
+    pub fn add(&mut self, other: Self) {
+        self.rank_units = self.rank_units.wrapping_add(other.rank_units);
+        self.digest = self.digest.wrapping_add(other.digest);
+    }
+
+    /// Adds `changes` to the totals and to `ranks`. Calls `visit(index, previous_units, account)` for each.
+    #[inline(never)]
+    pub fn apply_changes(
+        &mut self,
+        changes: &[Change],
+        ranks: &mut NarrowArray<u32>,
+        graph: &Graph,
+        mut visit: impl FnMut(u32, u64, RankedAccount),
+    ) {
+        let mut totals = *self;
+        let mut lookahead = Lookahead::new(changes);
+        for &change in changes {
+            lookahead.advance(|later| {
+                ranks.prefetch(later.index);
+                graph.prefetch_account_id(later.index);
+            });
+            let previous_units = ranks.add(change);
+            let ranked = RankedAccount {
+                rank_units: previous_units.wrapping_add_signed(change.difference),
+                account: graph.account_id(change.index),
+            };
+            totals.add(Self {
+                rank_units: change.difference as u64,
+                digest: mix(ranked.account).wrapping_mul(change.difference as u64),
+            });
+            visit(change.index, previous_units, ranked);
         }
+        *self = totals;
     }
 }
 
 /// The sum of each account's masses, as of the newest epoch that has left the loop.
 #[derive(Debug)]
 pub(super) struct FinishedRanks {
-    /// By local index.
+    /// By local index. It includes the [`EarlyChanges`] of the next epoch.
     pub ranks: NarrowArray<u32>,
-    pub total_rank_units: u64,
-    digest: u64,
+    pub totals: RankTotals,
     pub top_candidates: TopCandidates,
 }
 
 impl FinishedRanks {
     /// Applies `changes`, whose indexes must be distinct.
-    #[inline(never)]
     pub fn apply_changes(&mut self, changes: &[Change], graph: &Graph) {
-        let (mut total, mut digest) = (self.total_rank_units, self.digest);
-        let mut lookahead = Lookahead::new(changes);
-        for &change in changes {
-            lookahead.advance(|later| {
-                self.ranks.prefetch(later.index);
-                graph.prefetch_account_id(later.index);
-            });
-            let previous_units = self.ranks.add(change);
-            let ranked = RankedAccount {
-                rank_units: previous_units.wrapping_add_signed(change.difference),
-                account: graph.account_id(change.index),
-            };
-            total = total.wrapping_add_signed(change.difference);
-            digest =
-                digest.wrapping_add(mix(ranked.account).wrapping_mul(change.difference as u64));
-            (self.top_candidates).update(change.index, previous_units, ranked);
+        let update_candidate = |index, previous_units, ranked| {
+            self.top_candidates.update(index, previous_units, ranked)
+        };
+        (self.totals).apply_changes(changes, &mut self.ranks, graph, update_candidate);
+    }
+
+    pub fn get_ranked_account(&self, index: u32, graph: &Graph) -> RankedAccount {
+        RankedAccount {
+            rank_units: self.ranks.get(index),
+            account: graph.account_id(index),
         }
-        (self.total_rank_units, self.digest) = (total, digest);
     }
 
     fn summarize(&mut self, graph: &Graph) -> RankSummary {
@@ -155,8 +196,8 @@ impl FinishedRanks {
             ))
         });
         RankSummary {
-            total_rank_units: self.total_rank_units,
-            digest: self.digest,
+            total_rank_units: self.totals.rank_units,
+            digest: self.totals.digest,
             top_k: self.top_candidates.top_k(),
             top_ranks: self.top_candidates.list_top(all_accounts),
         }
@@ -171,32 +212,53 @@ pub struct RankResults {
     pub(super) history: RankHistory,
     pub(super) shadows: ShadowRanks,
     pub(super) sampled_accounts: SampledAccounts,
-    /// Working memory.
+    early: EarlyChanges,
+    /// What `early` has summed and not applied. Otherwise it is working memory.
     sums: ChangeSums,
+    iteration_count: u32,
     snapshot: RankSnapshot,
 }
 
 impl RankResults {
-    pub(super) fn new(top_k: usize) -> Self {
+    pub(super) fn new(top_k: usize, iteration_count: u32) -> Self {
         Self {
             finished: FinishedRanks {
                 ranks: NarrowArray::default(),
-                total_rank_units: 0,
-                digest: 0,
+                totals: RankTotals::default(),
                 top_candidates: TopCandidates::new(top_k),
             },
             pending_epochs: BTreeMap::new(),
             history: RankHistory::default(),
             shadows: ShadowRanks::default(),
             sampled_accounts: SampledAccounts::default(),
+            early: EarlyChanges::default(),
             sums: ChangeSums::default(),
+            iteration_count,
             snapshot: RankSnapshot::default(),
+        }
+    }
+
+    /// Returns the rank at `index` in the newest epoch that has left the loop.
+    #[inline]
+    pub(super) fn get_finished_rank(&self, index: u32) -> u64 {
+        (self.finished.ranks.get(index)).wrapping_sub(self.early.get_difference(index) as u64)
+    }
+
+    /// Like [`Self::get_finished_rank`], for consecutive indexes from `start_index`.
+    pub(super) fn read_finished_ranks(&self, start_index: u32, ranks: &mut [u64]) {
+        for (index, rank) in (start_index..).zip(ranks.iter_mut()) {
+            *rank = self.finished.ranks.get(index);
+        }
+        let start = start_index as usize;
+        for change in self.early.find_changes(start..start + ranks.len()) {
+            let rank = &mut ranks[change.index as usize - start];
+            *rank = rank.wrapping_sub(change.difference as u64);
         }
     }
 
     /// Returns the number of epochs whose changes [`Self::read_ranks`] undoes for `epoch`.
     pub fn count_epochs_after(&self, epoch: Epoch) -> usize {
-        self.history.iterate_after(epoch).count()
+        self.history.count_epochs_after(epoch)
     }
 
     /// Returns the most segments that [`Self::look_up_ranks`] decodes for `index_count` indexes.
@@ -212,8 +274,7 @@ impl RankResults {
         epoch: Epoch,
         indexes: impl Iterator<Item = u32>,
     ) -> Vec<(u32, u64)> {
-        let mut ranks =
-            Vec::from_iter(indexes.map(|index| (index, self.finished.ranks.get(index))));
+        let mut ranks = Vec::from_iter(indexes.map(|index| (index, self.get_finished_rank(index))));
         for later_changes in self.history.iterate_after(epoch) {
             later_changes.undo_changes(&mut ranks);
         }
@@ -223,17 +284,16 @@ impl RankResults {
     /// Fills `ranks` with the `rank_units` at the retired `epoch` of consecutive local indexes
     /// from `start_index`.
     pub fn read_ranks(&self, epoch: Epoch, start_index: u32, ranks: &mut [u64]) {
-        for (index, rank) in (start_index..).zip(ranks.iter_mut()) {
-            *rank = self.finished.ranks.get(index);
-        }
+        self.read_finished_ranks(start_index, ranks);
         for changes in self.history.iterate_after(epoch) {
             changes.add_multiple(-1, start_index, ranks);
         }
     }
 
     /// Records that `epoch` will have reports. The calls must be in order of `epoch`.
-    pub(super) fn record_plan(&mut self, epoch: Epoch) {
-        self.pending_epochs.entry(epoch).or_default().is_planned = true;
+    pub(super) fn record_plan(&mut self, epoch: Epoch, is_live_only: bool) {
+        let pending = self.pending_epochs.entry(epoch).or_default();
+        (pending.is_planned, pending.is_live_only) = (true, is_live_only);
     }
 
     /// Adds `report` to the changes of `epoch`, which is in flight.
@@ -246,7 +306,23 @@ impl RankResults {
                 .or_default(),
             None => self.pending_epochs.entry(epoch).or_default(),
         };
-        pending.add_report(report, &mut self.sums);
+        if pending.add_report(report) {
+            // The consolidation needs the sums, so the early changes start again.
+            let early = std::mem::take(&mut self.early);
+            add_multiple(-1, &early.changes, &mut self.finished.ranks);
+            self.sums.drain(&mut |_| {});
+            pending.consolidate_lists(&mut self.sums);
+        }
+    }
+
+    /// Does one step of the work that can precede or follow [`Self::finish_epoch`], and returns
+    /// whether there was any.
+    pub(super) fn do_idle_work(&mut self, graph: &Graph) -> bool {
+        self.history.advance_packing()
+            || self.pending_epochs.values().next().is_some_and(|pending| {
+                let (sums, finished) = (&mut self.sums, &mut self.finished);
+                (self.early).advance(pending, self.iteration_count, sums, finished, graph)
+            })
     }
 
     /// Applies the changes of `epoch`, whose last iteration has finished.
@@ -259,27 +335,41 @@ impl RankResults {
         let pending = self.pending_epochs.remove(&epoch).unwrap_or_default();
         self.sums.grow_to(graph.index_count());
         self.finished.ranks.grow_to(graph.index_count());
-        let (mut encoder, finished) = (ChangeEncoder::default(), &mut self.finished);
+        let (early, finished) = (std::mem::take(&mut self.early), &mut self.finished);
+        let unsummed_lists = &pending.lists[early.summed_list_count..];
+        let early_changes = early.commit(finished, graph);
+        let (mut encoder, mut late_changes) = (ChangeEncoder::default(), Vec::new());
         let mut apply_changes = |finished: &mut FinishedRanks, changes: &[Change]| {
             finished.apply_changes(changes, graph);
-            encoder.extend(changes.iter().copied());
+            match early_changes.is_empty() {
+                true => encoder.extend(changes.iter().copied()),
+                false => late_changes.extend_from_slice(changes),
+            }
         };
         match (self.shadows).finish_epoch(epoch, plan, &finished.ranks, &mut self.sums) {
             Some(promoted) => visit_differences(finished, promoted, apply_changes),
             None => {
-                self.sums.add_lists(&pending.lists);
+                self.sums.add_lists(unsummed_lists);
                 self.sums
                     .drain(&mut |changes| apply_changes(finished, changes));
             }
         }
-        (self.history.insert(epoch, encoder.take_list())).expect("an epoch's changes fit in 4 GiB");
+        (self.history).insert_sum(epoch, encoder, [early_changes, late_changes]);
         finished.summarize(graph)
     }
 
     pub(super) fn checkpoint(&mut self, writer: &mut StateWriter) {
         self.shadows.write(writer, FIRST_SHADOW_TABLE);
         let (epoch, table) = (writer.epoch(), writer.table(BLOCKS_TABLE));
-        self.snapshot.write(table, epoch, &self.finished.ranks);
+        let ranks = &mut self.finished.ranks;
+        self.snapshot.write(table, epoch, ranks.len(), |number| {
+            let changes =
+                (self.early).find_changes(number * BLOCK_LENGTH..(number + 1) * BLOCK_LENGTH);
+            add_multiple(-1, changes, ranks);
+            let block = ranks.copy_block(number);
+            add_multiple(1, changes, ranks);
+            block
+        });
         self.history.remove_expired(epoch);
         self.history.write(writer.table(HISTORY_TABLE));
     }

@@ -26,7 +26,17 @@ pub(super) fn build(
     let route = Route::nested(|report: &MassReport| report.base_worker).inspect_arrivals(
         move |epoch, report| inspected_results.borrow_mut().add_report(epoch, report),
     );
-    let arrivals = reports.link_to(&dataflow.root(), route).map(drop);
+    let reports = reports.link_to(&dataflow.root(), route);
+    let mut builder = dataflow.root().new_operator("rank.sum_early");
+    let reports = builder.new_input(&reports);
+    let (output, arrivals) = builder.new_output();
+    builder.build_stateless(SumEarly {
+        reports,
+        output,
+        graph: graph.clone(),
+        results: results.clone(),
+    });
+
     let mut builder = dataflow.root().new_operator("rank.sum");
     let arrivals = builder.new_input(&arrivals);
     let plans = builder.new_input(plans);
@@ -39,6 +49,28 @@ pub(super) fn build(
         results: results.clone(),
     });
     summaries
+}
+
+/// Works on the reports that have arrived, while the worker is idle.
+///
+/// An eager `rank.sum` could do the same, but each of its runs would wait for the previous epoch.
+struct SumEarly {
+    reports: Input<MassReport>,
+    output: Output<()>,
+    graph: SharedGraph,
+    results: Rc<RefCell<RankResults>>,
+}
+
+impl Operator for SumEarly {
+    fn run(&mut self, context: &mut Context) {
+        self.reports.take(context);
+        self.output.send(());
+        context.request_idle_work();
+    }
+
+    fn do_idle_work(&mut self) -> bool {
+        (self.results.borrow_mut()).do_idle_work(&self.graph.borrow())
+    }
 }
 
 struct Sum {
@@ -56,7 +88,12 @@ impl Operator for Sum {
         for plan in self.plans.take(context) {
             self.output
                 .send(results.finish_epoch(context.epoch(), &plan, &self.graph.borrow()));
+            context.request_idle_work();
         }
+    }
+
+    fn do_idle_work(&mut self) -> bool {
+        (self.results.borrow_mut()).do_idle_work(&self.graph.borrow())
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter) {

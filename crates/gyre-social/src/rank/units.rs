@@ -139,8 +139,10 @@ pub(super) fn build(
                 is_rescale: seed_scale != state.seed_scale,
             };
             (state.totals, state.seed_scale) = (totals, seed_scale);
-            results.borrow_mut().record_plan(epoch);
-            state.planner.plan_epoch(epoch, units, &activity)
+            let plan = state.planner.plan_epoch(epoch, units, &activity);
+            let is_live_only = plan.iterate_sets().all(|set| !set.is_shadow);
+            results.borrow_mut().record_plan(epoch, is_live_only);
+            plan
         },
     )
 }

@@ -7,6 +7,7 @@ mod deletions;
 mod erasure;
 mod example;
 mod fixture;
+mod idle_work;
 mod large_epochs;
 mod long_runs;
 mod memory;
