@@ -94,6 +94,9 @@ struct Arguments {
     /// The virtual time from one epoch to the next, with `--hop-latency-us`.
     #[arg(long, default_value_t = 100_000, requires = "hop_latency_us")]
     epoch_interval_us: u64,
+    /// Queries the provisional results once per epoch, with `--hop-latency-us`.
+    #[arg(long, requires = "hop_latency_us")]
+    provisional: bool,
     /// Prints the processor time and the memory of each operator after each row.
     #[arg(long)]
     operators: bool,

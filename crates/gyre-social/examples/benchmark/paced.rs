@@ -4,13 +4,17 @@
 //! shows how long operator runs delay the other epochs in flight, even on a busy machine. The workers
 //! synchronize once per hop latency, because no batch arrives sooner.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
+use futures::executor::block_on;
 use gyre_dataflow::{
-    Batch, EpochInput, InputBatch, Job, MAX_EPOCHS_IN_FLIGHT, Worker, WorkerConfig, WorkerEvent,
+    Batch, Epoch, EpochInput, InputBatch, Job, MAX_EPOCHS_IN_FLIGHT, Partitioner, QueryError,
+    QueryTransport, Worker, WorkerConfig, WorkerEvent,
 };
+use gyre_social::Reader;
 use gyre_workload::Workload;
 
 use crate::usage::ThreadUsage;
@@ -19,6 +23,32 @@ use crate::{Arguments, input, operators};
 enum Arrival {
     Input(EpochInput),
     Batch(Batch),
+    ProvisionalQuery,
+}
+
+/// Lets a [`Reader`] query one worker as if it were the only one.
+struct LocalTransport<'a>(RefCell<&'a mut Worker>);
+
+impl QueryTransport for LocalTransport<'_> {
+    fn partitioner(&self) -> Partitioner {
+        Partitioner::new(1, 1)
+    }
+
+    fn query(
+        &self,
+        _: usize,
+        epoch: Option<Epoch>,
+        request: Vec<u8>,
+    ) -> impl Future<Output = Result<Vec<u8>, QueryError>> + Send {
+        std::future::ready(self.0.borrow_mut().answer_query(epoch, &request))
+    }
+}
+
+fn query_provisional(worker: &mut Worker) {
+    let reader = Reader::new(LocalTransport(worker.into()));
+    operators::measure_call("provisional query", &mut || {
+        block_on(reader.get_provisional()).expect("the query must not fail");
+    });
 }
 
 /// The virtual time up to which a worker runs, and its new arrivals with their times.
@@ -41,6 +71,7 @@ fn run_worker(mut worker: Worker, windows: Receiver<Window>, outputs: Sender<Tim
                 match arrival {
                     Arrival::Input(input) => worker.push_input(input),
                     Arrival::Batch(batch) => worker.handle_batch(batch).expect("invalid batch"),
+                    Arrival::ProvisionalQuery => query_provisional(&mut worker),
                 }
             }
             let has_run = worker.step().expect("the job must not fail");
@@ -161,6 +192,11 @@ pub fn measure_latency(
                 let checkpoint = epoch % arguments.checkpoint_interval == 0;
                 cluster.push_epoch(time, epoch, partitions, checkpoint);
                 start_times.push(time);
+                if arguments.provisional {
+                    for arrivals in &mut cluster.arrivals[..worker_count] {
+                        arrivals.push((time + epoch_interval / 2, Arrival::ProvisionalQuery));
+                    }
+                }
             }
             cluster.run_until_complete(epochs.end - 1);
             let end_times = &cluster.completion_times[epochs.start as usize..];
