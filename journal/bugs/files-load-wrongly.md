@@ -19,7 +19,7 @@ a row of totals, a missing id before two words in aligned columns, and repeated 
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| Parquet rows with `unfollow` under `kind` loaded as follows | Only columns with known names were decoded | Every text column is decoded and searched, which takes time and a block's text in memory. A sample would miss the removals of a sorted file. |
+| Parquet rows with `unfollow` under `kind` loaded as follows | Only columns with known names were decoded | Every text column is decoded and searched, which takes time. A sample would miss the removals of a sorted file. |
 | A directory `type=undirected` overrode rows that say `Directed` | It acted as `--undirected` | It is checked against the rows and declarations, as a second column is |
 | Such a directory was ignored if it was a link, depending on the argument | One listing read the link's name, the other the target's | Both read both |
 | `NaN` in a pandas frame's attributes was refused | Python writes it, but JSON lacks it | It is replaced before parsing |

@@ -60,16 +60,22 @@ impl Listing {
     pub fn new(paths: &[PathBuf]) -> Result<Self> {
         let directories =
             (paths.iter().map(|path| resolve_directory(path))).collect::<Result<Vec<_>>>()?;
-        let is_common = |ancestor: &Path| {
-            (directories.iter().flatten()).all(|directory| directory.starts_with(ancestor))
-        };
         let mut listing = Self::default();
-        let root = (directories.iter().flatten().next())
-            .and_then(|directory| directory.ancestors().find(|ancestor| is_common(ancestor)));
+        let root = find_common_ancestor(directories.iter().flatten().cloned());
+        let targets = directories.iter().flatten().flat_map(fs::canonicalize);
+        let target_root = find_common_ancestor(targets);
+        // A link to one of several siblings does not move their table's root upwards.
+        let is_at_or_above_root = |directory: &Path| {
+            let is_above = |root: &Option<PathBuf>, ancestor: &Path| {
+                root.as_ref().is_some_and(|it| it.starts_with(ancestor))
+            };
+            is_above(&root, directory)
+                || (directory.canonicalize()).is_ok_and(|target| is_above(&target_root, &target))
+        };
         for (path, directory) in paths.iter().zip(&directories) {
             let mut columns = Vec::new();
-            if let Some((directory, root)) = directory.as_ref().zip(root) {
-                columns = list_partitions(directory, root);
+            if let Some(directory) = directory {
+                columns = list_partitions(directory, is_at_or_above_root);
                 append_target_partitions(directory, &mut columns)?;
                 listing.check_ancestors(path)?;
             }
@@ -192,13 +198,24 @@ fn resolve_directory(path: &Path) -> Result<Option<PathBuf>> {
     Ok(Some(absolute_path))
 }
 
-/// Returns the partition columns of `directory` and its ancestors, in a table at `root`.
-fn list_partitions(directory: &Path, root: &Path) -> Vec<PartitionColumn> {
+/// Returns the deepest directory that is or contains each of the absolute `directories`.
+fn find_common_ancestor(directories: impl Iterator<Item = PathBuf>) -> Option<PathBuf> {
+    directories.reduce(|mut ancestor, directory| {
+        while !directory.starts_with(&ancestor) && ancestor.pop() {}
+        ancestor
+    })
+}
+
+/// Returns the partition columns of `directory` and its ancestors.
+fn list_partitions(
+    directory: &Path,
+    is_at_or_above_root: impl Fn(&Path) -> bool,
+) -> Vec<PartitionColumn> {
     let (mut columns, mut is_location) = (Vec::new(), false);
     for ancestor in directory.ancestors() {
         match parse_partition(ancestor) {
             // From the root upwards, a name without a key is only the location of the table.
-            Some(column) if column.key.is_empty() && root.starts_with(ancestor) => {
+            Some(column) if column.key.is_empty() && is_at_or_above_root(ancestor) => {
                 is_location = true
             }
             column => columns.extend(column.map(|it| PartitionColumn { is_location, ..it })),
@@ -210,7 +227,7 @@ fn list_partitions(directory: &Path, root: &Path) -> Vec<PartitionColumn> {
 /// Appends to `columns` those that only the canonical path of `directory` has.
 fn append_target_partitions(directory: &Path, columns: &mut Vec<PartitionColumn>) -> Result<()> {
     let target = (directory.canonicalize()).with_context(|| describe_failure(directory))?;
-    for column in list_partitions(&target, &target) {
+    for column in list_partitions(&target, |_| true) {
         if !(columns.iter()).any(|it| it.key == column.key && it.value == column.value) {
             columns.push(column);
         }

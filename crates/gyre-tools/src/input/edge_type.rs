@@ -8,7 +8,8 @@ use super::EdgeListArgs;
 use super::columns::normalize_name;
 use super::quote_excerpt;
 
-const TYPE_NAMES: [&str; 3] = ["type", "edgetype", "direction"];
+const DIRECTION_NAMES: [&str; 2] = ["direction", "edgedirection"];
+const TYPE_NAMES: [&str; 2] = ["type", "edgetype"];
 const EVENT_TYPE_NAMES: [&str; 6] = [
     "event",
     "eventtype",
@@ -21,6 +22,13 @@ const EVENT_TYPE_NAMES: [&str; 6] = [
 /// The starts of values that state a direction in other words, and so are not relations.
 const DIRECTION_PREFIXES: &str =
     "undir nondir notdir bidir mixed mutual reciprocal symmetric twoway bothway";
+
+/// The values of a column in [`DIRECTION_NAMES`] that mean from the source to the target.
+const FORWARD_WORDS: [&str; 5] = ["directed", "out", "outgoing", "outbound", "forward"];
+
+/// The values that may mean from the target to the source, and so are not relations.
+const REVERSE_WORDS: &str = "in incoming inbound inward inverse inverted rev reverse reversed back \
+    backward backwards follower followers followedby isfollowedby";
 
 /// The events that remove something. Unlike `message`, they are unlikely in a column of other text.
 const REMOVAL_EVENTS: [&str; 4] = ["unfollow", "unfollowed", "remove_seed", "delete_account"];
@@ -36,7 +44,18 @@ fn parse_direction(field: &[u8]) -> Option<bool> {
 }
 
 pub(super) fn is_type_name(name: &str) -> bool {
-    TYPE_NAMES.contains(&name) || EVENT_TYPE_NAMES.contains(&name)
+    DIRECTION_NAMES.contains(&name)
+        || TYPE_NAMES.contains(&name)
+        || EVENT_TYPE_NAMES.contains(&name)
+}
+
+fn is_forward(field: &[u8]) -> bool {
+    (FORWARD_WORDS.iter()).any(|word| field.eq_ignore_ascii_case(word.as_bytes()))
+}
+
+fn is_reverse(field: &[u8]) -> bool {
+    let word = normalize_name(field);
+    field.starts_with(b"<-") || REVERSE_WORDS.split(' ').any(|it| it == word)
 }
 
 fn is_direction(field: &[u8]) -> bool {
@@ -53,6 +72,7 @@ fn is_relation(field: &[u8]) -> bool {
         .split(' ')
         .any(|prefix| word.starts_with(prefix))
         || word == "both"
+        || is_reverse(field)
         || word.starts_with('u') && strsim::osa_distance(&word, "undirected") <= 2)
 }
 
@@ -66,14 +86,24 @@ pub(super) fn describe_second_relation(found: &[u8], expected: &[u8]) -> String 
     )
 }
 
+/// What a type column may hold.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ColumnKind {
+    /// Only directions, because of its name or its first rows.
+    Direction,
+    /// Directions if any column has them, and otherwise one relation.
+    EdgeType,
+    /// One relation, also beside a column of directions.
+    EventType,
+}
+
 /// The type columns of a table with `N` ids per row.
 pub(super) struct TypeColumns<const N: usize> {
     pub indexes: Vec<usize>,
     /// The only relation of each column, once a row has shown it.
     relations: Vec<OnceLock<Vec<u8>>>,
-    /// For each column, whether its first rows have a relation and nothing that resembles a direction.
-    are_relation_columns: Vec<bool>,
-    /// Whether the first rows have a direction in any column. Then only relation columns may have relations.
+    kinds: Vec<ColumnKind>,
+    /// Whether the first rows have a direction in any column.
     has_directions: bool,
     /// See [`EdgeListArgs::partition_direction`].
     partition_direction: Option<bool>,
@@ -86,31 +116,44 @@ impl<const N: usize> TypeColumns<N> {
         Self {
             indexes: Vec::new(),
             relations: Vec::new(),
-            are_relation_columns: Vec::new(),
+            kinds: Vec::new(),
             has_directions: false,
             partition_direction: args.partition_direction,
             reads_directions: N > 1 && !args.undirected && !args.directed,
         }
     }
 
-    /// Adds the column at `index`, whose first values are `sample`.
-    pub fn add_column<'a>(&mut self, index: usize, sample: impl Iterator<Item = &'a [u8]> + Clone) {
+    /// Adds the column `name` at `index`, whose first values are `sample`.
+    pub fn add_column<'a>(
+        &mut self,
+        index: usize,
+        name: &str,
+        sample: impl Iterator<Item = &'a [u8]> + Clone,
+    ) {
         self.indexes.push(index);
         let has_directions = sample.clone().any(is_direction);
         self.has_directions |= has_directions;
         let first_value = sample.into_iter().find(|field| !field.is_empty());
         let relation = first_value.filter(|field| is_relation(field) && !is_direction(field));
-        let differs_from_directed =
-            |field| strsim::osa_distance(&normalize_name(field), "directed") > 2;
-        (self.are_relation_columns)
-            .push(!has_directions && relation.is_some_and(differs_from_directed));
+        self.kinds
+            .push(if has_directions || DIRECTION_NAMES.contains(&name) {
+                ColumnKind::Direction
+            } else if TYPE_NAMES.contains(&name) {
+                ColumnKind::EdgeType
+            } else {
+                ColumnKind::EventType
+            });
         self.relations
             .push(relation.map_or_else(OnceLock::new, |it| it.to_vec().into()));
     }
 
     /// Returns whether the type column at `position` must have directions instead of a relation.
     fn requires_direction(&self, position: usize) -> bool {
-        self.has_directions && !self.are_relation_columns[position]
+        match self.kinds[position] {
+            ColumnKind::Direction => true,
+            ColumnKind::EdgeType => self.has_directions,
+            ColumnKind::EventType => false,
+        }
     }
 
     /// Returns the relations of the first rows, unless an option has declared all rows to be edges.
@@ -141,7 +184,7 @@ impl<const N: usize> TypeColumns<N> {
                 continue;
             }
             let requires_direction = self.requires_direction(position);
-            let is_directed = self.has_directions && field.eq_ignore_ascii_case(b"directed");
+            let is_directed = requires_direction && is_forward(field);
             match parse_direction(field).or(is_directed.then_some(false)) {
                 Some(is_undirected) if direction == Some(!is_undirected) => {
                     let cause = "contradicts another edge type; rename one column";
@@ -159,6 +202,12 @@ impl<const N: usize> TypeColumns<N> {
                     if !expected.eq_ignore_ascii_case(field) {
                         return Err(describe_second_relation(field, expected));
                     }
+                }
+                None if is_reverse(field) => {
+                    let cause = "may mean that the target follows the source; select the follower \
+                                 with --source-column and the other id with --target-column, and \
+                                 pass --directed";
+                    return refuse(index, cause);
                 }
                 None => {
                     let cause = "must be Directed or Undirected; correct it";

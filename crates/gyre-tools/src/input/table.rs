@@ -239,8 +239,9 @@ fn apply_partition_type<const N: usize>(
 ) -> Result<(), String> {
     let value = column.value.as_bytes();
     let mut type_columns = TypeColumns::<N>::new(args);
-    if is_type_name(&normalize_name(column.key.as_bytes())) {
-        type_columns.add_column(0, std::iter::once(value));
+    let name = normalize_name(column.key.as_bytes());
+    if is_type_name(&name) {
+        type_columns.add_column(0, &name, std::iter::once(value));
         args.partition_direction = type_columns.read_direction(&[value])?;
         relations.extend(type_columns.list_relations());
     } else if type_columns.reads_directions && is_type_value(value) {

@@ -102,7 +102,8 @@ impl<const N: usize> Layout<N> {
             .filter(|fields| fields.len() == field_count),
         );
         for index in (0..names.len()).filter(|&index| is_type_name(&names[index])) {
-            (layout.type_columns).add_column(index, sample.iter().map(|fields| fields[index]));
+            let values = sample.iter().map(|fields| fields[index]);
+            (layout.type_columns).add_column(index, &names[index], values);
         }
         layout.schema = Schema {
             names,

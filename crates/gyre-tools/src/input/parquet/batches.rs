@@ -5,8 +5,22 @@ use std::fs::File;
 use anyhow::{Context, Result};
 use parquet::column::reader::ColumnReader;
 use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::schema::types::SchemaDescriptor;
 
-use super::values::ColumnValues;
+use super::values::{ColumnValues, Value};
+use crate::input::edge_type::is_type_value;
+use crate::input::quote_excerpt;
+
+/// The rows of a searched column that are decoded at once. Each text keeps its page in memory.
+const SEARCH_ROW_COUNT: usize = 64;
+
+/// A direction or a removal in a searched column.
+pub(super) struct TypeValue {
+    /// The index of its row in the batch.
+    pub row_offset: usize,
+    pub column_index: usize,
+    pub text: Vec<u8>,
+}
 
 /// Consecutive rows of one row group.
 pub(super) struct RowBatch {
@@ -14,22 +28,28 @@ pub(super) struct RowBatch {
     pub first_row_number: usize,
     pub row_count: usize,
     pub columns: Vec<ColumnValues>,
+    /// Sorted by row.
+    pub type_values: Vec<TypeValue>,
 }
 
-/// A position in the columns at `column_indexes`.
+/// A position in the columns at `column_indexes`, which are returned, and at `searched_indexes`, of
+/// which only each [`TypeValue`] is.
 #[derive(Default)]
 pub(super) struct RowCursor {
     column_indexes: Vec<usize>,
     column_readers: Vec<ColumnReader>,
+    searched_indexes: Vec<usize>,
+    searched_readers: Vec<ColumnReader>,
     next_group_index: usize,
     remaining_group_row_count: usize,
     read_row_count: usize,
 }
 
 impl RowCursor {
-    pub fn new(column_indexes: Vec<usize>) -> Self {
+    pub fn new(column_indexes: Vec<usize>, searched_indexes: Vec<usize>) -> Self {
         Self {
             column_indexes,
+            searched_indexes,
             ..Self::default()
         }
     }
@@ -64,6 +84,7 @@ impl RowCursor {
                 first_row_number: self.read_row_count + 1,
                 row_count,
                 columns,
+                type_values: self.search_columns(schema, row_count)?,
             });
             self.read_row_count += row_count;
             self.remaining_group_row_count -= row_count;
@@ -71,12 +92,50 @@ impl RowCursor {
         Ok(batches)
     }
 
+    /// Returns the directions and removals in the next `row_count` rows of the searched columns.
+    fn search_columns(
+        &mut self,
+        schema: &SchemaDescriptor,
+        row_count: usize,
+    ) -> Result<Vec<TypeValue>> {
+        let mut type_values = Vec::new();
+        for (reader, &column_index) in self.searched_readers.iter_mut().zip(&self.searched_indexes)
+        {
+            let column = schema.column(column_index);
+            for start in (0..row_count).step_by(SEARCH_ROW_COUNT) {
+                let values = ColumnValues::read(reader, &column, SEARCH_ROW_COUNT.min(row_count - start))
+                    .with_context(|| format!(
+                        "the column {} may have edge types, and only --directed or --undirected skips it",
+                        quote_excerpt(column.path().string().as_bytes())
+                    ))?;
+                for (row_offset, value) in (start..).zip(values.iter()) {
+                    if let Value::Text(text) = value
+                        && is_type_value(text)
+                    {
+                        type_values.push(TypeValue {
+                            row_offset,
+                            column_index,
+                            text: text.to_vec(),
+                        });
+                    }
+                }
+            }
+        }
+        type_values.sort_by_key(|value| value.row_offset);
+        Ok(type_values)
+    }
+
     fn open_next_group(&mut self, file: &SerializedFileReader<File>) -> Result<()> {
         let group = file.get_row_group(self.next_group_index)?;
         self.next_group_index += 1;
-        self.column_readers = (self.column_indexes.iter())
-            .map(|&index| group.get_column_reader(index))
-            .collect::<Result<_, _>>()?;
+        let open_readers = |indexes: &[usize]| -> Result<_, _> {
+            indexes
+                .iter()
+                .map(|&index| group.get_column_reader(index))
+                .collect()
+        };
+        self.column_readers = open_readers(&self.column_indexes)?;
+        self.searched_readers = open_readers(&self.searched_indexes)?;
         self.remaining_group_row_count = usize::try_from(group.metadata().num_rows())
             .context("a row group has a negative row count")?;
         Ok(())

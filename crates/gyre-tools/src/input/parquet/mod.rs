@@ -16,7 +16,7 @@ use self::batches::{RowBatch, RowCursor};
 use self::footer::{PandasIndex, list_pandas_indexes, open_reader};
 use self::values::{ColumnValues, Value, ValueType, describe_type};
 use super::columns::{Columns, IdRow, SAMPLE_ROW_COUNT, Schema, could_be_ids, normalize_name};
-use super::edge_type::{TypeColumns, is_type_name, is_type_value};
+use super::edge_type::{TypeColumns, is_type_name};
 use super::{EdgeListArgs, InputSource, quote_excerpt};
 use crate::parallel::map_in_parallel;
 
@@ -60,7 +60,7 @@ impl<const N: usize> ParquetFile<N> {
             file.select_id_columns()?;
             file.select_type_columns()?;
             // A column of long text is refused before many blocks of it are in memory.
-            file.parse_block(&file.read_block(&mut file.create_cursor(), 1)?)?;
+            file.parse_block(&file.read_rows(&mut file.create_cursor(), 1)?)?;
         }
         Ok(file)
     }
@@ -167,7 +167,7 @@ impl<const N: usize> ParquetFile<N> {
                 let values = sample.iter().flat_map(ColumnValues::iter);
                 let texts = Vec::from_iter(values.map(Value::to_text));
                 self.type_columns
-                    .add_column(index, texts.iter().map(AsRef::as_ref));
+                    .add_column(index, name, texts.iter().map(AsRef::as_ref));
             } else if value_type == Some(ValueType::Text)
                 && self.type_columns.reads_directions
                 && !self.indexes.contains(&index)
@@ -183,34 +183,20 @@ impl<const N: usize> ParquetFile<N> {
         if ValueType::from_column(&self.get_descriptors()[index]).is_none() {
             return Ok(Vec::new());
         }
-        let batches = self.read_rows(&mut RowCursor::new(vec![index]), SAMPLE_ROW_COUNT)?;
+        let batches = self.read_rows(
+            &mut RowCursor::new(vec![index], Vec::new()),
+            SAMPLE_ROW_COUNT,
+        )?;
         Ok(batches
             .into_iter()
             .flat_map(|batch| batch.columns)
             .collect())
     }
 
-    /// Returns a cursor over the id columns, followed by the edge type columns and the other text columns.
+    /// Returns a cursor over the id columns and then the edge type columns, which searches the other text.
     fn create_cursor(&self) -> RowCursor {
-        RowCursor::new(
-            [
-                &self.indexes[..],
-                &self.type_columns.indexes,
-                &self.text_indexes,
-            ]
-            .concat(),
-        )
-    }
-
-    /// Reads `row_count` rows from a result of [`Self::create_cursor`], without irrelevant text.
-    fn read_block(&self, cursor: &mut RowCursor, row_count: usize) -> Result<Vec<RowBatch>> {
-        let mut batches = self.read_rows(cursor, row_count)?;
-        for batch in &mut batches {
-            for values in &mut batch.columns[N + self.type_columns.indexes.len()..] {
-                values.retain_texts(is_type_value);
-            }
-        }
-        Ok(batches)
+        let indexes = [&self.indexes[..], &self.type_columns.indexes].concat();
+        RowCursor::new(indexes, self.text_indexes.clone())
     }
 
     fn read_rows(&self, cursor: &mut RowCursor, row_count: usize) -> Result<Vec<RowBatch>> {
@@ -247,7 +233,7 @@ impl<const N: usize> ParquetFile<N> {
         let mut cursor = self.has_rows().then(|| self.create_cursor());
         let file = Arc::new(self);
         let parser = Arc::clone(&file);
-        let read_block = move || match file.read_block(cursor.as_mut()?, BLOCK_ROW_COUNT) {
+        let read_block = move || match file.read_rows(cursor.as_mut()?, BLOCK_ROW_COUNT) {
             Ok(batches) if batches.is_empty() => None,
             block => Some(block.inspect_err(|_| cursor = None)),
         };
@@ -291,19 +277,31 @@ impl<const N: usize> ParquetFile<N> {
                     (value.to_id()).ok_or_else(|| (offset, value.describe_invalid_id(role)))?;
             }
         }
-        if type_columns.is_empty() {
+        if type_columns.is_empty() && batch.type_values.is_empty() {
             return Ok(());
         }
         let list_texts = |values| Vec::from_iter(ColumnValues::iter(values).map(Value::to_text));
         let type_texts = Vec::from_iter(type_columns.iter().map(list_texts));
         let mut fields = vec![&[][..]; self.schema.names.len()];
+        let mut type_values = &batch.type_values[..];
         for (offset, row) in rows.iter_mut().enumerate() {
-            let indexes = self.type_columns.indexes.iter().chain(&self.text_indexes);
-            for (texts, &index) in type_texts.iter().zip(indexes) {
+            for (texts, &index) in type_texts.iter().zip(&self.type_columns.indexes) {
                 fields[index] = &texts[offset];
+            }
+            let value_count = type_values
+                .iter()
+                .take_while(|it| it.row_offset == offset)
+                .count();
+            let row_values;
+            (row_values, type_values) = type_values.split_at(value_count);
+            for value in row_values {
+                fields[value.column_index] = &value.text;
             }
             let direction = self.type_columns.read_direction(&fields);
             row.is_undirected |= direction.map_err(|reason| (offset, reason))? == Some(true);
+            for value in row_values {
+                fields[value.column_index] = &[];
+            }
         }
         Ok(())
     }

@@ -235,18 +235,6 @@ impl ColumnValues {
         Ok(())
     }
 
-    /// Empties each text that fails `predicate`, which releases the memory of its page.
-    pub fn retain_texts(&mut self, predicate: fn(&[u8]) -> bool) {
-        if let PhysicalValues::Bytes(texts) = &mut self.values {
-            for text in texts
-                .iter_mut()
-                .filter(|text| !predicate(text.data().trim_ascii()))
-            {
-                *text = Vec::new().into();
-            }
-        }
-    }
-
     /// Returns the value of each row.
     pub fn iter(&self) -> impl Iterator<Item = Value<'_>> {
         let mut value_count = 0;

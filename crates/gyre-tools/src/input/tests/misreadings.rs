@@ -594,7 +594,11 @@ fn rows_of_other_events_are_not_follows() {
         ("kind", "follow,1,2\nunfollow,1,2\n", "may be an edge type"),
         ("op", &later_block, "\"add\" and \"remove\""),
         ("op", &after_empty_values, "cannot both be known as follows"),
-        ("direction", "in,1,2\nout,1,3\n", "\"in\" and \"out\""),
+        (
+            "direction",
+            "in,1,2\nout,1,3\n",
+            ":2: \"in\" in column 1 may mean that the target follows",
+        ),
     ] {
         let text = format!("{name},source,target\n{rows}");
         assert_error(&text, &EdgeListArgs::default(), expected_cause);

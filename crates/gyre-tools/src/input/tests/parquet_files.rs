@@ -2,11 +2,12 @@
 
 use std::io::Write;
 use std::os::fd::OwnedFd;
+use std::process::Command;
 use std::sync::Arc;
 
 use parquet::basic::Compression;
 use parquet::column::writer::{ColumnWriter, ColumnWriterImpl};
-use parquet::data_type::DataType;
+use parquet::data_type::{ByteArrayType, DataType, Int64Type};
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
@@ -192,6 +193,7 @@ fn rows_and_their_numbers_survive_row_groups_and_codecs() {
     );
     for compression in [
         Compression::SNAPPY,
+        Compression::BROTLI(Default::default()),
         Compression::LZ4,
         Compression::LZ4_RAW,
         Compression::GZIP(Default::default()),
@@ -362,4 +364,81 @@ fn pandas_metadata_may_have_non_finite_numbers() {
     };
     assert_eq!(read_frame(&["source", "target"]), Ok(vec![(1, 2)]));
     assert_refused(read_frame(&["a", "NaN"]), &["is a pandas index"]);
+}
+
+#[test]
+fn unused_text_may_have_another_codec() {
+    let fields = format!("{INTEGER_FIELDS} optional binary note (STRING);");
+    let read_rows = |rows| {
+        let properties = WriterProperties::builder()
+            .set_column_compression("note".into(), Compression::BROTLI(Default::default()));
+        let content = encode_with_properties(&fields, &[rows], properties.build());
+        read_bytes(&content, &EdgeListArgs::default())
+    };
+    assert_eq!(read_rows("1,2,a"), Ok(vec![(1, 2)]));
+    assert_refused(read_rows("1,2,a 3,4,unfollow"), &["row 2: \"unfollow\""]);
+}
+
+#[test]
+fn direction_in_other_text_is_compared_with_its_own_row() {
+    let text_fields = ["Type", "a", "b"].map(|name| format!("optional binary {name} (STRING);"));
+    let fields = format!("{INTEGER_FIELDS} {}", text_fields.concat());
+    let rows = "1,2,Directed,x,Undirected 1,2,null,x,x 1,2,Directed,Undirected,null ".repeat(50);
+    assert_eq!(read_parquet(&fields, &[&rows]).unwrap().len(), 150);
+    assert_refused(
+        read_parquet(&fields, &[&format!("{rows} 1,2,null,x,Undirected")]),
+        &["row 151: \"Undirected\" in column 5"],
+    );
+}
+
+/// Encodes `row_count` rows `1,2` with a text of 60 KB each, in pages of about 1 MB.
+fn encode_long_texts(row_count: usize) -> Vec<u8> {
+    let message = "message table { required int64 source; required int64 target; required binary note (STRING); }";
+    let properties = WriterProperties::builder()
+        .set_compression(Compression::ZSTD(Default::default()))
+        .set_dictionary_enabled(false)
+        .set_write_batch_size(16);
+    let schema = parse_message_type(message).unwrap().into();
+    let mut file =
+        SerializedFileWriter::new(Vec::new(), schema, properties.build().into()).unwrap();
+    let mut group = file.next_row_group().unwrap();
+    for id in [1, 2] {
+        let mut column = group.next_column().unwrap().unwrap();
+        let writer = column.typed::<Int64Type>();
+        writer
+            .write_batch(&vec![id; row_count], None, None)
+            .unwrap();
+        column.close().unwrap();
+    }
+    let mut column = group.next_column().unwrap().unwrap();
+    let texts = vec![vec![b'a'; 60_000].into(); row_count];
+    let writer = column.typed::<ByteArrayType>();
+    writer.write_batch(&texts, None, None).unwrap();
+    column.close().unwrap();
+    group.close().unwrap();
+    file.into_inner().unwrap()
+}
+
+/// It runs in a process of its own, because the peak includes the memory of concurrent tests.
+#[test]
+fn unused_text_of_a_block_is_not_in_memory_at_once() {
+    const PATH_VARIABLE: &str = "GYRE_TEST_LONG_TEXT_FILE";
+    const ROW_COUNT: usize = 4000;
+    let Some(path) = std::env::var_os(PATH_VARIABLE) else {
+        let file = create_file(encode_long_texts(ROW_COUNT));
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.arg("unused_text_of_a_block_is_not_in_memory_at_once");
+        let output = command.env(PATH_VARIABLE, file.path()).output().unwrap();
+        let report = String::from_utf8_lossy(&output.stdout);
+        return assert!(report.contains("ok. 1 passed"), "{report}");
+    };
+    let edges = read_bytes(&std::fs::read(path).unwrap(), &EdgeListArgs::default());
+    assert_eq!(edges, Ok(vec![(1, 2); ROW_COUNT]));
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let mut words = status.split_whitespace().skip_while(|&it| it != "VmHWM:");
+    let peak_kibibytes: u64 = words.nth(1).unwrap().parse().unwrap();
+    assert!(
+        peak_kibibytes < 100 << 10,
+        "the peak is {peak_kibibytes} KiB"
+    );
 }

@@ -202,3 +202,60 @@ fn relation_beside_a_direction_is_the_same_in_all_parts() {
         &["\"add\" and \"remove\""],
     );
 }
+
+#[test]
+fn reverse_direction_is_no_relation() {
+    for (path, names, values) in [
+        ("type=Directed/part", "direction", "incoming"),
+        ("type=Directed/part", "edge_type", "INBOUND"),
+        ("direction=incoming/part", "type", "Directed"),
+        ("direction=in/part", "note", "a"),
+        ("part", "type,direction", "Directed,incoming"),
+        ("part", "type,action", "Directed,reverse"),
+        ("part", "edge_direction", "<-"),
+        ("part", "type", "FOLLOWED_BY"),
+    ] {
+        let text = format!("source,target,{names}\n1,2,{values}\n");
+        let result = read_table(&[(path, text.as_bytes())], &["."]);
+        assert_refused(result, &["the target follows the source"]);
+    }
+}
+
+#[test]
+fn only_known_directions_are_read() {
+    let read_row = |names: &str, values: &str| {
+        let text = format!("source,target,{names}\n1,2,{values}\n");
+        read_table(&[("part", text.as_bytes())], &["."])
+    };
+    for (names, values) in [
+        ("direction", "-1"),
+        ("type,direction", "Directed,b_to_a"),
+        ("type,edge_type", "Directed,b_to_a"),
+    ] {
+        assert_refused(read_row(names, values), &["must be Directed or Undirected"]);
+    }
+    for values in ["Directed,outgoing", "FOLLOWS,OUT"] {
+        assert_eq!(read_row("type,direction", values), Ok(vec![(1, 2)]));
+    }
+}
+
+#[test]
+fn link_to_a_sibling_keeps_the_root_of_the_table() {
+    let files = [
+        ("u/2024/a/part", &b"1,2\n"[..]),
+        ("u/2024/b/part", b"3,4\n"),
+        ("u/2025/b/part", b"3,4\n"),
+    ];
+    let directory = create_directory(&files);
+    let root = directory.path();
+    for (link, target) in [("sibling", "u/2024/b"), ("cousin", "u/2025/b")] {
+        std::os::unix::fs::symlink(root.join(target), root.join(link)).unwrap();
+    }
+    for arguments in [["u/2024/a", "sibling"], ["sibling/part", "u/2024/a/part"]] {
+        assert_eq!(read_paths(root, &arguments), Ok(vec![(1, 2), (3, 4)]));
+    }
+    assert_refused(
+        read_paths(root, &["u/2024/a", "cousin"]),
+        &["partition column"],
+    );
+}
