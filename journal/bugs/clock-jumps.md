@@ -12,6 +12,8 @@ An independent model tester found the first three with a preloaded library that 
 | Simulator seed 1 with `--limits` dated an epoch 30 days ahead, 0.7 s after a step of all wall clocks | A step was measured from the highest offset ever accepted. One replica had started 30 days ahead and been corrected, so it saw no step, and its reading confirmed the step for the others. The check was right. | A step is measured from the last accepted offset, or from the highest that the cluster confirmed in the last 15 minutes. The latter keeps the correction of a backward step immediate. |
 | A replica that restarted during such a step confirmed it too (found by reading) | Any one peer could confirm a step | The upper median must show it. One peer suffices only while the replica knows no confirmed offset. |
 
+The last two rules [had gaps](pause-forgets-confirmed-time.md).
+
 Tests: `service/tests/clocks.rs`, `node_restarts_after_its_monotonic_clock_has_gone_back`, and the simulator's `clock_faults.rs` with the planted bugs `TrustMonotonicClock` and
 `TrustWallClockStep`. The simulator has no backward jump, because that is a restart.
 

@@ -5,7 +5,7 @@
 //!
 //! `sealed_at` never decreases, so a time that is too late outlasts its cause. No single clock may
 //! therefore advance the time by a jump: a gap in the monotonic clock discards the readings, and a
-//! forward step of the wall clock counts only once it has lasted, or the peers have confirmed it.
+//! forward step of the wall clock counts only once it has lasted, or the median shows it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -65,13 +65,15 @@ pub(super) struct ClusterClock {
 
 impl ClusterClock {
     /// Discards the offsets of the peers and the holdover, because the monotonic clock may have jumped to `now`.
+    ///
+    /// `max_confirmed_offset` stays, because a pause is such a gap too. A jump makes it too high by
+    /// its length, but one of [`MAX_STEP_DELAY`] or more also makes it expire.
     pub fn discard_offsets(&mut self, now: Instant) {
         #[cfg(feature = "injected-bugs")]
         if is_injected(InjectedBug::TrustMonotonicClock) {
             return;
         }
         self.samples.clear();
-        self.max_confirmed_offset = None;
         (self.holdover_offset, self.stepped_at, self.continuous_since) = (None, None, now);
     }
 
@@ -96,8 +98,19 @@ impl ClusterClock {
             }
         }
         let wall_offset = read_wall_offset(context);
-        self.accept_wall_offset(now, context, view, wall_offset);
+        self.accept_wall_offset(now, wall_offset);
         self.update_holdover(now, context, view, wall_offset);
+    }
+
+    /// Trusts the wall clock up to `sealed_at`, the latest in milliseconds. A clock that was behind at
+    /// the start thus returns to that time at once.
+    pub fn record_sealed_at(&mut self, now: Instant, sealed_at: u64) {
+        let sealed_offset = sealed_at as i64 * 1000 - convert_to_micros(now);
+        if (self.max_confirmed_offset)
+            .is_some_and(|(offset, _)| sealed_offset - offset > MAX_SKEW_MICROS)
+        {
+            self.max_confirmed_offset = Some((sealed_offset, now));
+        }
     }
 
     /// Returns the offset above which the local wall clock has made a forward step.
@@ -106,21 +119,13 @@ impl ClusterClock {
     }
 
     /// Sets `accepted_offset` to `wall_offset`, unless that is a recent, unconfirmed forward step.
-    fn accept_wall_offset(
-        &mut self,
-        now: Instant,
-        context: &ServiceContext,
-        view: &ClusterView,
-        wall_offset: Offset,
-    ) {
+    fn accept_wall_offset(&mut self, now: Instant, wall_offset: Offset) {
         let step_micros = wall_offset - self.get_max_trusted_offset().unwrap_or(wall_offset);
         let is_within_skew = |offset: Offset| (wall_offset - offset).abs() <= MAX_SKEW_MICROS;
-        let is_confirmed = match self.max_confirmed_offset {
-            // A peer that starts during a step of all clocks shows that step, but is outvoted.
-            Some(_) => (self.find_median_offsets(now, context, view))
-                .is_some_and(|(_, high)| is_within_skew(high)),
-            None => (self.samples.values()).any(|sample| is_within_skew(sample.max_offset)),
-        };
+        // One peer confirms a step only until two clocks have agreed. From then on, only a new
+        // median does, by raising `max_confirmed_offset`.
+        let is_confirmed = self.max_confirmed_offset.is_none()
+            && (self.samples.values()).any(|sample| is_within_skew(sample.max_offset));
         if step_micros > MAX_SKEW_MICROS && !is_confirmed {
             let delay = Duration::from_micros(step_micros as u64).min(MAX_STEP_DELAY);
             if now - *self.stepped_at.get_or_insert(now) < delay {
@@ -247,6 +252,11 @@ impl ClusterClock {
             let is_superseded = |(offset, confirmed_at): (Offset, Instant)| {
                 offset - high <= MAX_SKEW_MICROS || now - confirmed_at >= MAX_STEP_DELAY
             };
+            if self.max_confirmed_offset.is_none() {
+                // A start ahead of the median is a forward step. Otherwise, replicas that restart in
+                // turn during a step of all clocks would become a majority for it.
+                self.accepted_offset = self.accepted_offset.min(Some(high));
+            }
             if self.max_confirmed_offset.is_none_or(is_superseded) {
                 self.max_confirmed_offset = Some((high, now));
             }

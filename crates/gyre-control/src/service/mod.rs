@@ -328,6 +328,9 @@ impl ControlService {
                 || replicas.len() > 1 && replicas.contains(&self.context.node_id)
             {
                 (self.cluster_clock).sample_peers(now, &self.context, view, outbox);
+                if let Some(summary) = self.feed.latest_summary() {
+                    self.cluster_clock.record_sealed_at(now, summary.sealed_at);
+                }
             }
         }
         let Some(parent) = self.uplink.parent().filter(|_| self.leadership.is_none()) else {

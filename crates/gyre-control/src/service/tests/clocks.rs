@@ -225,12 +225,7 @@ fn corrected_sole_clock_delays_a_later_step() {
 #[test]
 fn restarted_replica_does_not_confirm_a_step_of_all_clocks() {
     for node in (0..3).map(NodeId) {
-        let mut cluster = Cluster::start(3);
-        cluster.run_for(Duration::from_secs(3));
-        set_all_clock_errors(&mut cluster, MONTH_SECONDS);
-        cluster.cut_power(node);
-        cluster.start_node(node);
-        assert_shared_step_is_ignored(&mut cluster);
+        assert_shared_step_is_ignored(&mut restart_during_shared_step(node));
     }
 }
 
@@ -244,6 +239,80 @@ fn correction_of_a_backward_step_is_accepted_at_once() {
         set_all_clock_errors(&mut cluster, 0);
         cluster.run_for(Duration::from_secs(2));
         assert_sealed_at_true_time(&mut cluster, 1);
+    }
+}
+
+/// Pauses `node` for long enough that it discards its readings.
+fn pause_past_poll_gap(cluster: &mut Cluster, node: NodeId) {
+    cluster.pause_node(node);
+    cluster.run_for(Duration::from_secs(6));
+    cluster.resume_node(node);
+    cluster.run_for(Duration::from_secs(2));
+}
+
+#[test]
+fn correction_of_a_backward_step_is_accepted_after_a_pause() {
+    for node_count in [1, 3] {
+        let mut cluster = Cluster::start(node_count);
+        cluster.run_for(Duration::from_secs(3));
+        set_all_clock_errors(&mut cluster, -3600);
+        (0..node_count).for_each(|node| pause_past_poll_gap(&mut cluster, NodeId(node)));
+        set_all_clock_errors(&mut cluster, 0);
+        cluster.run_for(Duration::from_secs(2));
+        assert_sealed_at_true_time(&mut cluster, 1);
+    }
+}
+
+#[test]
+fn correction_of_a_backward_step_is_accepted_after_a_restart() {
+    for node_count in [1, 3] {
+        let mut cluster = Cluster::start(node_count);
+        complete_epoch(&mut cluster, 1);
+        set_all_clock_errors(&mut cluster, -3600);
+        restart_cluster(&mut cluster);
+        cluster.activate_nodes();
+        cluster.run_for(Duration::from_secs(30));
+        set_all_clock_errors(&mut cluster, 0);
+        cluster.run_for(Duration::from_secs(2));
+        assert_sealed_at_true_time(&mut cluster, 2);
+    }
+}
+
+/// Returns each ordered pair of three nodes.
+fn list_node_pairs() -> impl Iterator<Item = (NodeId, NodeId)> {
+    (0..3).flat_map(|node| [1, 2].map(|distance| (NodeId(node), NodeId((node + distance) % 3))))
+}
+
+/// Sets all clocks of three nodes a month ahead, and restarts `node`.
+fn restart_during_shared_step(node: NodeId) -> Cluster {
+    let mut cluster = Cluster::start(3);
+    cluster.run_for(Duration::from_secs(3));
+    set_all_clock_errors(&mut cluster, MONTH_SECONDS);
+    cluster.cut_power(node);
+    cluster.start_node(node);
+    cluster
+}
+
+#[test]
+fn restarted_and_paused_replicas_do_not_confirm_a_step_of_all_clocks() {
+    for (restarted_node, paused_node) in list_node_pairs() {
+        for delay_seconds in [0, 3] {
+            let mut cluster = restart_during_shared_step(restarted_node);
+            cluster.run_for(Duration::from_secs(delay_seconds));
+            pause_past_poll_gap(&mut cluster, paused_node);
+            assert_shared_step_is_ignored(&mut cluster);
+        }
+    }
+}
+
+#[test]
+fn rolling_restart_does_not_confirm_a_step_of_all_clocks() {
+    for (first_node, second_node) in list_node_pairs() {
+        let mut cluster = restart_during_shared_step(first_node);
+        cluster.run_for(Duration::from_secs(3));
+        cluster.cut_power(second_node);
+        cluster.start_node(second_node);
+        assert_shared_step_is_ignored(&mut cluster);
     }
 }
 
