@@ -13,6 +13,10 @@ with threads, one caller would get the error and another the mixture.
 
 **Cost.** A second sink in one directory needs `--position-file`. A Python program needs a new `Client` after a restore; its writes and `get_status` continue.
 
-**Open.** A new cluster accepts another new cluster's bare `Last-Event-ID`. The contract makes the id the epoch, and a bare number holds nothing to check
+**A second attempt.** An event's id names a complete epoch, and the subscription reads the latest one from a quorum anyway. A higher id therefore proves another history, and gets 409 instead of
+waiting for that epoch (`event_id_of_an_incomplete_epoch_is_from_another_cluster`). That covers the usual case, a subscriber that reconnects as soon as a younger cluster listens. With `allow_stale` nothing is proven.
+A cookie with the history id was not built: browsers share it between tabs and ports, so one tab's new subscription would vouch for another's old one.
+
+**Open.** A new cluster accepts another new cluster's bare `Last-Event-ID` once it has completed that epoch. The contract makes the id the epoch, and a bare number holds nothing to check
 (`event_id_of_another_new_cluster_is_refused` is expected to fail). Clusters from one bundle that 0.1.0 or 0.2.0 restored share a history id: all of its nodes must import
-the same state, and drawing an id [has failed before](imports-of-earlier-releases.md). Neither was attempted again.
+the same state, and drawing an id [has failed before](imports-of-earlier-releases.md). That was not attempted again.

@@ -108,10 +108,25 @@ async fn subscribe(
         Some(_) => format!("@{history_id}"),
         None => String::new(),
     };
-    let next_epoch = get_resumed_epoch(&headers, &id_suffix)?.or(parameters.from_epoch);
+    let received_epoch = parse_last_event_id(&headers, &id_suffix)?;
     // The quorum also confirms that this node knows which epochs are pruned.
     let latest = server.node.get_latest(parameters.allow_stale).await?;
-    let next_epoch = next_epoch.unwrap_or(latest.map_or(0, |summary| summary.epoch));
+    let latest_epoch = latest.map(|summary| summary.epoch);
+    if let Some(last_epoch) = received_epoch
+        && !parameters.allow_stale
+        && Some(last_epoch) > latest_epoch
+    {
+        let message = format!(
+            "the cluster was restored or replaced: Last-Event-ID names epoch {last_epoch}, which it has \
+             not completed; discard the earlier results, and subscribe with from_epoch"
+        );
+        return Err(ApiError::new(ErrorCode::Conflict, message));
+    }
+    let resumed_epoch = received_epoch.map(|epoch| epoch.saturating_add(1));
+    let next_epoch = resumed_epoch
+        .or(parameters.from_epoch)
+        .or(latest_epoch)
+        .unwrap_or(0);
     server.epochs.check_retained(next_epoch)?;
     let subscriber = Subscriber {
         epochs: server.epochs.clone(),
@@ -141,7 +156,8 @@ async fn subscribe(
     Ok(([UNBUFFERED_HEADER], Sse::new(events)))
 }
 
-fn get_resumed_epoch(headers: &HeaderMap, id_suffix: &str) -> Result<Option<Epoch>, ApiError> {
+/// Returns the epoch of the last event that the subscriber has received.
+fn parse_last_event_id(headers: &HeaderMap, id_suffix: &str) -> Result<Option<Epoch>, ApiError> {
     let Some(value) = headers
         .get("last-event-id")
         .filter(|value| !value.is_empty())
@@ -162,7 +178,7 @@ fn get_resumed_epoch(headers: &HeaderMap, id_suffix: &str) -> Result<Option<Epoc
         );
         return Err(ApiError::new(ErrorCode::Conflict, message));
     }
-    Ok(Some(last_epoch.saturating_add(1)))
+    Ok(Some(last_epoch))
 }
 
 fn create_error_event(error: ApiError) -> Event {

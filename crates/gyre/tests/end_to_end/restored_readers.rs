@@ -122,3 +122,15 @@ fn plain_http_subscription_does_not_resume_across_a_restore() {
         former_ids.push(id);
     }
 }
+
+#[test]
+fn event_id_of_an_incomplete_epoch_is_from_another_cluster() {
+    let cluster = Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], "--job job.toml");
+    let api = cluster.get_api(0);
+    let epoch = api.complete_epochs(1);
+    let send_id = |id: u64| {
+        let request = api.create_request(Method::GET, "/v1/subscribe");
+        request.header("Last-Event-ID", id).send().unwrap().status()
+    };
+    assert_eq!([epoch, epoch + 1, u64::MAX].map(send_id), [200, 409, 409]);
+}
