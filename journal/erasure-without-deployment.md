@@ -42,6 +42,8 @@ The erasure took 44 s, most of it waiting for epochs, and no batch was refused. 
 - `gyre-social/tests/job/erasure.rs` searches every table of a full checkpoint at exactly that distance, for hubs and leaves, the smallest and the largest id, with and without later input and restores.
 - `gyre-simulator/src/pruners/erasure_tests.rs` runs the server's plan and target against the Control, Log and Store services, with crashes, power losses, spilled batches and the loss of all checkpoints.
   It searches the synced contents of all disks at the moment when the success is recorded.
+  A second test adds an archive whose store corrupts or delays a request about every 100 ms, and searches its objects too. With the planted bug `OverwriteArchivedObject`, the eleventh seed fails,
+  because its erasure never ends. That search takes two minutes, so CI leaves that bug to the log's own simulation in `gyre-input/tests/input_log/archive_erasure.rs`.
 - The end-to-end tests seal continuously again.
 - Two clusters of 0.4.0 were killed during and just after their automatic deployment. Both finished the erasure after the upgrade. That is not a test of the project.
 

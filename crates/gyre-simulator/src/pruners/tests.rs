@@ -1,3 +1,4 @@
+use gyre_archive::Archive;
 use gyre_protocol::control::{InputSnapshot, Rebuild, RebuildError, RebuildGoal, RebuildStage};
 
 use super::*;
@@ -18,9 +19,18 @@ fn run_script(
     run_adjusted_script(seed, |_| {}, script);
 }
 
-pub(super) fn run_adjusted_script(
+fn run_adjusted_script(
     seed: u64,
     adjust_scenario: impl FnOnce(&mut Scenario),
+    script: impl AsyncFnOnce(&WorldHandle) -> Result<(), Violation> + 'static,
+) {
+    run_script_with_archive(seed, adjust_scenario, None, script);
+}
+
+pub(super) fn run_script_with_archive(
+    seed: u64,
+    adjust_scenario: impl FnOnce(&mut Scenario),
+    archive: Option<Archive>,
     script: impl AsyncFnOnce(&WorldHandle) -> Result<(), Violation> + 'static,
 ) {
     let mut scenario = Scenario {
@@ -31,6 +41,9 @@ pub(super) fn run_adjusted_script(
     scenario.job.trending.window_epochs = 4;
     adjust_scenario(&mut scenario);
     let report = run_world(&scenario, async move |handle| {
+        if let Some(archive) = archive {
+            handle.world().archive = Some(archive.into());
+        }
         (0..NODE_COUNT).for_each(|machine| handle.world().start_process(machine));
         writers::load_initial_graph(&handle).await?;
         let script = async {

@@ -89,7 +89,8 @@ pub struct World {
     pub failed_machines: BTreeSet<MachineIndex>,
     /// The number of processes started so far, which gives each its id.
     process_count: u32,
-    archive: Option<Arc<Archive>>,
+    /// The archive of each process that starts from now on.
+    pub archive: Option<Arc<Archive>>,
     job: Arc<dyn Job>,
     /// Whether a client's future has been woken since the clients last ran.
     has_woken_client: bool,
