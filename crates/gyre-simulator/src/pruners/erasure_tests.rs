@@ -200,7 +200,7 @@ fn run_erasure_scenario(seed: u64, store: Option<Arc<FaultyStore>>) {
         scenario.settings.epoch_interval = Duration::from_millis(25);
         scenario.settings.checkpoint_interval = Duration::from_millis(500);
         scenario.settings.archive_object_bytes = 2 << 10;
-        if seed % 3 > 0 {
+        if !seed.is_multiple_of(3) {
             scenario.settings.max_resident_batch_bytes = 0;
         }
     };
