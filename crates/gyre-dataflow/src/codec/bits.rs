@@ -212,9 +212,12 @@ impl<'a> BitReader<'a> {
     #[inline(always)]
     fn peek_word(&self) -> u64 {
         let remainder = &self.bytes[self.bit_position / 8..];
-        let word = match remainder.first_chunk() {
-            Some(&chunk) => u64::from_le_bytes(chunk),
-            None => (remainder.iter().rev()).fold(0, |word, &byte| word << 8 | u64::from(byte)),
+        let word = match (remainder.first_chunk(), self.bytes.last_chunk()) {
+            (Some(&chunk), _) => u64::from_le_bytes(chunk),
+            (_, Some(&chunk)) => {
+                u64::from_le_bytes(chunk).unbounded_shr(64 - 8 * remainder.len() as u32)
+            }
+            _ => (remainder.iter().rev()).fold(0, |word, &byte| word << 8 | u64::from(byte)),
         };
         word >> (self.bit_position % 8)
     }

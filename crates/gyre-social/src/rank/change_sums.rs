@@ -6,51 +6,111 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 
 use super::changes::{Change, ChangeEncoder, SLICE_LENGTH, decode_lists};
-use super::chunk::pack_flag_word;
-use crate::state::{LargeArray, Lookahead, PREFETCH_DISTANCE, prefetch};
+use super::processor::{pack_high_bits, prefer_avx512, run_optimized};
+use crate::state::{LargeArray, prefetch};
 
-/// The number of sums per word of the bitmap.
+/// The number of sums per flag, and of flags that are read together.
 const GROUP_LENGTH: usize = u64::BITS as usize;
 
+/// The number of changes whose sums are prefetched in a row.
+const BURST_LENGTH: usize = 32;
+
+/// The number of changes by which the prefetches lead.
+const PREFETCHED_COUNT: usize = 4 * BURST_LENGTH;
+
 /// Wrapping sums by index. Two bytes per index keep much of the array in the cache.
-///
-/// A bitmap leads [`Self::drain`] to the changed sums. With `IS_DENSE` it scans all sums instead.
 #[derive(Debug, Default)]
-pub(super) struct ChangeSums<const IS_DENSE: bool = false> {
+pub(super) struct ChangeSums {
     sums: LargeArray<i16>,
-    changed_bits: Vec<u64>,
+    /// For each group of sums, `u8::MAX` if it may have a nonzero one. Unlike a bit, a byte is set without a load.
+    flags: Vec<u8>,
     /// The parts of the sums that did not fit in `sums`.
     overflows: HashMap<u32, i64>,
+    /// The working memory of a drain.
+    slice: Vec<Change>,
 }
 
-impl<const IS_DENSE: bool> ChangeSums<IS_DENSE> {
+/// The nonzero sums of [`GROUP_LENGTH`] consecutive groups.
+struct Window {
+    offsets: [u16; GROUP_LENGTH * GROUP_LENGTH],
+    values: [i16; GROUP_LENGTH * GROUP_LENGTH],
+}
+
+impl Window {
+    /// Moves the nonzero `sums` of the groups in `flag_bits` here, and returns their number.
+    #[inline]
+    fn take_sums(&mut self, sums: &mut [i16], mut flag_bits: u64) -> usize {
+        prefer_avx512!(take_sums(
+            sums,
+            flag_bits,
+            &mut self.offsets,
+            &mut self.values
+        ));
+        let mut length = 0;
+        while flag_bits != 0 {
+            let start = flag_bits.trailing_zeros() as usize * GROUP_LENGTH;
+            flag_bits &= flag_bits - 1;
+            prefetch_later_group(sums, start);
+            let (group, mut zero_flags) = (&mut sums[start..][..GROUP_LENGTH], [0; GROUP_LENGTH]);
+            for (flag, &sum) in zero_flags.iter_mut().zip(&*group) {
+                *flag = u8::from(sum == 0).wrapping_neg();
+            }
+            let mut bits = !pack_high_bits(&zero_flags);
+            while bits != 0 {
+                let offset = bits.trailing_zeros() as usize;
+                self.offsets[length] = (start + offset) as u16;
+                self.values[length] = std::mem::take(&mut group[offset]);
+                (bits, length) = (bits & (bits - 1), length + 1);
+            }
+        }
+        length
+    }
+}
+
+/// Prefetches a group of `sums` that a drain reaches some time after the one at `start`.
+#[inline(always)]
+pub(super) fn prefetch_later_group(sums: &[i16], start: usize) {
+    prefetch(sums, start + 32 * GROUP_LENGTH);
+    prefetch(sums, start + 32 * GROUP_LENGTH + GROUP_LENGTH / 2);
+}
+
+impl ChangeSums {
     /// Allocates at least `index_count` sums.
     pub fn grow_to(&mut self, index_count: usize) {
-        let group_count = index_count.div_ceil(GROUP_LENGTH);
-        self.sums.grow_to(group_count * GROUP_LENGTH);
-        if !IS_DENSE && self.changed_bits.len() < group_count {
-            self.changed_bits.resize(group_count, 0);
+        if index_count > self.sums.len() {
+            let group_count = index_count.div_ceil(GROUP_LENGTH);
+            self.sums.grow_to(group_count * GROUP_LENGTH);
+            (self.flags).resize(group_count.next_multiple_of(GROUP_LENGTH), 0);
         }
     }
 
     /// Adds each of `differences` to the sum at the corresponding element of `indexes`.
     #[inline(never)]
     pub fn add_changes<I: Copy + Into<u32>>(&mut self, indexes: &[I], differences: &[i64]) {
-        let max_index = (indexes.iter()).fold(0, |max, &index| index.into().max(max));
+        let max_index = run_optimized(
+            #[inline(always)]
+            || (indexes.iter()).fold(0, |max, &index| index.into().max(max)),
+        );
         self.grow_to(max_index as usize + 1);
-        let (sums, changed_bits) = (&mut self.sums[..], &mut self.changed_bits[..]);
-        let mut lookahead = Lookahead::with_distance(indexes, 2 * PREFETCH_DISTANCE);
-        for (&index, &difference) in indexes.iter().zip(differences) {
-            lookahead.advance(|&later| prefetch(sums, later.into() as usize));
-            let index = index.into();
-            if !IS_DENSE {
-                changed_bits[index as usize / GROUP_LENGTH] |= 1 << (index % u64::BITS);
+        let (sums, flags) = (&mut self.sums[..], &mut self.flags[..]);
+        let (first_indexes, later_indexes) = indexes.split_at(indexes.len().min(PREFETCHED_COUNT));
+        (first_indexes.iter()).for_each(|&index| prefetch(sums, index.into() as usize));
+        let mut later_bursts = later_indexes.chunks(BURST_LENGTH);
+        for (indexes, differences) in
+            (indexes.chunks(BURST_LENGTH)).zip(differences.chunks(BURST_LENGTH))
+        {
+            for &index in later_bursts.next().unwrap_or_default() {
+                prefetch(sums, index.into() as usize);
             }
-            let sum = difference.wrapping_add(sums[index as usize].into());
-            sums[index as usize] = sum.try_into().unwrap_or_else(|_| {
-                add_overflow(&mut self.overflows, index, sum);
-                0
-            });
+            for (&index, &difference) in indexes.iter().zip(differences) {
+                let index = index.into();
+                flags[index as usize / GROUP_LENGTH] = u8::MAX;
+                let sum = difference.wrapping_add(sums[index as usize].into());
+                sums[index as usize] = sum.try_into().unwrap_or_else(|_| {
+                    add_overflow(&mut self.overflows, index, sum);
+                    0
+                });
+            }
         }
     }
 
@@ -62,7 +122,7 @@ impl<const IS_DENSE: bool> ChangeSums<IS_DENSE> {
 
     /// Resets the sums, and passes the nonzero ones to `visit`, in slices, in ascending order of index.
     pub fn drain(&mut self, visit: &mut dyn FnMut(&[Change])) {
-        self.drain_range(0..self.sums.len(), visit);
+        self.drain_range(0..usize::MAX, visit);
         self.overflows.shrink_to_fit();
     }
 
@@ -80,7 +140,7 @@ impl<const IS_DENSE: bool> ChangeSums<IS_DENSE> {
             *overflow != 0
         });
         let mut overflows = overflows.into_iter().peekable();
-        let mut visit_slice = |changes: &mut [Change]| {
+        let mut visit_slice = |changes: &mut Vec<Change>| {
             while let Some((index, difference)) = overflows.peek().copied()
                 && let Ok(position) = changes.binary_search_by_key(&index, |change| change.index)
             {
@@ -88,44 +148,45 @@ impl<const IS_DENSE: bool> ChangeSums<IS_DENSE> {
                 overflows.next();
             }
             visit(changes);
+            changes.clear();
         };
-        let (mut buffer, mut length) = ([Change::default(); SLICE_LENGTH + GROUP_LENGTH], 0);
-        let (groups, _) = self.sums.as_chunks_mut::<GROUP_LENGTH>();
-        let groups = (groups
-            .iter_mut()
-            .enumerate()
-            .take(indexes.end / GROUP_LENGTH))
-        .skip(indexes.start / GROUP_LENGTH);
-        for (number, group) in groups {
-            let mut bits = match IS_DENSE {
-                true => pack_flag_word(&std::array::from_fn(|offset| u8::from(group[offset] != 0))),
-                false => std::mem::take(&mut self.changed_bits[number]),
-            };
-            if bits == 0 {
+        let groups = indexes.start / GROUP_LENGTH..indexes.end.min(self.sums.len()) / GROUP_LENGTH;
+        let mut window = Window {
+            offsets: [0; _],
+            values: [0; _],
+        };
+        for start in groups.clone().step_by(GROUP_LENGTH) {
+            let (flags, mut window_flags) = (
+                &mut self.flags[start..groups.end.min(start + GROUP_LENGTH)],
+                [0; GROUP_LENGTH],
+            );
+            match flags.first_chunk_mut() {
+                Some(flags) => std::mem::swap(flags, &mut window_flags),
+                None => flags.swap_with_slice(&mut window_flags[..flags.len()]),
+            }
+            let flag_bits = pack_high_bits(&window_flags);
+            if flag_bits == 0 {
                 continue;
             }
-            prefetch(group, 16 * GROUP_LENGTH);
-            prefetch(group, 16 * GROUP_LENGTH + GROUP_LENGTH / 2);
-            while bits != 0 {
-                let offset = bits.trailing_zeros() as usize;
-                let index = (number * GROUP_LENGTH + offset) as u32;
-                let difference = std::mem::take(&mut group[offset]).into();
-                buffer[length] = Change { index, difference };
-                length += usize::from(difference != 0);
-                bits &= bits - 1;
-            }
-            if length >= SLICE_LENGTH {
-                visit_slice(&mut buffer[..std::mem::take(&mut length)]);
+            let first_index = start * GROUP_LENGTH;
+            let length = window.take_sums(&mut self.sums[first_index..], flag_bits);
+            let pairs = window.offsets[..length].iter().zip(&window.values);
+            self.slice.extend(pairs.map(|(&offset, &value)| Change {
+                index: first_index as u32 + u32::from(offset),
+                difference: value.into(),
+            }));
+            if self.slice.len() >= SLICE_LENGTH {
+                visit_slice(&mut self.slice);
             }
         }
-        visit_slice(&mut buffer[..length]);
+        visit_slice(&mut self.slice);
     }
 
     /// Returns one list with the sums of `lists`. All sums must be 0, as they are afterwards.
     pub fn consolidate_lists(&mut self, lists: &[Bytes]) -> Bytes {
         let mut encoder = ChangeEncoder::default();
         self.add_lists(lists);
-        self.drain(&mut |changes| encoder.extend(changes.iter().copied()));
+        self.drain(&mut |changes| encoder.extend_from_slice(changes));
         encoder.take_list()
     }
 }
@@ -142,26 +203,30 @@ mod tests {
 
     use super::*;
     use crate::rank::changes::tests::{generate_changes, sum_changes};
-
-    fn assert_sums<const IS_DENSE: bool>(rounds: &[Vec<Change>]) {
-        let mut sums = ChangeSums::<IS_DENSE>::default();
-        for changes in rounds {
-            let mut actual = Vec::new();
-            for change in changes {
-                sums.add_changes(&[change.index], &[change.difference]);
-            }
-            sums.drain(&mut |changes| actual.extend_from_slice(changes));
-            assert_eq!(actual, sum_changes(changes));
-        }
-    }
+    use crate::rank::processor::compare_variants;
 
     proptest! {
         #[test]
         fn each_drain_returns_the_sums_since_the_previous_one(
             rounds in prop::collection::vec(generate_changes(14), 2),
+            group_count in 0..300_usize,
         ) {
-            assert_sums::<false>(&rounds);
-            assert_sums::<true>(&rounds);
+            let mut sums = ChangeSums::default();
+            for changes in &rounds {
+                let actual = compare_variants(|| {
+                    for slice in changes.chunks(300) {
+                        let pairs = slice.iter().map(|change| (change.index, change.difference));
+                        let (indexes, differences): (Vec<_>, Vec<_>) = pairs.unzip();
+                        sums.add_changes(&indexes, &differences);
+                    }
+                    let (end_index, mut actual) = (group_count * GROUP_LENGTH, Vec::new());
+                    sums.drain_range(0..end_index, &mut |changes| actual.extend_from_slice(changes));
+                    assert!(actual.iter().all(|change| (change.index as usize) < end_index));
+                    sums.drain(&mut |changes| actual.extend_from_slice(changes));
+                    actual
+                });
+                prop_assert_eq!(actual, sum_changes(changes));
+            }
         }
     }
 }

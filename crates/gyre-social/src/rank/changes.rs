@@ -8,7 +8,7 @@ use bytes::Bytes;
 use gyre_dataflow::DecodeError;
 
 use super::chunk::{CHUNK_LENGTH, Chunk, ChunkBuffers, PADDED_LENGTH};
-use super::processor::run_optimized;
+use super::processor::{prefer_avx512, run_optimized};
 
 /// About this many changes are passed on together: enough for prefetching, and few enough for the cache.
 pub(super) const SLICE_LENGTH: usize = 1024;
@@ -20,6 +20,11 @@ pub(super) struct Change {
     pub index: u32,
     pub difference: i64,
 }
+
+// SAFETY: It consists of two integers, and is packed.
+unsafe impl bytemuck::Zeroable for Change {}
+// SAFETY: It consists of two integers, and is packed.
+unsafe impl bytemuck::Pod for Change {}
 
 /// A slice of changes, as two arrays of equal length.
 #[derive(Clone, Copy, Debug)]
@@ -49,7 +54,7 @@ pub(super) struct ChangeEncoder {
     /// The number of finished sums. The next element is the sum so far at the newest index.
     length: usize,
     indexes: [u32; PADDED_LENGTH],
-    differences: [i64; CHUNK_LENGTH],
+    differences: [i64; PADDED_LENGTH],
     buffers: ChunkBuffers,
     bytes: Vec<u8>,
 }
@@ -69,20 +74,40 @@ impl Default for ChangeEncoder {
 
 impl ChangeEncoder {
     /// Adds `changes`, whose indexes must not descend from the previous ones.
-    #[inline(never)]
     pub fn extend(&mut self, changes: impl IntoIterator<Item = Change>) {
-        let mut length = self.length;
-        let (mut newest_index, mut sum) = (self.indexes[length], self.differences[length]);
-        for Change { index, difference } in changes {
+        self.extend_from_slice(&Vec::from_iter(changes));
+    }
+
+    /// Like [`Self::extend`], without a copy.
+    #[inline(never)]
+    pub fn extend_from_slice(&mut self, mut changes: &[Change]) {
+        while !changes.is_empty() {
+            self.length = self.combine_changes(&mut changes);
+            if self.length >= CHUNK_LENGTH {
+                self.flush_chunk(CHUNK_LENGTH);
+                self.indexes.copy_within(CHUNK_LENGTH.., 0);
+                self.differences.copy_within(CHUNK_LENGTH.., 0);
+                self.length -= CHUNK_LENGTH;
+            }
+        }
+    }
+
+    /// Moves `changes` to the arrays until those have a whole chunk, and returns their new length.
+    #[inline]
+    fn combine_changes(&mut self, changes: &mut &[Change]) -> usize {
+        let (indexes, differences, mut length) =
+            (&mut self.indexes, &mut self.differences, self.length);
+        prefer_avx512!(combine_changes(changes, indexes, differences, length));
+        let (mut newest_index, mut sum) = (indexes[length], differences[length]);
+        while length < CHUNK_LENGTH
+            && let Some(&Change { index, difference }) = changes.split_off_first()
+        {
             let is_new = index != std::mem::replace(&mut newest_index, index);
             length += usize::from(is_new & (sum != 0));
-            if length >= CHUNK_LENGTH {
-                self.flush_chunk(std::mem::take(&mut length));
-            }
             sum = difference.wrapping_add(select_unpredictable(is_new, 0, sum));
-            (self.indexes[length], self.differences[length]) = (index, sum);
+            (indexes[length], differences[length]) = (index, sum);
         }
-        self.length = length;
+        length
     }
 
     #[inline(never)]
@@ -121,7 +146,7 @@ impl ChangeEncoder {
     ) {
         std::mem::swap(&mut self.bytes, bytes);
         self.unordered_bit_count = unordered_bit_count;
-        self.extend(changes.iter().copied());
+        self.extend_from_slice(changes);
         self.finish_chunk();
         self.unordered_bit_count = 0;
         std::mem::swap(&mut self.bytes, bytes);
@@ -170,7 +195,7 @@ impl<const LENGTH: usize> ChangeDecoder<LENGTH> {
             #[inline(always)]
             || chunk.decode(&mut self.buffers, indexes, differences),
         )?;
-        self.length += chunk.length;
+        self.length += chunk.layout.length;
         Ok(self.length + PADDED_LENGTH >= LENGTH)
     }
 
@@ -246,6 +271,7 @@ pub(super) mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::rank::processor::compare_variants;
 
     /// Generates changes with indexes of up to `index_bits` bits, and differences of every magnitude.
     pub fn generate_changes(index_bits: u32) -> impl Strategy<Value = Vec<Change>> {
@@ -283,16 +309,49 @@ pub(super) mod tests {
 
     pub fn encode_changes(changes: &[Change]) -> Bytes {
         let mut encoder = ChangeEncoder::default();
-        encoder.extend(changes.iter().copied());
+        encoder.extend_from_slice(changes);
         encoder.take_list()
+    }
+
+    fn decode_changes(lists: &[Bytes]) -> Vec<Change> {
+        compare_variants(|| {
+            let mut decoded = Vec::new();
+            decode_lists(lists, |changes| decoded.extend(changes.iter()));
+            decoded
+        })
     }
 
     proptest! {
         #[test]
+        fn bytes_do_not_depend_on_the_slices(mut changes in generate_changes(12), slice_length in 1..40_usize) {
+            changes.sort_by_key(|change| change.index);
+            let list = compare_variants(|| {
+                let mut encoder = ChangeEncoder::default();
+                (changes.chunks(slice_length)).for_each(|slice| encoder.extend_from_slice(slice));
+                encoder.take_list()
+            });
+            prop_assert_eq!(list, encode_changes(&changes));
+        }
+
+        #[test]
+        fn damaged_list_decodes_without_a_panic(mut changes in generate_changes(32), position: usize, byte: u8) {
+            changes.sort_by_key(|change| change.index);
+            let mut list = encode_changes(&changes).to_vec();
+            if let Some(position) = position.checked_rem(list.len().min(120)) {
+                list[position] = byte;
+            }
+            compare_variants(|| {
+                let mut decoded = Vec::new();
+                let result = ListDecoder::default().decode_lists(&[&list], |changes| decoded.extend(changes.iter()));
+                (result, decoded)
+            }).0.ok();
+        }
+
+        #[test]
         fn list_holds_the_sums_and_truncation_is_detected(mut changes in generate_changes(32)) {
             changes.sort_by_key(|change| change.index);
-            let (lists, mut actual) = ([encode_changes(&changes)], Vec::new());
-            decode_lists(&lists, |changes| actual.extend(changes.iter()));
+            let lists = [compare_variants(|| encode_changes(&changes))];
+            let actual = decode_changes(&lists);
             prop_assert_eq!(&actual, &sum_changes(&changes));
             for change in actual.iter().step_by(7).chain(actual.last()) {
                 prop_assert_eq!(sum_changes_at(&lists, change.index), { change.difference });
@@ -312,12 +371,16 @@ pub(super) mod tests {
             changes.sort_by_key(|change| change.index >> unordered_bit_count);
             let (mut encoder, mut lists) = (ChangeEncoder::default(), [Vec::new(), Vec::new()]);
             for list in &mut lists {
-                encoder.append_chunks(&changes, unordered_bit_count, list);
+                *list = compare_variants(|| {
+                    let mut list = Vec::new();
+                    encoder.append_chunks(&changes, unordered_bit_count, &mut list);
+                    list
+                });
                 encoder.append_chunks(&sum_changes(&earlier_changes), 0, &mut Vec::new());
             }
             prop_assert_eq!(&lists[0], &lists[1]);
-            let (lists, mut actual) = ([Bytes::copy_from_slice(&lists[0])], Vec::new());
-            decode_lists(&lists, |changes| actual.extend(changes.iter()));
+            let lists = [Bytes::copy_from_slice(&lists[0])];
+            let actual = decode_changes(&lists);
             let expected = sum_changes(&changes);
             prop_assert_eq!(&sum_changes(&actual), &expected);
             for change in expected.iter().step_by(7) {

@@ -17,6 +17,7 @@ use gyre_dataflow::DecodeError;
 use gyre_dataflow::codec::{self, BitReader, BitWriter};
 
 use super::mass_block::select_order;
+use super::processor::{pack_high_bits, prefer_avx512};
 use crate::state::{Decoder, write_varint};
 
 /// The most changes of one chunk.
@@ -92,20 +93,88 @@ impl TagPacker {
     }
 }
 
-/// Returns the byte whose bits are `flags`, each of which is 0 or 1.
-#[inline(always)]
-fn pack_flags(flags: [u8; 8]) -> u8 {
-    (u64::from_le_bytes(flags).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
+/// What determines the positions of a chunk's bits.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Layout {
+    pub length: usize,
+    /// The first index, if the indexes ascend, and otherwise a lower bound.
+    pub base_index: u32,
+    pub low_bit_count: usize,
+    pub sign_bits: usize,
 }
 
-/// Like [`pack_flags`], for a word.
-#[inline(always)]
-pub(super) fn pack_flag_word(flags: &[u8; 64]) -> u64 {
-    let mut word = 0;
-    for (number, &flags) in flags.as_chunks().0.iter().enumerate() {
-        word |= u64::from(pack_flags(flags)) << (8 * number);
+impl Layout {
+    #[inline(always)]
+    pub fn get_tag_width(self) -> usize {
+        self.low_bit_count % 8 + self.sign_bits
     }
-    word
+
+    #[inline(always)]
+    pub fn get_plane_count(self) -> usize {
+        self.low_bit_count / 8
+    }
+
+    /// Returns the size of the tags and of the planes before `plane`.
+    #[inline(always)]
+    pub fn find_plane(self, plane: usize) -> usize {
+        (self.length * self.get_tag_width()).div_ceil(8) + plane * self.length
+    }
+
+    /// Returns the size of the tags and the planes.
+    #[inline(always)]
+    fn count_low_bytes(self) -> usize {
+        self.find_plane(self.get_plane_count())
+    }
+}
+
+/// One bit for each change of a chunk.
+type ChangeBits = [u8; CHUNK_LENGTH / 8];
+
+/// Returns which of the first `length` of `differences` are negative, and which have a magnitude above 1.
+/// Later bits have any value.
+#[inline(always)]
+fn classify_differences(differences: &[i64; PADDED_LENGTH], length: usize) -> [ChangeBits; 2] {
+    prefer_avx512!(classify_differences(differences, length));
+    let (mut flags, mut bits) = ([[0; CHUNK_LENGTH]; 2], [[0; CHUNK_LENGTH / 8]; 2]);
+    update_elements(&mut flags[0], differences, length, |flag, difference| {
+        *flag = (difference >> 56) as u8;
+    });
+    update_elements(&mut flags[1], differences, length, |flag, difference| {
+        *flag = u8::from(difference.wrapping_add(1) as u64 > 2) << 7;
+    });
+    pack_flags(flags.as_flattened(), bits.as_flattened_mut());
+    bits
+}
+
+/// Stores the highest bits of `flags` in `bits`, for as many whole words as both have.
+#[inline(always)]
+fn pack_flags(flags: &[u8], bits: &mut [u8]) {
+    for (word, flags) in bits.as_chunks_mut().0.iter_mut().zip(flags.as_chunks().0) {
+        *word = pack_high_bits(flags).to_le_bytes();
+    }
+}
+
+/// Iterates over the words of the first `length` of `bits`.
+#[inline(always)]
+fn iterate_words(bits: &ChangeBits, length: usize) -> impl Iterator<Item = u64> {
+    ((0..length).step_by(64).zip(bits.as_chunks().0)).map(move |(start, &bytes)| {
+        u64::from_le_bytes(bytes) & u64::MAX >> 64_usize.saturating_sub(length - start)
+    })
+}
+
+/// Stores the number of zeros below each set bit of `bitmap` in `high_parts`, and returns the number of set bits.
+#[inline(always)]
+fn list_high_parts(bitmap: &[u8], high_parts: &mut [u16; CHUNK_LENGTH + 32]) -> usize {
+    prefer_avx512!(list_high_parts(bitmap, high_parts));
+    let (mut position, mut zero_count) = (0, 0);
+    for &byte in bitmap {
+        let (count, zero_counts) = BITMAP_TABLE[usize::from(byte)];
+        high_parts[position.min(CHUNK_LENGTH)..][..8]
+            .copy_from_slice(&zero_counts.map(|count| count + zero_count));
+        position += usize::from(count);
+        zero_count += 8 - u16::from(count);
+    }
+    position
 }
 
 /// Returns the vectors of `array` that hold its first `length` elements.
@@ -135,7 +204,7 @@ fn update_elements<T, U: Copy>(
 pub(super) struct ChunkBuffers {
     tags: [u8; PADDED_LENGTH],
     low_bytes: [u8; PADDED_LOW_BYTES],
-    high_parts: [u16; PADDED_LENGTH],
+    high_parts: [u16; CHUNK_LENGTH + 32],
     magnitude_bytes: Vec<u8>,
 }
 
@@ -158,7 +227,7 @@ impl ChunkBuffers {
     pub fn encode(
         &mut self,
         indexes: &mut [u32; PADDED_LENGTH],
-        differences: &[i64; CHUNK_LENGTH],
+        differences: &[i64; PADDED_LENGTH],
         length: usize,
         unordered_bit_count: u32,
         bytes: &mut Vec<u8>,
@@ -178,62 +247,138 @@ impl ChunkBuffers {
             *index = index.wrapping_sub(base_index);
         });
         // One byte per bit of the bitmap, since stores to the same word would wait for each other.
-        let mut bits = [0; 1024];
-        for (position, &offset) in indexes[..length].iter().enumerate() {
-            bits[((offset >> low_bit_count) as usize + position) % bits.len()] = 1;
+        let (mut flags, mut bitmap) = ([0; 1024], [0; MAX_BITMAP_BYTES]);
+        for (start, offsets) in (0..).step_by(LANE_COUNT).zip(get_vectors(indexes, length)) {
+            let mut positions = [0; LANE_COUNT];
+            for lane in 0..LANE_COUNT {
+                let number = start + lane as u32;
+                // The padding sets a flag beyond the bitmap.
+                let position = (offsets[lane] >> low_bit_count).wrapping_add(number);
+                positions[lane] =
+                    (position | u32::from(number >= length as u32).wrapping_neg()) % 1024;
+            }
+            for &position in std::hint::black_box(&positions) {
+                flags[position as usize % flags.len()] = u8::MAX;
+            }
         }
-        let has_signs = differences[..length]
-            .iter()
-            .fold(0, |union, difference| union | difference)
-            < 0;
-        let (plane_count, sign_bits) = (low_bit_count as usize / 8, u32::from(has_signs));
-        self.encode_magnitudes(differences, length);
+        pack_flags(&flags, &mut bitmap[..bitmap_length.next_multiple_of(8)]);
+        let [negative_bits, large_bits] = classify_differences(differences, length);
+        let layout = Layout {
+            length,
+            base_index,
+            low_bit_count: low_bit_count as usize,
+            sign_bits: iterate_words(&negative_bits, length)
+                .any(|word| word != 0)
+                .into(),
+        };
+        self.pack_low_bits(layout, indexes, differences);
+        self.encode_magnitudes(differences, &large_bits, length);
         bytes.extend([
             (length - 1) as u8,
-            (2 * low_bit_count + sign_bits) as u8,
+            (2 * layout.low_bit_count + layout.sign_bits) as u8,
             bitmap_length as u8,
         ]);
         write_varint(bytes, base_index.into());
         write_varint(bytes, self.magnitude_bytes.len() as u64);
-        bytes.extend((bits.as_chunks().0[..bitmap_length].iter()).map(|&bits| pack_flags(bits)));
+        bytes.extend_from_slice(&bitmap[..bitmap_length]);
+        bytes.extend_from_slice(&self.low_bytes[..layout.count_low_bytes()]);
+        bytes.extend_from_slice(&self.magnitude_bytes);
+    }
 
+    /// Stores the tags and the planes in `low_bytes`.
+    #[inline(always)]
+    fn pack_low_bits(
+        &mut self,
+        layout: Layout,
+        offsets: &[u32; PADDED_LENGTH],
+        differences: &[i64; PADDED_LENGTH],
+    ) {
+        prefer_avx512!(pack_low_bits(
+            layout,
+            offsets,
+            differences,
+            &mut self.low_bytes
+        ));
+        let (length, tag_width, plane_count) = (
+            layout.length,
+            layout.get_tag_width(),
+            layout.get_plane_count(),
+        );
         update_elements(&mut self.tags, differences, length, |tag, difference| {
             *tag = u8::from(difference < 0);
         });
-        update_elements(&mut self.tags, indexes, length, |tag, offset| {
-            *tag |= (offset >> (8 * plane_count) << sign_bits) as u8;
+        update_elements(&mut self.tags, offsets, length, |tag, offset| {
+            *tag |= (offset >> (8 * plane_count) << layout.sign_bits) as u8;
         });
         // The bytes must not depend on what earlier chunks have left in the padding.
         self.tags[length..length + 8].fill(0);
-        let tag_width = (low_bit_count % 8 + sign_bits) as usize;
         let packer = TagPacker::new(tag_width);
         for (number, &tags) in (self.tags.as_chunks().0[..length.div_ceil(8)].iter()).enumerate() {
             self.low_bytes[number * tag_width..][..8].copy_from_slice(&packer.pack(tags));
         }
-        let mut low_length = (length * tag_width).div_ceil(8);
         for plane in 0..plane_count {
-            let plane_bytes = &mut self.low_bytes[low_length..];
-            update_elements(plane_bytes, indexes, length, |byte, offset| {
+            let plane_bytes = &mut self.low_bytes[layout.find_plane(plane)..];
+            update_elements(plane_bytes, offsets, length, |byte, offset| {
                 *byte = (offset >> (8 * plane)) as u8;
             });
-            low_length += length;
         }
-        bytes.extend_from_slice(&self.low_bytes[..low_length]);
-        bytes.extend_from_slice(&self.magnitude_bytes);
+    }
+
+    /// Computes `indexes`, and `differences` of magnitude 1, from `high_parts` and `low_bytes`.
+    #[inline(always)]
+    fn unpack_low_bits(
+        &mut self,
+        layout: Layout,
+        indexes: &mut [u32; PADDED_LENGTH],
+        differences: &mut [i64; PADDED_LENGTH],
+    ) {
+        prefer_avx512!(unpack_low_bits(
+            layout,
+            &self.high_parts,
+            &self.low_bytes,
+            indexes,
+            differences
+        ));
+        let (length, tag_width, plane_count) = (
+            layout.length,
+            layout.get_tag_width(),
+            layout.get_plane_count(),
+        );
+        let packer = TagPacker::new(tag_width);
+        let tag_groups = &mut self.tags.as_chunks_mut().0[..length.div_ceil(8)];
+        for (number, tags) in tag_groups.iter_mut().enumerate() {
+            let bytes = self.low_bytes[number * tag_width..].first_chunk();
+            *tags = packer.unpack(*bytes.expect("low_bytes is padded"));
+        }
+        update_elements(indexes, &self.high_parts, length, |index, high_part| {
+            *index = (u32::from(high_part) << layout.low_bit_count).wrapping_add(layout.base_index);
+        });
+        update_elements(indexes, &self.tags, length, |index, tag| {
+            *index = index.wrapping_add(u32::from(tag) >> layout.sign_bits << (8 * plane_count));
+        });
+        for plane in 0..plane_count {
+            let plane_bytes = &self.low_bytes[layout.find_plane(plane)..];
+            update_elements(indexes, plane_bytes, length, |index, byte| {
+                *index = index.wrapping_add(u32::from(byte) << (8 * plane));
+            });
+        }
+        update_elements(differences, &self.tags, length, |difference, tag| {
+            *difference = 1 - 2 * i64::from(tag & layout.sign_bits as u8);
+        });
     }
 
     /// Sets `magnitude_bytes` to the section for the first `length` of `differences`.
     #[inline(always)]
-    fn encode_magnitudes(&mut self, differences: &[i64; CHUNK_LENGTH], length: usize) {
-        let (mut flags, mut positions, mut count) = ([0; CHUNK_LENGTH], [0; CHUNK_LENGTH], 0);
-        update_elements(&mut flags, differences, length, |flag, difference| {
-            *flag = u8::from(difference.wrapping_add(1) as u64 > 2);
-        });
-        for (start, flags) in (0..length).step_by(64).zip(flags.as_chunks().0) {
-            let padding_count = 64_usize.saturating_sub(length - start);
-            let mut word = pack_flag_word(flags) & u64::MAX >> padding_count;
+    fn encode_magnitudes(
+        &mut self,
+        differences: &[i64; PADDED_LENGTH],
+        large_bits: &ChangeBits,
+        length: usize,
+    ) {
+        let (mut positions, mut count) = ([0; CHUNK_LENGTH], 0);
+        for (number, mut word) in iterate_words(large_bits, length).enumerate() {
             while word != 0 {
-                positions[count % CHUNK_LENGTH] = start as u8 + word.trailing_zeros() as u8;
+                positions[count % CHUNK_LENGTH] = 64 * number as u8 + word.trailing_zeros() as u8;
                 (word, count) = (word & (word - 1), count + 1);
             }
         }
@@ -262,11 +407,7 @@ impl ChunkBuffers {
 
 /// A chunk of which only the header has been decoded.
 pub(super) struct Chunk<'a> {
-    pub length: usize,
-    low_bit_count: usize,
-    sign_bits: usize,
-    /// The first index, if the indexes ascend, and otherwise a lower bound.
-    pub base_index: u32,
+    pub layout: Layout,
     bitmap: &'a [u8],
     /// The tags and the planes.
     low_bytes: &'a [u8],
@@ -286,13 +427,16 @@ impl<'a> Chunk<'a> {
         }
         let (mut decoder, length) = (Decoder::new(list), last_position + 1);
         let (base_index, magnitude_length) = (decoder.read_u32()?, decoder.read_u32()?);
-        let chunk = Self {
+        let layout = Layout {
             length,
+            base_index,
             low_bit_count,
             sign_bits,
-            base_index,
+        };
+        let chunk = Self {
+            layout,
             bitmap: decoder.read_bytes(bitmap_length)?,
-            low_bytes: decoder.read_bytes((length * (low_bit_count + sign_bits)).div_ceil(8))?,
+            low_bytes: decoder.read_bytes(layout.count_low_bytes())?,
             magnitudes: decoder.read_bytes(magnitude_length as usize)?,
         };
         *list = decoder.remainder();
@@ -300,8 +444,8 @@ impl<'a> Chunk<'a> {
     }
 
     pub fn may_contain(&self, index: u32) -> bool {
-        let high_part = index.wrapping_sub(self.base_index) >> self.low_bit_count;
-        high_part as usize + self.length <= 8 * self.bitmap.len()
+        let high_part = index.wrapping_sub(self.layout.base_index) >> self.layout.low_bit_count;
+        high_part as usize + self.layout.length <= 8 * self.bitmap.len()
     }
 
     /// Decodes the changes into the start of `indexes` and `differences`.
@@ -312,48 +456,16 @@ impl<'a> Chunk<'a> {
         indexes: &mut [u32; PADDED_LENGTH],
         differences: &mut [i64; PADDED_LENGTH],
     ) -> Result<(), DecodeError> {
-        let (length, tag_width) = (self.length, self.low_bit_count % 8 + self.sign_bits);
-        let (mut position, mut zero_count) = (0, 0);
-        for &byte in self.bitmap {
-            let (count, zero_counts) = BITMAP_TABLE[usize::from(byte)];
-            buffers.high_parts[position % CHUNK_LENGTH..][..8]
-                .copy_from_slice(&zero_counts.map(|count| count + zero_count));
-            position += usize::from(count);
-            zero_count += 8 - u16::from(count);
-        }
-        if position != length {
-            let message = format!("a chunk of length {length} has {position} indexes");
+        let (length, mut bitmap) = (self.layout.length, [0; MAX_BITMAP_BYTES]);
+        bitmap[..self.bitmap.len()].copy_from_slice(self.bitmap);
+        let bitmap = &bitmap[..self.bitmap.len().next_multiple_of(4)];
+        let count = list_high_parts(bitmap, &mut buffers.high_parts);
+        if count != length {
+            let message = format!("a chunk of length {length} has {count} indexes");
             return Err(DecodeError::new(message));
         }
-
         buffers.low_bytes[..self.low_bytes.len()].copy_from_slice(self.low_bytes);
-        let packer = TagPacker::new(tag_width);
-        let tag_groups = &mut buffers.tags.as_chunks_mut().0[..length.div_ceil(8)];
-        for (number, tags) in tag_groups.iter_mut().enumerate() {
-            let bytes = buffers.low_bytes[number * tag_width..].first_chunk();
-            *tags = packer.unpack(*bytes.expect("low_bytes is padded"));
-        }
-        let plane_count = self.low_bit_count / 8;
-        update_elements(indexes, &buffers.high_parts, length, |index, high_part| {
-            *index = (u32::from(high_part) << self.low_bit_count).wrapping_add(self.base_index);
-        });
-        update_elements(indexes, &buffers.tags, length, |index, tag| {
-            *index = index.wrapping_add(u32::from(tag) >> self.sign_bits << (8 * plane_count));
-        });
-        for plane in 0..plane_count {
-            let start = (length * tag_width).div_ceil(8) + plane * length;
-            update_elements(
-                indexes,
-                &buffers.low_bytes[start..],
-                length,
-                |index, byte| {
-                    *index = index.wrapping_add(u32::from(byte) << (8 * plane));
-                },
-            );
-        }
-        update_elements(differences, &buffers.tags, length, |difference, tag| {
-            *difference = 1 - 2 * i64::from(tag & self.sign_bits as u8);
-        });
+        buffers.unpack_low_bits(self.layout, indexes, differences);
 
         if let Some((&orders, codes)) = self.magnitudes.split_first() {
             let orders = [orders & 7, orders >> 3].map(u32::from);

@@ -173,7 +173,7 @@ impl PackedChanges {
         let (mut segments, mut remainder) = (Vec::new(), &list[..]);
         while !remainder.is_empty() {
             let offset = u32::try_from(list.len() - remainder.len()).map_err(DecodeError::new)?;
-            let first_index = Chunk::split_off(&mut remainder)?.base_index;
+            let first_index = Chunk::split_off(&mut remainder)?.layout.base_index;
             segments.push(Segment {
                 first_index,
                 offset,

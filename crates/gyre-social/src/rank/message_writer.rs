@@ -26,7 +26,7 @@ pub(super) struct MessageWriter {
     changed_shares: Vec<Change>,
     messages: Messages,
     /// By handle.
-    sums: ChangeSums<true>,
+    sums: ChangeSums,
     /// Whether the current iteration uses `sums`.
     has_sums: bool,
     parts: PartWriter,

@@ -9,6 +9,8 @@
 //! rank region:                  └─► edit ─► propagate ┘
 //! ```
 
+#[cfg(target_arch = "x86_64")]
+mod avx512;
 mod change_sums;
 mod changes;
 mod chunk;

@@ -9,7 +9,7 @@ use super::changes::{Change, ChangeEncoder};
 use super::messages::MessageBatch;
 use super::placement::Placement;
 use super::plan::Slot;
-use super::processor::run_optimized;
+use super::processor::{prefer_avx512, run_optimized};
 use crate::graph::Vertex;
 use crate::state::prefetch;
 
@@ -49,6 +49,8 @@ pub(super) struct PartWriter {
     pub max_length: usize,
     /// By worker and then by the high bits of the rank index, the end of a bucket of `sorted_changes`.
     bucket_ends: Vec<u32>,
+    /// The bucket of each message.
+    buckets: Vec<u32>,
     sorted_changes: Vec<Change>,
     encoder: ChangeEncoder,
     /// By worker.
@@ -64,6 +66,7 @@ impl PartWriter {
             placement,
             max_length,
             bucket_ends: Vec::new(),
+            buckets: Vec::new(),
             sorted_changes: Vec::new(),
             encoder: ChangeEncoder::default(),
             lists: vec![Vec::new(); placement.width()],
@@ -76,6 +79,8 @@ impl PartWriter {
     pub fn shrink_to(&mut self, message_count: usize) {
         self.bucket_ends.clear();
         self.bucket_ends.shrink_to(2 * message_count);
+        self.buckets.truncate(message_count);
+        self.buckets.shrink_to(message_count);
         self.sorted_changes.truncate(message_count);
         self.sorted_changes.shrink_to(message_count);
     }
@@ -85,11 +90,11 @@ impl PartWriter {
         if messages.targets.is_empty() {
             return;
         }
-        let unordered_bit_count = run_optimized(
+        let (unordered_bit_count, bucket_count) = run_optimized(
             #[inline(always)]
             || self.sort_messages(messages),
         );
-        let (bucket_count, mut start) = (self.bucket_ends.len() / self.lists.len(), 0);
+        let mut start = 0;
         for (list, ends) in (self.lists.iter_mut()).zip(self.bucket_ends.chunks(bucket_count)) {
             let end = ends[bucket_count - 1] as usize;
             let changes = &self.sorted_changes[std::mem::replace(&mut start, end)..end];
@@ -102,11 +107,11 @@ impl PartWriter {
         }
     }
 
-    /// Distributes `messages` over about as many buckets, and returns the number of a rank index's
-    /// low bits that do not select its bucket.
+    /// Distributes `messages` over about as many buckets, and overwrites their targets. Returns the number
+    /// of a rank index's low bits that do not select its bucket, and the number of each worker's buckets.
     #[inline(always)]
-    fn sort_messages(&mut self, messages: &Messages) -> u32 {
-        let (placement, targets) = (self.placement, &messages.targets[..]);
+    fn sort_messages(&mut self, messages: &mut Messages) -> (u32, usize) {
+        let (placement, targets) = (self.placement, &mut messages.targets[..]);
         let (first_index, last_index) = placement.find_index_bounds(targets);
         let index_count = u64::from(last_index - first_index) * placement.width() as u64;
         let shift = ((index_count / targets.len() as u64) | 1)
@@ -114,40 +119,36 @@ impl PartWriter {
             .min(u32::BITS - 1);
         let first_bucket = first_index >> shift;
         let bucket_count = ((last_index >> shift) - first_bucket) as usize + 1;
-        let locate_target = |target| {
-            let (worker, index) = placement.locate_vertex(target);
-            let bucket =
-                worker as usize * bucket_count + ((index >> shift) - first_bucket) as usize;
-            (bucket, index)
-        };
-
-        self.bucket_ends.clear();
-        self.bucket_ends.resize(bucket_count * placement.width(), 0);
-        let ends = &mut self.bucket_ends[..];
         if self.sorted_changes.len() < targets.len() {
             self.sorted_changes.resize(targets.len(), Change::default());
+            self.buckets.resize(targets.len(), 0);
         }
-        let sorted_changes = &mut self.sorted_changes[..];
+        let buckets = &mut self.buckets[..targets.len()];
+        for (bucket, target) in buckets.iter_mut().zip(&mut *targets) {
+            let (worker, index) = placement.locate_vertex(*target);
+            *bucket = worker * bucket_count as u32 + ((index >> shift) - first_bucket);
+            target.0 = index;
+        }
+
+        self.bucket_ends.clear();
+        (self.bucket_ends).resize((bucket_count * placement.width()).next_multiple_of(16), 0);
+        let (ends, sorted_changes) = (&mut self.bucket_ends[..], &mut self.sorted_changes[..]);
         // Each of these groups fills less than a cache line, which a scattered store would wait for.
-        let (groups, remainder) = targets.as_chunks::<4>();
+        let (groups, remainder) = buckets.as_chunks::<4>();
         for (number, group) in groups.iter().enumerate() {
             prefetch(sorted_changes, 4 * number);
-            for &target in group {
-                ends[locate_target(target).0] += 1;
-            }
+            (group.iter()).for_each(|&bucket| ends[bucket as usize] += 1);
         }
-        (remainder.iter()).for_each(|&target| ends[locate_target(target).0] += 1);
-        let mut start = 0;
-        for count in &mut *ends {
-            start += std::mem::replace(count, start);
+        (remainder.iter()).for_each(|&bucket| ends[bucket as usize] += 1);
+        accumulate_counts(ends);
+        for ((&bucket, &Vertex(index)), &difference) in
+            buckets.iter().zip(&*targets).zip(&messages.differences)
+        {
+            let end = &mut ends[bucket as usize];
+            sorted_changes[std::mem::replace(end, *end + 1) as usize] =
+                Change { index, difference };
         }
-        for (&target, &difference) in targets.iter().zip(&messages.differences) {
-            let (bucket, index) = locate_target(target);
-            let position = ends[bucket];
-            ends[bucket] = position + 1;
-            sorted_changes[position as usize] = Change { index, difference };
-        }
-        shift
+        (shift, bucket_count)
     }
 
     /// Turns `lists` into a part, whose batches share one allocation.
@@ -176,5 +177,15 @@ impl PartWriter {
         self.finish_part();
         (self.parts.iter_mut().flatten()).for_each(|batch| batch.slot = slot);
         self.parts.drain(..)
+    }
+}
+
+/// Replaces each of `counts`, whose length must be a multiple of 16, by the sum of those before it.
+#[inline(always)]
+fn accumulate_counts(counts: &mut [u32]) {
+    prefer_avx512!(accumulate_counts(counts));
+    let mut start = 0;
+    for count in counts {
+        start += std::mem::replace(count, start);
     }
 }

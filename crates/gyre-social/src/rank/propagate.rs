@@ -112,7 +112,8 @@ fn split_report(
             slices[position].push(Change { index, difference });
         }
         for (encoder, slice) in encoders.iter_mut().zip(&mut slices) {
-            encoder.extend(slice.drain(..));
+            encoder.extend_from_slice(slice);
+            slice.clear();
         }
     });
     let create_report = |(base_worker, encoder): (usize, &mut ChangeEncoder)| MassReport {
@@ -264,7 +265,7 @@ impl Propagate {
             sums.drain(&mut |changes| {
                 step.apply_sums(changes);
                 step.writer.limit_shares(sources);
-                encoder.extend(changes.iter().copied());
+                encoder.extend_from_slice(changes);
             });
             list = encoder.take_list();
             self.spare_sums.push(sums);

@@ -342,7 +342,7 @@ impl RankResults {
         let mut apply_changes = |finished: &mut FinishedRanks, changes: &[Change]| {
             finished.apply_changes(changes, graph);
             match early_changes.is_empty() {
-                true => encoder.extend(changes.iter().copied()),
+                true => encoder.extend_from_slice(changes),
                 false => late_changes.extend_from_slice(changes),
             }
         };
