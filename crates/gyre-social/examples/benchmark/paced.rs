@@ -20,6 +20,9 @@ use gyre_workload::Workload;
 use crate::usage::ThreadUsage;
 use crate::{Arguments, input, operators};
 
+/// About what a node's budget for provisional queries leaves between two steps.
+const QUERY_RETRY_DELAY: Duration = Duration::from_millis(6);
+
 enum Arrival {
     Input(EpochInput),
     Batch(Batch),
@@ -44,11 +47,17 @@ impl QueryTransport for LocalTransport<'_> {
     }
 }
 
-fn query_provisional(worker: &mut Worker) {
-    let reader = Reader::new(LocalTransport(worker.into()));
+/// Returns whether the query has finished.
+fn query_provisional(worker: &mut Worker) -> bool {
+    let (reader, mut error) = (Reader::new(LocalTransport(worker.into())), None);
     operators::measure_call("provisional query", &mut || {
-        block_on(reader.get_provisional()).expect("the query must not fail");
+        error = block_on(reader.get_provisional()).err();
     });
+    assert!(
+        matches!(error, None | Some(QueryError::Unfinished)),
+        "{error:?}"
+    );
+    error.is_none()
 }
 
 /// The virtual time up to which a worker runs, and its new arrivals with their times.
@@ -66,13 +75,19 @@ fn run_worker(mut worker: Worker, windows: Receiver<Window>, outputs: Sender<Tim
         }
         let mut events = Vec::new();
         while now < end_time {
-            let start_time = usage.get_cpu_time();
+            let (start_time, mut is_query_unfinished) = (usage.get_cpu_time(), false);
             for arrival in arrivals.extract_if(..=now, |_, _| true).flat_map(|it| it.1) {
                 match arrival {
                     Arrival::Input(input) => worker.push_input(input),
                     Arrival::Batch(batch) => worker.handle_batch(batch).expect("invalid batch"),
-                    Arrival::ProvisionalQuery => query_provisional(&mut worker),
+                    Arrival::ProvisionalQuery => {
+                        is_query_unfinished = !query_provisional(&mut worker)
+                    }
                 }
+            }
+            if is_query_unfinished {
+                (arrivals.entry(now + QUERY_RETRY_DELAY).or_default())
+                    .push(Arrival::ProvisionalQuery);
             }
             let has_run = worker.step().expect("the job must not fail");
             now += usage.get_cpu_time() - start_time;

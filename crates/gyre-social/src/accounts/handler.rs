@@ -109,7 +109,11 @@ impl QueryHandler for AccountHandler {
                 start_index,
             )),
             Request::ExportEdges(cursor) => encode(&export_edges(graph, get_epoch()?, cursor)),
-            Request::EstimateSummary => encode(&ranks.estimate_summary(graph)),
+            Request::EstimateSummary => encode(
+                &ranks
+                    .estimate_summary(graph)
+                    .ok_or(QueryError::Unfinished)?,
+            ),
             Request::EstimateRank(account) => {
                 encode(&ranks.estimate_account(graph.find_index(account)))
             }

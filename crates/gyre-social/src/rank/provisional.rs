@@ -1,4 +1,4 @@
-//! Estimates of the ranks of the epochs in flight, computed only when a query asks.
+//! Estimates of the ranks of the epochs in flight, computed only while queries ask for them.
 //!
 //! The estimate after an iteration takes the masses up to that iteration from the epoch in flight,
 //! and the later ones from the newest epoch that has computed them.
@@ -50,37 +50,61 @@ impl<T> Estimates<T> {
     }
 }
 
-/// An account is sampled once one change gains it this fraction of the threshold of the candidates.
+/// A change is a *large gain* from this fraction of the threshold of the candidates on.
 const GAIN_DIVISOR: u64 = 512;
+
+/// An account outside the sample is assumed to gain at most this multiple of its large gains, and
+/// the reciprocal of its rank.
+const GAIN_FACTOR: u64 = 8;
+
+/// For this many epochs after a query, the worker reads new changes while it is idle.
+const READ_AHEAD_EPOCH_COUNT: u64 = 16;
+
+/// A query is unfinished once it has read this many bytes of changes, in about 0.3 ms.
+const QUERY_STEP_BYTES: usize = 1 << 18;
+
+/// After this many unfinished queries the next one reads all changes, so that a worker that is never idle answers.
+const MAX_UNFINISHED_COUNT: usize = 16;
 
 /// The accounts that may be at the top in some epoch in flight.
 ///
 /// Only the choice of accounts is a sample. Each gets all changes of all epochs, since a gain
 /// without the loss that follows it would put an account at the top that has no such rank.
-#[derive(Debug, Default)]
-pub(super) struct SampledAccounts {
+#[derive(Debug)]
+struct SampledAccounts {
     indexes: HashSet<u32>,
-    /// Empty, or of [`FILTER_LENGTH`].
-    may_contain: Vec<bool>,
+    filter: Box<[bool; FILTER_LENGTH]>,
+}
+
+impl Default for SampledAccounts {
+    fn default() -> Self {
+        Self::new(HashSet::new())
+    }
 }
 
 impl SampledAccounts {
     fn new(indexes: HashSet<u32>) -> Self {
-        let mut may_contain = vec![false; FILTER_LENGTH];
+        let mut filter = Box::new([false; FILTER_LENGTH]);
         for &index in &indexes {
-            may_contain[index as usize % FILTER_LENGTH] = true;
+            filter[index as usize % FILTER_LENGTH] = true;
         }
-        Self {
-            indexes,
-            may_contain,
-        }
+        Self { indexes, filter }
     }
 
     #[inline]
-    fn contains(&self, index: u32) -> bool {
-        self.may_contain.get(index as usize % FILTER_LENGTH) == Some(&true)
-            && self.indexes.contains(&index)
+    fn may_contain(&self, index: u32) -> bool {
+        self.filter[index as usize % FILTER_LENGTH]
     }
+}
+
+/// What the queries of one worker share.
+#[derive(Debug, Default)]
+pub(super) struct SamplerState {
+    accounts: SampledAccounts,
+    /// The first epoch whose changes are not read before a query asks.
+    read_ahead_end_epoch: Epoch,
+    /// The number of unfinished queries since the last answer.
+    unfinished_count: usize,
 }
 
 /// What queries need of one epoch's changes. While the sample stays the same, each list is read once.
@@ -90,27 +114,48 @@ pub(super) struct ChangeSample {
     total_difference: i64,
     /// Those of the sampled accounts, by local index.
     differences: HashMap<u32, i64>,
-    /// The local indexes of the accounts with a large gain.
-    gaining_indexes: HashSet<u32>,
+    /// The sum of the large gains of any account, by local index.
+    gains: HashMap<u32, u64>,
 }
 
 impl ChangeSample {
-    fn read_new_lists(&mut self, lists: &[Bytes], accounts: &SampledAccounts, min_gain: i64) {
-        let new_lists = &lists[std::mem::replace(&mut self.read_list_count, lists.len())..];
-        decode_lists(new_lists, |changes| {
+    /// Reads the first unread one of `lists`, if any, and returns its length.
+    fn read_next_list(
+        &mut self,
+        lists: &[Bytes],
+        accounts: &SampledAccounts,
+        min_gain: i64,
+    ) -> Option<usize> {
+        let list = lists.get(self.read_list_count)?;
+        self.read_list_count += 1;
+        decode_lists(std::slice::from_ref(list), |changes| {
             let mut total_difference = self.total_difference;
-            for Change { index, difference } in changes.iter() {
-                if difference > min_gain {
-                    self.gaining_indexes.insert(index);
+            for change in changes.iter() {
+                if (change.difference > min_gain) | accounts.may_contain(change.index) {
+                    self.add_rare_change(change, accounts, min_gain);
                 }
-                if accounts.contains(index) {
-                    let sum = self.differences.entry(index).or_default();
-                    *sum = sum.wrapping_add(difference);
-                }
-                total_difference = total_difference.wrapping_add(difference);
+                total_difference = total_difference.wrapping_add(change.difference);
             }
             self.total_difference = total_difference;
         });
+        Some(list.len())
+    }
+
+    #[cold]
+    fn add_rare_change(
+        &mut self,
+        Change { index, difference }: Change,
+        accounts: &SampledAccounts,
+        min_gain: i64,
+    ) {
+        if difference > min_gain {
+            let gain = self.gains.entry(index).or_default();
+            *gain = gain.saturating_add(difference as u64);
+        }
+        if accounts.indexes.contains(&index) {
+            let sum = self.differences.entry(index).or_default();
+            *sum = sum.wrapping_add(difference);
+        }
     }
 }
 
@@ -205,41 +250,97 @@ impl RankResults {
         }
     }
 
-    /// Reads the new changes before `end_epoch`, and all of them again if the sample must grow.
-    fn update_samples(&mut self, end_epoch: Epoch) {
-        let candidates = &self.finished.top_candidates;
-        let min_gain = (candidates.threshold_units() / GAIN_DIVISOR) as i64;
-        loop {
-            let mut indexes = HashSet::from_iter(candidates.iterate_indexes());
-            for (_, pending) in self.pending_epochs.range_mut(..end_epoch) {
-                (pending.sample).read_new_lists(&pending.lists, &self.sampled_accounts, min_gain);
-                indexes.extend(&pending.sample.gaining_indexes);
-            }
-            if indexes.is_subset(&self.sampled_accounts.indexes) {
-                // Accounts that gained in finished epochs leave the sample.
-                if 2 * indexes.len() < self.sampled_accounts.indexes.len() {
-                    self.sampled_accounts = SampledAccounts::new(indexes);
-                }
-                return;
-            }
-            self.sampled_accounts = SampledAccounts::new(indexes);
-            for pending in self.pending_epochs.values_mut() {
-                pending.sample = ChangeSample {
-                    gaining_indexes: std::mem::take(&mut pending.sample.gaining_indexes),
-                    ..ChangeSample::default()
-                };
+    /// Reads one new list of an epoch before `end_epoch`, if any, and returns its length.
+    fn read_next_list(&mut self, end_epoch: Epoch) -> Option<usize> {
+        let min_gain = (self.finished.top_candidates.threshold_units() / GAIN_DIVISOR) as i64;
+        (self.pending_epochs.range_mut(..end_epoch)).find_map(|(_, pending)| {
+            (pending.sample).read_next_list(&pending.lists, &self.sampler.accounts, min_gain)
+        })
+    }
+
+    /// Does one step of the work of the next query if one is likely, and returns whether there was any.
+    pub(super) fn read_ahead(&mut self) -> bool {
+        self.read_next_list(self.sampler.read_ahead_end_epoch)
+            .is_some()
+    }
+
+    /// Returns the candidates and the accounts with large gains before `end_epoch`, with those gains.
+    fn list_contenders(&self, end_epoch: Epoch) -> HashMap<u32, u64> {
+        let candidates = self.finished.top_candidates.iterate_indexes();
+        let mut gains = HashMap::from_iter(candidates.map(|index| (index, 0_u64)));
+        for (_, pending) in self.pending_epochs.range(..end_epoch) {
+            for (&index, &gain) in &pending.sample.gains {
+                let sum = gains.entry(index).or_default();
+                *sum = sum.saturating_add(gain);
             }
         }
+        gains
     }
 
     /// Estimates this worker's total and top ranks, among the accounts that were near the top or
     /// have gained much, or among all if too few of those remain there. The digests are 0.
-    pub fn estimate_summary(&mut self, graph: &Graph) -> Estimates<RankSummary> {
+    ///
+    /// It returns `None` if it has done only a part of the work, which the next call continues.
+    /// A new sample must read all changes again. So it is drawn only if an account outside the old
+    /// one could enter a top list.
+    pub fn estimate_summary(&mut self, graph: &Graph) -> Option<Estimates<RankSummary>> {
         let end_epoch = self.find_overtaking_epoch();
-        self.update_samples(end_epoch);
+        if let Some((&epoch, _)) = self.pending_epochs.last_key_value() {
+            self.sampler.read_ahead_end_epoch = epoch + READ_AHEAD_EPOCH_COUNT;
+        }
+        let mut byte_count = 0;
+        loop {
+            while let Some(length) = self.read_next_list(end_epoch) {
+                byte_count += length;
+                if byte_count > QUERY_STEP_BYTES
+                    && self.sampler.unfinished_count < MAX_UNFINISHED_COUNT
+                {
+                    self.sampler.unfinished_count += 1;
+                    return None;
+                }
+            }
+            let (contenders, sample) = (self.list_contenders(end_epoch), &self.sampler.accounts);
+            let is_sample_complete = contenders
+                .keys()
+                .all(|&index| sample.indexes.contains(&index));
+            let (estimates, min_top_units) =
+                self.estimate_from_sample(end_epoch, is_sample_complete, graph);
+            let is_missing = |(&index, &gain): (&u32, &u64)| {
+                let units = self.get_finished_rank(index);
+                let max_gain = gain
+                    .saturating_mul(GAIN_FACTOR)
+                    .saturating_add(units / GAIN_FACTOR);
+                !sample.indexes.contains(&index) && units.saturating_add(max_gain) >= min_top_units
+            };
+            if !contenders.iter().any(is_missing) {
+                // Accounts that gained in finished epochs leave the sample.
+                if 2 * contenders.len() < sample.indexes.len() {
+                    let indexes = contenders
+                        .into_keys()
+                        .filter(|&index| sample.indexes.contains(&index));
+                    self.sampler.accounts = SampledAccounts::new(indexes.collect());
+                }
+                self.sampler.unfinished_count = 0;
+                return Some(estimates);
+            }
+            self.sampler.accounts = SampledAccounts::new(contenders.into_keys().collect());
+            for pending in self.pending_epochs.values_mut() {
+                pending.sample = ChangeSample::default();
+            }
+        }
+    }
+
+    /// Returns the estimates before `end_epoch`, and the least rank that would enter one of their top lists.
+    /// It scans all ranks only if the sample has all contenders, as `is_sample_complete` states.
+    fn estimate_from_sample(
+        &self,
+        end_epoch: Epoch,
+        is_sample_complete: bool,
+        graph: &Graph,
+    ) -> (Estimates<RankSummary>, u64) {
         let (finished, pending_epochs) = (&self.finished, &self.pending_epochs);
         let (candidates, mut total) = (&finished.top_candidates, finished.totals.rank_units);
-        let mut ranks: HashMap<u32, i64> = (self.sampled_accounts.indexes.iter())
+        let mut ranks: HashMap<u32, i64> = (self.sampler.accounts.indexes.iter())
             // A report can precede its epoch on a worker that is catching up.
             .filter(|&&index| (index as usize) < graph.index_count())
             .map(|&index| (index, self.get_finished_rank(index) as i64))
@@ -250,7 +351,7 @@ impl RankResults {
             top_k: candidates.top_k(),
             top_ranks,
         };
-        let (top_k, mut all_ranks) = (candidates.top_k(), None);
+        let (top_k, mut all_ranks, mut min_top_units) = (candidates.top_k(), None, u64::MAX);
         let pending = pending_epochs
             .range(..end_epoch)
             .filter_map(|(&epoch, pending)| {
@@ -265,7 +366,9 @@ impl RankResults {
                 let sample = ranks.iter().map(|(&index, &sum)| (index, sum));
                 let mut top_ranks =
                     list_top_accounts(sample, candidates.threshold_units(), top_k, graph);
-                if top_ranks.len() < top_k && !candidates.is_exhaustive() {
+                let last_top = top_ranks.get(top_k - 1);
+                min_top_units = min_top_units.min(last_top.map_or(0, |last| last.rank_units));
+                if top_ranks.len() < top_k && !candidates.is_exhaustive() && is_sample_complete {
                     let all_ranks = all_ranks.get_or_insert_with(|| AllRanks::new(self, graph));
                     all_ranks.advance_to(epoch, pending_epochs);
                     let sums = (0..).zip(all_ranks.rank_units.iter().copied());
@@ -277,18 +380,97 @@ impl RankResults {
                     value: summarize(total, top_ranks),
                 })
             });
-        Estimates {
+        let estimates = Estimates {
             pending: pending.collect(),
             finished: summarize(finished.totals.rank_units, candidates.list_top_candidates()),
-        }
+        };
+        (estimates, min_top_units)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use gyre_dataflow::testing::{TestCluster, job_from_fn};
+    use gyre_dataflow::{Grid, InputBatch};
+    use gyre_model::{BatchWriter, GraphEvent};
+
     use super::*;
     use crate::rank::changes::ChangeEncoder;
+    use crate::rank::changes::tests::encode_changes;
     use crate::rank::messages::MassReport;
+
+    /// Runs `check` with the results and the graph of one worker that has `account_count` accounts.
+    fn run_with_accounts(account_count: u64, check: fn(&mut RankResults, &Graph)) {
+        let job = job_from_fn(move |dataflow| {
+            let graph = crate::graph::build(dataflow, &dataflow.input());
+            dataflow.output(&graph.totals.map(move |_| {
+                check(&mut RankResults::new(1, 30), &graph.graph.borrow());
+                vec![1]
+            }));
+        });
+        let mut writer = BatchWriter::new();
+        (0..account_count)
+            .for_each(|source| writer.push_graph_event(GraphEvent::AddSeed { source }));
+        let mut cluster = TestCluster::new(job, Grid::new(&[1]), 1);
+        cluster.push_epoch(vec![vec![InputBatch::new(
+            0,
+            writer.event_count(),
+            writer.finish(),
+        )]]);
+        cluster.run_until_complete();
+        assert_eq!(cluster.outputs(), [[1]]);
+    }
+
+    fn add_report(results: &mut RankResults, iteration: u32, changes: &[Change]) {
+        let report = MassReport {
+            base_worker: 0,
+            shadow_slot: None,
+            iterations: iteration..iteration + 1,
+            lists: vec![encode_changes(changes)],
+        };
+        results.add_report(1, &report);
+    }
+
+    #[test]
+    fn query_reads_in_steps_and_again_only_for_an_account_that_may_reach_the_top() {
+        run_with_accounts(1000, |results, graph| {
+            let create_changes = |get_difference: fn(u32) -> i64| {
+                Vec::from_iter((0..1000).map(|index| Change {
+                    index,
+                    difference: get_difference(index),
+                }))
+            };
+            let ranks = create_changes(|index| (1 << 40) / (1 + i64::from(index)));
+            results.finished.apply_changes(&ranks, graph);
+            results.record_plan(1, true);
+            for iteration in 0..400 {
+                add_report(
+                    results,
+                    iteration,
+                    &create_changes(|index| i64::from(index % 2) * 200_000 - 100_000),
+                );
+            }
+            let run_query = |results: &mut RankResults| {
+                let find_top = |call_count| {
+                    let estimates = results.estimate_summary(graph)?;
+                    Some((estimates.pending[0].value.top_ranks[0].account, call_count))
+                };
+                (1..).find_map(find_top).unwrap()
+            };
+            let (account, call_count) = run_query(results);
+            assert!(account == 0 && call_count > 2, "call_count {call_count}");
+            for (iteration, index, difference) in [(400, 900, 1 << 32), (401, 901, 1 << 41)] {
+                add_report(results, iteration, &[Change { index, difference }]);
+                let (account, call_count) = run_query(results);
+                let expected = if index == 900 {
+                    (0, false)
+                } else {
+                    (901, true)
+                };
+                assert_eq!((account, call_count > 1), expected);
+            }
+        });
+    }
 
     #[test]
     fn epoch_has_no_estimate_until_the_previous_one_has_reported_its_iterations() {

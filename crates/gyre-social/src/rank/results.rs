@@ -16,7 +16,7 @@ use super::history::RankHistory;
 use super::messages::MassReport;
 use super::narrow_array::{BLOCK_LENGTH, NarrowArray};
 use super::plan::RankPlan;
-use super::provisional::{ChangeSample, SampledAccounts};
+use super::provisional::{ChangeSample, SamplerState};
 use super::rank_snapshot::RankSnapshot;
 use super::shadow_ranks::{ShadowRanks, visit_differences};
 use super::top::{RankedAccount, TopCandidates};
@@ -211,7 +211,7 @@ pub struct RankResults {
     pub(super) pending_epochs: BTreeMap<Epoch, PendingEpoch>,
     pub(super) history: RankHistory,
     pub(super) shadows: ShadowRanks,
-    pub(super) sampled_accounts: SampledAccounts,
+    pub(super) sampler: SamplerState,
     early: EarlyChanges,
     /// What `early` has summed and not applied. Otherwise it is working memory.
     sums: ChangeSums,
@@ -230,7 +230,7 @@ impl RankResults {
             pending_epochs: BTreeMap::new(),
             history: RankHistory::default(),
             shadows: ShadowRanks::default(),
-            sampled_accounts: SampledAccounts::default(),
+            sampler: SamplerState::default(),
             early: EarlyChanges::default(),
             sums: ChangeSums::default(),
             iteration_count,
@@ -323,6 +323,7 @@ impl RankResults {
                 let (sums, finished) = (&mut self.sums, &mut self.finished);
                 (self.early).advance(pending, self.iteration_count, sums, finished, graph)
             })
+            || self.read_ahead()
     }
 
     /// Applies the changes of `epoch`, whose last iteration has finished.
