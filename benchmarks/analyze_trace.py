@@ -90,6 +90,30 @@ def print_rounds(trace: Trace, paths: list[CriticalPath]) -> None:
     print_rows([*header, "Mean work", "Greatest work", "kB"], rows)
 
 
+def print_log(trace: Trace) -> None:
+    """Prints when each node heard of the seals and had their input, and its log's polls."""
+    rows = []
+    for node, polls in sorted(trace.log_polls.items()):
+        inputs = [worker.input_times for key, worker in trace.workers.items() if key[0] == node]
+        cut_delays, input_delays = [], []
+        for epoch, seal_time in trace.seal_times.items():
+            if node in trace.cut_times[epoch]:
+                cut_delays.append(trace.cut_times[epoch][node] - seal_time)
+            if inputs and all(epoch in times for times in inputs):
+                input_delays.append(max(times[epoch] for times in inputs) - seal_time)
+        syncs = [poll.duration for poll in polls if poll.name == "sync"]
+        others = [poll.duration for poll in polls if poll.name != "sync"]
+        busy_percent = round(100 * sum(syncs + others) / (trace.end_time - trace.start_time))
+        quantiles = [
+            float(get_quantile(times, fraction))
+            for times in (cut_delays, input_delays, syncs)
+            for fraction in (0.5, 0.99)
+        ]
+        rows.append([node, *quantiles, float(max(others, default=0)), busy_percent])
+    header = ["Node", "Heard of the seal, ms", "p99", "Had the input", "p99", "A log sync", "p99"]
+    print_rows([*header, "Longest other poll", "Log busy, %"], rows)
+
+
 def print_operators(trace: Trace) -> None:
     """Prints each operator's time per worker and second, and its longest runs."""
     durations: dict[str, list[int]] = defaultdict(list)
@@ -119,6 +143,7 @@ def main() -> None:
     print(f"An epoch is sealed every {interval:.0f} ms.")
     print_critical_paths(trace, paths)
     print_rounds(trace, paths)
+    print_log(trace)
     print_operators(trace)
 
 

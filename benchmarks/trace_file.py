@@ -53,6 +53,9 @@ class Trace:
     workers: dict[WorkerKey, WorkerTrace] = field(default_factory=lambda: defaultdict(WorkerTrace))
     seal_times: dict[int, int] = field(default_factory=dict)
     completion_times: dict[int, dict[int, int]] = field(default_factory=lambda: defaultdict(dict))
+    cut_times: dict[int, dict[int, int]] = field(default_factory=lambda: defaultdict(dict))
+    """When each node heard of each epoch's seal, and so ended the epoch in its partitions."""
+    log_polls: dict[int, list[Span]] = field(default_factory=lambda: defaultdict(list))
     start_time: float = 0
     end_time: float = 0
 
@@ -74,6 +77,13 @@ def parse_lines(lines: dict[int, list[list[str]]], offsets: dict[int, int]) -> T
                 continue
             if kind == "complete":
                 trace.completion_times[int(values[0])][node] = time
+                continue
+            if kind == "sealed":
+                trace.cut_times[int(values[0])][node] = time
+                continue
+            if kind == "log_poll":
+                name = "sync" if values[0] == "1" else "other"
+                trace.log_polls[node].append(Span(time, int(duration), kind, name))
                 continue
             worker = trace.workers[node, int(values[0])]
             if kind == "arrival":

@@ -112,7 +112,10 @@ impl Sealer {
     }
 
     pub fn record_sealed_epoch(&mut self, epoch: Option<Epoch>) {
-        self.sealed_epoch = self.sealed_epoch.max(epoch);
+        if let Some(new_epoch) = epoch.filter(|_| epoch > self.sealed_epoch) {
+            self.sealed_epoch = epoch;
+            gyre_protocol::trace::record_event(format_args!("sealed {new_epoch}"));
+        }
     }
 
     /// Tells the Control service of a metadata replica about a new seal, for its `sealed_at`.

@@ -22,6 +22,7 @@ use gyre_protocol::control::{
 use gyre_protocol::input::{
     Attempt, ClientKey, LogErasure, LogError, LogMessage, LogRequest, LogResponse, PeerQueue,
 };
+use gyre_protocol::trace::Span;
 use gyre_protocol::{
     Address, Fatal, Instant, Message, NodeId, Notice, Outbox, RateLimiter, Reply, Service,
     ServiceContext, ServiceId, Settings,
@@ -249,9 +250,11 @@ impl LogService {
     /// Polls the partitions, and measures the poll if it syncs the log.
     fn poll_partitions(&mut self) -> Result<(), Fatal> {
         let sync_count = self.partitions.groups().get_disk_activity().sync_count;
-        let started_at = self.context.clock.now();
+        let (started_at, span) = (self.context.clock.now(), Span::start());
         self.partitions.poll()?;
-        if self.partitions.groups().get_disk_activity().sync_count > sync_count {
+        let has_synced = self.partitions.groups().get_disk_activity().sync_count > sync_count;
+        span.finish(format_args!("log_poll {}", u8::from(has_synced)));
+        if has_synced {
             (self.health.sync_monitor).record_sync(started_at, self.context.clock.now());
         }
         Ok(())
