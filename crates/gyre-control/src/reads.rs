@@ -13,9 +13,6 @@ use gyre_protocol::control::FeedPosition;
 /// With only one, a reader would wait for up to one more round trip at each level of the tree.
 const MAX_READS_IN_FLIGHT: u64 = 4;
 
-/// A read of the leader costs each follower two packets, and a follower may run workers.
-const MAX_LEADER_READS_IN_FLIGHT: u64 = 1;
-
 struct Waiter<Reader> {
     reader: Reader,
     deadline: Instant,
@@ -30,7 +27,6 @@ pub(super) struct ReadBatcher<Reader> {
     timeout: Duration,
     retry_interval: Duration,
     min_interval: Duration,
-    max_reads_in_flight: u64,
     next_read_number: u64,
     next_read_at: Instant,
     next_retry_at: Instant,
@@ -46,7 +42,6 @@ impl<Reader> ReadBatcher<Reader> {
             timeout,
             retry_interval,
             min_interval: Duration::ZERO,
-            max_reads_in_flight: MAX_READS_IN_FLIGHT,
             next_read_number: 0,
             next_read_at: Instant::ZERO,
             next_retry_at: Instant::ZERO,
@@ -63,13 +58,9 @@ impl<Reader> ReadBatcher<Reader> {
         });
     }
 
-    /// Sets the shortest time between two reads, and whether this node confirms them itself.
-    pub fn set_limits(&mut self, min_interval: Duration, is_leader: bool) {
+    /// Sets the shortest time between two reads.
+    pub fn set_min_interval(&mut self, min_interval: Duration) {
         self.min_interval = min_interval;
-        self.max_reads_in_flight = match is_leader {
-            true => MAX_LEADER_READS_IN_FLIGHT,
-            false => MAX_READS_IN_FLIGHT,
-        };
     }
 
     /// Returns whether a reader waits for the answer to a read that has been sent.
@@ -80,7 +71,7 @@ impl<Reader> ReadBatcher<Reader> {
     /// Returns when a new reader can have its read, or else when the last read is overdue.
     pub fn get_deadline(&self) -> Option<Instant> {
         let (oldest, newest) = (self.waiters.front()?, self.waiters.back()?);
-        let is_below_limit = self.next_read_number - oldest.read_number < self.max_reads_in_flight;
+        let is_below_limit = self.next_read_number - oldest.read_number < MAX_READS_IN_FLIGHT;
         match is_below_limit && newest.read_number == self.next_read_number {
             true => Some(self.next_read_at),
             false => Some(self.next_retry_at),

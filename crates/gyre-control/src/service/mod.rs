@@ -453,8 +453,7 @@ impl Service for ControlService {
         }
         self.uplink.record_view(now, self.feed.view());
         let min_read_interval = get_min_read_interval(self.feed.view(), self.context.node_id);
-        self.reads
-            .set_limits(min_read_interval, self.leadership.is_some());
+        self.reads.set_min_interval(min_read_interval);
         if self.read_relay.bypass_overdue_relay(now) {
             self.reads.expedite_retry();
         }

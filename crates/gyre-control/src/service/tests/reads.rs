@@ -1,4 +1,4 @@
-//! The cost and the linearizability of `latest`.
+//! The cost and the linearizability of `latest` in clusters that relay reads.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -55,19 +55,6 @@ fn leader_packet_rate_is_bounded_at_any_query_rate() {
         assert!(packet_rate <= 850, "packet_rate is {packet_rate}");
         assert!(max_latency <= Duration::from_millis(25), "{max_latency:?}");
     }
-}
-
-#[test]
-fn followers_of_a_small_cluster_confirm_one_read_per_round_trip() {
-    let mut cluster = Cluster::start(15);
-    let follower = NodeId(1);
-    assert_ne!(cluster.find_leader(), Some(follower));
-    let initial_count = cluster.processes[&follower].packet_count;
-    let max_latency = run_queries(&mut cluster, 1);
-    let packet_rate = cluster.processes[&follower].packet_count - initial_count;
-    println!("{packet_rate} packets/s, {max_latency:?}");
-    assert!(packet_rate <= 1300, "packet_rate is {packet_rate}");
-    assert!(max_latency <= Duration::from_millis(10), "{max_latency:?}");
 }
 
 #[test]
