@@ -26,6 +26,10 @@ const LATE_COMMIT_DIVISOR: u64 = 4;
 /// A late poll is made up for by at most this time's worth of bytes.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(50);
 
+/// The entries of one paced append, unless it has a single one. A round's packet that follows it on a link of
+/// 100 MB/s waits for 1.3 ms, and each append costs the learner a sync.
+const MAX_PACED_BYTES: usize = 128 << 10;
+
 /// The most credit for new entries that stays unspent. It covers several of the largest commands.
 const MAX_CREDIT_BYTES: u64 = 64 << 20;
 
@@ -35,6 +39,24 @@ const ENTRY_OVERHEAD_BYTES: u64 = 64;
 /// Returns the cost in bytes of the entry with `data`.
 fn get_cost(data: &[u8]) -> u64 {
     data.len() as u64 + ENTRY_OVERHEAD_BYTES
+}
+
+/// Divides `append` into appends of about [`MAX_PACED_BYTES`], which are paced separately.
+pub(super) fn split_append(mut append: eraftpb::Message) -> Vec<eraftpb::Message> {
+    let entries = append.take_entries();
+    let (mut parts, mut byte_count) = (Vec::new(), 0);
+    let mut part = append.clone();
+    for entry in entries {
+        if byte_count > 0 && byte_count + entry.data.len() > MAX_PACED_BYTES {
+            parts.push(std::mem::replace(&mut part, append.clone()));
+            byte_count = 0;
+        }
+        byte_count += entry.data.len();
+        (append.index, append.log_term) = (entry.index, entry.term);
+        part.entries.push(entry);
+    }
+    parts.push(part);
+    parts
 }
 
 /// The position and the cost of an append.

@@ -181,3 +181,38 @@ fn copy_finishes_while_large_commands_arrive() {
         nodes.run_step((8 << 20) * usize::from(nodes.now.as_millis().is_multiple_of(200)));
     }
 }
+
+#[test]
+fn copy_leaves_in_small_appends() {
+    let (mut nodes, command_bytes) = (Nodes::start(&[0]), 32 << 10);
+    (0..400).for_each(|_| nodes.run_step(command_bytes));
+    let last_index = nodes.nodes[0].get_status(0).unwrap().last_index;
+    nodes.add_learners(&[3]);
+    let (mut index, mut max_entry_count) = (0, 0);
+    while index < last_index {
+        assert!(nodes.now < Duration::from_secs(60), "timeout at {index}");
+        nodes.run_step(0);
+        let next_index = nodes.nodes[3].get_status(0).map_or(0, |it| it.last_index);
+        // The log starts with larger commands.
+        if index > last_index - 300 {
+            max_entry_count = max_entry_count.max(next_index - index);
+        }
+        index = next_index;
+    }
+    assert!((1..=8).contains(&max_entry_count), "{max_entry_count}");
+}
+
+#[test]
+fn removed_learner_gets_none_of_the_waiting_appends() {
+    let mut nodes = Nodes::start(&[0]);
+    nodes.add_learners(&[3]);
+    while (nodes.nodes[3].get_status(0)).is_none_or(|it| it.last_index < 10) {
+        nodes.run_step(0);
+    }
+    nodes.nodes[0].set_placement(0, build_placement(0, None));
+    while nodes.nodes[0].get_status(0).unwrap().membership.contains(3) {
+        nodes.run_step(0);
+    }
+    let appends = nodes.packets.iter().filter(|it| it.3.is_bulk());
+    assert_eq!(appends.count(), 0);
+}

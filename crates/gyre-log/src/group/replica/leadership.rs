@@ -257,7 +257,10 @@ impl<S: StateMachine> Replica<S> {
         };
         let is_former = |node: &NodeId, _: &mut _| !self.membership.learners.contains(node);
         for (node, queue) in leadership.paced_appends.extract_if(.., is_former) {
-            (shared.messages).extend(queue.into_appends().map(|append| (node, append)));
+            // Each append would make a removed learner create its replica again.
+            if self.membership.contains(node) {
+                (shared.messages).extend(queue.into_appends().map(|append| (node, append)));
+            }
         }
     }
 

@@ -10,7 +10,7 @@ use crate::NodeId;
 use crate::codec::decode;
 use crate::group::driver::Shared;
 use crate::group::message::{Body, FollowerState, RaftMessage};
-use crate::group::pacing::AppendExtent;
+use crate::group::pacing::{AppendExtent, split_append};
 use crate::group::raft_adapter::{build_conf_change, convert_from_raft_entry, to_node_id};
 use crate::group::{GroupEvent, GroupMessage, StateMachine};
 use crate::storage::{EntryId, HardState, Membership, Snapshot, tolerate_full_disk};
@@ -44,7 +44,13 @@ impl<S: StateMachine> Replica<S> {
 
             // A leader's messages do not vouch for its disk, provided that its term is durable.
             for message in leader_messages {
-                self.queue_message(message, has_new_term, shared);
+                if self.is_bulk(&message) {
+                    for part in split_append(message) {
+                        self.queue_message(part, has_new_term, shared);
+                    }
+                } else {
+                    self.queue_message(message, has_new_term, shared);
+                }
             }
             for message in persisted_messages {
                 self.queue_message(message, must_wait, shared);
@@ -198,6 +204,12 @@ impl<S: StateMachine> Replica<S> {
         shared.wal.request_sync();
     }
 
+    /// See [`GroupMessage::is_bulk`].
+    fn is_bulk(&self, message: &eraftpb::Message) -> bool {
+        message.msg_type == MessageType::MsgAppend
+            && to_node_id(message.to).is_some_and(|to| self.membership.learners.contains(&to))
+    }
+
     fn queue_message(
         &mut self,
         message: eraftpb::Message,
@@ -205,8 +217,8 @@ impl<S: StateMachine> Replica<S> {
         shared: &mut Shared<S::Output>,
     ) {
         let to: NodeId = to_node_id(message.to).expect("Raft addressed a message to id 0");
-        let (message_type, extent) = (message.msg_type, AppendExtent::new(&message));
-        let body = match message_type {
+        let (is_bulk, extent) = (self.is_bulk(&message), AppendExtent::new(&message));
+        let body = match message.msg_type {
             MessageType::MsgHeartbeat if !self.admit_heartbeat(to, &message) => return,
             MessageType::MsgSnapshot => {
                 // If the snapshot is lost, the follower rejects the next append and gets another.
@@ -235,8 +247,7 @@ impl<S: StateMachine> Replica<S> {
         let message = GroupMessage {
             group: self.group,
             body,
-            is_bulk: message_type == MessageType::MsgAppend
-                && self.membership.learners.contains(&to),
+            is_bulk,
         };
         if must_wait {
             self.held_messages.push((to, message));
