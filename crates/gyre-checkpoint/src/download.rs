@@ -1,9 +1,9 @@
 //! Copies runs from another node's store.
 
 use std::collections::VecDeque;
-use std::io;
 use std::time::Duration;
 
+use bytes::Bytes;
 use gyre_protocol::checkpoint::{CheckpointId, RunId, RunInfo, StorePeerMessage};
 use gyre_protocol::{Instant, NodeId};
 
@@ -19,13 +19,22 @@ pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
 /// syncs, so on slow disks every reply can be late although both nodes work.
 const MAX_TRANSFER_TIMEOUT: Duration = Duration::from_secs(32);
 
+/// The bytes of later runs at which reads pause until the first run is stored.
+const MAX_BUFFERED_BYTES: u64 = 8 << 20;
+
 /// A transfer of consecutive runs. The receiver paces it by delaying its reads.
+///
+/// The reads of later runs continue while the first one is verified and synced.
 pub struct Download {
     source: NodeId,
     /// The runs that are not stored yet, oldest first. The first one is in transfer.
     runs: VecDeque<RunInfo>,
     file: Option<PendingFile>,
+    /// Both lengths count from the start of the first run, and continue through the later ones.
     requested_length: u64,
+    received_length: u64,
+    /// The received bytes that follow those of `file`. No chunk spans two runs.
+    buffered_chunks: VecDeque<Bytes>,
     verifier: Option<RunVerifier>,
     pacer: TransferPacer,
     /// The rate that the source has last stated for a repair.
@@ -52,10 +61,13 @@ impl Download {
         });
         let resumed = interrupted.filter(|interrupted| interrupted.runs[0] == runs[0]);
         let file = resumed.and_then(|resumed| resumed.file);
+        let received_length = file.as_ref().map_or(0, PendingFile::length);
         Self {
             source,
             runs: runs.iter().copied().collect(),
-            requested_length: file.as_ref().map_or(0, PendingFile::length),
+            requested_length: received_length,
+            received_length,
+            buffered_chunks: VecDeque::new(),
             file,
             verifier: None,
             pacer: TransferPacer::new(now, byte_count, checkpoint_interval),
@@ -77,12 +89,12 @@ impl Download {
 
     /// Returns when [`Self::advance`] has work, or else when the download times out.
     pub fn get_deadline(&self, now: Instant) -> Instant {
-        let Some(file) = self.file.as_ref().filter(|_| self.is_waiting()) else {
+        if !self.is_waiting() {
             return now;
-        };
-        let read_time = (self.pacer).get_read_time(now, self.requested_length - file.length());
+        }
+        let read_time = (self.pacer).get_read_time(now, self.count_outstanding_bytes());
         read_time
-            .filter(|_| self.requested_length < self.runs[0].byte_count)
+            .filter(|_| self.find_next_read().is_some())
             .map_or(self.deadline, |read_time| read_time.min(self.deadline))
     }
 
@@ -91,11 +103,32 @@ impl Download {
         self.is_waiting() && now >= self.deadline
     }
 
-    /// Returns whether part of the run in transfer has yet to arrive.
+    /// Returns whether part of the first run has yet to arrive, and all that has is stored.
     fn is_waiting(&self) -> bool {
-        self.file
-            .as_ref()
-            .is_some_and(|file| file.length() < self.runs[0].byte_count)
+        self.file.is_some()
+            && self.buffered_chunks.is_empty()
+            && self.received_length < self.runs[0].byte_count
+    }
+
+    fn count_outstanding_bytes(&self) -> u64 {
+        self.requested_length - self.received_length
+    }
+
+    /// Returns the run and the offset of the byte that follows the first `length` bytes of all runs.
+    fn locate_byte(&self, mut length: u64) -> Option<(RunInfo, u64)> {
+        for &run in &self.runs {
+            match length.checked_sub(run.byte_count) {
+                Some(remainder) => length = remainder,
+                None => return Some((run, length)),
+            }
+        }
+        None
+    }
+
+    /// Returns the run and the offset of the next read, unless none remains or the buffer is full.
+    fn find_next_read(&self) -> Option<(RunInfo, u64)> {
+        (self.locate_byte(self.requested_length))
+            .filter(|_| self.requested_length < self.runs[0].byte_count + MAX_BUFFERED_BYTES)
     }
 
     /// Returns whether all runs have been stored.
@@ -108,26 +141,19 @@ impl Download {
         self.runs.front()?.id.parent
     }
 
-    /// Stores a chunk if it is the next one. Others belong to an interrupted download.
-    pub fn handle_chunk(
-        &mut self,
-        now: Instant,
-        run: RunId,
-        offset: u64,
-        data: &[u8],
-    ) -> io::Result<()> {
-        if let Some(file) = &mut self.file
-            && (run, offset) == (self.runs[0].id, file.length())
-        {
-            file.append(data)?;
-            self.requested_length = self.requested_length.max(file.length());
+    /// Keeps a chunk for [`Self::advance`] if it is the next one. Others belong to an interrupted download.
+    pub fn handle_chunk(&mut self, now: Instant, run: RunId, offset: u64, data: Bytes) {
+        let expected = self.locate_byte(self.received_length);
+        if expected.is_some_and(|it| (it.0.id, it.1) == (run, offset)) {
+            self.received_length += data.len() as u64;
+            self.requested_length = self.requested_length.max(self.received_length);
+            self.buffered_chunks.push_back(data);
             self.deadline = now + self.timeout;
         }
-        Ok(())
     }
 
-    /// Passes the reads that are due to `send`, or verifies a slice of a run that has arrived.
-    /// Returns the run once it is verified.
+    /// Passes the reads that are due to `send`, stores the chunks of the first run, and verifies a
+    /// slice of it once it has arrived. Returns the run once it is verified.
     ///
     /// # Errors
     ///
@@ -141,35 +167,32 @@ impl Download {
     ) -> Result<Option<SealedRun>, RunError> {
         let run = self.runs[0];
         self.pacer.mode = mode;
-        let file = match &mut self.file {
-            Some(file) => file,
-            None => {
-                self.deadline = now + self.timeout;
-                self.file.insert(directory.create_file(
-                    "download",
-                    run.id.origin_epoch,
-                    run.byte_count,
-                )?)
-            }
-        };
-        if file.length() < run.byte_count {
-            while self.requested_length < run.byte_count
-                && let Some(length) = self.pacer.start_read(
-                    now,
-                    self.requested_length - file.length(),
-                    run.byte_count - self.requested_length,
-                )
-            {
-                let offset = self.requested_length;
-                send(StorePeerMessage::Read {
-                    run: run.id,
-                    offset,
-                    length: length as u32,
-                    is_repair: matches!(mode, TransferMode::Repair { .. }),
-                });
-                self.requested_length += length;
-            }
-            return Ok(None);
+        if self.file.is_none() {
+            self.deadline = now + self.timeout;
+            self.file =
+                Some(directory.create_file("download", run.id.origin_epoch, run.byte_count)?);
+        }
+        while let Some((run, offset)) = self.find_next_read()
+            && let Some(length) = (self.pacer).start_read(
+                now,
+                self.count_outstanding_bytes(),
+                run.byte_count - offset,
+            )
+        {
+            send(StorePeerMessage::Read {
+                run: run.id,
+                offset,
+                length: length as u32,
+                is_repair: matches!(mode, TransferMode::Repair { .. }),
+            });
+            self.requested_length += length;
+        }
+        let file = self.file.as_mut().expect("the file was created above");
+        while file.length() < run.byte_count {
+            let Some(chunk) = self.buffered_chunks.pop_front() else {
+                return Ok(None);
+            };
+            file.append(&chunk)?;
         }
         let verifier = match &mut self.verifier {
             Some(verifier) => verifier,
@@ -183,7 +206,8 @@ impl Download {
             return Ok(None);
         }
         self.runs.pop_front();
-        self.requested_length = 0;
+        self.requested_length -= run.byte_count;
+        self.received_length -= run.byte_count;
         self.verifier = None;
         let file = self.file.take().expect("the file was created above");
         Ok(Some(file.seal(run.id)))

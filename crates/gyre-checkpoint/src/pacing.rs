@@ -37,9 +37,9 @@ const RATE_DOUBLING_PERIOD: Duration = Duration::from_secs(8);
 /// if the deltas that accumulate meanwhile are about as fast.
 const REPAIR_RATE_DOUBLING_PERIOD: Duration = Duration::from_secs(180);
 
-/// A repair has this time's worth of bytes outstanding, and at least two reads. The batches of the
-/// twin that it reads from queue behind them, and a busy twin lowers the rate by answering later.
-const REPAIR_WINDOW_DURATION: Duration = Duration::from_millis(6);
+/// A repair has this time's worth of bytes outstanding, and at least two reads. It exceeds a round trip
+/// between two loaded machines. A twin whose link or store is saturated answers later, which lowers the rate.
+const REPAIR_WINDOW_DURATION: Duration = Duration::from_millis(40);
 
 /// A repair makes up for a pause of at most this time, such as a sync.
 const MAX_REPAIR_BURST_DURATION: Duration = Duration::from_millis(50);
@@ -285,10 +285,13 @@ mod tests {
     }
 
     #[test]
-    fn repair_slows_down_instead_of_queueing_on_a_busy_source() {
-        let round_trip = Duration::from_millis(10);
-        let (duration, window) = simulate_transfer(500_000_000, round_trip, REPAIR);
-        assert_eq!((duration.as_secs(), window), (50, 2 * CHUNK_LENGTH));
+    fn repair_keeps_its_rate_between_loaded_machines_and_slows_down_on_a_saturated_source() {
+        for (round_trip_milliseconds, expected_seconds) in [(25, 31), (100, 72)] {
+            let round_trip = Duration::from_millis(round_trip_milliseconds);
+            let (duration, window) = simulate_transfer(500_000_000, round_trip, REPAIR);
+            assert_eq!(duration.as_secs(), expected_seconds);
+            assert!(window <= 14 * CHUNK_LENGTH, "{window}");
+        }
     }
 
     #[test]

@@ -173,10 +173,9 @@ impl Replicator {
                 data,
                 bytes_per_second,
             } => {
-                if let Some(mut download) = self.download.take_if(|d| d.source() == from) {
-                    download.handle_chunk(now, run, offset, &data)?;
+                if let Some(download) = self.download.as_mut().filter(|it| it.source() == from) {
+                    download.handle_chunk(now, run, offset, data);
                     download.source_bytes_per_second = bytes_per_second;
-                    self.download = Some(download);
                 }
             }
             StorePeerMessage::Acknowledge { checkpoint } => {
@@ -382,9 +381,10 @@ mod tests {
     use crate::SLICE_LENGTH;
     use crate::testing::{build_delta, save_delta};
 
-    /// Copies a checkpoint of one worker per pair of a source and a target in `routes`, and returns
-    /// the duration in seconds. Each checkpoint takes one second at a node's whole rate.
-    fn measure_repairs(routes: [(u32, u32); 2]) -> f64 {
+    /// Copies a checkpoint of `run_count` runs of one worker per pair of a source and a target in
+    /// `routes`, with messages that take `delay_milliseconds`, and returns the duration in seconds.
+    /// Each checkpoint takes one second at a node's whole rate.
+    fn measure_repairs(routes: [(u32, u32); 2], run_count: u64, delay_milliseconds: u64) -> f64 {
         const BYTE_COUNT: usize = 4 << 20;
         let cluster = Arc::new(ClusterConfig {
             copy_count: 2,
@@ -409,23 +409,29 @@ mod tests {
                 let mut replicator = Replicator::new(context, &view, worker);
                 let mut catalog = Catalog::default();
                 if node == source {
-                    let delta = build_delta(0, [(0, vec![], Some(vec![1; BYTE_COUNT]))]);
-                    save_delta(&directory, &mut runs, &delta, SLICE_LENGTH);
-                    catalog.insert(runs[0]);
+                    for epoch in 0..run_count {
+                        let value = vec![1; BYTE_COUNT / run_count as usize];
+                        let delta = build_delta(epoch, [(0, vec![], Some(value))]);
+                        save_delta(&directory, &mut runs, &delta, SLICE_LENGTH);
+                    }
+                    catalog = Catalog::from_iter(runs.clone());
                 } else {
                     replicator.deferred_offer = Some((NodeId(source), runs.clone()));
                 }
                 stores.insert((NodeId(node), worker), (replicator, catalog, directory));
             }
         }
-        let (mut messages, mut finished_count) = (Vec::<(NodeId, NodeId, StoreMessage)>::new(), 0);
-        while finished_count < routes.len() {
+        let mut messages = Vec::<(Instant, NodeId, NodeId, StoreMessage)>::new();
+        let mut finished_count = 0;
+        while finished_count < routes.len() as u64 * run_count {
             now += Duration::from_millis(1);
             assert!(now.since_origin().as_secs() < 10, "timeout: {routes:?}");
             for (&key, (replicator, catalog, directory)) in &mut stores {
                 let mut outbox = Outbox::default();
-                for (from, _, message) in
-                    messages.extract_if(.., |(_, to, message)| (*to, message.worker) == key)
+                for (_, from, _, message) in
+                    messages.extract_if(.., |(arrival_time, _, to, message)| {
+                        *arrival_time <= now && (*to, message.worker) == key
+                    })
                 {
                     let StoreBody::Peer(message) = message.body else {
                         unreachable!()
@@ -451,12 +457,19 @@ mod tests {
                     if let Output::Send(envelope) = output
                         && let Message::Store(message) = envelope.message
                     {
-                        messages.push((key.0, envelope.to.node, message));
+                        let arrival_time = now + Duration::from_millis(delay_milliseconds);
+                        messages.push((arrival_time, key.0, envelope.to.node, message));
                     }
                 }
             }
         }
         now.since_origin().as_secs_f64()
+    }
+
+    #[test]
+    fn repair_does_not_pause_for_a_round_trip_per_run() {
+        let seconds = measure_repairs([(0, 2), (1, 3)], 100, 10);
+        assert!((1.0..1.1).contains(&seconds), "{seconds}");
     }
 
     #[test]
@@ -466,7 +479,7 @@ mod tests {
             ([(0, 2), (0, 3)], 2.0),
             ([(0, 2), (1, 2)], 2.0),
         ] {
-            let seconds = measure_repairs(routes);
+            let seconds = measure_repairs(routes, 1, 0);
             assert!(
                 (seconds - expected_seconds).abs() < 0.1,
                 "{routes:?}: {seconds}"
