@@ -7,8 +7,12 @@ use std::time::Duration;
 /// A claim or a backlog counts for this long after it was last stated.
 const EXPIRY_TIME: Duration = Duration::from_millis(500);
 
-/// The most incomplete epochs at which copying has the whole rate.
-const MAX_HARMLESS_BACKLOG: u64 = 6;
+/// The most incomplete epochs at which copying has the whole rate. A healthy cluster at its full
+/// load has up to about as many.
+const MAX_HARMLESS_BACKLOG: u64 = 10;
+
+/// The rate of the logs is divided by this while checkpoints are copied.
+const CONCURRENT_LOG_DIVISOR: usize = 4;
 
 /// The share of the rate that remains at any backlog, so that an overloaded cluster is repaired too.
 const MIN_RATE_FRACTION: f64 = 0.25;
@@ -76,7 +80,8 @@ impl CopyBudget {
 
     /// Records that `stream` has bytes to copy, and returns its share in bytes per second, at least 1.
     ///
-    /// Logs and checkpoints get half of the rate each while both are copied.
+    /// Checkpoints share the whole rate, because they must outpace the deltas that accumulate
+    /// meanwhile. Logs then share a quarter as much besides.
     pub fn claim_rate(&self, now: Duration, direction: CopyDirection, stream: CopyStream) -> u64 {
         let mut state = self.lock_state();
         state.claims.retain(|_, expiry| now < *expiry);
@@ -85,14 +90,17 @@ impl CopyBudget {
         let same_kind_count = (claims.clone())
             .filter(|claim| claim.1.is_checkpoint() == stream.is_checkpoint())
             .count();
-        let kind_count = 1 + usize::from(same_kind_count < claims.count());
+        let divisor = match !stream.is_checkpoint() && same_kind_count < claims.count() {
+            true => CONCURRENT_LOG_DIVISOR,
+            false => 1,
+        };
         let (epoch_count, expiry) = state.backlog;
         let fraction = match now < expiry && epoch_count > MAX_HARMLESS_BACKLOG {
             true => (MAX_HARMLESS_BACKLOG as f64 / epoch_count as f64).powi(2),
             false => 1.0,
         };
         let rate = self.bytes_per_second as f64 * fraction.max(MIN_RATE_FRACTION);
-        ((rate / (kind_count * same_kind_count) as f64) as u64).max(1)
+        ((rate / (divisor * same_kind_count) as f64) as u64).max(1)
     }
 
     /// Records that a worker of this node has the input of `epoch_count` incomplete epochs. The rate
@@ -127,8 +135,8 @@ mod tests {
         let rates = [0, 1, 2].map(|worker| budget.claim_rate(now, Send, create_stream(worker)));
         assert_eq!(rates, [1200, 600, 400]);
         assert_eq!(budget.claim_rate(now, Receive, CopyStream::InputLog), 1200);
-        assert_eq!(budget.claim_rate(now, Send, CopyStream::InputLog), 600);
-        assert_eq!(budget.claim_rate(now, Send, create_stream(0)), 200);
+        assert_eq!(budget.claim_rate(now, Send, CopyStream::InputLog), 300);
+        assert_eq!(budget.claim_rate(now, Send, create_stream(0)), 400);
         assert_eq!(budget.claim_rate(EXPIRY_TIME, Send, create_stream(0)), 1200);
     }
 
@@ -139,8 +147,8 @@ mod tests {
             budget.record_backlog(now, epoch_count);
             budget.claim_rate(now, Send, CopyStream::InputLog)
         };
-        let rates = [6, 8, 100, 0].map(|epoch_count| get_rate(Duration::ZERO, epoch_count));
-        assert_eq!(rates, [1600, 900, 400, 400]);
+        let rates = [10, 16, 100, 0].map(|epoch_count| get_rate(Duration::ZERO, epoch_count));
+        assert_eq!(rates, [1600, 625, 400, 400]);
         assert_eq!(get_rate(EXPIRY_TIME, 0), 1600);
     }
 }
