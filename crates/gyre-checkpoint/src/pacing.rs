@@ -91,12 +91,13 @@ pub enum TransferMode {
     Urgent,
 }
 
-/// Returns the time after which `node` starts to save a delta of a worker with two copies.
+/// Returns the time after which `node` starts to save a delta of `worker`, which has two copies.
 ///
 /// All workers finish a checkpoint in the same epoch. If they also encoded it at the same time, both
-/// copies of a worker would be slow together. The golden ratio spreads any range of ids evenly.
-pub fn select_save_delay(node: NodeId, checkpoint_interval: Duration) -> Duration {
-    let fraction = (f64::from(node.0) * 0.618_034).fract();
+/// copies of a worker would be slow together, and the saves would occupy all cores of a node. Multiples
+/// of an irrational number spread any range of ids evenly.
+pub fn select_save_delay(node: NodeId, worker: usize, checkpoint_interval: Duration) -> Duration {
+    let fraction = (f64::from(node.0) * 0.618_034 + worker as f64 * 0.267_949).fract();
     (checkpoint_interval * 2 / 3)
         .min(MAX_SAVE_DELAY)
         .mul_f64(fraction)
@@ -209,13 +210,28 @@ mod tests {
     fn save_delays_cover_two_thirds_of_the_interval_evenly() {
         let mut node_counts = [0; 10];
         for id in 0..200 {
-            let delay = select_save_delay(NodeId(id), Duration::from_secs(3));
+            let delay = select_save_delay(NodeId(id), 0, Duration::from_secs(3));
             node_counts[delay.as_millis() as usize / 200] += 1;
         }
         assert!(
             node_counts.iter().all(|count| (18..=22).contains(count)),
             "{node_counts:?}"
         );
+    }
+
+    #[test]
+    fn four_workers_of_a_node_save_at_separate_times() {
+        for id in 0..15 {
+            let get_delay = |index| {
+                select_save_delay(NodeId(id), 4 * id as usize + index, Duration::from_secs(3))
+            };
+            let mut delays = [0, 1, 2, 3].map(get_delay);
+            delays.sort_unstable();
+            assert!(
+                (delays.windows(2)).all(|pair| pair[1] - pair[0] > Duration::from_millis(350)),
+                "{delays:?}"
+            );
+        }
     }
 
     /// Returns the duration and the greatest window of a transfer whose reads take `round_trip`.

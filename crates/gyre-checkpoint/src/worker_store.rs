@@ -19,7 +19,7 @@ use super::file_closer::FileCloser;
 use super::metrics::StoreMetrics;
 use super::pacing::{select_save_delay, select_save_pause};
 use super::replication::Replicator;
-use super::run::{RunError, SealedRun};
+use super::run::{RunError, SYNC_LENGTH, SealedRun};
 use super::scrub::Scrubber;
 use super::session::Session;
 
@@ -53,7 +53,9 @@ pub struct WorkerStore {
     write_time: Instant,
     /// The time from which the oldest unsaved delta is written.
     save_time: Instant,
-    save_delay: Duration,
+    checkpoint_interval: Duration,
+    /// The length of the last saved run.
+    saved_byte_count: u64,
     /// When the last delta was saved.
     saved_at: Instant,
     disk_budget: std::sync::Arc<gyre_protocol::DiskBudget>,
@@ -91,7 +93,8 @@ impl WorkerStore {
             write_time: Instant::ZERO,
             save_time: Instant::ZERO,
             saved_at: Instant::ZERO,
-            save_delay: select_save_delay(context.node_id, context.settings.checkpoint_interval),
+            checkpoint_interval: context.settings.checkpoint_interval,
+            saved_byte_count: 0,
             disk_budget: context.disk_budget.clone(),
             metrics,
         })
@@ -183,8 +186,12 @@ impl WorkerStore {
             }
             LocalRequest::Save { session, delta } if current_id == Some(session) => {
                 let session = self.session.as_mut().expect("Save follows Opened");
+                // Short runs are saved together, so that they share their syncs.
+                let worker = (self.saved_byte_count >= SYNC_LENGTH).then_some(self.worker);
+                let delay =
+                    select_save_delay(self.node, worker.unwrap_or(0), self.checkpoint_interval);
                 self.save_time = match self.has_twin && !session.has_unsaved_deltas() {
-                    true => now + self.save_delay,
+                    true => now + delay,
                     false => now,
                 };
                 session.push_delta(delta);
@@ -363,7 +370,7 @@ impl WorkerStore {
         if let Some((run, session)) = self.saved_run.take().zip(self.session.as_mut()) {
             let run = session.commit_delta(run)?;
             self.is_following &= Some(run.id.checkpoint.epoch) <= view.checkpoint_epoch();
-            self.saved_at = now;
+            (self.saved_at, self.saved_byte_count) = (now, run.byte_count);
             self.metrics.saved_checkpoints.add(1);
             self.metrics.saved_bytes.add(run.byte_count);
             self.catalog.insert(run);
