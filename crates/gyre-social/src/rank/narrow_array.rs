@@ -193,11 +193,19 @@ impl<C: Cell> NarrowArray<C> {
             }
         }
         let mut large_masses = Vec::new();
-        for (index, mass) in (start as u32..).zip(&mut masses) {
-            if *mass >= narrow(C::MIN_LARGE) {
-                let value = self.get(index);
-                *mass = narrow(value);
-                large_masses.extend((*mass == LARGE).then_some(value));
+        // Few groups have a large value, and the search for one is vectorized.
+        const GROUP_LENGTH: usize = 32;
+        let (starts, min_large) = ((start..).step_by(GROUP_LENGTH), narrow(C::MIN_LARGE));
+        for (group, start) in masses.chunks_mut(GROUP_LENGTH).zip(starts) {
+            if !(group.iter()).fold(false, |has_large, &mass| has_large | (mass >= min_large)) {
+                continue;
+            }
+            for (mass, index) in group.iter_mut().zip(start..) {
+                if *mass >= min_large {
+                    let value = self.get(index as u32);
+                    *mass = narrow(value);
+                    large_masses.extend((*mass == LARGE).then_some(value));
+                }
             }
         }
         MassBlock {
