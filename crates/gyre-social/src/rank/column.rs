@@ -12,6 +12,9 @@ use super::narrow_array::{BLOCK_LENGTH, Cell, NarrowArray};
 use super::plan::Slot;
 use crate::state::{LargeArray, RollingSnapshot, SnapshotRecord};
 
+/// A higher ratio rewrites fewer blocks, and stores more logs. See `journal/rewriting-masses.md`.
+const LOG_BYTES_PER_BLOCK_BYTE: usize = 2;
+
 /// Unused working memory for encoding logs, whose page faults would take as long as the encoding.
 /// The threads that encode them are short-lived.
 static SPARE_SUMS: Mutex<Vec<ChangeSums>> = Mutex::new(Vec::new());
@@ -88,7 +91,7 @@ impl<C: Cell> Column<C> {
         let (log, block_count) = (std::mem::take(&mut self.log), self.count_blocks());
         // The sizes are estimates: sums take half the bytes of their terms, and a mass four bits.
         let put_log = |table: &mut TableDelta, key: Vec<u8>| {
-            let byte_count = count_bytes(&log) / 2;
+            let byte_count = count_bytes(&log) / 2 / LOG_BYTES_PER_BLOCK_BYTE;
             table.defer(move |table| table.put(&key, &consolidate_log(&log)));
             byte_count
         };
