@@ -13,7 +13,8 @@ use gyre_protocol::control::{CHECKPOINT_COPY_COUNT, DeploymentRole, StoredCheckp
 use crate::controller::draft::Draft;
 
 /// The longest delay of a candidate, whose takeover should not wait for a slow copy. It covers the
-/// time between two twins' saves.
+/// time between two twins' saves. It does not apply to the first commit, because a takeover needs a
+/// second holder once anyway.
 const MAX_CANDIDATE_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -57,7 +58,9 @@ impl TwinDelays {
         let since = self.unreplicated_since.get(&worker);
         let now = draft.state.now;
         let delay = match draft.view.get_role() {
-            DeploymentRole::Candidate => MAX_CANDIDATE_DELAY.min(draft.settings.max_repair_delay),
+            DeploymentRole::Candidate if draft.view.committed_checkpoint.is_some() => {
+                MAX_CANDIDATE_DELAY.min(draft.settings.max_repair_delay)
+            }
             _ => draft.settings.max_repair_delay,
         };
         !self.is_space_short && now - *since.unwrap_or(&now) < delay
