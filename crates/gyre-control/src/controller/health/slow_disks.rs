@@ -88,7 +88,7 @@ pub fn has_fast_disk(draft: &Draft, node: NodeId) -> bool {
     draft.view.is_live(node) && get_disk_speed(draft, node) == Some(DiskSpeed::Fast)
 }
 
-fn get_disk_speed(draft: &Draft, node: NodeId) -> Option<DiskSpeed> {
+pub fn get_disk_speed(draft: &Draft, node: NodeId) -> Option<DiskSpeed> {
     let report = draft.observations.get_report(draft.state.now, node)?;
     Some(report.disk_speed)
 }

@@ -14,11 +14,11 @@ use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use gyre_protocol::NodeId;
-use gyre_protocol::control::{NodeState, PartitionReport, REPLICA_COUNT};
+use gyre_protocol::control::{DiskSpeed, NodeState, PartitionReport, REPLICA_COUNT};
 
 use super::disk_space::DiskSpace;
 use crate::controller::draft::Draft;
-use crate::controller::health::slow_disks::{has_fast_disk, has_outlier_disk};
+use crate::controller::health::slow_disks::{get_disk_speed, has_fast_disk, has_outlier_disk};
 use crate::controller::health::{HealthSignal, HealthTracker};
 
 /// A replica is replaced after its node has been down for at least this many failure timeouts. A
@@ -159,11 +159,15 @@ impl ReplicaPlanner<'_> {
         let has_bad_disk = |node| {
             let is_full_or_slow = draft.has_unusable_disk(node) || has_outlier_disk(draft, node);
             let is_lagging = !report.healthy_voters.contains_key(&node);
+            // Stolen processor time delays single syncs and an overload delays replicas. A copy would worsen both.
+            let is_disk_the_cause = has_slow_disk(node)
+                && matches!(get_disk_speed(draft, node), Some(DiskSpeed::Slow(_)))
+                && !draft.is_backlogged();
             match draft.get_state(node) {
                 NodeState::Slow if draft.get_confirmed_disk_fault(node).is_some() => true,
-                NodeState::Slow => is_lagging && (is_full_or_slow || has_slow_disk(node)),
+                NodeState::Slow => is_lagging && (is_full_or_slow || is_disk_the_cause),
                 // A node without a worker delays no epoch, so its slow disk does not make it a straggler.
-                NodeState::Up => is_lagging && has_slow_disk(node),
+                NodeState::Up => is_lagging && is_disk_the_cause,
                 _ => false,
             }
         };

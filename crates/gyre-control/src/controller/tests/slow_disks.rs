@@ -89,6 +89,23 @@ fn lagging_replicas_leave_a_disk_that_stays_slow_on_a_node_that_is_up() {
     assert_eq!(count_replicas(&model), 0);
 }
 
+#[test]
+fn lagging_replicas_stay_on_a_disk_with_single_slow_syncs_or_during_an_overload() {
+    for (speed, backlog_epoch_count) in [(DiskSpeed::Degraded, 0), (SLOW_SPEED, 64)] {
+        let (mut model, node) = (Model::start(5, 0, 5), NodeId(1));
+        model.run_for_seconds(10);
+        let expected_count = model.view.hosted_partitions(node).count();
+        model.disk_speeds.insert(node, SLOW_SPEED);
+        model.run_for_seconds(2);
+        model.disk_speeds.insert(node, speed);
+        model.backlog_epoch_count = backlog_epoch_count;
+        model.unhealthy_replica_nodes.insert(node);
+        model.run_for_seconds(60);
+        let count = model.view.hosted_partitions(node).count();
+        assert_eq!(count, expected_count, "{speed:?}");
+    }
+}
+
 /// The disk is slow only under the load of its replicas.
 #[test]
 fn each_relapse_of_a_slow_disk_doubles_the_time_until_replicas_return() {
