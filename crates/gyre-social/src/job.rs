@@ -93,7 +93,7 @@ impl SocialJob {
         let top_k = self.settings.trending.top_k;
         let graph = graph::build(dataflow, &dataflow.input());
         let communities = communities::build(dataflow, &graph, top_k);
-        let trending = trending::build(dataflow, &communities, &self.settings.trending);
+        let trending = trending::build(dataflow, &graph, &communities, &self.settings.trending);
         // The link from rank is built last, because its records arrive last.
         let rank = rank::build(
             dataflow,

@@ -22,6 +22,10 @@ impl Repetition {
         Iteration::from_counters(&[self.first]).filter(|_| self.first < self.end)
     }
 
+    pub(crate) fn count_iterations_after(&self, iteration: Iteration) -> u32 {
+        self.end.saturating_sub(iteration.counter() + 1) / self.stride
+    }
+
     pub(crate) fn get_next_iteration(&self, iteration: Iteration) -> Option<Iteration> {
         let counter = iteration.counter() + self.stride;
         (counter < self.end).then(|| iteration.with_counter(counter))

@@ -24,6 +24,7 @@ pub struct OperatorBuilder {
     runs_every_epoch: bool,
     runs_periodically: bool,
     forced_epoch: Option<crate::Epoch>,
+    following_round_count: Option<u32>,
     repetition: Option<Repetition>,
     inputs: Vec<Rc<dyn InputPort>>,
     outputs: Vec<Box<dyn OutputPort>>,
@@ -43,6 +44,7 @@ impl OperatorBuilder {
             runs_every_epoch: false,
             runs_periodically: false,
             forced_epoch: None,
+            following_round_count: None,
             repetition: None,
             inputs: Vec::new(),
             outputs: Vec::new(),
@@ -113,6 +115,22 @@ impl OperatorBuilder {
         self.schedule = Schedule::Eager;
     }
 
+    /// Lets the operator's complete run overlap with the exchange that ends its round, and delivers its
+    /// output one round later. That applies only while a [`BoundedLoop`](crate::BoundedLoop) on the same
+    /// worker has more iterations left than the `following_round_count` rounds that the output usually causes.
+    ///
+    /// # Panics
+    ///
+    /// Panics inside a loop.
+    pub fn run_in_background(&mut self, following_round_count: u32) {
+        assert_eq!(
+            self.scope.path.depth, 0,
+            "run_in_background needs the root scope, but operator {} is in a loop",
+            self.name
+        );
+        self.following_round_count = Some(following_round_count);
+    }
+
     /// Runs the operator in the lexicographic order of timestamps: it finishes all iterations of
     /// an epoch before it starts the next epoch.
     ///
@@ -153,6 +171,7 @@ impl OperatorBuilder {
             runs_every_epoch: self.runs_every_epoch && self.scope.is_local(),
             runs_periodically: self.runs_periodically && self.scope.is_local(),
             forced_epoch: self.forced_epoch.filter(|_| self.scope.is_local()),
+            following_round_count: self.following_round_count,
             repetition: self.repetition,
             inputs: self.inputs,
             outputs: self.outputs,

@@ -69,6 +69,8 @@ pub(crate) struct Vertex {
     pub(crate) runs_periodically: bool,
     /// An epoch in which the vertex runs even without input.
     pub(crate) forced_epoch: Option<crate::Epoch>,
+    /// See [`OperatorBuilder::run_in_background`].
+    pub(crate) following_round_count: Option<u32>,
     pub(crate) repetition: Option<Repetition>,
     pub(crate) inputs: Vec<Rc<dyn InputPort>>,
     pub(crate) outputs: Vec<Box<dyn OutputPort>>,

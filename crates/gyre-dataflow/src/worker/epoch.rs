@@ -5,6 +5,7 @@ use std::ops::RangeBounds;
 
 use bytes::Bytes;
 
+use super::background::BackgroundRun;
 use crate::graph::{Link, Schedule, Vertex};
 use crate::progress::{Location, Pointstamp, Reachability};
 use crate::{Epoch, Iteration, MAX_LOOP_DEPTH, SortedMap};
@@ -65,6 +66,7 @@ pub(super) struct EpochState {
     pub(super) explanation: Option<String>,
     /// What this worker sent to itself in the current hop.
     pub(super) own_payload: Bytes,
+    pub(super) background_runs: SortedMap<Pointstamp, BackgroundRun>,
     /// This worker's pointstamps.
     pending: SortedMap<Pointstamp, Pending>,
 }
@@ -85,6 +87,7 @@ impl EpochState {
             next_frontier: Vec::new(),
             explanation: None,
             own_payload: Bytes::new(),
+            background_runs: SortedMap::default(),
             pending: SortedMap::default(),
         }
     }
@@ -200,7 +203,8 @@ impl EpochState {
         vertices: &[Vertex],
         paths: &Reachability,
     ) -> Option<Task> {
-        let mut eager_task = None;
+        // A background task comes after the task that starts a loop.
+        let (mut background_task, mut eager_task) = (None, None);
         for &(pointstamp, ref pending) in self
             .pending
             .range(pointstamps)
@@ -220,12 +224,15 @@ impl EpochState {
                 }
             };
             if is_complete {
-                return Some(Task {
+                let task = Task {
                     pointstamp,
                     is_complete: true,
-                });
-            }
-            if matches!(vertex.schedule, Schedule::Eager | Schedule::LinkSender(_))
+                };
+                if vertex.following_round_count.is_none() {
+                    return Some(task);
+                }
+                background_task.get_or_insert(task);
+            } else if matches!(vertex.schedule, Schedule::Eager | Schedule::LinkSender(_))
                 && pending.has_input
             {
                 eager_task.get_or_insert(Task {
@@ -234,7 +241,7 @@ impl EpochState {
                 });
             }
         }
-        eager_task
+        background_task.or(eager_task)
     }
 
     /// Drops the pointstamp of `task`, unless the operator must run there again.

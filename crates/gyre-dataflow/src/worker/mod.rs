@@ -1,5 +1,6 @@
 //! A worker: one copy of the dataflow, driven by its caller.
 
+mod background;
 mod checkpoint;
 mod epoch;
 mod error;
@@ -343,7 +344,9 @@ impl Worker {
     /// sent the batches of [`Self::advance_epochs`].
     pub fn do_idle_work(&mut self) -> Result<bool, WorkerError> {
         let span = Span::start();
-        let has_worked = self.run_idle_operator()? || self.advance_checkpoint(Epoch::MAX)?;
+        let has_worked = self.call_background_operator()?
+            || self.run_idle_operator()?
+            || self.advance_checkpoint(Epoch::MAX)?;
         if has_worked {
             span.finish(format_args!("idle_work {}", self.config.index));
         }
@@ -352,7 +355,9 @@ impl Worker {
 
     /// Returns whether [`Self::do_idle_work`] may have something to do.
     pub fn has_idle_work(&self) -> bool {
-        !self.idle_operators.is_empty() || self.stages.oldest_open_checkpoint().is_some()
+        self.iterate_waiting_runs().next().is_some()
+            || !self.idle_operators.is_empty()
+            || self.stages.oldest_open_checkpoint().is_some()
     }
 
     /// Does one unit of work for an epoch in flight, and returns whether there was any.
@@ -508,6 +513,9 @@ impl Worker {
 
     /// Runs `task` of `epochs[index]` unless it must wait, and returns whether it did.
     fn run_selected_task(&mut self, index: usize, task: Task) -> Result<bool, WorkerError> {
+        if self.defer_task(index, task) {
+            return Ok(true);
+        }
         match self.vertices[task.pointstamp.location].schedule {
             Schedule::LinkSender(link) => {
                 let epoch = self.epochs[index].epoch;

@@ -29,11 +29,28 @@ impl Worker {
             .map(|earlier| earlier.epoch)
     }
 
-    /// Runs `task`. A panic in the operator, in the check of its contract or in the `Clone` of its
-    /// output records is reported as a panic of the operator.
+    /// Runs `task`, and delivers its output.
     pub(super) fn run_task(&mut self, index: usize, task: Task) -> Result<(), WorkerError> {
+        self.catch_operator_panic(index, task, |it| {
+            let context = match it.take_background_context(index, task) {
+                Some(context) => context,
+                None => it.call_operator(index, task)?,
+            };
+            it.finish_run(index, task, context);
+            Ok(())
+        })
+    }
+
+    /// Runs `action` for `task`. A panic in the operator, in the check of its contract or in the `Clone`
+    /// of its output records is reported as a panic of the operator.
+    pub(super) fn catch_operator_panic<T>(
+        &mut self,
+        index: usize,
+        task: Task,
+        action: impl FnOnce(&mut Self) -> Result<T, WorkerError>,
+    ) -> Result<T, WorkerError> {
         let epoch = self.epochs[index].epoch;
-        let result = JobPhase::Epoch(epoch).catch_panic(|| self.run_operator(index, task));
+        let result = JobPhase::Epoch(epoch).catch_panic(|| action(self));
         result.map_err(|message| WorkerError::Panicked {
             operator: self.vertices[task.pointstamp.location].name.clone(),
             epoch,
@@ -41,7 +58,12 @@ impl Worker {
         })?
     }
 
-    fn run_operator(&mut self, index: usize, task: Task) -> Result<(), WorkerError> {
+    /// Calls the operator of `task`, whose output stays in its buffers until [`Self::finish_run`].
+    pub(super) fn call_operator(
+        &mut self,
+        index: usize,
+        task: Task,
+    ) -> Result<Context, WorkerError> {
         let Pointstamp {
             iteration,
             location,
@@ -81,13 +103,17 @@ impl Worker {
                 task.is_complete && !context.resumes,
             );
         }
-        let state = &mut self.epochs[index];
+        Ok(context)
+    }
+
+    fn finish_run(&mut self, index: usize, task: Task, context: Context) {
+        let (state, location) = (&mut self.epochs[index], task.pointstamp.location);
         state.finish_task(task, context.resumes, &self.vertices);
         for &(_, pointstamp) in self.triggers.iter().filter(|it| it.0 == location) {
             state.add_pending(pointstamp, false);
         }
         if context.has_idle_work {
-            self.idle_operators.insert(location, timestamp.epoch);
+            self.idle_operators.insert(location, state.epoch);
         }
         if context.explanation.is_some() {
             state.explanation = context.explanation;
@@ -107,7 +133,6 @@ impl Worker {
             );
         }
         self.flush_outputs(index, task.pointstamp);
-        Ok(())
     }
 
     /// Calls [`Operator::do_idle_work`](crate::Operator::do_idle_work) of the first operator that has

@@ -122,6 +122,7 @@ fn build_window<T: Clone + 'static, S: GroupSource>(
         restored_records: Vec::new(),
         backlog: None,
     };
+    builder.run_in_background(5);
     builder.build(operator);
     AuthorStreams {
         changes: change_stream,

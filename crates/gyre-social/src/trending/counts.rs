@@ -57,6 +57,7 @@ pub(super) fn build(
         current_epoch: EpochChanges::default(),
     };
     builder.run_eagerly();
+    builder.run_in_background(3);
     builder.build(operator);
     (list_stream, digest_stream)
 }

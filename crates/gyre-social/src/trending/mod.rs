@@ -46,6 +46,7 @@ pub use summary::TrendingSummary;
 
 use self::author_topics::MentionHandler;
 use crate::communities::Communities;
+use crate::graph::GraphOutput;
 
 /// The outputs of the trending dataflow on one worker.
 pub struct Trending {
@@ -59,11 +60,12 @@ pub struct Trending {
 /// Adds the trending operators to `dataflow`.
 pub fn build(
     dataflow: &Dataflow,
+    graph: &GraphOutput,
     communities: &Communities,
     settings: &TrendingSettings,
 ) -> Trending {
     let mentions = mentions::build(dataflow, settings.window_epochs);
-    let totals = totals::build(&mentions.requests, &mentions.expirations);
+    let totals = totals::build(&mentions.requests, &mentions.expirations, &graph.totals);
     let packets = resolve::build(&mentions.mentions, &totals.replies);
     let authors = authors::build(&mentions, &packets, communities);
     let (partial_lists, digest_changes) =

@@ -14,6 +14,7 @@ use gyre_dataflow::{
 use super::dictionary::Dictionary;
 use super::expiring_records::ExpiringRecords;
 use super::topic::{Topic, TopicIndex};
+use crate::graph::GraphTotals;
 use crate::graph::column::write_column;
 use crate::graph::packet::Packet;
 use crate::state::{Decoder, Lookahead, sort_by_radix, write_varint};
@@ -104,7 +105,14 @@ pub(super) struct Totals {
 }
 
 /// Builds the operator that answers `requests`, which are still on their senders.
-pub(super) fn build(requests: &Stream<Packet>, expirations: &Stream<Epoch>) -> Totals {
+///
+/// It waits for `graph_totals`. Rank's loop has then started, so the operator can run in the background,
+/// and its replies still arrive before the communities.
+pub(super) fn build(
+    requests: &Stream<Packet>,
+    expirations: &Stream<Epoch>,
+    graph_totals: &Stream<GraphTotals>,
+) -> Totals {
     let requests = Packet::exchange(requests);
     let store = Rc::<RefCell<TopicStore>>::default();
     let mut builder = requests.scope().new_operator("trending.totals");
@@ -113,11 +121,13 @@ pub(super) fn build(requests: &Stream<Packet>, expirations: &Stream<Epoch>) -> T
     let operator = TotalsOperator {
         requests: builder.new_input(&requests),
         expirations: builder.new_input(expirations),
+        graph_totals: builder.new_input(graph_totals),
         replies,
         changes,
         store: store.clone(),
         records: ExpiringRecords::default(),
     };
+    builder.run_in_background(16);
     builder.build(operator);
     Totals {
         replies: Packet::exchange(&reply_stream),
@@ -129,6 +139,7 @@ pub(super) fn build(requests: &Stream<Packet>, expirations: &Stream<Epoch>) -> T
 struct TotalsOperator {
     requests: Input<Packet>,
     expirations: Input<Epoch>,
+    graph_totals: Input<GraphTotals>,
     replies: Output<Packet>,
     changes: Output<TotalChanges>,
     store: Rc<RefCell<TopicStore>>,
@@ -203,6 +214,7 @@ impl TotalsOperator {
 
 impl Operator for TotalsOperator {
     fn run(&mut self, context: &mut Context) {
+        self.graph_totals.take(context);
         let mut changes = (self.add_mentions(self.requests.take(context), context.epoch()))
             .expect("write_request_entry wrote the requests");
         for expired_epoch in self.expirations.take(context) {

@@ -53,6 +53,7 @@ pub(super) fn build(
         parents: StoredMap::new(environment.get_range_bits(3)),
         levels: Vec::new(),
     };
+    builder.run_in_background(14);
     builder.build(operator);
 
     let reports = report_stream.link_to(&base, Route::first());

@@ -42,6 +42,7 @@ pub(in crate::communities) fn build(
         index: index.clone(),
     };
     builder.run_periodically();
+    builder.run_in_background(8);
     builder.build(operator);
 
     let top_k = index.top_k;
