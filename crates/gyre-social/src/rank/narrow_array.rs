@@ -95,20 +95,21 @@ impl<C: Cell> NarrowArray<C> {
         low_part.wrapping_add(self.remainders[&index])
     }
 
-    /// Replaces `values` by those at up to [`READ_LENGTH`] `indexes`. Separate passes overlap the cache misses of the
-    /// cells, and then those of the remainders.
+    /// Stores the values at `indexes` in the start of `values`. A separate pass overlaps the cache
+    /// misses of the remainders.
     #[inline]
-    pub fn read_values(&self, indexes: impl Iterator<Item = u32> + Clone, values: &mut Vec<u64>) {
-        values.clear();
-        if self.cells.is_empty() {
-            return values.extend(indexes.map(|index| self.get(index)));
+    pub fn read_values(&self, indexes: impl Iterator<Item = u32>, values: &mut [u64; READ_LENGTH]) {
+        let cells = &self.cells[..];
+        if cells.is_empty() {
+            return (values.iter_mut().zip(indexes))
+                .for_each(|(value, index)| *value = self.get(index));
         }
-        indexes.clone().for_each(|index| self.prefetch(index));
-        let get_low_part =
-            |index| (self.cells.get(index as usize)).map_or(0, |cell: &C| cell.get_low_part());
-        values.extend(indexes.clone().map(get_low_part));
         let (mut large_cells, mut large_count) = ([(0, 0); READ_LENGTH], 0);
-        for ((position, index), &low_part) in (0_u32..).zip(indexes).zip(&*values) {
+        for (position, index) in (0..READ_LENGTH as u32).zip(indexes) {
+            let low_part = cells
+                .get(index as usize)
+                .map_or(0, |cell| cell.get_low_part());
+            values[position as usize] = low_part;
             large_cells[large_count % READ_LENGTH] = (position, index);
             large_count += usize::from(low_part >= C::MIN_LARGE);
         }
@@ -257,9 +258,9 @@ mod tests {
                         .map(|index| array.get(index))
                         .eq(expected.iter().copied())
                 );
-                let mut values = Vec::new();
+                let mut values = [0; READ_LENGTH];
                 array.read_values([7919, 1, u32::MAX].into_iter(), &mut values);
-                assert_eq!(values, [expected[7919], expected[1], 0]);
+                assert_eq!(values[..3], [expected[7919], expected[1], 0]);
             }
         }
     }

@@ -22,7 +22,7 @@ use super::part_writer::Part;
 use super::placement::Placement;
 use super::plan::{MassSet, Slot};
 use super::replica::ReplicaSources;
-use super::share::Damping;
+use super::share::{Damping, ShareBatch};
 use super::sources::{EpochEdits, GraphSources, Sources};
 use super::spare_columns::SpareColumns;
 use super::step::Step;
@@ -82,6 +82,7 @@ pub(super) fn build(
         spare_columns,
         spare_sums: Vec::new(),
         decoder: Box::default(),
+        batch: Box::default(),
         writer: MessageWriter::new(placement, region.part_bytes().div_ceil(2)),
     };
     builder.build(operator);
@@ -165,6 +166,7 @@ struct Propagate {
     /// The working memory of finished large iterations, until an epoch retires.
     spare_sums: Vec<ChangeSums>,
     decoder: Box<ListDecoder>,
+    batch: Box<ShareBatch>,
     writer: MessageWriter,
 }
 
@@ -242,6 +244,7 @@ impl Propagate {
                 false => 0,
             }),
             masses: stage.masses.get_or_create(set.slot),
+            batch: &mut self.batch,
             writer: &mut self.writer,
         };
         // An array that grows in small steps would start with small pages.

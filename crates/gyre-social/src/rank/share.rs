@@ -2,17 +2,33 @@
 
 use gyre_model::{AccountId, dither};
 
+use super::narrow_array::READ_LENGTH;
+use super::processor::run_optimized;
+
 /// The greatest slack that is recorded.
-pub(super) const MAX_SLACK: u8 = 7;
+pub(super) const MAX_SLACK: u32 = 7;
 
 /// The precision of [`Damping::reciprocal`], which makes quotients up to [`MAX_SLACK`] exact.
 const RECIPROCAL_BITS: u32 = 32;
 
+/// The greatest widths of the operands of [`ShareFunction::evaluate_small`].
+const SMALL_MASS_BITS: u32 = 44;
+const SMALL_DEGREE_BITS: u32 = 25;
+
+/// Adding this to a smaller number rounds that to an integer, which the sum's low bits then hold.
+const ROUNDING_OFFSET: f64 = (1_u64 << 52) as f64;
+
+/// Converts a `value` below 2^52. Unlike a cast, this has vector instructions in AVX2.
+#[inline(always)]
+fn convert_to_float(value: u64) -> f64 {
+    f64::from_bits(ROUNDING_OFFSET.to_bits() | value) - ROUNDING_OFFSET
+}
+
 /// How far a mass can move without changing its share, up to [`MAX_SLACK`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Slack {
-    pub down: u8,
-    pub up: u8,
+    pub down: u32,
+    pub up: u32,
 }
 
 impl Slack {
@@ -77,10 +93,124 @@ impl ShareFunction {
             )
         };
         let count_units = |distance: u64| {
-            ((distance.min(u64::from(MAX_SLACK) * percent) * reciprocal) >> RECIPROCAL_BITS) as u8
+            ((distance.min(u64::from(MAX_SLACK) * percent) * reciprocal) >> RECIPROCAL_BITS) as u32
         };
         let (down, up) = (count_units(remainder), count_units(divisor - 1 - remainder));
         (share, Slack { down, up })
+    }
+
+    /// Like [`Self::evaluate`] for small operands, without a branch or an integer division.
+    ///
+    /// All products and differences are integers below 2^52, and therefore exact.
+    #[inline(always)]
+    fn evaluate_small(&self, mass: u64, out_degree: u32) -> (u64, Slack) {
+        let percent = convert_to_float(self.damping.percent);
+        let divisor = u64::from(out_degree.wrapping_mul(100));
+        let offset = (u64::from(self.dither as u32) * divisor) >> 32;
+        let numerator = percent * convert_to_float(mass) + convert_to_float(offset);
+        let divisor = convert_to_float(divisor);
+        // The nearest integer to the quotient is its floor, or one more.
+        let quotient = numerator / divisor + ROUNDING_OFFSET;
+        let remainder = numerator - (quotient - ROUNDING_OFFSET) * divisor;
+        let is_above = remainder < 0.0;
+        let share = (quotient.to_bits() ^ ROUNDING_OFFSET.to_bits()).wrapping_sub(is_above.into());
+        let remainder = remainder + if is_above { divisor } else { 0.0 };
+        let has_share = (out_degree != 0) & (self.damping.percent != 0);
+        let count_units = |distance: f64| {
+            // The quotient is at least 1/200 from every integer, so this rounds it down.
+            let (count, max) = (
+                (distance + 0.5) * (1.0 / percent) - 0.5,
+                f64::from(MAX_SLACK),
+            );
+            let count = if has_share & (count < max) {
+                count
+            } else {
+                max
+            };
+            (count + 1.5 * ROUNDING_OFFSET).to_bits() as u32
+        };
+        let (down, up) = (
+            count_units(remainder),
+            count_units(divisor - 1.0 - remainder),
+        );
+        (if has_share { share } else { 0 }, Slack { down, up })
+    }
+}
+
+/// Accounts whose shares are computed together, which the compiler vectorizes.
+///
+/// The first of each pair of arrays is from before a change, and the second from after it.
+pub(super) struct ShareBatch {
+    pub ids: [AccountId; READ_LENGTH],
+    pub degrees: [[u32; READ_LENGTH]; 2],
+    pub masses: [[u64; READ_LENGTH]; 2],
+    pub shares: [[u64; READ_LENGTH]; 2],
+    /// [`Slack::down`] and [`Slack::up`] after the change.
+    slacks: [[u32; READ_LENGTH]; 2],
+}
+
+impl Default for ShareBatch {
+    fn default() -> Self {
+        Self {
+            ids: [0; _],
+            degrees: [[0; _]; 2],
+            masses: [[0; _]; 2],
+            shares: [[0; _]; 2],
+            slacks: [[0; _]; 2],
+        }
+    }
+}
+
+impl ShareBatch {
+    /// Computes the shares and the slack of the first `length` accounts.
+    #[inline(never)]
+    pub fn evaluate(&mut self, length: usize, damping: Damping, iteration: u32) {
+        let length = length.min(READ_LENGTH);
+        let excess_bits = run_optimized(
+            #[inline(always)]
+            || self.evaluate_with(length, damping, iteration, ShareFunction::evaluate_small),
+        );
+        if excess_bits != 0 {
+            self.evaluate_with(length, damping, iteration, ShareFunction::evaluate);
+        }
+    }
+
+    /// Returns 0 if all operands suit [`ShareFunction::evaluate_small`].
+    #[inline(always)]
+    fn evaluate_with(
+        &mut self,
+        length: usize,
+        damping: Damping,
+        iteration: u32,
+        evaluate: impl Fn(&ShareFunction, u64, u32) -> (u64, Slack),
+    ) -> u64 {
+        let mut excess_bits = 0;
+        for position in 0..length {
+            let function = damping.create_function(self.ids[position], iteration);
+            let (previous_mass, mass) = (self.masses[0][position], self.masses[1][position]);
+            let (previous_degree, degree) = (self.degrees[0][position], self.degrees[1][position]);
+            excess_bits |= (previous_mass | mass) >> SMALL_MASS_BITS;
+            excess_bits |= u64::from(previous_degree | degree) >> SMALL_DEGREE_BITS;
+            let (share, slack) = evaluate(&function, mass, degree);
+            self.shares[0][position] = evaluate(&function, previous_mass, previous_degree).0;
+            self.shares[1][position] = share;
+            (self.slacks[0][position], self.slacks[1][position]) = (slack.down, slack.up);
+        }
+        excess_bits
+    }
+
+    #[inline(always)]
+    pub fn get_slack(&self, position: usize) -> Slack {
+        Slack {
+            down: self.slacks[0][position],
+            up: self.slacks[1][position],
+        }
+    }
+
+    /// Returns by how much the share at `position` has changed.
+    #[inline(always)]
+    pub fn get_difference(&self, position: usize) -> i64 {
+        self.shares[1][position].wrapping_sub(self.shares[0][position]) as i64
     }
 }
 
@@ -92,7 +222,35 @@ fn divide_wide(numerator: u128, divisor: u128) -> (u64, u64) {
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
+
     use super::*;
+
+    proptest! {
+        #[test]
+        fn batch_equals_the_integer_arithmetic(
+            percent in prop_oneof![0..=100_u32, Just(0), Just(1), Just(100)],
+            mass_bits in prop_oneof![1..=64_u32, 43..=45_u32],
+            degree_bits in prop_oneof![1..=32_u32, 1..6_u32, 24..=26_u32],
+            accounts in prop::collection::vec(any::<(u64, [u64; 2], [u32; 2])>(), 0..=READ_LENGTH),
+        ) {
+            let (damping, mut batch) = (Damping::new(percent), ShareBatch::default());
+            for (position, &(id, masses, degrees)) in accounts.iter().enumerate() {
+                batch.ids[position] = id;
+                for side in 0..2 {
+                    batch.masses[side][position] = masses[side] >> (64 - mass_bits);
+                    batch.degrees[side][position] = degrees[side] >> (32 - degree_bits);
+                }
+            }
+            batch.evaluate(accounts.len(), damping, 3);
+            for position in 0..accounts.len() {
+                let function = damping.create_function(batch.ids[position], 3);
+                let [previous, expected] = [0, 1].map(|side| function.evaluate(batch.masses[side][position], batch.degrees[side][position]));
+                prop_assert_eq!(batch.shares[0][position], previous.0);
+                prop_assert_eq!((batch.shares[1][position], batch.get_slack(position)), expected);
+            }
+        }
+    }
 
     #[test]
     fn largest_operands_do_not_overflow() {
@@ -117,9 +275,10 @@ mod tests {
                         .map(|step: i64| mass.wrapping_add_signed(sign * step));
                     masses
                         .filter(|&mass| function.evaluate(mass, out_degree).0 == share)
-                        .count() as u8
+                        .count() as u32
                 });
                 assert_eq!(slack, Slack { down, up });
+                assert_eq!(function.evaluate_small(mass, out_degree), (share, slack));
             }
         }
     }

@@ -6,7 +6,7 @@ use super::changes::{Change, Changes, ListDecoder, VALID_LIST};
 use super::masses::MassColumn;
 use super::message_writer::MessageWriter;
 use super::narrow_array::READ_LENGTH;
-use super::share::Damping;
+use super::share::{Damping, ShareBatch};
 use super::sources::{EpochEdits, Sources};
 use crate::state::sort_by_radix;
 
@@ -19,6 +19,7 @@ pub(super) struct Step<'a, S> {
     /// 0 at the last iteration, which passes nothing on.
     pub damping: Damping,
     pub masses: &'a mut MassColumn,
+    pub batch: &'a mut ShareBatch,
     pub writer: &'a mut MessageWriter,
 }
 
@@ -29,19 +30,28 @@ impl<S: Sources> Step<'_, S> {
     /// the account's current list needs the same difference.
     #[inline(never)]
     pub fn apply_edits(&mut self, edits: &EpochEdits) {
-        let mut masses = Vec::with_capacity(READ_LENGTH);
-        for group in edits.sources.chunks(READ_LENGTH) {
-            (self.masses.values).read_values(group.iter().map(|edit| edit.index), &mut masses);
-            for (edit, &mass) in group.iter().zip(&masses) {
-                let function = self.damping.create_function(edit.id, self.iteration);
-                let (previous_share, _) = function.evaluate(mass, edit.previous_degree);
-                let (share, slack) = function.evaluate(mass, edit.degree);
-                self.masses.set_slack(edit.index, slack);
+        let batch = &mut *self.batch;
+        for (group, later_edits) in split_groups(&edits.sources) {
+            (later_edits.iter()).for_each(|edit| self.masses.values.prefetch(edit.index));
+            for (position, edit) in (0..READ_LENGTH).zip(group) {
+                batch.ids[position] = edit.id;
+                batch.degrees[0][position] = edit.previous_degree;
+                batch.degrees[1][position] = edit.degree;
+            }
+            (self.masses.values)
+                .read_values(group.iter().map(|edit| edit.index), &mut batch.masses[0]);
+            batch.masses[1] = batch.masses[0];
+            batch.evaluate(group.len(), self.damping, self.iteration);
+            for (position, edit) in (0..READ_LENGTH).zip(group) {
+                self.masses.set_slack(edit.index, batch.get_slack(position));
                 let (targets, added_count) = edits.get_all_targets(edit);
-                (self.writer).push_corrections(targets, added_count, previous_share as i64);
+                (self.writer).push_corrections(
+                    targets,
+                    added_count,
+                    batch.shares[0][position] as i64,
+                );
                 if edit.degree > 0 {
-                    let difference = share.wrapping_sub(previous_share) as i64;
-                    self.writer.push_share(edit.index, difference);
+                    (self.writer).push_share(edit.index, batch.get_difference(position));
                 }
             }
         }
@@ -69,21 +79,37 @@ impl<S: Sources> Step<'_, S> {
     /// Adds `sums`, each of which must be the last change of its mass in this step.
     #[inline(never)]
     pub fn apply_sums(&mut self, sums: &[Change]) {
-        let mut masses = Vec::with_capacity(READ_LENGTH);
-        for group in sums.chunks(READ_LENGTH) {
-            (group.iter()).for_each(|sum| self.sources.prefetch_source(sum.index));
-            (self.masses.values).read_values(group.iter().map(|sum| sum.index), &mut masses);
-            for (&sum, &previous_mass) in group.iter().zip(&masses) {
-                let (id, degree) = self.sources.get_source(sum.index);
-                let function = self.damping.create_function(id, self.iteration);
+        for (group, later_sums) in split_groups(sums) {
+            for sum in later_sums {
+                self.sources.prefetch_source(sum.index);
+                self.masses.values.prefetch(sum.index);
+            }
+            self.evaluate_changes(group.iter().copied());
+            for (position, &sum) in (0..READ_LENGTH).zip(group) {
                 self.masses.values.add(sum);
-                let (previous_share, _) = function.evaluate(previous_mass, degree);
-                let mass = previous_mass.wrapping_add_signed(sum.difference);
-                let (share, slack) = function.evaluate(mass, degree);
-                self.masses.set_slack(sum.index, slack);
-                (self.writer).push_share(sum.index, share.wrapping_sub(previous_share) as i64);
+                self.masses
+                    .set_slack(sum.index, self.batch.get_slack(position));
+                (self.writer).push_share(sum.index, self.batch.get_difference(position));
             }
         }
+    }
+
+    /// Fills the batch with the effects of up to [`READ_LENGTH`] `changes`, which it does not apply.
+    #[inline(always)]
+    fn evaluate_changes(&mut self, changes: impl ExactSizeIterator<Item = Change> + Clone) {
+        let (batch, length) = (&mut *self.batch, changes.len());
+        (self.masses.values).read_values(
+            changes.clone().map(|change| change.index),
+            &mut batch.masses[0],
+        );
+        for (position, change) in (0..READ_LENGTH).zip(changes) {
+            let (id, degree) = self.sources.get_source(change.index);
+            batch.ids[position] = id;
+            (batch.degrees[0][position], batch.degrees[1][position]) = (degree, degree);
+            batch.masses[1][position] =
+                batch.masses[0][position].wrapping_add_signed(change.difference);
+        }
+        batch.evaluate(length, self.damping, self.iteration);
     }
 
     /// Computes the slack of the next `max_count` accounts that are new or restored.
@@ -93,12 +119,22 @@ impl<S: Sources> Step<'_, S> {
     pub fn prepare_slack(&mut self, max_count: usize) {
         let start = self.masses.prepared_count;
         let end = (self.masses.values.cells.len()).min(start.saturating_add(max_count));
-        for index in start as u32..end as u32 {
-            let (id, degree) = self.sources.get_source(index);
-            let function = self.damping.create_function(id, self.iteration);
-            let (_, slack) = function.evaluate(self.masses.values.get(index), degree);
-            self.masses.set_slack(index, slack);
+        for start in (start..end).step_by(READ_LENGTH) {
+            let indexes = start as u32..end.min(start + READ_LENGTH) as u32;
+            self.evaluate_changes(indexes.clone().map(|index| Change {
+                index,
+                difference: 0,
+            }));
+            for (position, index) in (0..READ_LENGTH).zip(indexes) {
+                self.masses.set_slack(index, self.batch.get_slack(position));
+            }
         }
         self.masses.prepared_count = end;
     }
+}
+
+/// Returns groups of [`READ_LENGTH`] `elements`, each with the next one to prefetch. The first is empty.
+fn split_groups<T>(elements: &[T]) -> impl Iterator<Item = (&[T], &[T])> {
+    let (groups, empty) = (elements.chunks(READ_LENGTH), std::iter::once(&[][..]));
+    (empty.clone().chain(groups.clone())).zip(groups.chain(empty))
 }
