@@ -13,6 +13,11 @@ use serde::{Deserialize, Serialize};
 #[repr(transparent)]
 pub struct Vertex(#[serde(with = "postcard::fixint::le")] pub u32);
 
+// SAFETY: It is a transparent wrapper of an integer.
+unsafe impl bytemuck::Zeroable for Vertex {}
+// SAFETY: It is a transparent wrapper of an integer.
+unsafe impl bytemuck::Pod for Vertex {}
+
 impl From<u32> for Vertex {
     fn from(bits: u32) -> Self {
         Self(bits)

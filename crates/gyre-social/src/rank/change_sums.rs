@@ -5,18 +5,14 @@ use std::ops::Range;
 use bytes::Bytes;
 use hashbrown::HashMap;
 
-use super::changes::{Change, ChangeEncoder, SLICE_LENGTH, decode_lists};
+use super::changes::{
+    Change, ChangeEncoder, Changes, PREFETCHED_COUNT, SLICE_LENGTH, decode_lists,
+};
 use super::processor::{pack_high_bits, prefer_avx512, run_optimized};
 use crate::state::{LargeArray, prefetch};
 
 /// The number of sums per flag, and of flags that are read together.
 const GROUP_LENGTH: usize = u64::BITS as usize;
-
-/// The number of changes whose sums are prefetched in a row.
-const BURST_LENGTH: usize = 32;
-
-/// The number of changes by which the prefetches lead.
-const PREFETCHED_COUNT: usize = 4 * BURST_LENGTH;
 
 /// Wrapping sums by index. Two bytes per index keep much of the array in the cache.
 #[derive(Debug, Default)]
@@ -85,39 +81,45 @@ impl ChangeSums {
     }
 
     /// Adds each of `differences` to the sum at the corresponding element of `indexes`.
-    #[inline(never)]
-    pub fn add_changes<I: Copy + Into<u32>>(&mut self, indexes: &[I], differences: &[i64]) {
-        let max_index = run_optimized(
-            #[inline(always)]
-            || (indexes.iter()).fold(0, |max, &index| index.into().max(max)),
-        );
-        self.grow_to(max_index as usize + 1);
-        let (sums, flags) = (&mut self.sums[..], &mut self.flags[..]);
-        let (first_indexes, later_indexes) = indexes.split_at(indexes.len().min(PREFETCHED_COUNT));
-        (first_indexes.iter()).for_each(|&index| prefetch(sums, index.into() as usize));
-        let mut later_bursts = later_indexes.chunks(BURST_LENGTH);
-        for (indexes, differences) in
-            (indexes.chunks(BURST_LENGTH)).zip(differences.chunks(BURST_LENGTH))
-        {
-            for &index in later_bursts.next().unwrap_or_default() {
-                prefetch(sums, index.into() as usize);
-            }
-            for (&index, &difference) in indexes.iter().zip(differences) {
-                let index = index.into();
-                flags[index as usize / GROUP_LENGTH] = u8::MAX;
-                let sum = difference.wrapping_add(sums[index as usize].into());
-                sums[index as usize] = sum.try_into().unwrap_or_else(|_| {
-                    add_overflow(&mut self.overflows, index, sum);
-                    0
-                });
-            }
+    pub fn add_changes(&mut self, indexes: &[u32], differences: &[i64]) {
+        let mut previous = (&[][..], &[][..]);
+        let slices = (indexes.chunks(PREFETCHED_COUNT)).zip(differences.chunks(PREFETCHED_COUNT));
+        for slice in slices.chain([previous]) {
+            let (indexes, differences) = std::mem::replace(&mut previous, slice);
+            self.add_slice(Changes {
+                indexes,
+                differences,
+                later_indexes: slice.0,
+            });
         }
     }
 
     pub fn add_lists(&mut self, lists: &[Bytes]) {
-        decode_lists(lists, |changes| {
-            self.add_changes(changes.indexes, changes.differences)
-        });
+        decode_lists(lists, |changes| self.add_slice(changes));
+    }
+
+    #[inline(never)]
+    fn add_slice(&mut self, changes: Changes) {
+        let max_index = run_optimized(
+            #[inline(always)]
+            || (changes.indexes.iter()).fold(0, |max, &index| index.max(max)),
+        );
+        self.grow_to(max_index as usize + 1);
+        let (flags, overflows) = (&mut self.flags[..], &mut self.overflows);
+        changes.visit_groups(
+            &mut self.sums,
+            #[inline(always)]
+            |sums, indexes, differences| {
+                for (&index, &difference) in indexes.iter().zip(differences) {
+                    flags[index as usize / GROUP_LENGTH] = u8::MAX;
+                    let sum = difference.wrapping_add(sums[index as usize].into());
+                    sums[index as usize] = sum.try_into().unwrap_or_else(|_| {
+                        add_overflow(overflows, index, sum);
+                        0
+                    });
+                }
+            },
+        );
     }
 
     /// Resets the sums, and passes the nonzero ones to `visit`, in slices, in ascending order of index.

@@ -9,9 +9,16 @@ use gyre_dataflow::DecodeError;
 
 use super::chunk::{CHUNK_LENGTH, Chunk, ChunkBuffers, PADDED_LENGTH};
 use super::processor::{prefer_avx512, run_optimized};
+use crate::state::prefetch;
 
 /// About this many changes are passed on together: enough for prefetching, and few enough for the cache.
 pub(super) const SLICE_LENGTH: usize = 1024;
+
+/// The least number of changes by which prefetches lead: a miss takes as long as about 100 changes.
+pub(super) const PREFETCHED_COUNT: usize = 192;
+
+/// The number of changes whose elements are prefetched in a row.
+const BURST_LENGTH: usize = 16;
 
 /// A change of the element at `index`. Sums of `difference` wrap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,6 +38,8 @@ unsafe impl bytemuck::Pod for Change {}
 pub(super) struct Changes<'a> {
     pub indexes: &'a [u32],
     pub differences: &'a [i64],
+    /// Those of the next slice, for prefetching.
+    pub later_indexes: &'a [u32],
 }
 
 impl<'a> Changes<'a> {
@@ -38,6 +47,26 @@ impl<'a> Changes<'a> {
     pub fn iter(self) -> impl ExactSizeIterator<Item = Change> + Clone + 'a {
         (self.indexes.iter().zip(self.differences))
             .map(|(&index, &difference)| Change { index, difference })
+    }
+
+    /// Calls `visit(array, indexes, differences)` with short groups, and meanwhile prefetches the
+    /// elements of `array` at `later_indexes`.
+    #[inline(always)]
+    pub fn visit_groups<T>(self, array: &mut [T], mut visit: impl FnMut(&mut [T], &[u32], &[i64])) {
+        let (index_groups, last_indexes) = self.indexes.as_chunks::<BURST_LENGTH>();
+        let (difference_groups, last_differences) = self.differences.as_chunks::<BURST_LENGTH>();
+        let mut later_indexes = self.later_indexes;
+        for (indexes, differences) in index_groups.iter().zip(difference_groups) {
+            if let Some((burst, remainder)) = later_indexes.split_first_chunk::<BURST_LENGTH>() {
+                burst
+                    .iter()
+                    .for_each(|&index| prefetch(array, index as usize));
+                later_indexes = remainder;
+            }
+            visit(array, indexes, differences);
+        }
+        (later_indexes.iter()).for_each(|&index| prefetch(array, index as usize));
+        visit(array, last_indexes, last_differences);
     }
 
     /// Returns the difference at `index`, or 0. The indexes must ascend.
@@ -205,6 +234,7 @@ impl<const LENGTH: usize> ChangeDecoder<LENGTH> {
         Changes {
             indexes: &self.indexes[..length],
             differences: &self.differences[..length],
+            later_indexes: &[],
         }
     }
 
@@ -215,25 +245,42 @@ impl<const LENGTH: usize> ChangeDecoder<LENGTH> {
     }
 }
 
-/// The working memory for whole lists.
-pub(super) type ListDecoder = ChangeDecoder<{ SLICE_LENGTH + PADDED_LENGTH }>;
+/// The working memory for whole lists: the previous slice, and the one that is being decoded.
+#[derive(Default)]
+pub(super) struct ListDecoder([ChangeDecoder<{ PREFETCHED_COUNT + PADDED_LENGTH }>; 2]);
 
 impl ListDecoder {
-    /// Passes the changes of `lists` to `visit` in slices.
+    /// Passes the changes of `lists` to `visit` in slices, of which the first is empty.
     pub fn decode_lists(
         &mut self,
         lists: &[impl AsRef<[u8]>],
         mut visit: impl FnMut(Changes),
     ) -> Result<(), DecodeError> {
-        for mut list in lists.iter().map(AsRef::as_ref) {
-            while !list.is_empty() {
-                if self.add_chunk(&Chunk::split_off(&mut list)?)? {
-                    visit(self.take_changes());
+        let [previous, current] = &mut self.0;
+        let (mut previous, mut current) = (previous, current);
+        let mut lists = lists
+            .iter()
+            .map(AsRef::as_ref)
+            .filter(|list| !list.is_empty());
+        let mut next_list = lists.next();
+        loop {
+            let mut is_full = false;
+            while !is_full && let Some(list) = &mut next_list {
+                is_full = current.add_chunk(&Chunk::split_off(list)?)?;
+                if list.is_empty() {
+                    next_list = lists.next();
                 }
             }
+            let later_indexes = &current.indexes[..current.length];
+            visit(Changes {
+                later_indexes,
+                ..previous.take_changes()
+            });
+            if later_indexes.is_empty() {
+                return Ok(());
+            }
+            std::mem::swap(&mut previous, &mut current);
         }
-        visit(self.take_changes());
-        Ok(())
     }
 }
 

@@ -4,7 +4,6 @@ use super::changes::{Change, Changes};
 use super::column::Column;
 use super::narrow_array::Cell;
 use super::share::{MAX_SLACK, Slack};
-use crate::state::prefetch;
 
 const SLACK_BITS: u32 = MAX_SLACK.count_ones();
 const MAX_LOW_PART: u64 = u16::MAX as u64 >> (2 * SLACK_BITS);
@@ -63,37 +62,25 @@ impl MassColumn {
     /// Adds those of `messages` that are within the slack, and appends the others to `exceeding`.
     #[inline(never)]
     pub fn add_within_slack(&mut self, messages: Changes, exceeding: &mut Vec<Change>) {
-        const GROUP_LENGTH: usize = 32;
-        const PREFETCHED_GROUP_COUNT: usize = 3;
-        let cells = &mut self.values.cells[..];
-        let (first_indexes, later_indexes) = (messages.indexes).split_at(
-            messages
-                .indexes
-                .len()
-                .min(PREFETCHED_GROUP_COUNT * GROUP_LENGTH),
+        messages.visit_groups(
+            &mut self.values.cells,
+            #[inline(always)]
+            |cells, indexes, differences| {
+                // Whether a message fits is unpredictable, so this has no branch on it.
+                let mut exceeding_bits = 0_u64;
+                for (&index, &difference) in indexes.iter().zip(differences) {
+                    let fits = (cells.get_mut(index as usize))
+                        .is_some_and(|cell| cell.try_add(difference));
+                    exceeding_bits = 2 * exceeding_bits + u64::from(!fits);
+                }
+                while exceeding_bits != 0 {
+                    let position = indexes.len() - 1 - exceeding_bits.trailing_zeros() as usize;
+                    let (index, difference) = (indexes[position], differences[position]);
+                    exceeding.push(Change { index, difference });
+                    exceeding_bits &= exceeding_bits - 1;
+                }
+            },
         );
-        (first_indexes.iter()).for_each(|&index| prefetch(cells, index as usize));
-        let mut later_groups = later_indexes.chunks(GROUP_LENGTH);
-        let groups =
-            (messages.indexes.chunks(GROUP_LENGTH)).zip(messages.differences.chunks(GROUP_LENGTH));
-        for (indexes, differences) in groups {
-            for &index in later_groups.next().unwrap_or_default() {
-                prefetch(cells, index as usize);
-            }
-            // Whether a message fits is unpredictable, so this has no branch on it.
-            let mut exceeding_bits = 0_u64;
-            for (&index, &difference) in indexes.iter().zip(differences) {
-                let fits =
-                    (cells.get_mut(index as usize)).is_some_and(|cell| cell.try_add(difference));
-                exceeding_bits = 2 * exceeding_bits + u64::from(!fits);
-            }
-            while exceeding_bits != 0 {
-                let position = indexes.len() - 1 - exceeding_bits.trailing_zeros() as usize;
-                let (index, difference) = (indexes[position], differences[position]);
-                exceeding.push(Change { index, difference });
-                exceeding_bits &= exceeding_bits - 1;
-            }
-        }
     }
 
     /// Records how far the mass at `index` can move without changing the share.
@@ -161,6 +148,7 @@ mod tests {
                 let messages = Changes {
                     indexes: &[7],
                     differences: &[difference],
+                    later_indexes: &[],
                 };
                 masses.add_within_slack(messages, &mut exceeding);
                 let sum = mass.wrapping_add_signed(difference);

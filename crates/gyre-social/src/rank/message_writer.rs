@@ -111,7 +111,10 @@ impl MessageWriter {
         while !self.messages.targets.is_empty() || !shares.is_empty() {
             if self.has_sums {
                 self.expand_shares(sources, &mut shares, CACHED_MESSAGE_COUNT / 8);
-                (self.sums).add_changes(&self.messages.targets, &self.messages.differences);
+                (self.sums).add_changes(
+                    bytemuck::cast_slice(&self.messages.targets),
+                    &self.messages.differences,
+                );
                 self.messages.truncate(0);
             } else {
                 self.expand_shares(sources, &mut shares, max_length);
@@ -130,12 +133,12 @@ impl MessageWriter {
         shares: &mut &[Change],
         message_count: usize,
     ) {
-        let mut source_lookahead = Lookahead::with_distance(*shares, 2 * PREFETCH_DISTANCE);
-        let mut target_lookahead = Lookahead::with_distance(*shares, PREFETCH_DISTANCE / 2);
+        let mut source_lookahead = Lookahead::with_distance(*shares, 3 * PREFETCH_DISTANCE);
+        let mut target_lookahead = Lookahead::new(*shares);
         while self.messages.len() < message_count
             && let Some(share) = shares.split_off_first()
         {
-            source_lookahead.advance(|later| sources.prefetch_source(later.index));
+            source_lookahead.advance(|later| sources.prefetch_degree(later.index));
             target_lookahead.advance(|later| sources.prefetch_targets(later.index));
             sources.append_targets(share.index, &mut self.messages.targets);
             self.messages.fill_differences(share.difference);

@@ -38,7 +38,11 @@ impl Messages {
     /// Gives `difference` to the targets that have none yet.
     #[inline]
     pub fn fill_differences(&mut self, difference: i64) {
-        self.differences.resize(self.targets.len(), difference);
+        // Whole blocks spare most lists an unpredictable branch.
+        while self.differences.len() < self.targets.len() {
+            self.differences.extend_from_slice(&[difference; 32]);
+        }
+        self.differences.truncate(self.targets.len());
     }
 }
 

@@ -9,7 +9,7 @@ use gyre_model::mix;
 use serde::{Deserialize, Serialize};
 
 use super::change_sums::ChangeSums;
-use super::changes::{Change, ChangeEncoder, SLICE_LENGTH};
+use super::changes::{Change, ChangeEncoder, PREFETCHED_COUNT, SLICE_LENGTH};
 use super::column::count_bytes;
 use super::early_changes::{EarlyChanges, add_multiple};
 use super::history::RankHistory;
@@ -137,7 +137,7 @@ impl RankTotals {
         mut visit: impl FnMut(u32, u64, RankedAccount),
     ) {
         let mut totals = *self;
-        let mut lookahead = Lookahead::new(changes);
+        let mut lookahead = Lookahead::with_distance(changes, PREFETCHED_COUNT);
         for &change in changes {
             lookahead.advance(|later| {
                 ranks.prefetch(later.index);

@@ -19,7 +19,12 @@ pub(super) trait Sources {
 
     fn prefetch_source(&self, index: u32);
 
-    /// Reads what [`Self::prefetch_source`] prefetches.
+    /// Like [`Self::prefetch_source`], without the id.
+    fn prefetch_degree(&self, index: u32) {
+        self.prefetch_source(index);
+    }
+
+    /// Reads what [`Self::prefetch_degree`] prefetches.
     fn prefetch_targets(&self, index: u32);
 }
 
@@ -53,6 +58,11 @@ impl Sources for GraphSources<'_> {
     fn prefetch_source(&self, index: u32) {
         self.graph.prefetch_degree(Direction::Out, index);
         self.graph.prefetch_account_id(index);
+    }
+
+    #[inline]
+    fn prefetch_degree(&self, index: u32) {
+        self.graph.prefetch_degree(Direction::Out, index);
     }
 
     #[inline]

@@ -11,7 +11,7 @@ const GROUP_LENGTH: usize = 32;
 
 /// The number of gaps that are decoded together. They end at a byte boundary at every width.
 const LANE_COUNT: usize = 8;
-const VECTOR_BYTES: usize = LANE_COUNT * size_of::<u32>();
+pub(super) const VECTOR_BYTES: usize = LANE_COUNT * size_of::<u32>();
 
 /// The greatest length of a group, and padding for a 64-bit store of its last gap.
 const PADDED_GROUP_BYTES: usize = 1 + 4 * GROUP_LENGTH + 8;

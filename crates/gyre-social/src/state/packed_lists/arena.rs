@@ -3,7 +3,7 @@
 use super::compaction::{Compaction, SlotOwner};
 use super::{INITIAL_CHUNK_LENGTH, MAX_CHUNK_LENGTH};
 use crate::graph::Vertex;
-use crate::state::packed_list::{Gaps, write_gaps};
+use crate::state::packed_list::{Gaps, VECTOR_BYTES, write_gaps};
 use crate::state::{LargeArray, prefetch};
 
 /// The unit of offsets and of slot sizes.
@@ -56,11 +56,12 @@ impl Arena {
         self.get_bytes(chunk).len().div_ceil(WORD_BYTES)
     }
 
-    /// Prefetches three bytes per element of `chunk`, without a branch on its length.
+    /// Prefetches three bytes per element of `chunk` and what its decoding reads beyond them,
+    /// without a branch on its length.
     #[inline]
     pub fn prefetch_chunk(&self, chunk: Chunk) {
-        let word_count = usize::from(chunk.length) * 3 / WORD_BYTES;
-        for line in 0..6 {
+        let word_count = (usize::from(chunk.length) * 3 + VECTOR_BYTES) / WORD_BYTES;
+        for line in 0..7 {
             prefetch(
                 &self.words,
                 chunk.offset as usize + word_count.min(line * CACHE_LINE_WORDS),

@@ -161,11 +161,17 @@ impl PackedLists {
     /// Prefetches a short list, or the directory of a long one. It reads the header.
     #[inline]
     pub fn prefetch_list(&self, index: u32) {
-        match self.get_header(index).get_form() {
-            Form::Empty | Form::Inline(_) => {}
-            Form::Short(chunk) => self.arena.prefetch_chunk(chunk),
-            Form::Long(position) => prefetch(&self.long_lists[position].chunks, 0),
+        let header = self.get_header(index);
+        let length = header.get_length();
+        if length > MAX_CHUNK_LENGTH {
+            return prefetch(&self.long_lists[header.location as usize].chunks, 0);
         }
+        // A mispredicted branch on the other forms would keep the page walks of a burst from overlapping.
+        self.arena.prefetch_chunk(Chunk {
+            base: Vertex(0),
+            offset: std::hint::select_unpredictable(length > 1, header.location, 0),
+            length: length as u16,
+        });
     }
 
     /// Passes the elements of the list at `index` to `visit`, in ascending order.
