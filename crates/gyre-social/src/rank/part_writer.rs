@@ -46,6 +46,45 @@ impl Messages {
     }
 }
 
+/// Maps a range of rank indexes to ascending buckets, each within one value of `index >> shift`.
+///
+/// Popular accounts have low indexes, since a load meets them first. A logarithmic term gives those
+/// narrower buckets, so that fewer messages to other accounts lie between theirs.
+#[derive(Clone, Copy)]
+struct BucketScale {
+    first_index: u32,
+    shift: u32,
+    /// Added to the argument of the logarithm, which limits its slope.
+    bias: u32,
+    logarithm_shift: u32,
+}
+
+impl BucketScale {
+    /// The number of doublings of the logarithm's argument over the range.
+    const OCTAVE_COUNT: u32 = 14;
+
+    /// The logarithmic term adds between a quarter and a half to the number of buckets.
+    fn new(first_index: u32, last_index: u32, shift: u32) -> Self {
+        let range = last_index - first_index;
+        let max_logarithm = Self::OCTAVE_COUNT << (f32::MANTISSA_DIGITS - 1);
+        Self {
+            first_index,
+            shift,
+            bias: (range >> 2 >> Self::OCTAVE_COUNT) + 1,
+            logarithm_shift: (max_logarithm / ((range >> shift) / 4 + 1) | 1).ilog2(),
+        }
+    }
+
+    #[inline(always)]
+    fn find_bucket(self, index: u32) -> u32 {
+        // The bits of a positive float approximate its logarithm. The argument fits in 31 bits.
+        let get_logarithm = |offset: u32| (((offset >> 2) + self.bias) as i32 as f32).to_bits();
+        let logarithm = get_logarithm(index - self.first_index) - get_logarithm(0);
+        (index >> self.shift) - (self.first_index >> self.shift)
+            + (logarithm >> self.logarithm_shift)
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct PartWriter {
     placement: Placement,
@@ -121,8 +160,8 @@ impl PartWriter {
         let shift = ((index_count / targets.len() as u64) | 1)
             .ilog2()
             .min(u32::BITS - 1);
-        let first_bucket = first_index >> shift;
-        let bucket_count = ((last_index >> shift) - first_bucket) as usize + 1;
+        let scale = BucketScale::new(first_index, last_index, shift);
+        let bucket_count = scale.find_bucket(last_index) as usize + 1;
         if self.sorted_changes.len() < targets.len() {
             self.sorted_changes.resize(targets.len(), Change::default());
             self.buckets.resize(targets.len(), 0);
@@ -130,7 +169,7 @@ impl PartWriter {
         let buckets = &mut self.buckets[..targets.len()];
         for (bucket, target) in buckets.iter_mut().zip(&mut *targets) {
             let (worker, index) = placement.locate_vertex(*target);
-            *bucket = worker * bucket_count as u32 + ((index >> shift) - first_bucket);
+            *bucket = worker * bucket_count as u32 + scale.find_bucket(index);
             target.0 = index;
         }
 
@@ -191,5 +230,63 @@ fn accumulate_counts(counts: &mut [u32]) {
     let mut start = 0;
     for count in counts {
         start += std::mem::replace(count, start);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::rank::changes::decode_lists;
+    use crate::rank::changes::tests::{generate_changes, sum_changes};
+    use crate::rank::processor::compare_variants;
+
+    /// Returns what each of `width` workers receives of `changes`, whose indexes are handles.
+    fn send_changes(changes: &[Change], width: usize) -> Vec<Vec<Change>> {
+        let batches = compare_variants(|| {
+            let mut writer = PartWriter::new(Placement::from_widths(width, width), usize::MAX);
+            let mut messages = Messages::default();
+            for change in changes {
+                messages.targets.push(Vertex(change.index));
+                messages.fill_differences(change.difference);
+            }
+            writer.write_messages(&mut messages);
+            Vec::from_iter(writer.take_parts(0).flatten())
+        });
+        let mut received = vec![Vec::new(); width];
+        for MessageBatch { worker, list, .. } in batches {
+            decode_lists(&[list], |changes| received[worker].extend(changes.iter()));
+        }
+        received
+    }
+
+    proptest! {
+        #[test]
+        fn each_worker_receives_the_sums_of_its_messages(changes in generate_changes(32), worker_bits in 0..6_u32) {
+            for (worker, received) in (0..).zip(send_changes(&changes, 1 << worker_bits)) {
+                let mut expected = changes.clone();
+                expected.retain(|change| change.index % (1 << worker_bits) == worker);
+                expected.iter_mut().for_each(|change| change.index >>= worker_bits);
+                prop_assert_eq!(sum_changes(&received), sum_changes(&expected));
+            }
+        }
+    }
+
+    #[test]
+    fn most_repeated_messages_to_popular_accounts_are_summed() {
+        let changes = Vec::from_iter((0..10_000).map(|number| Change {
+            index: ((gyre_model::mix(number) as f64 / u64::MAX as f64).powi(3) * 1e6) as u32,
+            difference: 1,
+        }));
+        let (sent_count, distinct_count) = (
+            send_changes(&changes, 4).concat().len(),
+            sum_changes(&changes).len(),
+        );
+        let repeat_count = changes.len() - distinct_count;
+        assert!(
+            sent_count - distinct_count < repeat_count / 2,
+            "sent_count {sent_count}, distinct_count {distinct_count}"
+        );
     }
 }
