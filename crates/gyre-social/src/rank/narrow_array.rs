@@ -1,7 +1,5 @@
 //! Arrays of 64-bit values that are nearly all small, or nearly all 0.
 
-use std::collections::BTreeMap;
-
 use hashbrown::HashMap;
 
 use super::changes::Change;
@@ -48,7 +46,7 @@ pub(super) struct NarrowArray<C: Cell> {
     /// Empty, or one for each index.
     pub cells: LargeArray<C>,
     /// The nonzero values, while there are no cells.
-    sparse_values: BTreeMap<u32, u64>,
+    sparse_values: HashMap<u32, u64>,
     /// Each large value minus its low part.
     remainders: HashMap<u32, u64>,
 }
@@ -185,11 +183,8 @@ impl<C: Cell> NarrowArray<C> {
         let mut masses = Vec::from_iter(cells.iter().map(|cell| narrow(cell.get_low_part())));
         if self.cells.is_empty() {
             masses.resize(self.length.saturating_sub(start).min(BLOCK_LENGTH), 0);
-            let indexes = self
-                .sparse_values
-                .range(start as u32..)
-                .map(|(&index, _)| index as usize);
-            for index in indexes.take_while(|&index| index < start + BLOCK_LENGTH) {
+            let indexes = self.sparse_values.keys().map(|&index| index as usize);
+            for index in indexes.filter(|&index| index / BLOCK_LENGTH == number) {
                 masses[index - start] = narrow(C::MIN_LARGE);
             }
         }

@@ -9,7 +9,7 @@ use gyre_model::mix;
 use serde::{Deserialize, Serialize};
 
 use super::change_sums::ChangeSums;
-use super::changes::{Change, ChangeEncoder, PREFETCHED_COUNT, SLICE_LENGTH};
+use super::changes::{Change, ChangeEncoder, SLICE_LENGTH};
 use super::column::count_bytes;
 use super::early_changes::{EarlyChanges, add_multiple};
 use super::history::RankHistory;
@@ -21,7 +21,7 @@ use super::rank_snapshot::RankSnapshot;
 use super::shadow_ranks::{ShadowRanks, visit_differences};
 use super::top::{RankedAccount, TopCandidates};
 use crate::graph::Graph;
-use crate::state::Lookahead;
+use crate::state::PREFETCH_DISTANCE;
 
 const BLOCKS_TABLE: u8 = 0;
 const HISTORY_TABLE: u8 = 1;
@@ -137,12 +137,18 @@ impl RankTotals {
         mut visit: impl FnMut(u32, u64, RankedAccount),
     ) {
         let mut totals = *self;
-        let mut lookahead = Lookahead::with_distance(changes, PREFETCHED_COUNT);
+        let prefetch_account = |ranks: &NarrowArray<u32>, change: &Change| {
+            ranks.prefetch(change.index);
+            graph.prefetch_account_id(change.index);
+        };
+        // Ascending indexes share their pages, so these prefetches need no bursts.
+        let mut later_changes = changes.iter();
+        (later_changes.by_ref().take(2 * PREFETCH_DISTANCE))
+            .for_each(|later| prefetch_account(ranks, later));
         for &change in changes {
-            lookahead.advance(|later| {
-                ranks.prefetch(later.index);
-                graph.prefetch_account_id(later.index);
-            });
+            if let Some(later) = later_changes.next() {
+                prefetch_account(ranks, later);
+            }
             let previous_units = ranks.add(change);
             let ranked = RankedAccount {
                 rank_units: previous_units.wrapping_add_signed(change.difference),
