@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::{Either, select};
@@ -66,6 +66,8 @@ pub struct Client {
     urls: Arc<[String]>,
     monitor: Arc<NodeMonitor>,
     node_index: Arc<AtomicUsize>,
+    /// The replies with 503 `refused` since [`Self::with_first_node`].
+    pub(crate) refusal_count: Arc<AtomicU64>,
     retries_unreachable: Arc<AtomicBool>,
     attempt_timeout: Duration,
     retry_timeout: Duration,
@@ -110,6 +112,7 @@ impl Client {
             http,
             urls,
             node_index: Arc::default(),
+            refusal_count: Arc::default(),
             retries_unreachable: Arc::new(config.waits_for_startup.into()),
             attempt_timeout: config.attempt_timeout,
             retry_timeout: config.retry_timeout,
@@ -151,6 +154,7 @@ impl Client {
     pub fn with_first_node(&self, node_index: usize) -> Self {
         Self {
             node_index: Arc::new(node_index.into()),
+            refusal_count: Arc::default(),
             ..self.clone()
         }
     }
@@ -471,6 +475,9 @@ impl Client {
             failure_count += 1;
             is_outcome_unknown |= error.is_outcome_unknown();
             let is_overloaded = error.code() == Some(ErrorCode::Overloaded);
+            if error.code() == Some(ErrorCode::Refused) {
+                self.refusal_count.fetch_add(1, Relaxed);
+            }
             // A 404, such as the end of a long poll, is the answer of a healthy node.
             if !is_overloaded && !matches!(error, ClientError::Api { status: 404, .. }) {
                 self.leave_node(node_index);

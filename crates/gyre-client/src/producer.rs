@@ -279,6 +279,14 @@ impl Producer {
         }
     }
 
+    /// Returns the number of replies with 503 `refused` since the last call, which retries hide. Producers
+    /// share it unless their clients are from different calls of [`Client::with_first_node`].
+    pub fn take_refusal_count(&self) -> u64 {
+        self.client
+            .refusal_count
+            .swap(0, std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// Returns a future that saves `batch` as the last one of `epoch`, and seals `epoch`.
     ///
     /// The batch takes its sequence now and waits on the cluster until `epoch` is open, so the

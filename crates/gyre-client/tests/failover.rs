@@ -180,6 +180,21 @@ async fn try_send_gives_up_only_on_a_batch_that_is_certainly_unsaved() {
 }
 
 #[tokio::test]
+async fn retried_refusals_are_counted() {
+    let refused = || fail(503, "refused");
+    let script = [
+        succeed(NEW_PRODUCER),
+        refused(),
+        refused(),
+        succeed(RECEIPT),
+    ];
+    let (client, _) = start_nodes(script).await;
+    let mut producer = client.open_producer("name").await.unwrap();
+    assert!(producer.try_send(&build_batch()).await.unwrap().is_some());
+    assert_eq!([(); 2].map(|()| producer.take_refusal_count()), [2, 0]);
+}
+
+#[tokio::test]
 async fn refusal_after_an_unknown_outcome_is_not_reported_as_a_refusal() {
     let mut script = vec![succeed(NEW_PRODUCER), fail(503, "outcome_unknown")];
     script.resize_with(100, || fail(503, "refused"));

@@ -131,6 +131,7 @@ impl OpenLoopArgs {
                     }
                     _ = cancellation.changed() => {}
                 }
+                task.record_refused_attempts();
                 task.record_unsent_events();
                 task.sender
             });
@@ -208,6 +209,7 @@ impl SenderTask {
         let slices = slice_slots(&self.sender.stream, slots.clone());
         let sent_at = Instant::now();
         let epoch = self.sender.try_send(&batch).await?;
+        self.record_refused_attempts();
         let mut measurements = self.recorder.lock();
         match epoch {
             Some(epoch) => measurements.record_acknowledgement(
@@ -227,6 +229,13 @@ impl SenderTask {
         }
         self.next_slot = slots.end;
         Ok(true)
+    }
+
+    fn record_refused_attempts(&self) {
+        if let attempt_count @ 1.. = self.sender.producer.take_refusal_count() {
+            let scheduled_at = self.sender.stream.get_scheduled_time(self.next_slot);
+            (self.recorder.lock().get_counts(scheduled_at)).refused_attempts += attempt_count;
+        }
     }
 
     fn record_unsent_events(&self) {

@@ -79,6 +79,8 @@ pub(super) struct Counts {
     pub acknowledged_events: u64,
     /// Events of batches that got 429, once per refusal.
     pub refused_events: u64,
+    /// Attempts to send a batch that got 503 `refused`. They are repeated, so their events count as late.
+    pub refused_attempts: u64,
     /// Events that were unsent or incomplete at the end of the drain timeout.
     pub unfinished_events: u64,
     pub queries: u64,
@@ -123,6 +125,7 @@ impl Counts {
     fn add(&mut self, other: &Self) {
         self.acknowledged_events += other.acknowledged_events;
         self.refused_events += other.refused_events;
+        self.refused_attempts += other.refused_attempts;
         self.unfinished_events += other.unfinished_events;
         self.queries += other.queries;
         self.failed_queries += other.failed_queries;
@@ -327,6 +330,13 @@ impl fmt::Display for BenchReport {
             formatter,
             "events: {acknowledged} acknowledged, {refused} refused, {unfinished} unfinished; queries: {queries} sent, {failed} failed"
         )?;
+        if counts.refused_attempts > 0 {
+            let attempt_count = HumanCount(counts.refused_attempts);
+            writeln!(
+                formatter,
+                "input was also refused with 503 and sent again, {attempt_count} times"
+            )?;
+        }
         write!(formatter, "{}", self.query_failures)?;
         let bulk_counts = [
             counts.bulk_pages,
