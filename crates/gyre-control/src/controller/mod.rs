@@ -39,6 +39,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use self::admission::epoch_rate::EpochRateMonitor;
 use self::admission::failover_reserve::FailoverReserve;
 use self::deployment::checkpoints::CheckpointPlanner;
 use self::deployment::rebuilds::RebuildPlanner;
@@ -103,6 +104,7 @@ pub(super) struct Controller {
     workers: WorkerPlanner,
     memory_rebalancer: MemoryRebalancer,
     failover_reserve: FailoverReserve,
+    epoch_rate: EpochRateMonitor,
     disk_pressure: PressureTracker,
     checkpoints: CheckpointPlanner,
     rebuilds: RebuildPlanner,
@@ -139,6 +141,7 @@ impl Controller {
             workers: WorkerPlanner::new(now),
             memory_rebalancer: MemoryRebalancer::default(),
             failover_reserve: FailoverReserve::default(),
+            epoch_rate: EpochRateMonitor::default(),
             disk_pressure: PressureTracker::default(),
             checkpoints: CheckpointPlanner::default(),
             rebuilds: RebuildPlanner::default(),
@@ -191,6 +194,13 @@ impl Controller {
         let layout = self.layout.with_deployment(state.view);
         let mut draft = Draft::new(state, &layout, &self.settings, &self.observations);
         draft.update_member_details();
+        if let Some(epoch) = state.complete_epoch {
+            let settings = state.view.settings.as_deref();
+            let interval = settings.map_or(self.settings.epoch_interval, |settings| {
+                settings.get_epoch_interval()
+            });
+            self.epoch_rate.record_progress(state.now, epoch, interval);
+        }
         self.health.start_step(state.now);
         let liveness_plan = self.liveness.plan_node_states(&mut draft, &mut self.health);
         update_repair_delays(&draft, &mut self.health);

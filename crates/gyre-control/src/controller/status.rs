@@ -47,6 +47,7 @@ impl Controller {
         (status.capacity_issues).extend(self.failover_reserve.describe_capacity_issue());
         let space = DiskSpace::new(now, view, &self.observations, &self.settings);
         (status.capacity_issues).extend(space.list_capacity_issues(view));
+        (status.capacity_issues).extend(self.epoch_rate.describe_capacity_issue());
         status.capacity_issues.truncate(MAX_LIST_LENGTH);
         status.candidate_epoch = self.find_candidate_epoch(state);
         let reported_nodes: BTreeSet<_> =

@@ -27,7 +27,7 @@ pub struct Status {
     /// Whether every partition and the metadata group have three healthy replicas, of which none moves.
     #[serde(default)]
     pub are_logs_replicated: bool,
-    /// The worker groups that will soon need more memory.
+    /// What the cluster lacks or will soon lack: memory, disk space, a zone, or the speed for its epoch interval.
     #[serde(default)]
     pub capacity_issues: Vec<String>,
     /// Why the last snapshot has failed, so that pruning frees no input from the disks.

@@ -1,6 +1,7 @@
-//! Decides whether input, a worker or a failover fits the memory and the disks.
+//! Decides whether input, a worker or a failover fits the memory and the disks, and reports a lack of capacity.
 
 pub(super) mod capacity;
+pub(super) mod epoch_rate;
 pub(super) mod failover_reserve;
 pub(super) mod load_size;
 pub(super) mod memory;

@@ -4,6 +4,7 @@ mod bad_disks;
 mod copies;
 mod departures;
 mod disk_space;
+mod epoch_rate;
 mod erasures;
 mod failures;
 mod incarnations;
