@@ -165,10 +165,10 @@ class Model:
         times, rule = self.seal_times[self.complete_count :], self.rule
         if len(times) >= MAX_EPOCHS_IN_FLIGHT * (self.layout.group_count if rule.depth else 1):
             return True
-        if not times or self.last_latency <= USUAL_LATENCY:
+        if not times or max(self.last_latency, times[-1] - times[0]) <= USUAL_LATENCY:
             return False
         if not rule.depth:
-            return times[-1] - times[0] > USUAL_LATENCY and len(times) >= 2 * self.layout.group_count
+            return min(self.last_latency, times[-1] - times[0]) > USUAL_LATENCY and len(times) >= 2 * self.layout.group_count
         return self.now - times[-1] < (max(self.last_latency, self.now - times[0]) - rule.offset) / rule.depth
 
     def run_load(self, get_rate: Callable[[float], float], pause: tuple[float, float], duration: float) -> float:

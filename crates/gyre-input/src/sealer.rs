@@ -212,7 +212,7 @@ impl Sealer {
             return None;
         };
         self.backlog
-            .remove_complete_epochs(now, first_incomplete_epoch);
+            .remove_complete_epochs(now, first_incomplete_epoch, self.interval);
         // No limit applies to this seal, because only the rollout may be able to complete an epoch.
         if view.find_rollout_seal_epoch() >= Some(open_epoch) {
             return Some(open_epoch);
@@ -235,8 +235,13 @@ impl Sealer {
             &mut self.idle_delay,
             interval * run_length.saturating_sub(1) as u32,
         );
-        let due_count =
-            1 + ((now - seal_at).min(postponed_time).as_nanos() / interval.as_nanos()) as u64;
+        let padding_time =
+            interval * (self.backlog).get_max_padding_count(now, self.max_epochs_in_flight);
+        let due_count = 1
+            + ((now - seal_at)
+                .min(postponed_time.max(padding_time))
+                .as_nanos()
+                / interval.as_nanos()) as u64;
         self.earliest_seal_at = None;
         if now < seal_at + self.idle_delay {
             return None;
@@ -256,9 +261,9 @@ impl Sealer {
         {
             let seal_at = seal_at + interval * (due_count - 1) as u32;
             // Keep the rate despite late wake-ups, but do not make up for a long delay.
-            let is_on_time = now - seal_at < interval / 2;
+            let is_on_time = now - seal_at < padding_time.clamp(interval / 2, interval);
             self.next_seal_at = Some(if is_on_time { seal_at } else { now } + interval);
-            self.backlog.record_seal(now, end_epoch - 1);
+            self.backlog.record_seals(now, open_epoch..end_epoch);
             return Some(end_epoch - 1);
         }
         None

@@ -303,6 +303,21 @@ fn stalled_completion_holds_the_epoch_open_and_then_refuses_input() {
 }
 
 #[test]
+fn burst_takes_few_epochs_even_before_one_has_completed() {
+    let mut cluster = Cluster::start(1, 1, 1, Settings::default());
+    cluster.is_completion_stalled = true;
+    let mut epochs = Vec::from_iter((0..30).map(|index| {
+        let receipt = cluster.append(0, create_batch(None, format!("events {index}")));
+        cluster.run_for(100);
+        receipt.unwrap().epoch
+    }));
+    epochs.dedup();
+    assert!(epochs.len() <= 8, "{epochs:?}");
+    cluster.is_completion_stalled = false;
+    cluster.wait_until_complete(*epochs.last().unwrap());
+}
+
+#[test]
 fn nearly_full_disk_of_any_replica_refuses_input() {
     let mut cluster = Cluster::start(1, 3, 1, Settings::default());
     for node in [0, 2] {

@@ -17,12 +17,13 @@ const STEP_TIME: u64 = 20;
 const MAX_BATCHES_PER_STEP: u64 = 10;
 /// A batch per step then counts as about 1 MB/s.
 const EVENTS_PER_BATCH: u32 = 1400;
-/// What each stage spends on an epoch, besides its batches.
+/// What each stage spends on an empty epoch, and by default on any other besides its batches.
 const EPOCH_COST: u64 = 10;
 const LINK_DELAY: u64 = 20;
 const OVERLOAD_TIME: u64 = 20_000;
 
 struct Pipeline {
+    epoch_cost: u64,
     batch_cost: u64,
     /// When each stage has finished the epochs so far.
     finish_times: Vec<u64>,
@@ -35,7 +36,12 @@ impl Pipeline {
     fn add_epoch(&mut self, mut time: u64, batch_count: u64) -> u64 {
         time = time.max(self.completion_times.pop_front().unwrap());
         for finish_time in &mut self.finish_times {
-            *finish_time = time.max(*finish_time) + EPOCH_COST + self.batch_cost * batch_count;
+            let epoch_cost = if batch_count > 0 {
+                self.epoch_cost
+            } else {
+                EPOCH_COST
+            };
+            *finish_time = time.max(*finish_time) + epoch_cost + self.batch_cost * batch_count;
             time = *finish_time + LINK_DELAY;
         }
         self.completion_times.push_back(time);
@@ -66,7 +72,8 @@ fn start_cluster(group_count: usize) -> Cluster {
 struct Trial {
     group_count: usize,
     stage_count: usize,
-    /// What each stage spends on a batch.
+    /// What each stage spends on an epoch with input, and on each of its batches.
+    epoch_cost: u64,
     batch_cost: u64,
     /// The producers send nothing in this time.
     pause: Range<u64>,
@@ -82,6 +89,7 @@ struct Trial {
 struct Measurements {
     /// The time from each epoch's first batch to its completion, by the time of that batch.
     freshness: BTreeMap<u64, u64>,
+    epoch_count: u64,
     /// By producer.
     refused_batch_counts: [u64; 2],
 }
@@ -99,6 +107,7 @@ impl Trial {
         Self {
             group_count,
             stage_count: group_count,
+            epoch_cost: EPOCH_COST,
             batch_cost: 8,
             pause: 0..0,
             stall: 0..0,
@@ -110,6 +119,7 @@ impl Trial {
     fn run(&self) -> Measurements {
         let mut cluster = start_cluster(self.group_count);
         let mut pipeline = Pipeline {
+            epoch_cost: self.epoch_cost,
             batch_cost: self.batch_cost,
             finish_times: vec![0; self.stage_count],
             completion_times: vec![0; Settings::default().max_epochs_in_flight].into(),
@@ -163,6 +173,7 @@ impl Trial {
             }
             cluster.run_for(STEP_TIME - get_time(&cluster) % STEP_TIME);
         }
+        measurements.epoch_count = next_epoch - 1;
         measurements
     }
 }
@@ -235,4 +246,21 @@ fn usual_input_is_not_refused_in_a_stall_or_after_a_pause() {
         };
         assert_eq!(trial.run().refused_batch_counts, [0, 0], "{trial:?}");
     }
+}
+
+#[test]
+fn epochs_keep_their_rate_while_their_input_is_combined() {
+    // An epoch with the input of one interval would take 160 ms.
+    let trial = Trial {
+        epoch_cost: 120,
+        pause: 0..2000,
+        ..Trial::new(1)
+    };
+    let measurements = trial.run();
+    let (epoch_count, combined_count) = (measurements.epoch_count, measurements.freshness.len());
+    let freshness = measurements.find_max_freshness(20_000..60_000);
+    assert!(
+        epoch_count >= 570 && combined_count < 300 && freshness < 1800,
+        "{combined_count} of {epoch_count} epochs had input, with a freshness of {freshness} ms"
+    );
 }

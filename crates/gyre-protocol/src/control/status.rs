@@ -29,7 +29,7 @@ pub struct ClusterStatus {
     pub redundancy_issues: Vec<String>,
     /// Whether every partition and the metadata group have three healthy replicas, of which none moves.
     pub are_logs_replicated: bool,
-    /// The worker groups that will soon need more memory.
+    /// What the cluster lacks or will soon lack.
     pub capacity_issues: Vec<String>,
     /// Every member, by ascending id.
     pub nodes: Vec<NodeStatus>,
