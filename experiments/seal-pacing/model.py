@@ -13,6 +13,7 @@ from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import astuple, dataclass, field, replace
+from functools import partial
 
 STANDARD_RATE = 1.5e6
 REFERENCE_EVENT_COUNT = 255_000
@@ -37,7 +38,9 @@ class Layout:
 
 
 LAYOUTS = {
-    "fifteen": Layout(1, 34, (1.0, 1.0, 1.0, 0.95, 0.9, 0.85, 0.77), 0.015, 0.066, 0.8, 0.046, 0.0035),
+    "fifteen": Layout(
+        1, 34, (1.0, 1.0, 1.0, 0.95, 0.9, 0.85, 0.77), 0.015, 0.066, 0.8, 0.046, 0.0035
+    ),
     "pipeline": Layout(8, 5, (1.0, 0.9, 0.8), 0.008, 0.036, 0.9, 0.015, 0.004),
     "single": Layout(1, 4, (1.0,), 0.02, 0.1, 0.7, 0.0, 0.0),
 }
@@ -72,7 +75,9 @@ class Admission:
         self.completions.append((now, count))
         self.completion_rate += count / 10
 
-    def admit_events(self, now: float, count: float, pending_count: float, oldest_time: float) -> bool:
+    def admit_events(
+        self, now: float, count: float, pending_count: float, oldest_time: float
+    ) -> bool:
         self.short_input_rate *= math.exp(-TICK / 0.2)
         self.long_input_rate *= math.exp(-TICK / 10)
         self.completion_rate *= math.exp(-TICK / 10)
@@ -84,11 +89,20 @@ class Admission:
         is_late = age * pending_count > throughput * (0.85 * self.max_time) ** 2
         is_limited = age > 0.4 * self.max_time and (is_late or now < self.refused_at + 1)
         excess_count = pending_count - throughput * 0.75 * self.max_time
-        is_excess = self.short_input_rate > throughput - excess_count / (1.33 * self.max_time) if self.is_paced else excess_count > 0
+        is_excess = (
+            self.short_input_rate > throughput - excess_count / (1.33 * self.max_time)
+            if self.is_paced
+            else excess_count > 0
+        )
         if not is_limited and now > self.refused_at + 10:
             self.carried_rate = max(self.carried_rate, self.completion_rate)
         input_rate = min(self.short_input_rate, self.long_input_rate)
-        if is_limited and is_excess and input_rate > max(self.carried_factor * self.carried_rate, 0.75 * self.completion_rate):
+        if (
+            is_limited
+            and is_excess
+            and input_rate
+            > max(self.carried_factor * self.carried_rate, 0.75 * self.completion_rate)
+        ):
             self.refused_at = now
             return False
         self.short_input_rate += count / 0.2
@@ -111,7 +125,12 @@ class Model:
         self.epochs: list[list[tuple[float, float, float]]] = [[]]
         self.sizes: list[float] = []
         self.seal_times: list[float] = []
-        self.complete_count, self.started_count, self.last_latency, self.pending_count = 0, 0, 0.0, 0.0
+        self.complete_count, self.started_count, self.last_latency, self.pending_count = (
+            0,
+            0,
+            0.0,
+            0.0,
+        )
         self.freshness: list[tuple[float, float, float]] = []
         self.admission = Admission(rule.max_pending_time, rule.is_paced, rule.carried_factor)
 
@@ -127,7 +146,7 @@ class Model:
             delay = layout.packet_delay * max(self.random.lognormvariate(0, 0.5) for _ in range(2))
             arrival_time = max(send_time + delay, self.arrival_times.get((machine, index), 0.0))
             self.arrival_times[machine, index] = arrival_time
-            self.schedule_event(arrival_time, lambda machine=machine: self.queue_task(machine, epoch, index))
+            self.schedule_event(arrival_time, partial(self.queue_task, machine, epoch, index))
 
     def queue_task(self, machine: int, epoch: int, index: int) -> None:
         heapq.heappush(self.queues[machine], (epoch, index))
@@ -141,12 +160,23 @@ class Model:
         layout, (epoch, index) = self.layout, heapq.heappop(self.queues[machine])
         scale = (self.sizes[epoch] / REFERENCE_EVENT_COUNT) ** layout.exponent
         # Parsing, the log and other tenants take a share of the processor.
-        speed = layout.speeds[machine % len(layout.speeds)] * (0.93 - 0.05 * self.rate / STANDARD_RATE)
-        duration = (layout.fixed_time + layout.compute_time * scale) / layout.round_count / speed * self.random.lognormvariate(-0.045, 0.3)
+        speed = layout.speeds[machine % len(layout.speeds)] * (
+            0.93 - 0.05 * self.rate / STANDARD_RATE
+        )
+        duration = (
+            (layout.fixed_time + layout.compute_time * scale)
+            / layout.round_count
+            / speed
+            * self.random.lognormvariate(-0.045, 0.3)
+        )
         if self.random.random() < duration / 8:
             duration += 0.1
-        end_time = (self.stall[1] if self.stall[0] <= self.now < self.stall[1] else self.now) + duration
-        self.link_times[machine] = max(self.link_times[machine], end_time) + layout.link_time * scale / layout.round_count
+        end_time = (
+            self.stall[1] if self.stall[0] <= self.now < self.stall[1] else self.now
+        ) + duration
+        self.link_times[machine] = (
+            max(self.link_times[machine], end_time) + layout.link_time * scale / layout.round_count
+        )
         times = self.send_times.setdefault((epoch, index), [])
         times.append(self.link_times[machine])
         if len(times) == len(layout.speeds):
@@ -168,10 +198,18 @@ class Model:
         if not times or max(self.last_latency, times[-1] - times[0]) <= USUAL_LATENCY:
             return False
         if not rule.depth:
-            return min(self.last_latency, times[-1] - times[0]) > USUAL_LATENCY and len(times) >= 2 * self.layout.group_count
-        return self.now - times[-1] < (max(self.last_latency, self.now - times[0]) - rule.offset) / rule.depth
+            return (
+                min(self.last_latency, times[-1] - times[0]) > USUAL_LATENCY
+                and len(times) >= 2 * self.layout.group_count
+            )
+        return (
+            self.now - times[-1]
+            < (max(self.last_latency, self.now - times[0]) - rule.offset) / rule.depth
+        )
 
-    def run_load(self, get_rate: Callable[[float], float], pause: tuple[float, float], duration: float) -> float:
+    def run_load(
+        self, get_rate: Callable[[float], float], pause: tuple[float, float], duration: float
+    ) -> float:
         """Returns the number of refused events."""
         unsent: deque[tuple[float, float]] = deque()
         refused_count = 0.0
@@ -184,24 +222,35 @@ class Model:
                 break
             self.rate = get_rate(self.now) * STANDARD_RATE * (self.now < duration)
             unsent.append((self.now, self.rate * TICK))
-            batches = []
-            while unsent and not pause[0] <= self.now < pause[1] and sum(count for _, count in batches) < MAX_SEND_RATE * TICK:
+            batches: list[tuple[float, float]] = []
+            while (
+                unsent
+                and not pause[0] <= self.now < pause[1]
+                and sum(count for _, count in batches) < MAX_SEND_RATE * TICK
+            ):
                 batches.append(unsent.popleft())
             event_count = sum(count for _, count in batches)
             oldest_time = self.seal_times[self.complete_count - 1] if self.complete_count else 0.0
             is_admitted = self.pending_count < MAX_PENDING_EVENTS and (
-                not self.rule.max_pending_time or self.admission.admit_events(self.now, event_count, self.pending_count, oldest_time)
+                not self.rule.max_pending_time
+                or self.admission.admit_events(
+                    self.now, event_count, self.pending_count, oldest_time
+                )
             )
             if is_admitted:
                 self.epochs[-1] += [(time, self.now, count) for time, count in batches]
                 self.pending_count += event_count
             else:
                 refused_count += event_count
-            if (not self.seal_times or self.now - self.seal_times[-1] > INTERVAL - TICK / 2) and not self.is_seal_held():
+            if (
+                not self.seal_times or self.now - self.seal_times[-1] > INTERVAL - TICK / 2
+            ) and not self.is_seal_held():
                 self.seal_times.append(self.now)
                 self.sizes.append(sum(count for _, _, count in self.epochs[-1]))
                 self.epochs.append([])
-            while self.started_count < min(len(self.sizes), self.complete_count + MAX_EPOCHS_IN_FLIGHT):
+            while self.started_count < min(
+                len(self.sizes), self.complete_count + MAX_EPOCHS_IN_FLIGHT
+            ):
                 self.start_round(self.started_count, 0, self.now + COMMIT_TIME / 2)
                 self.started_count += 1
         return refused_count
@@ -219,14 +268,35 @@ def run_case(case: tuple[str, Rule, str]) -> str:
     rates = [1.0] if trial in ("pause", "stall") else [float(rate) for rate in trial.split(">")]
     if trial == "stall":
         model.stall = fault
-    refused_count = model.run_load(lambda time: rates[0] if time < 30 else rates[-1], fault if trial == "pause" else (0.0, 0.0), duration)
+    refused_count = model.run_load(
+        lambda time: rates[0] if time < 30 else rates[-1],
+        fault if trial == "pause" else (0.0, 0.0),
+        duration,
+    )
     if trial in ("pause", "stall"):
         usual = max(value for time, value, _ in model.freshness if 5 < time < 28)
-        late_times = [fault[1], *(time for time, value, _ in model.freshness if time > fault[1] and value > 1.2 * usual), math.inf]
-        recovery_time = next(time for time, next_time in itertools.pairwise(late_times) if next_time - time >= 5) - fault[1]
+        late_times = [
+            fault[1],
+            *(
+                time
+                for time, value, _ in model.freshness
+                if time > fault[1] and value > 1.2 * usual
+            ),
+            math.inf,
+        ]
+        recovery_time = (
+            next(
+                time for time, next_time in itertools.pairwise(late_times) if next_time - time >= 5
+            )
+            - fault[1]
+        )
         return f"{recovery_time:.0f} s, {refused_count / 1e6:.1f}M refused"
     interval = 1000 * duration / sum(time < duration for time in model.seal_times)
-    refusals = f", {sum(model.sizes) / duration / 1e6:.2f}M/s, {refused_count / 1e6:.0f}M refused" if refused_count else ""
+    refusals = (
+        f", {sum(model.sizes) / duration / 1e6:.2f}M/s, {refused_count / 1e6:.0f}M refused"
+        if refused_count
+        else ""
+    )
     return f"{model.compute_quantile(0.5):.2f}/{model.compute_quantile(0.99):.2f} s, {interval:.0f} ms{refusals}"
 
 
@@ -242,7 +312,20 @@ if __name__ == "__main__":
     for name in sys.argv[1:] or LAYOUTS:
         group_count = LAYOUTS[name].group_count
         depths = [group_count + 1, 2 * group_count + 1, 3 * group_count + 1]
-        print_table(name, [Rule(0), Rule(depths[0], 0.0), *map(Rule, depths)], ["0.01", "1", "2", "3", "pause", "stall"])
-        rule = Rule(depths[1], max_pending_time=3.0) if LAYOUTS[name].packet_delay else Rule(depths[0], 0.0, 3.0)
-        rules = [replace(rule, is_paced=False), replace(rule, carried_factor=0.0), replace(rule, carried_factor=1.1), rule]
+        print_table(
+            name,
+            [Rule(0), Rule(depths[0], 0.0), *map(Rule, depths)],
+            ["0.01", "1", "2", "3", "pause", "stall"],
+        )
+        rule = (
+            Rule(depths[1], max_pending_time=3.0)
+            if LAYOUTS[name].packet_delay
+            else Rule(depths[0], 0.0, 3.0)
+        )
+        rules = [
+            replace(rule, is_paced=False),
+            replace(rule, carried_factor=0.0),
+            replace(rule, carried_factor=1.1),
+            rule,
+        ]
         print_table(name, rules, ["1>2", "3", "1>3", "2>3", "6", "pause", "stall"])

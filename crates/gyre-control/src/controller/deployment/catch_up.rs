@@ -189,7 +189,7 @@ impl StallMonitor {
 /// Doubles the epoch interval after each period in which a candidate has gained too little.
 ///
 /// An epoch has a fixed cost in rounds, so the same events cost less in fewer epochs. The seal timer
-/// does the same for an active deployment, by holding an epoch open at `max_epochs_in_flight`.
+/// does the same for an active deployment, by spacing its seals.
 pub(crate) struct EpochThrottle {
     period_start: Option<Progress>,
     interval_factor: u32,
