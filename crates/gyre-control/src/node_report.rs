@@ -84,7 +84,7 @@ pub(super) struct Reporter {
     job_build: Option<String>,
     next_sequence: u64,
     instances: BTreeMap<WorkerId, TrackedInstance>,
-    rebuilds: BTreeMap<u64, RebuildReport>,
+    rebuilds: BTreeMap<WorkerId, RebuildReport>,
     max_rebuild_bytes: u64,
     failure_timeout: Duration,
     watchdog: WatchdogReport,
@@ -215,9 +215,9 @@ impl Reporter {
         };
     }
 
-    pub fn record_rebuild(&mut self, generation: u64, report: RebuildReport) {
+    pub fn record_rebuild(&mut self, worker: WorkerId, report: RebuildReport) {
         let kind = std::mem::discriminant(&report);
-        let previous = self.rebuilds.insert(generation, report).unwrap_or_default();
+        let previous = self.rebuilds.insert(worker, report).unwrap_or_default();
         self.has_significant_change |= std::mem::discriminant(&previous) != kind;
     }
 
@@ -275,7 +275,7 @@ impl Reporter {
     ) -> NodeReport {
         let workers = view.list_worker_services(self.node);
         self.instances.retain(|id, _| workers.contains(id));
-        (self.rebuilds).retain(|&it, _| view.find_rebuild_attempt(it).is_some());
+        self.rebuilds.retain(|id, _| workers.contains(id));
         (self.has_significant_change, self.has_urgent_change) = (false, false);
         self.next_sequence += 1;
         self.describe_node(view, complete_epoch, unreachable_nodes)

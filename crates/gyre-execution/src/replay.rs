@@ -59,6 +59,11 @@ impl Replay {
         self.outputs.range(epoch..).next().map(|(&epoch, _)| epoch)
     }
 
+    /// Returns the output in the summary of `epoch`, if that is here.
+    pub fn get_output(&self, epoch: Epoch) -> Option<&Bytes> {
+        self.outputs.get(&epoch)
+    }
+
     /// Returns whether the summary of `epoch` is here, and otherwise requests `count` from it on.
     pub fn fetch_summary(&mut self, epoch: Epoch, count: Epoch, outbox: &mut Outbox) -> bool {
         let is_present = self.outputs.contains_key(&epoch);

@@ -622,7 +622,7 @@ impl WorkerService {
                 WorkerMessage::Exchange(_)
                 | WorkerMessage::Input(_)
                 | WorkerMessage::InputFailed(_)
-                | WorkerMessage::Merge { .. },
+                | WorkerMessage::Merge(_),
                 ..,
             ) => {}
         }

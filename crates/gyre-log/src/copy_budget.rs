@@ -63,6 +63,16 @@ struct BudgetState {
     backlog: (u64, Duration),
 }
 
+impl BudgetState {
+    fn get_rate_fraction(&self, now: Duration) -> f64 {
+        let (epoch_count, expiry) = self.backlog;
+        match now < expiry && epoch_count > MAX_HARMLESS_BACKLOG {
+            true => (MAX_HARMLESS_BACKLOG as f64 / epoch_count as f64).powi(2),
+            false => 1.0,
+        }
+    }
+}
+
 impl Default for CopyBudget {
     fn default() -> Self {
         Self::new(20 << 20)
@@ -94,13 +104,14 @@ impl CopyBudget {
             true => CONCURRENT_LOG_DIVISOR,
             false => 1,
         };
-        let (epoch_count, expiry) = state.backlog;
-        let fraction = match now < expiry && epoch_count > MAX_HARMLESS_BACKLOG {
-            true => (MAX_HARMLESS_BACKLOG as f64 / epoch_count as f64).powi(2),
-            false => 1.0,
-        };
+        let fraction = state.get_rate_fraction(now);
         let rate = self.bytes_per_second as f64 * fraction.max(MIN_RATE_FRACTION);
         ((rate / (divisor * same_kind_count) as f64) as u64).max(1)
+    }
+
+    /// Returns the share of its rate that a background transfer should have at the recorded backlog.
+    pub fn get_rate_fraction(&self, now: Duration) -> f64 {
+        self.lock_state().get_rate_fraction(now)
     }
 
     /// Records that a worker of this node has the input of `epoch_count` incomplete epochs. The rate

@@ -237,6 +237,7 @@ impl Controller {
             &mut self.failover_reserve,
         );
         if self.liveness.has_started() {
+            self.release_summaries(&mut draft);
             self.rebuilds.plan_rebuilds(&mut draft, &self.health);
             self.rollouts.plan_rollout(&mut draft, &self.health);
         }

@@ -5,12 +5,20 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use gyre_protocol::control::{ClusterView, InputSnapshot, NodeStatus, get_window_start};
+use gyre_protocol::control::{
+    AdminCommand, ClusterView, InputSnapshot, NodeStatus, get_window_start,
+};
 use gyre_protocol::input::ReadRequest;
 use gyre_protocol::{Epoch, NodeId};
 
 use super::progress::{SnapshotProgress, Stop};
 use super::{PruneAction, PruneOutcome, PruneReply};
+
+/// The partitions whose expired input is counted at once. One page at a time is slower than the input.
+const MAX_CONCURRENT_READS: usize = 16;
+
+/// The expired summaries that are worth a new view.
+const MIN_PRUNED_SUMMARY_COUNT: Epoch = 128;
 
 /// The snapshot with which an attempt continues.
 pub(super) enum SnapshotChoice {
@@ -33,8 +41,9 @@ pub(super) struct Decision {
     compatibilities: BTreeMap<usize, bool>,
     estimated_snapshot_bytes: Option<u64>,
     nodes: Option<Vec<NodeStatus>>,
-    /// The next page to count, and the bytes of the earlier ones.
-    input_count: Option<(ReadRequest, u64)>,
+    has_pruned_summaries: bool,
+    /// The next page of each partition that is not counted yet, and the bytes of the earlier pages.
+    input_count: Option<(Vec<ReadRequest>, u64)>,
 }
 
 fn stop_idle<T>(reason: impl Into<String>) -> Result<T, Stop> {
@@ -76,12 +85,16 @@ impl Decision {
             }
             PruneReply::SnapshotBytes(bytes) => self.estimated_snapshot_bytes = Some(bytes),
             PruneReply::Nodes(nodes) => self.nodes = Some(nodes),
-            PruneReply::InputBytes(page_bytes, cursor) => {
-                let (request, byte_count) =
+            PruneReply::InputBytes(pages) => {
+                let (requests, byte_count) =
                     self.input_count.as_mut().expect("a page was requested");
-                *byte_count += page_bytes;
-                request.cursor = cursor;
-                request.partition += usize::from(cursor.is_none());
+                for (index, (page_bytes, cursor)) in pages.into_iter().enumerate().rev() {
+                    *byte_count += page_bytes;
+                    match cursor {
+                        Some(_) => requests[index].cursor = cursor,
+                        None => _ = requests.remove(index),
+                    }
+                }
             }
             PruneReply::Done | PruneReply::Rebuild(_) => {}
         }
@@ -103,6 +116,16 @@ impl Decision {
         if next_epochs.is_empty() {
             return Err(PruneOutcome::Idle(None).into());
         }
+        progress.adopt_rebuilds(&view, &next_epochs);
+        let uncommitted_epoch = progress.uncommitted_snapshot.map(|it| it.next_epoch);
+        let started_epochs = progress
+            .requested_epoch
+            .into_iter()
+            .chain(uncommitted_epoch);
+        let min_next_epoch = started_epochs
+            .filter(|epoch| next_epochs.contains(epoch))
+            .min();
+        self.prune_summaries(min_next_epoch.unwrap_or(next_epoch) - 1)?;
         self.check_job_versions()?;
         if view.committed_checkpoint.is_none() {
             let Some(node) = self.get_nodes()?.iter().find(|node| node.is_disk_full) else {
@@ -114,7 +137,6 @@ impl Decision {
             );
             return Err(PruneOutcome::Failed(reason).into());
         }
-        progress.adopt_rebuilds(&view, &next_epochs);
         if let Some(snapshot) = progress.uncommitted_snapshot
             && next_epochs.contains(&snapshot.next_epoch)
             && view.is_snapshot_of_current_job(&snapshot)
@@ -144,6 +166,23 @@ impl Decision {
         }
         let next_epoch = *progress.requested_epoch.get_or_insert(next_epoch);
         Ok(SnapshotChoice::New { next_epoch })
+    }
+
+    /// Deletes the summaries before `epoch`, with which no later snapshot of the built-in job is compared.
+    fn prune_summaries(&mut self, epoch: Epoch) -> Result<(), Stop> {
+        let view = &self.view;
+        if epoch < view.get_first_summary_epoch() + MIN_PRUNED_SUMMARY_COUNT
+            || !view.are_pruned_summaries_optional()
+            || view.get_snapshot_start().is_some()
+            || std::mem::replace(&mut self.has_pruned_summaries, true)
+        {
+            return Ok(());
+        }
+        let command = AdminCommand::PruneSummaries {
+            before_epoch: epoch,
+            last_job_version: view.deployments.job_versions.len(),
+        };
+        Err(PruneAction::Administer(command).into())
     }
 
     fn get_nodes(&self) -> Result<&[NodeStatus], Stop> {
@@ -238,19 +277,19 @@ impl Decision {
         }
         let snapshot = self.view.input_snapshot.unwrap_or_default();
         if progress.expired_epochs.end < next_epoch {
-            let first_request = ReadRequest {
-                partition: 0,
+            let create_request = |partition| ReadRequest {
+                partition,
                 from_epoch: progress.expired_epochs.end,
                 to_epoch: next_epoch - 1,
                 cursor: None,
             };
-            let (request, byte_count) = *self
-                .input_count
-                .get_or_insert((first_request, progress.expired_bytes));
-            if request.partition < self.view.partitions.len()
-                && byte_count < required_bytes.max(break_even_bytes)
-            {
-                return Err(PruneAction::CountInput(request).into());
+            let &mut (ref requests, byte_count) = self.input_count.get_or_insert_with(|| {
+                let requests = (0..self.view.partitions.len()).map(create_request);
+                (requests.collect(), progress.expired_bytes)
+            });
+            if !requests.is_empty() && byte_count < required_bytes.max(break_even_bytes) {
+                let requests = requests.iter().copied().take(MAX_CONCURRENT_READS);
+                return Err(PruneAction::CountInput(requests.collect()).into());
             }
             (progress.expired_epochs.end, progress.expired_bytes) = (next_epoch, byte_count);
         }

@@ -98,13 +98,15 @@ impl ErasureTarget {
     /// Returns the target that removes what only the pruned epochs before `first_stored_epoch` need.
     pub fn new(view: &ClusterView, first_stored_epoch: Epoch, window_epochs: Epoch) -> Self {
         let first_log_epoch = view.get_first_log_epoch().min(first_stored_epoch);
-        let first_summary_epoch = view.get_first_summary_epoch().min(first_stored_epoch);
+        let has_user_job = view.iterate_stored_user_jobs().next().is_some();
+        let first_summary_epoch = first_stored_epoch.min(match has_user_job {
+            true => view.get_first_summary_epoch(),
+            false => view.get_first_stored_epoch(),
+        });
         let before_epoch = (first_log_epoch.saturating_sub(MAX_DELTA_BASE_AGE))
             .min(compute_erasure_bound(first_summary_epoch, window_epochs));
         let end_epoch = (view.get_unerased_epochs())
             .map_or(before_epoch, |epochs| before_epoch.min(epochs.last + 1));
-        // A user's operators may keep anything, and may be unable to write a full checkpoint.
-        let has_user_job = view.iterate_stored_user_jobs().next().is_some();
         // An account keeps its index for twice the history, and its messages enter the history of
         // trending when they leave the window.
         let state_epochs = HISTORY_EPOCHS
@@ -114,6 +116,7 @@ impl ErasureTarget {
             before_epoch,
             first_log_epoch,
             first_summary_epoch,
+            // A user's operators may keep anything, and may be unable to write a full checkpoint.
             checkpoint_epoch: match end_epoch == 0 || has_user_job {
                 true => 0,
                 false => end_epoch + state_epochs,
@@ -123,6 +126,9 @@ impl ErasureTarget {
 
     /// Returns the command without which the members cannot reach this target, unless `view` includes it.
     pub fn plan_request(&self, view: &ClusterView) -> Option<ErasureCommand> {
+        if view.get_first_summary_epoch() < self.first_summary_epoch {
+            return Some(ErasureCommand::PruneSummaries(self.first_summary_epoch));
+        }
         (view.deployments.full_checkpoint_epoch < self.checkpoint_epoch).then_some(
             ErasureCommand::RequestFullCheckpoints(self.checkpoint_epoch),
         )

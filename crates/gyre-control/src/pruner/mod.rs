@@ -43,8 +43,8 @@ pub enum PruneAction {
     EstimateSnapshot,
     /// Replies [`PruneReply::Nodes`].
     GetStatus,
-    /// Reads one page of the log, and replies [`PruneReply::InputBytes`].
-    CountInput(ReadRequest),
+    /// Reads these pages of the log concurrently, and replies [`PruneReply::InputBytes`].
+    CountInput(Vec<ReadRequest>),
     /// Replies the [`PruneReply::Rebuild`] with this generation.
     GetRebuildReport(u64),
     /// Commits a command, and replies [`PruneReply::Done`] once the node's view includes it.
@@ -64,8 +64,8 @@ pub enum PruneReply {
     SnapshotBytes(u64),
     /// The nodes in the cluster's status.
     Nodes(Vec<NodeStatus>),
-    /// The [`count_event_bytes`] of a page, and the cursor of the next page.
-    InputBytes(u64, Option<u64>),
+    /// The [`count_event_bytes`] of each requested page, and the cursor of the page after it.
+    InputBytes(Vec<(u64, Option<u64>)>),
     /// The merged reports of the rebuild's workers, if there are any.
     Rebuild(Option<RebuildReport>),
 }

@@ -401,8 +401,8 @@ impl Service for ControlService {
                 since_origin,
             } => (self.seal_times).record_seal(epoch, Instant::from_origin(since_origin)),
             ControlMessage::WorkerReport(report) => self.handle_worker_report(now, report),
-            ControlMessage::RebuildReport(generation, report) => {
-                self.reporter.record_rebuild(generation, report)
+            ControlMessage::RebuildReport(worker, report) => {
+                self.reporter.record_rebuild(worker, report)
             }
             ControlMessage::WatchdogReport(report) => self.reporter.record_watchdog(report),
             ControlMessage::StoreReport(report) => self.reporter.record_store(report),

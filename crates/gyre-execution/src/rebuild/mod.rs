@@ -8,6 +8,8 @@ mod memory;
 mod merge;
 mod pacer;
 mod part_writer;
+mod phase_log;
+mod snapshot_pacer;
 mod worker;
 
 use std::sync::Arc;
@@ -164,7 +166,7 @@ impl Service for RebuildService {
                 *state = State::Running(Box::new(worker));
                 Ok(())
             }
-            (State::Running(worker), notice) => worker.handle_notice(notice),
+            (State::Running(worker), notice) => worker.handle_notice(now, notice),
             _ => Ok(()),
         });
         Ok(())
@@ -181,7 +183,7 @@ impl Service for RebuildService {
             report = (now >= self.report_time).then(|| RebuildReport::Failed(error.clone()));
         }
         if let Some(report) = report {
-            let message = ControlMessage::RebuildReport(self.id.generation, report);
+            let message = ControlMessage::RebuildReport(self.id, report);
             outbox.send(Address::control(self.context.node_id), message);
         }
         if now >= self.report_time {

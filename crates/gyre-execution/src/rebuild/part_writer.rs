@@ -1,119 +1,159 @@
 //! Appends a worker's share of a snapshot to the input log, which replicates, repairs and moves it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use gyre_protocol::control::{DeletionEpochs, InputSnapshot, RebuildReport};
+use gyre_protocol::control::{ClusterView, DeletionEpochs, InputSnapshot, RebuildReport};
 use gyre_protocol::input::{
     AppendRequest, BatchKind, LogError, LogMessage, LogReply, LogRequest, LogResponse,
     encode_snapshot_part,
 };
-use gyre_protocol::{Address, Epoch, Instant, NodeId, Outbox, RequestId, ServiceContext, WorkerId};
+use gyre_protocol::{Address, Instant, NodeId, Outbox, RequestId, ServiceContext, WorkerId};
 
 use super::Failure;
+use super::snapshot_pacer::SnapshotPacer;
 
-/// Limits a partition to about 5 MiB/s, which leaves the log and the network to the live job.
-const PART_INTERVAL: Duration = Duration::from_millis(200);
+/// No further part is taken while this many bytes are unsaved. They last over 300 ms at the default rate
+/// of a node with four cores and two workers.
+const MAX_UNSAVED_BYTES: usize = 2 << 20;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The failed attempts at one part after which the cause is reported. A failover takes fewer.
 const STALLED_ATTEMPT_COUNT: usize = 5;
 
-/// Keeps one append outstanding, and repeats it until it is saved. The log recognizes the parts
+struct UnsavedPart {
+    payload: Bytes,
+    /// When it is appended next. It is `None` while an append is outstanding.
+    append_time: Option<Instant>,
+    failure_count: usize,
+    last_error: Option<LogError>,
+}
+
+/// Keeps several appends outstanding, and repeats each until it is saved. The log recognizes the parts
 /// that an earlier attempt has saved, and returns their receipts.
 pub(super) struct PartWriter {
+    node: NodeId,
     worker_index: usize,
-    interval: Duration,
-    saved_parts: InputSnapshot,
-    /// The part that is not saved yet.
-    part: Option<Bytes>,
-    /// The errors of the attempts at that part.
-    errors: Vec<LogError>,
-    /// `None` while an append is outstanding, and after the last.
-    next_append_time: Option<Instant>,
-    request_id: RequestId,
+    partition_count: usize,
+    /// The distance between the indexes of consecutive parts, which selects their partitions.
+    index_step: u32,
+    pub saved_parts: InputSnapshot,
+    /// By index. A request's id is the sum of that and `first_request_id`.
+    unsaved_parts: BTreeMap<u32, UnsavedPart>,
+    first_request_id: u64,
+    has_taken_last_payload: bool,
 }
 
 impl PartWriter {
-    /// Creates the writer of `worker`, which shares the rate of the log with the other writers.
+    /// Creates the writer of `worker`, which is among those of `view`. `snapshot` has no parts yet.
     pub fn new(
         context: &ServiceContext,
+        view: &ClusterView,
         worker: WorkerId,
-        next_epoch: Epoch,
-        job_version: usize,
-        writer_hash: u64,
-        writers_per_partition: f64,
+        snapshot: InputSnapshot,
     ) -> Self {
+        let partition_count = view.partitions.len();
         Self {
+            node: context.node_id,
             worker_index: worker.index,
-            interval: PART_INTERVAL.mul_f64(writers_per_partition),
-            saved_parts: InputSnapshot {
-                next_epoch,
-                id: InputSnapshot::derive_id(
-                    context.cluster.cluster_id,
-                    writer_hash,
-                    next_epoch,
-                    job_version,
-                ),
-                ..InputSnapshot::default()
+            partition_count,
+            // With a worker per partition, all parts of a worker go to the partition that its host leads.
+            index_step: match view.workers.len() == partition_count {
+                true => partition_count as u32,
+                false => 1,
             },
-            part: None,
-            errors: Vec::new(),
-            next_append_time: Some(Instant::ZERO),
-            request_id: RequestId(context.random_seed),
+            saved_parts: snapshot,
+            unsaved_parts: BTreeMap::new(),
+            first_request_id: context.random_seed,
+            has_taken_last_payload: false,
         }
     }
 
-    /// Appends a part if one is due, and returns when the next is. `take_payload` returns `None`
+    /// Appends a part if one is due, and returns when to poll again. `take_payload` returns `None`
     /// while no payload is ready, and an empty one after the last.
     pub fn poll(
         &mut self,
         now: Instant,
-        node: NodeId,
+        pacer: &mut SnapshotPacer,
         take_payload: impl FnOnce() -> Result<Option<Vec<u8>>, Failure>,
         outbox: &mut Outbox,
     ) -> Result<Option<Instant>, Failure> {
-        if self.next_append_time.take_if(|time| now >= *time).is_none() {
-            return Ok(self.next_append_time);
+        let (parts, mut has_new_part) = (self.unsaved_parts.values(), false);
+        if !self.has_taken_last_payload
+            && parts.clone().all(|part| part.append_time.is_none())
+            && parts.map(|part| part.payload.len()).sum::<usize>() < MAX_UNSAVED_BYTES
+            && let Some(payload) = take_payload()?
+        {
+            self.has_taken_last_payload = payload.is_empty();
+            if !payload.is_empty() {
+                let part_count = self.saved_parts.part_count + self.unsaved_parts.len() as u32;
+                let index = part_count * self.index_step;
+                let (id, shard) = (self.saved_parts.id, self.worker_index as u32);
+                let part = UnsavedPart {
+                    payload: encode_snapshot_part(id, shard, index, &payload),
+                    append_time: Some(now),
+                    failure_count: 0,
+                    last_error: None,
+                };
+                self.unsaved_parts.insert(index, part);
+                has_new_part = true;
+            }
         }
-        if self.part.is_none() {
-            let InputSnapshot { id, part_count, .. } = self.saved_parts;
-            let Some(payload) = take_payload()? else {
-                self.next_append_time = Some(now);
-                return Ok(None);
+        let Some((append_time, index, part)) = (self.unsaved_parts.iter_mut())
+            .filter_map(|(&index, part)| Some((part.append_time?, index, part)))
+            .min_by_key(|&(append_time, ..)| append_time)
+        else {
+            return Ok(None);
+        };
+        let append_time = append_time.max(pacer.get_send_deadline(now).unwrap_or(now));
+        if append_time <= now {
+            part.append_time = None;
+            let request = AppendRequest {
+                kind: BatchKind::SnapshotPart,
+                payload: part.payload.clone(),
+                ..AppendRequest::default()
             };
-            self.part = (Some(payload).filter(|payload| !payload.is_empty()))
-                .map(|it| encode_snapshot_part(id, self.worker_index as u32, part_count, &it));
-        }
-        if let Some(payload) = self.part.clone() {
-            self.request_id.0 = self.request_id.0.wrapping_add(1);
+            let partition = request.find_part_partition(self.partition_count);
+            pacer.charge_part(
+                now,
+                partition.expect("the batch is a part"),
+                part.payload.len(),
+            );
             let message = LogMessage::Request {
-                request_id: self.request_id,
-                request: LogRequest::Append(AppendRequest {
-                    kind: BatchKind::SnapshotPart,
-                    payload,
-                    ..AppendRequest::default()
-                }),
+                request_id: RequestId(self.first_request_id.wrapping_add(index.into())),
+                request: LogRequest::Append(request),
             };
-            outbox.send(Address::log(node), message);
+            outbox.send(Address::log(self.node), message);
         }
-        Ok(None)
+        // The next payload is computed while this one waits.
+        Ok(Some(if has_new_part { now } else { append_time }))
     }
 
-    /// Records the outcome of the outstanding append.
-    pub fn handle_reply(&mut self, now: Instant, reply: LogReply) -> Result<(), Failure> {
+    /// Returns the index of the part whose append has `request_id`, if there is one.
+    pub fn find_part(&self, request_id: RequestId) -> Option<u32> {
+        let index = u32::try_from(request_id.0.wrapping_sub(self.first_request_id)).ok()?;
+        self.unsaved_parts.contains_key(&index).then_some(index)
+    }
+
+    /// Records the outcome of the append of the part `index`.
+    pub fn handle_reply(
+        &mut self,
+        now: Instant,
+        index: u32,
+        reply: LogReply,
+    ) -> Result<(), Failure> {
+        let mut part = (self.unsaved_parts.remove(&index)).expect("find_part has returned index");
         match reply {
             Ok(LogResponse::Appended(receipt)) => {
                 self.saved_parts = self.saved_parts.merge_parts(InputSnapshot {
                     first_part_epoch: receipt.epoch,
                     last_part_epoch: receipt.epoch,
                     part_count: 1,
-                    byte_count: self.part.take().map_or(0, |part| part.len() as u64),
+                    byte_count: part.payload.len() as u64,
                     ..self.saved_parts
                 });
-                self.errors.clear();
-                self.next_append_time = Some(now + self.interval);
             }
             Ok(response) => unreachable!("an append was answered with {response:?}"),
             Err(
@@ -121,28 +161,31 @@ impl PartWriter {
                 | LogError::OutcomeUnknown(_)
                 | LogError::Overloaded { .. }),
             ) => {
-                self.errors.truncate(STALLED_ATTEMPT_COUNT - 1);
-                self.errors.push(error);
-                self.next_append_time = Some(now + RETRY_DELAY);
+                part.failure_count += 1;
+                (part.append_time, part.last_error) = (Some(now + RETRY_DELAY), Some(error));
+                self.unsaved_parts.insert(index, part);
             }
             Err(error) => return Err(Failure::permanent(error)),
         }
         Ok(())
     }
 
-    pub fn count_saved_parts(&self) -> u64 {
-        self.saved_parts.part_count.into()
+    pub fn is_finished(&self) -> bool {
+        self.has_taken_last_payload && self.unsaved_parts.is_empty()
     }
 
     /// Returns the report of a worker that has finished or is stalled, and has read `deletion_epochs`.
     pub fn describe_state(&self, deletion_epochs: Option<DeletionEpochs>) -> Option<RebuildReport> {
-        match (&self.part, self.next_append_time) {
-            (None, None) => Some(RebuildReport::Written(InputSnapshot {
+        if self.is_finished() {
+            return Some(RebuildReport::Written(InputSnapshot {
                 deletion_epochs,
                 ..self.saved_parts
-            })),
-            _ => (self.errors.get(STALLED_ATTEMPT_COUNT - 1))
-                .map(|error| RebuildReport::Stalled(error.to_string())),
+            }));
         }
+        let mut parts = self.unsaved_parts.values();
+        let part = parts.find(|part| part.failure_count >= STALLED_ATTEMPT_COUNT)?;
+        Some(RebuildReport::Stalled(
+            part.last_error.as_ref()?.to_string(),
+        ))
     }
 }

@@ -8,15 +8,14 @@ use gyre_checkpoint::StoreClient;
 use gyre_dataflow::codec::{decode, encode};
 use gyre_dataflow::{CompactedJob, Epoch, Job, QueryError, SnapshotCheckedJob};
 use gyre_protocol::control::{
-    AdvanceRequest, ClusterView, ControlError, JobWindow, RECENT_EPOCH_COUNT, RebuildError,
-    RebuildGoal, RebuildReport, RebuildStage, ReplayPlan, WaitCause, count_epochs,
+    AdvanceRequest, ClusterView, ControlError, InputSnapshot, JobWindow, RECENT_EPOCH_COUNT,
+    RebuildError, RebuildGoal, RebuildReport, RebuildStage, ReplayPlan, WaitCause, count_epochs,
 };
 use gyre_protocol::execution::{WorkerMessage, WorkerReply};
 use gyre_protocol::input::LogError;
 use gyre_protocol::memory::release_free_pages;
 use gyre_protocol::{
     Address, Instant, Message, NodeId, Notice, Outbox, Reply, ServiceContext, ServiceId, WorkerId,
-    WriteClass,
 };
 
 use super::Failure;
@@ -24,6 +23,8 @@ use super::input::RebuildInput;
 use super::memory::RebuildMemoryBudget;
 use super::merge::{MergePlan, SnapshotMerge};
 use super::part_writer::PartWriter;
+use super::phase_log::{Phase, PhaseLog};
+use super::snapshot_pacer::SnapshotPacer;
 use crate::failure::JobFailure;
 use crate::instance::{Instance, InstanceStart};
 use crate::queries::{Query, QueryTarget};
@@ -39,7 +40,7 @@ pub(super) struct RebuildWorker {
     context: ServiceContext,
     id: WorkerId,
     goal: RebuildGoal,
-    /// The projection for `id`, as of the start. The placement never changes.
+    /// The projection for `id`, as of the start. Only a merge follows a later placement.
     view: Arc<ClusterView>,
     /// The attempt's version of the job.
     job: Arc<dyn Job>,
@@ -58,7 +59,13 @@ pub(super) struct RebuildWorker {
     /// Replaces `computation` if the goal needs no results of the job.
     merge: Option<SnapshotMerge>,
     pass_count: usize,
+    /// The last epoch that the checked snapshot covers, if its summary is stored and may have digests.
+    covered_epoch: Option<Epoch>,
+    /// The outcome of this share, if an earlier instance of the worker has reached it.
+    finished_report: Option<RebuildReport>,
     part_writer: Option<PartWriter>,
+    pacer: SnapshotPacer,
+    phase_log: PhaseLog,
     memory: RebuildMemoryBudget,
     queries: Vec<Query>,
     queried_at: Instant,
@@ -102,13 +109,27 @@ impl RebuildWorker {
             RebuildGoal::Replica { last_epoch, .. } => last_epoch,
             RebuildGoal::Replay(_) | RebuildGoal::VerifySnapshot(_) => plan.first_exact_epoch,
         };
-        let writers_per_partition = attempt.hosts.len() as f64 / view.partitions.len() as f64;
+        let finished_report = attempt.finished_shares.get(&id.index).cloned();
+        let part_writer = match rebuild.goal {
+            RebuildGoal::WriteSnapshot { next_epoch, .. } if finished_report.is_none() => {
+                let (cluster_id, version) = (context.cluster.cluster_id, attempt.job_version);
+                let writer_hash = view.compute_writer_hash(attempt);
+                let snapshot = InputSnapshot {
+                    next_epoch,
+                    id: InputSnapshot::derive_id(cluster_id, writer_hash, next_epoch, version),
+                    ..InputSnapshot::default()
+                };
+                Some(PartWriter::new(&context, &projection, id, snapshot))
+            }
+            _ => None,
+        };
         Ok(Self {
             id,
             goal: rebuild.goal,
             replay: Replay::new(&job, node, context.random_seed),
             job,
             job_end_epoch: projection.get_job_epochs().end,
+            pacer: SnapshotPacer::new(&context, Arc::clone(&projection)),
             view: projection,
             plan,
             target_epoch,
@@ -117,16 +138,10 @@ impl RebuildWorker {
             computation: None,
             merge: None,
             pass_count: rebuild.get_pass_count(),
-            part_writer: matches!(rebuild.goal, RebuildGoal::WriteSnapshot { .. }).then(|| {
-                PartWriter::new(
-                    &context,
-                    id,
-                    target_epoch + 1,
-                    attempt.job_version,
-                    view.compute_writer_hash(attempt),
-                    writers_per_partition,
-                )
-            }),
+            covered_epoch: attempt.covered_epoch,
+            finished_report,
+            part_writer,
+            phase_log: PhaseLog::new(id),
             memory: RebuildMemoryBudget::new(&context, view),
             queries: Vec::new(),
             queried_at: now,
@@ -152,15 +167,16 @@ impl RebuildWorker {
             Message::Worker(message) => message,
             Message::Reply { request_id, reply } => {
                 match (reply, &mut self.part_writer) {
-                    (Reply::Log(reply), _)
-                        if let Some(merge) = self
-                            .merge
-                            .as_mut()
-                            .filter(|merge| merge.is_awaiting(request_id)) =>
+                    (Reply::Log(reply), Some(writer))
+                        if let Some(index) = writer.find_part(request_id) =>
                     {
-                        merge.handle_reply(now, reply)?
+                        writer.handle_reply(now, index, reply)?
                     }
-                    (Reply::Log(reply), Some(writer)) => writer.handle_reply(now, reply)?,
+                    (Reply::Log(reply), _) if let Some(merge) = &mut self.merge => {
+                        let start_time = self.context.clock.now();
+                        merge.handle_reply(now, request_id, reply, &mut self.pacer)?;
+                        self.phase_log.busy_duration += self.context.clock.now() - start_time;
+                    }
                     (Reply::Control(result), _) => {
                         match self.replay.handle_reply(request_id, result) {
                             Some(Err(error @ ControlError::Pruned { .. })) => {
@@ -192,15 +208,8 @@ impl RebuildWorker {
             (WorkerMessage::Input(delivery), Some((_, input)), _) => {
                 input.handle_delivery(delivery)
             }
-            (
-                WorkerMessage::Merge {
-                    session,
-                    pass,
-                    message,
-                },
-                ..,
-            ) if let Some(merge) = &mut self.merge => {
-                merge.handle_message(now, from, (session, pass), message, outbox)?
+            (WorkerMessage::Merge(message), ..) if let Some(merge) = &mut self.merge => {
+                merge.handle_message(now, from, message, outbox)
             }
             (WorkerMessage::InputFailed(error), ..) => match error {
                 LogError::Lost(_) | LogError::Invalid(_) => return Err(Failure::permanent(error)),
@@ -232,12 +241,26 @@ impl RebuildWorker {
         Ok(())
     }
 
-    pub fn handle_notice(&mut self, notice: Notice) -> Result<(), Failure> {
+    pub fn handle_notice(&mut self, now: Instant, notice: Notice) -> Result<(), Failure> {
         match (notice, &mut self.computation) {
             (Notice::View(view), _) => {
                 let next_job =
                     (view.deployments.job_versions).get(self.view.get_current_job_version());
                 self.job_end_epoch = next_job.map_or(Epoch::MAX, |it| it.first_epoch);
+                let projection = view.project(self.id.generation);
+                if let Some(projection) = &projection {
+                    self.pacer.adopt_view(Arc::clone(projection));
+                }
+                match (projection, &mut self.merge) {
+                    (Some(projection), Some(merge)) => merge.adopt_view(now, projection),
+                    (Some(projection), _) if projection.workers != self.view.workers => {
+                        if self.computation.is_some() {
+                            return Err(Failure::interrupted("a host of the rebuild has failed"));
+                        }
+                        self.view = projection;
+                    }
+                    _ => {}
+                }
             }
             (Notice::PeerDisconnected(node), _) if self.overdue_hosts.contains(&node) => {
                 let message = format!("node {} cannot reach node {node}", self.context.node_id);
@@ -264,22 +287,8 @@ impl RebuildWorker {
             None => self.computation.is_none(),
         };
         (self.memory).check_usage(now, self.is_ready, is_bounded, &self.context)?;
-        if self.computation.is_none()
-            && self.merge.is_none()
-            && (self.plan.resumed_epoch).is_none_or(|epoch| self.fetch_summary(epoch, outbox))
-        {
-            match self.plan_merge() {
-                Some(plan) => {
-                    self.merge = Some(SnapshotMerge::start(
-                        &self.context,
-                        &self.view,
-                        self.id,
-                        plan,
-                        now,
-                    )?)
-                }
-                None => self.start_computation(outbox)?,
-            }
+        if self.computation.is_none() && self.merge.is_none() {
+            self.start_work(now, outbox)?;
         }
         let was_ready = self.is_ready;
         let mut deadline = self.run_epochs(now, is_report_due, outbox)?.then_some(now);
@@ -290,6 +299,12 @@ impl RebuildWorker {
                 outbox.reply(query.from, query.request_id, reply);
             }
         }
+        if let Some(merge) = &mut self.merge {
+            let start_time = self.context.clock.now();
+            deadline = merge.poll(now, &mut self.pacer, outbox)?;
+            self.phase_log.busy_duration += self.context.clock.now() - start_time;
+            self.is_ready = merge.get_check().is_some();
+        }
         if let Some(writer) = &mut self.part_writer {
             let take_payload = || match (&mut self.merge, &mut self.computation) {
                 (Some(merge), _) => Ok(merge.take_payload()),
@@ -298,12 +313,10 @@ impl RebuildWorker {
                 }
                 _ => Ok(None),
             };
-            deadline = deadline.or(writer.poll(now, self.context.node_id, take_payload, outbox)?);
+            let append_time = writer.poll(now, &mut self.pacer, take_payload, outbox)?;
+            deadline = deadline.into_iter().chain(append_time).min();
         }
-        if let Some(merge) = &mut self.merge {
-            deadline = deadline.into_iter().chain(merge.poll(now, outbox)?).min();
-            self.is_ready = merge.check_digest()?;
-        }
+        self.log_phase(now);
         let has_become_ready = self.is_ready && !was_ready;
         if has_become_ready {
             self.queried_at = now;
@@ -312,6 +325,24 @@ impl RebuildWorker {
         let report = (is_report_due || has_become_ready).then(|| self.build_report(now));
         let deadline = deadline.into_iter().chain(self.memory.get_deadline()).min();
         Ok((report, deadline))
+    }
+
+    fn log_phase(&mut self, now: Instant) {
+        let Some(merge) = self
+            .merge
+            .as_ref()
+            .filter(|_| self.finished_report.is_none())
+        else {
+            return;
+        };
+        let phase = match &self.part_writer {
+            Some(_) if merge.is_receiving() => Phase::Shuffle,
+            Some(writer) if !writer.is_finished() => Phase::Write,
+            None if !self.is_ready => Phase::Check,
+            _ => Phase::Finished,
+        };
+        let saved_bytes = (self.part_writer.as_ref()).map_or(0, |it| it.saved_parts.byte_count);
+        (self.phase_log).record_phase(now, phase, merge.count_read_bytes(), saved_bytes);
     }
 
     /// Returns the reply to a query that does not read the dataflow's state.
@@ -355,27 +386,47 @@ impl RebuildWorker {
             || self.may_fetch && self.replay.fetch_summary(epoch, count, outbox)
     }
 
+    /// Starts the merge or the dataflow, once the summary that it needs has arrived.
+    fn start_work(&mut self, now: Instant, outbox: &mut Outbox) -> Result<(), Failure> {
+        let summary_epoch = self.covered_epoch.or(self.plan.resumed_epoch);
+        if summary_epoch.is_some_and(|epoch| !self.fetch_summary(epoch, outbox)) {
+            return Ok(());
+        }
+        match self.plan_merge() {
+            Some(plan) => {
+                let (view, is_finished) = (Arc::clone(&self.view), self.finished_report.is_some());
+                let merge =
+                    SnapshotMerge::start(&self.context, view, self.id, plan, is_finished, now);
+                self.merge = Some(merge?);
+                Ok(())
+            }
+            // An earlier release has written that summary without digests.
+            None if self.covered_epoch.take().is_some() => self.start_work(now, outbox),
+            None => self.start_computation(outbox),
+        }
+    }
+
     /// Returns the merge that reaches the goal, unless that needs a dataflow.
     fn plan_merge(&self) -> Option<MergePlan> {
         let rule = self.job.get_snapshot_rule()?;
         let merging = rule.folding.get_merging()?;
+        let last_epoch = self.covered_epoch.unwrap_or(self.target_epoch);
         let expected_digest = match self.goal {
             RebuildGoal::WriteSnapshot { .. } => None,
             // An extension has no filters, and only its results show whether its window is long enough.
             RebuildGoal::VerifySnapshot(_) if rule.filters.is_some() => {
-                let point = (self.replay.find_resume_point(&self.plan))
-                    .filter(|point| point.resumed_epoch == self.target_epoch)?;
-                Some(merging.find_expected_digest(&point.stored_output)?)
+                Some(merging.find_expected_digest(self.replay.get_output(last_epoch)?)?)
             }
             _ => return None,
         };
         Some(MergePlan {
             merging,
             snapshot: self.plan.snapshot,
-            last_epoch: self.target_epoch,
+            last_epoch,
             expected_digest,
             pass_count: self.pass_count,
-            write_class: expected_digest.map_or(WriteClass::SortRun, |_| WriteClass::Overflow),
+            worker_count: self.view.workers.len(),
+            partition_count: self.view.partitions.len(),
         })
     }
 
@@ -503,6 +554,10 @@ impl RebuildWorker {
 
     fn build_report(&mut self, now: Instant) -> RebuildReport {
         let mut progress = self.describe_progress(now);
+        let check = self.merge.as_ref().and_then(SnapshotMerge::get_check);
+        if let Some(report) = (self.finished_report.clone()).or(check.map(RebuildReport::Checked)) {
+            return report;
+        }
         let Some(writer) = &self.part_writer else {
             return match self.is_ready {
                 true => RebuildReport::Ready(now - self.queried_at),
@@ -510,9 +565,12 @@ impl RebuildWorker {
             };
         };
         if let RebuildReport::Running { step_count, .. } = &mut progress {
-            *step_count += writer.count_saved_parts();
+            *step_count += u64::from(writer.saved_parts.part_count);
         }
-        let deletion_epochs = self.merge.as_ref().and_then(|merge| merge.deletion_epochs);
+        let deletion_epochs = self
+            .merge
+            .as_ref()
+            .and_then(SnapshotMerge::get_deletion_epochs);
         writer.describe_state(deletion_epochs).unwrap_or(progress)
     }
 

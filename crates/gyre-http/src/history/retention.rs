@@ -262,9 +262,10 @@ impl HistoryAccess {
                 PruneReply::SnapshotBytes(self.estimate_snapshot_bytes().await.unwrap_or(0))
             }
             PruneAction::GetStatus => PruneReply::Nodes(node.get_status().await?.nodes),
-            PruneAction::CountInput(request) => {
-                let count = self.request_page_count(request).await?;
-                PruneReply::InputBytes(count.event_bytes, count.next_cursor)
+            PruneAction::CountInput(requests) => {
+                let calls = requests.into_iter().map(|it| self.request_page_count(it));
+                let counts = futures::future::try_join_all(calls).await?.into_iter();
+                PruneReply::InputBytes(counts.map(|it| (it.event_bytes, it.next_cursor)).collect())
             }
             PruneAction::GetRebuildReport(generation) => {
                 PruneReply::Rebuild(node.get_rebuild_report(generation).await?)

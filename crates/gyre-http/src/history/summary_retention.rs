@@ -1,7 +1,7 @@
 //! Deleting the summaries of pruned epochs from which no job resumes.
 //!
-//! The metadata leader [keeps](ClusterView::retain_window_summaries) them in a cluster with a user's
-//! job, because only the job's executable has its window.
+//! The metadata leader [keeps](ClusterView::retain_window_summaries) them, because only the job's
+//! executable has its window. Without a user's job, the [`Pruner`](gyre_control::pruner::Pruner) deletes them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,8 +22,7 @@ impl HistoryAccess {
             sleep(POLL_INTERVAL).await;
             if let Ok(view) = self.get_pruner_view()
                 && view.get_first_summary_epoch() < view.get_first_stored_epoch()
-                // Until then, the first job of a restored cluster looks like the built-in one.
-                && view.settings.as_ref().is_some_and(|it| it.has_job_builds())
+                && view.iterate_stored_user_jobs().next().is_some()
                 && let Err(error) = self.request_summary_pruning(&view).await
             {
                 tracing::debug!(%error, "cannot delete the summaries of pruned epochs yet");

@@ -70,6 +70,7 @@ fn publish_rollout_snapshot(cluster: &mut Cluster, part_epoch: Epoch) {
         attempt: None,
         interruption_count: 0,
         memory_remedy: None,
+        worker_count: None,
     };
     cluster.view.rebuilds.insert(1, Arc::new(rebuild));
     cluster.publish_view();

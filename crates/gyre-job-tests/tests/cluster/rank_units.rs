@@ -81,7 +81,7 @@ fn layout_change_is_exact_after_pruned_rescales_that_restore_the_units() {
     assert_eq!(reply["values"], json!([3 << 20]));
 }
 
-/// The built-in job deletes the summaries of all pruned epochs, as release 0.2.0 did for any job.
+/// An erasure of the built-in job deletes the summaries of all pruned epochs, as release 0.2.0 did for any job.
 #[test]
 fn window_with_rescales_before_the_first_summary_is_refused() {
     let cluster = Cluster::start_program(RANK_GAINS, 1, JOB);
@@ -92,6 +92,8 @@ fn window_with_rescales_before_the_first_summary_is_refused() {
     cluster.run_client(0, "deploy --upgrade built-in --yes");
     let rescale_epoch = prune_two_rescales(&cluster);
     commit_snapshot(&cluster);
+    let path = format!("/v1/prune/erasure?before_epoch={}", rescale_epoch + 6);
+    (api.send_with_retries("POST".parse().unwrap(), &path)).expect_json();
 
     let arguments = format!(
         "deploy --upgrade {build} --yes --accept-snapshot --url {}",

@@ -233,10 +233,9 @@ impl ClusterView {
                     .filter(move |&index| placements[index].is_hosted_on(node))
                     .map(move |index| WorkerId { generation, index })
             });
-        let rebuild_workers = self.iterate_rebuild_attempts().filter_map(|(_, attempt)| {
-            let index = attempt.hosts.iter().position(|&host| host == node)?;
-            let generation = attempt.generation;
-            Some(WorkerId { generation, index })
+        let rebuild_workers = self.iterate_rebuild_attempts().flat_map(|(_, attempt)| {
+            (attempt.iterate_workers())
+                .filter_map(|(worker, host)| (host == node).then_some(worker))
         });
         workers.chain(rebuild_workers).collect()
     }

@@ -88,6 +88,8 @@ pub enum ErasureCommand {
     },
     /// Raises [`Deployments::full_checkpoint_epoch`](super::Deployments::full_checkpoint_epoch).
     RequestFullCheckpoints(Epoch),
+    /// Deletes the summaries before this pruned epoch, which only speed up the check of a snapshot.
+    PruneSummaries(Epoch),
     /// Reports that all members and the archive have erased their pruned entries.
     RecordErasure {
         /// The first epoch whose input they have kept.
@@ -167,6 +169,11 @@ impl ClusterView {
         {
             Arc::make_mut(&mut self.deployments).full_checkpoint_epoch = epoch;
         }
+        if let ErasureCommand::PruneSummaries(epoch) = *command
+            && self.are_pruned_summaries_optional()
+        {
+            self.prune_summaries(epoch, self.deployments.job_versions.len());
+        }
         if let ErasureCommand::RecordDeletions { epochs, next_epoch } = *command {
             // The earlier ones are recorded already, and may be erased by now.
             let first_epoch = self.get_first_unscanned_epoch();
@@ -182,7 +189,9 @@ impl ClusterView {
             return;
         };
         match *command {
-            ErasureCommand::RecordDeletions { .. } | ErasureCommand::RequestFullCheckpoints(_) => {}
+            ErasureCommand::RecordDeletions { .. }
+            | ErasureCommand::RequestFullCheckpoints(_)
+            | ErasureCommand::PruneSummaries(_) => {}
             ErasureCommand::StartTimer(time) => _ = erasure.timer_start.get_or_insert(time),
             ErasureCommand::StartAttempt { timer_start, time } => {
                 if erasure.timer_start == Some(timer_start) {

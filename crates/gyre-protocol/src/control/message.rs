@@ -56,8 +56,8 @@ pub enum ControlMessage {
     },
     /// The state of a worker instance on this node.
     WorkerReport(WorkerReport),
-    /// The state of this node's worker of the rebuild with this generation.
-    RebuildReport(u64, RebuildReport),
+    /// The state of this worker of a rebuild.
+    RebuildReport(crate::WorkerId, RebuildReport),
     /// The state of this node's threads and disk.
     WatchdogReport(WatchdogReport),
     /// The state of this node's checkpoint store.

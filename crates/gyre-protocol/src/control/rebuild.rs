@@ -1,8 +1,10 @@
 //! Rebuilds: deployments that compute an old epoch again, or a snapshot of the input.
 //!
 //! A rebuild has one group with one worker per host, no copies and no checkpoints. It never takes
-//! over, and it starts again in a new generation if it loses a worker.
+//! over, and it starts again in a new generation if it loses a worker. Only a merge, which writes or
+//! checks a snapshot of the built-in job, replaces that worker and continues.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{ClusterView, ControlError, Deployment, Deployments, InputSnapshot, WorkerPlacement};
-use crate::{Epoch, NodeId};
+use crate::{Epoch, NodeId, WorkerId};
 
 /// The number of epochs before the last complete one that workers always answer.
 pub const RECENT_EPOCH_COUNT: Epoch = HISTORY_EPOCHS - MAX_EPOCHS_IN_FLIGHT as Epoch;
@@ -22,6 +24,9 @@ pub const MAX_PENDING_REBUILDS: usize = 16;
 
 /// The bit that is set in the generations of rebuilds, and in no other.
 pub const REBUILD_GENERATION_FLAG: u64 = 1 << 63;
+
+/// Changes whenever the same events are divided into other parts of a snapshot.
+const PART_LAYOUT_VERSION: u8 = 1;
 
 /// What a rebuild computes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +67,9 @@ pub struct Rebuild {
     pub interruption_count: u32,
     /// What the next attempt does about the memory that an earlier one has lacked.
     pub memory_remedy: Option<MemoryRemedy>,
+    /// The workers of the interrupted attempt at a merge. Only as many write the same parts.
+    #[serde(default)]
+    pub worker_count: Option<usize>,
 }
 
 /// The state of a [`Rebuild`].
@@ -96,7 +104,7 @@ pub enum MemoryRemedy {
 pub struct RebuildAttempt {
     /// The version of the view that has started it, with [`REBUILD_GENERATION_FLAG`].
     pub generation: u64,
-    /// The node of each worker.
+    /// The node of each worker. A node can have several workers of a merge.
     pub hosts: Vec<NodeId>,
     /// The snapshot that replaces the start of the log.
     pub base: Option<InputSnapshot>,
@@ -107,6 +115,50 @@ pub struct RebuildAttempt {
     /// Whether they run only the built-in part of that version, because no node has its binary.
     #[serde(default)]
     pub is_base_only: bool,
+    /// The last epoch that `base` covers, if its parts are compared with the summary of that epoch.
+    #[serde(default)]
+    pub covered_epoch: Option<Epoch>,
+    /// Whether a merge takes its whole rate, because the cluster has no input or will soon refuse it.
+    #[serde(default)]
+    pub is_urgent: bool,
+    /// The last report of each worker of a merge that has finished, by index.
+    #[serde(default)]
+    pub finished_shares: BTreeMap<usize, RebuildReport>,
+}
+
+/// The comparison of a snapshot with a committed digest, or some workers' share of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SnapshotCheck {
+    /// The epoch of the digest.
+    pub epoch: Epoch,
+    /// The wrapping sum of the computed digests. Worker 0 subtracts the committed one.
+    pub digest_difference: u64,
+    /// The parts that were read.
+    pub part_count: u32,
+}
+
+impl SnapshotCheck {
+    /// Fails unless this check of all workers confirms `snapshot`.
+    pub fn verify_snapshot(&self, snapshot: &InputSnapshot) -> Result<(), RebuildError> {
+        match self.digest_difference {
+            0 => snapshot.verify_part_count(self.part_count),
+            _ => Err(RebuildError::SummaryDiffers(self.epoch)),
+        }
+    }
+}
+
+impl InputSnapshot {
+    /// Fails if the `part_count` that a reader has found in all partitions is too low.
+    pub fn verify_part_count(&self, part_count: u32) -> Result<(), RebuildError> {
+        if part_count >= self.part_count {
+            return Ok(());
+        }
+        Err(RebuildError::Permanent(format!(
+            "the input snapshot is incomplete: the log has {part_count} of its {} parts",
+            self.part_count
+        )))
+    }
 }
 
 /// Why a rebuild has stopped. The later variants can be effects of the earlier ones.
@@ -152,6 +204,8 @@ pub enum RebuildReport {
     Written(InputSnapshot),
     /// It has stopped.
     Failed(RebuildError),
+    /// It has hashed its share of a snapshot.
+    Checked(SnapshotCheck),
 }
 
 /// The query without an epoch by which a reader asks worker 0 of a replay for a range of epochs.
@@ -164,7 +218,7 @@ impl RebuildReport {
     /// Combines the reports of two workers.
     #[must_use]
     pub fn merge(self, other: Self) -> Self {
-        use RebuildReport::{Failed, Ready, Running, Stalled, Written};
+        use RebuildReport::{Checked, Failed, Ready, Running, Stalled, Written};
         match (self, other) {
             (Failed(left), Failed(right)) => Failed(left.min(right)),
             (report @ Failed(_), _) | (_, report @ Failed(_)) => report,
@@ -212,6 +266,17 @@ impl RebuildReport {
                 RebuildError::Interrupted("the build of a host has changed".to_owned()),
             ),
             (Written(left), Written(right)) => Written(left.merge_parts(right)),
+            (Checked(left), Checked(right)) if left.epoch == right.epoch => {
+                Checked(SnapshotCheck {
+                    digest_difference: (left.digest_difference)
+                        .wrapping_add(right.digest_difference),
+                    part_count: left.part_count + right.part_count,
+                    ..left
+                })
+            }
+            (Checked(_), _) | (_, Checked(_)) => Failed(RebuildError::Interrupted(
+                "the hosts have checked the snapshot in different ways".to_owned(),
+            )),
             (report, _) => report,
         }
     }
@@ -249,6 +314,15 @@ impl RebuildGoal {
             Self::Replica { first_epoch, .. } => self.covers(first_epoch),
             _ => self == other,
         }
+    }
+}
+
+impl RebuildAttempt {
+    /// Iterates over the workers and their hosts.
+    pub fn iterate_workers(&self) -> impl Iterator<Item = (WorkerId, NodeId)> {
+        let generation = self.generation;
+        (self.hosts.iter().enumerate())
+            .map(move |(index, &host)| (WorkerId { generation, index }, host))
     }
 }
 
@@ -336,6 +410,7 @@ impl ClusterView {
             attempt: None,
             interruption_count: 0,
             memory_remedy: None,
+            worker_count: None,
         };
         self.rebuilds.insert(self.version + 1, Arc::new(rebuild));
         Ok(())
@@ -373,6 +448,7 @@ impl ClusterView {
         // Another release may encode the same events differently.
         xxh3_64(&encode(&(
             env!("CARGO_PKG_VERSION"),
+            PART_LAYOUT_VERSION,
             rollout_number,
             builds,
             pass_count,

@@ -199,6 +199,9 @@ mod tests {
             first_epoch: 60,
             job_version: 0,
             is_base_only: false,
+            covered_epoch: None,
+            is_urgent: false,
+            finished_shares: Default::default(),
         };
         (view, attempt)
     }

@@ -316,8 +316,8 @@ pub struct NodeReport {
     /// How long the reference computation took when the node last had nothing else to do.
     pub reference_time: Option<Duration>,
     pub instances: Vec<InstanceReport>,
-    /// The workers of rebuilds, by generation.
-    pub rebuilds: BTreeMap<u64, super::RebuildReport>,
+    /// The workers of rebuilds.
+    pub rebuilds: BTreeMap<crate::WorkerId, super::RebuildReport>,
     /// The node's setting of this name.
     pub max_rebuild_bytes: u64,
     /// The workers whose threads have work but do not run.

@@ -210,16 +210,31 @@ impl ClusterView {
         }
     }
 
-    /// Keeps those summaries of the `previous` view from which a user's job may resume, until
-    /// [`Self::prune_summaries`]. Its window can start at any epoch of the input log, and needs the
-    /// summary of the epoch before.
+    /// Keeps those summaries of the `previous` view from which a user's job may resume, or with which the
+    /// next snapshot may be compared, until [`Self::prune_summaries`]. A window can start at any epoch of
+    /// the input log, and both need the summary of the epoch before.
     pub fn retain_window_summaries(&mut self, previous: &Self) {
         let is_pruned = self.get_first_stored_epoch() > previous.get_first_stored_epoch()
             || self.get_first_log_epoch() > previous.get_first_log_epoch();
-        if is_pruned && self.iterate_stored_user_jobs().next().is_some() {
+        if is_pruned {
             let epoch = self.get_first_log_epoch().saturating_sub(1);
             self.set_first_summary_epoch(epoch.max(previous.get_first_summary_epoch()));
         }
+    }
+
+    /// Returns whether the summaries of pruned epochs only speed up the check of a snapshot.
+    pub fn are_pruned_summaries_optional(&self) -> bool {
+        // Until the builds are known, the first job of a restored cluster looks like the built-in one.
+        self.iterate_stored_user_jobs().next().is_none()
+            && self.settings.as_ref().is_none_or(|it| it.has_job_builds())
+    }
+
+    /// Returns the last epoch that `snapshot` covers, if its summary is stored and is of the active binary.
+    pub fn find_covered_epoch(&self, snapshot: &InputSnapshot) -> Option<Epoch> {
+        let epoch = snapshot.next_epoch.checked_sub(1)?;
+        let binary_index = (self.deployments).get_binary_index(self.find_job_version(epoch));
+        (epoch >= self.get_first_summary_epoch() && binary_index == self.get_active_binary_index())
+            .then_some(epoch)
     }
 
     /// Iterates over the versions of a user's job that have stored epochs, are active or are being deployed.

@@ -48,44 +48,81 @@ pub enum WorkerMessage {
     /// The summary that worker 0 has offered for this epoch differs from the committed one.
     SummaryDiffers(Epoch),
     /// A message between the workers that merge a snapshot with the log.
-    Merge {
-        /// Distinguishes the sender from earlier instances at its address.
-        session: u64,
-        /// The index of the pass over the log.
-        pass: usize,
-        /// The content.
-        message: MergeMessage,
-    },
+    Merge(MergeMessage),
 }
 
 /// The content of a [`WorkerMessage::Merge`].
+///
+/// A **stream** carries one shard of one partition. The partition's payloads are numbered in the order of
+/// the log, and its totals have the index after the last.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum MergeMessage {
-    /// It is repeated until it is acknowledged.
-    Section {
-        /// The number of earlier sections from the sender to the receiver.
-        sequence: u64,
-        /// The content.
-        section: MergeSection,
+    /// Opens a stream or acknowledges its sections. It is repeated until the stream ends.
+    Request(MergeRequest),
+    /// Acknowledges the end of a stream.
+    Close {
+        /// The stream's partition.
+        partition: usize,
     },
-    /// Answers a section once it is merged, and a repetition at once.
-    Acknowledgement {
-        /// The `session` of the sections.
-        sender_session: u64,
-        /// The number of them that are merged.
-        merged_count: u64,
+    /// Continues a stream.
+    Section(MergeSection),
+    /// Answers a repeated request.
+    Heartbeat {
+        /// The stream's partition.
+        partition: usize,
     },
+}
+
+/// The state of a stream at its receiver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MergeRequest {
+    /// The partition.
+    pub partition: usize,
+    /// The shard, or `None` for only the totals.
+    pub shard: Option<usize>,
+    /// The first index that has not arrived.
+    pub received_count: u64,
+    /// The first index that the receiver has not passed to its merger.
+    pub merged_count: u64,
 }
 
 /// Input that one worker of a [merge](gyre_dataflow::InputMerging) has read for the keys of another.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct MergeSection {
-    /// Each payload with its position.
-    pub payloads: VecDeque<(u64, Bytes)>,
-    /// The earliest position in the sender's later sections, or `None` if they have no payload.
-    pub frontier: Option<u64>,
-    /// The digest of the sender's keys, in its last section for worker 0.
-    pub digest: Option<u64>,
+    /// That of the [`MergeRequest`].
+    pub partition: usize,
+    /// That of the [`MergeRequest`].
+    pub shard: Option<usize>,
+    /// The indexes that it covers.
+    pub indexes: std::ops::Range<u64>,
+    /// Those of them that have events of the shard.
+    pub payloads: VecDeque<MergePayload>,
+    /// No later payload has an earlier position.
+    pub frontier: u64,
+    /// Set in the last section.
+    pub totals: Option<PartitionTotals>,
+}
+
+/// One shard's events in one batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MergePayload {
+    /// The index in the stream.
+    pub index: u64,
+    /// The position of the batch.
+    pub position: u64,
+    /// The events, in the job's encoding.
+    pub bytes: Bytes,
+}
+
+/// What a merge has read in one partition.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct PartitionTotals {
+    /// The parts of the snapshot.
+    pub part_count: u32,
+    /// Their digest if they are only hashed, and otherwise 0.
+    pub digest: u64,
+    /// The deletions among the events.
+    pub deletion_epochs: Option<crate::control::DeletionEpochs>,
 }
 
 /// The job's answer to a [`WorkerMessage::Query`].

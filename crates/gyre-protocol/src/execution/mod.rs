@@ -3,6 +3,6 @@
 mod message;
 
 pub use message::{
-    DigestPage, ExchangeMessage, Fragment, Fragments, MergeMessage, MergeSection, RoundPosition,
-    SentHop, WorkerMessage, WorkerReply,
+    DigestPage, ExchangeMessage, Fragment, Fragments, MergeMessage, MergePayload, MergeRequest,
+    MergeSection, PartitionTotals, RoundPosition, SentHop, WorkerMessage, WorkerReply,
 };

@@ -83,14 +83,18 @@ async fn execute_action(
         PruneAction::GetRebuildReport(generation) => {
             request_control(ControlRequest::GetRebuildReport(generation)).await
         }
-        PruneAction::CountInput(request) => {
-            match handle.request_log(machine, LogRequest::Read(request)).await {
-                Ok(LogResponse::Page(page)) => Ok(PruneReply::InputBytes(
-                    count_event_bytes(&page.batches),
-                    page.next_cursor,
-                )),
+        PruneAction::CountInput(requests) => {
+            let count_page = async |request| match handle
+                .request_log(machine, LogRequest::Read(request))
+                .await
+            {
+                Ok(LogResponse::Page(page)) => {
+                    Ok((count_event_bytes(&page.batches), page.next_cursor))
+                }
                 reply => Err(PruneError::Transient(format!("a read got {reply:?}"))),
-            }
+            };
+            let pages = futures::future::try_join_all(requests.into_iter().map(count_page));
+            Ok(PruneReply::InputBytes(pages.await?))
         }
         PruneAction::Administer(command) => {
             administer_through(handle, machine, command).await?;
@@ -118,6 +122,16 @@ async fn prune_complete_epochs(handle: &WorldHandle) -> Option<()> {
         .await
         .ok()?;
     access_pruner(handle, Pruner::discard_failed_attempt)
+}
+
+/// Deletes the summaries of all pruned epochs, so that the check of the next snapshot needs a merge.
+#[cfg(test)]
+async fn prune_summaries(handle: &WorldHandle) {
+    let command = AdminCommand::PruneSummaries {
+        before_epoch: get_view(handle).oldest_epoch,
+        last_job_version: 0,
+    };
+    administer(handle, command).await.unwrap();
 }
 
 /// Runs the pruners, and prunes every few seconds, so that faults hit every stage of a snapshot.
@@ -176,5 +190,7 @@ async fn wait_for_idle_pruner(
 
 #[cfg(test)]
 mod erasure_tests;
+#[cfg(test)]
+mod merge_tests;
 #[cfg(test)]
 mod tests;

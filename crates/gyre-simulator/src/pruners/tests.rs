@@ -19,7 +19,7 @@ fn run_script(
     run_adjusted_script(seed, |_| {}, script);
 }
 
-fn run_adjusted_script(
+pub(super) fn run_adjusted_script(
     seed: u64,
     adjust_scenario: impl FnOnce(&mut Scenario),
     script: impl AsyncFnOnce(&WorldHandle) -> Result<(), Violation> + 'static,
@@ -33,6 +33,16 @@ pub(super) fn run_script_with_archive(
     archive: Option<Archive>,
     script: impl AsyncFnOnce(&WorldHandle) -> Result<(), Violation> + 'static,
 ) {
+    let report = report_script(seed, adjust_scenario, archive, script);
+    assert!(report.violation.is_none(), "seed {seed}: {report}");
+}
+
+pub(super) fn report_script(
+    seed: u64,
+    adjust_scenario: impl FnOnce(&mut Scenario),
+    archive: Option<Archive>,
+    script: impl AsyncFnOnce(&WorldHandle) -> Result<(), Violation> + 'static,
+) -> crate::Report {
     let mut scenario = Scenario {
         profile: Profile::Overlapping,
         has_resource_limits: true,
@@ -40,7 +50,7 @@ pub(super) fn run_script_with_archive(
     };
     scenario.job.trending.window_epochs = 4;
     adjust_scenario(&mut scenario);
-    let report = run_world(&scenario, async move |handle| {
+    run_world(&scenario, async move |handle| {
         if let Some(archive) = archive {
             handle.world().archive = Some(archive.into());
         }
@@ -55,8 +65,7 @@ pub(super) fn run_script_with_archive(
         };
         let script = run_alongside(run_pruners(&handle), script);
         run_alongside(writers::run_producer(&handle, "first"), script).await
-    });
-    assert!(report.violation.is_none(), "seed {seed}: {report}");
+    })
 }
 
 #[test]
@@ -93,7 +102,7 @@ fn next_pruner_commits_the_snapshot_of_one_that_fails_in_any_stage() {
 }
 
 /// Waits until a host of the rebuild that writes or verifies a snapshot has spilled a run, and returns it.
-async fn wait_for_spill(
+pub(super) async fn wait_for_spill(
     handle: &WorldHandle,
     is_verification: bool,
 ) -> (usize, std::path::PathBuf) {
@@ -129,6 +138,9 @@ fn snapshots_survive_faults_while_runs_are_on_disk() {
             // The second snapshot reads the first.
             for is_verification in [seed % 2 == 0, seed % 2 == 1] {
                 prune_complete_epochs(handle).await.unwrap();
+                if is_verification {
+                    prune_summaries(handle).await;
+                }
                 let (machine, path) = wait_for_spill(handle, is_verification).await;
                 match seed / 2 {
                     0 => handle.world().machines[machine].disk.corrupt_file(&path, 9),
@@ -165,15 +177,19 @@ fn snapshot_without_its_parts_differs_from_the_committed_digests() {
             id: snapshot.id ^ 1 << 63,
             ..snapshot
         });
-        let expected_error = RebuildError::SummaryDiffers(get_view(handle).oldest_epoch);
-        let rebuild = run_rebuild(handle, goal).await.unwrap();
-        assert_eq!(rebuild.stage, RebuildStage::Failed(expected_error));
+        // Without the summary of the snapshot's last epoch, the check merges the later input.
+        for epoch in [snapshot.next_epoch - 1, get_view(handle).oldest_epoch] {
+            let rebuild = run_rebuild(handle, goal).await.unwrap();
+            let expected_error = RebuildError::SummaryDiffers(epoch);
+            assert_eq!(rebuild.stage, RebuildStage::Failed(expected_error));
+            prune_summaries(handle).await;
+        }
         Ok(())
     });
 }
 
 /// Waits until a rebuild in the view satisfies `is_expected`.
-async fn wait_for_rebuild(handle: &WorldHandle, is_expected: impl Fn(&Rebuild) -> bool) {
+pub(super) async fn wait_for_rebuild(handle: &WorldHandle, is_expected: impl Fn(&Rebuild) -> bool) {
     let deadline = handle.now() + Duration::from_secs(120);
     while !get_view(handle)
         .rebuilds
@@ -246,7 +262,7 @@ fn snapshot_is_merged_in_passes_while_disks_and_memory_are_full() {
     for has_restart in [false, true] {
         let shrink_buffers = |scenario: &mut Scenario| {
             scenario.settings.max_resident_batch_bytes = 128;
-            scenario.settings.rebuild_bytes_per_second = 20_000;
+            scenario.settings.rebuild_bytes_per_second = 5000;
         };
         run_adjusted_script(0, shrink_buffers, async move |handle| {
             let min_free_bytes = handle.world().scenario.settings.min_free_disk_bytes;

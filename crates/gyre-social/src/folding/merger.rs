@@ -3,7 +3,7 @@
 use std::io;
 
 use gyre_dataflow::{BlockStore, InputMerger, MergeStep};
-use gyre_model::{AccountId, GraphEvent, MAX_SORTED_BATCH_EVENTS, ViewCatalog};
+use gyre_model::{AccountId, GraphEvent, ViewCatalog};
 use hashbrown::HashMap;
 
 use super::open_batch;
@@ -12,8 +12,9 @@ use super::run::{Change, Order, Run, RunMerge, encode_keys};
 /// The number of runs of similar length that are merged into one.
 const MAX_FAN_IN: usize = 512;
 
-/// The keys that one step merges.
-const STEP_KEYS: usize = 1 << 15;
+/// The keys of one payload, and the most that one step merges. A payload of about 230 kB delays the
+/// live job's packets and commits only briefly.
+pub(super) const PAYLOAD_KEYS: usize = 1 << 15;
 
 /// The full buffers that precede the first compaction.
 const MIN_COMPACTED_BUFFERS: usize = 4;
@@ -148,7 +149,7 @@ impl InputMerger for GraphMerger {
             MergeOutput::Run { frontier, .. } => *frontier,
             MergeOutput::Snapshot => u64::MAX,
         };
-        for _ in 0..STEP_KEYS.min(MAX_SORTED_BATCH_EVENTS - self.buffer.len()) {
+        for _ in 0..PAYLOAD_KEYS - self.buffer.len() {
             match merge.take_change(store)? {
                 Some(change) if change.is_deleted(&self.deletions) => {}
                 Some(change) if change.position >= frontier => self.buffer.push(change),
@@ -167,7 +168,7 @@ impl InputMerger for GraphMerger {
                 let payload = self.catalog.take().map(|catalog| catalog.encode_payload());
                 return Ok(payload.map_or(MergeStep::Finished, MergeStep::Payload));
             }
-            _ if !is_finished && self.buffer.len() < MAX_SORTED_BATCH_EVENTS => return Ok(step),
+            _ if !is_finished && self.buffer.len() < PAYLOAD_KEYS => return Ok(step),
             _ => step = MergeStep::Payload(encode_keys(&self.buffer)),
         }
         self.buffer.clear();

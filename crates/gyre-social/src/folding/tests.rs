@@ -184,7 +184,7 @@ fn more_runs_than_the_fan_in_give_full_payloads() {
         run_merger(&mut merger, Some(0), &mut store);
     }
     edges.sort_unstable();
-    let chunks = edges.chunks(gyre_model::MAX_SORTED_BATCH_EVENTS);
+    let chunks = edges.chunks(merger::PAYLOAD_KEYS);
     let expected_payloads = Vec::from_iter(chunks.map(|edges| encode_sorted_batch(edges, &[])));
     assert!(run_merger(&mut merger, None, &mut store) == expected_payloads);
 }

@@ -4,6 +4,7 @@ use gyre_protocol::control::{BlockReason, BlockedOn, ClusterView};
 use gyre_protocol::{Instant, NodeId};
 
 use crate::controller::blocked_on::describe_block;
+use crate::controller::draft::Draft;
 use crate::controller::{Controller, LeaderState};
 
 /// The space that summaries leave for views.
@@ -17,6 +18,21 @@ const RESERVED_SUMMARY_COUNT: u64 = 16;
 const PRESUMED_FREE_BYTES: u64 = 16 << 20;
 
 impl Controller {
+    /// Deletes the summaries of all pruned epochs if a metadata replica has a full disk. The check of the
+    /// next snapshot may then need a merge.
+    pub(in crate::controller) fn release_summaries(&self, draft: &mut Draft) {
+        let (view, first_epoch) = (&draft.view, draft.view.get_first_stored_epoch());
+        let is_disk_full =
+            |&node: &NodeId| draft.get_report(node).is_some_and(|it| it.is_disk_full);
+        if view.get_first_summary_epoch() < first_epoch
+            && (self.metadata_space_wait.is_some()
+                || view.metadata_replicas.iter().any(is_disk_full))
+            && view.are_pruned_summaries_optional()
+        {
+            draft.view.set_first_summary_epoch(first_epoch);
+        }
+    }
+
     /// Returns whether a quorum has space for a summary of `summary_bytes` after `uncommitted_count`
     /// others, and records the result for the status.
     pub fn admit_summary(

@@ -2,6 +2,7 @@
 
 pub(super) mod catch_up;
 pub(super) mod checkpoints;
+mod merge_shares;
 pub(super) mod rebuilds;
 pub(super) mod rollouts;
 pub(super) mod summary_pause;

@@ -8,8 +8,9 @@ use gyre_protocol::control::{
     AbortCause, ClusterView, MemoryRemedy, REBUILD_GENERATION_FLAG, Rebuild, RebuildAttempt,
     RebuildError, RebuildGoal, RebuildReport, RebuildStage,
 };
-use gyre_protocol::{Epoch, Instant};
+use gyre_protocol::{Epoch, Instant, NodeId, WorkerId};
 
+use super::merge_shares::MergeShares;
 use crate::controller::Controller;
 use crate::controller::draft::Draft;
 use crate::controller::health::HealthTracker;
@@ -54,6 +55,7 @@ pub(crate) struct RebuildPlanner {
     next_start_time: Option<Instant>,
     /// When the latest rebuild of each pin has failed, if it has.
     pin_failure_times: BTreeMap<Epoch, Instant>,
+    merge_shares: MergeShares,
 }
 
 impl RebuildPlanner {
@@ -68,6 +70,7 @@ impl RebuildPlanner {
             self.stages
                 .entry(number)
                 .or_insert((rebuild.stage.clone(), now));
+            let rebuild = &self.merge_shares.update_attempt(draft, number, rebuild);
             let report = rebuild.attempt.as_ref().and_then(|attempt| {
                 (find_misplaced_host(draft, rebuild, attempt).map(RebuildReport::Failed)).or_else(
                     || merge_reports(draft.observations, now, &draft.view, rebuild, attempt),
@@ -181,10 +184,25 @@ impl RebuildPlanner {
         let has_evictable = (draft.view.rebuilds.values())
             .any(|it| it.stage == RebuildStage::Ready && !is_pinned(&draft.view, it));
         let mut rebuild = Rebuild::clone(&draft.view.rebuilds[&number]);
+        let report = match (report, rebuild.goal) {
+            (RebuildReport::Checked(check), RebuildGoal::VerifySnapshot(snapshot)) => {
+                (check.verify_snapshot(&snapshot)).map_or_else(RebuildReport::Failed, |()| {
+                    RebuildReport::Ready(Duration::ZERO)
+                })
+            }
+            (report, _) => report,
+        };
         rebuild.stage = match (report, rebuild.goal) {
-            (RebuildReport::Running { .. } | RebuildReport::Stalled(_), _) => return,
+            (
+                RebuildReport::Running { .. }
+                | RebuildReport::Stalled(_)
+                | RebuildReport::Checked(_),
+                _,
+            ) => return,
             (RebuildReport::Written(snapshot), _)
             | (RebuildReport::Ready(_), RebuildGoal::VerifySnapshot(snapshot)) => {
+                let (goal, duration) = (rebuild.goal, self.get_stage_time(number, now));
+                tracing::info!(?goal, ?duration, "all workers of a snapshot have finished");
                 RebuildStage::Finished(snapshot)
             }
             (RebuildReport::Ready(_), goal) => {
@@ -207,6 +225,10 @@ impl RebuildPlanner {
                     (is_merge(&draft.view, goal) && pass_count < MAX_PASS_COUNT)
                         .then_some(MemoryRemedy::MergeInPasses(PASS_COUNT_FACTOR * pass_count))
                 };
+                rebuild.worker_count = (rebuild.attempt.as_ref())
+                    .filter(|_| matches!(error, RebuildError::Interrupted(_)))
+                    .filter(|_| is_merge(&draft.view, goal))
+                    .map(|attempt| attempt.hosts.len());
                 if prepare_retry(&mut rebuild, &error, remedy) {
                     tracing::info!(?goal, %error, "a rebuild starts again");
                     RebuildStage::Queued
@@ -287,6 +309,12 @@ impl RebuildPlanner {
             RebuildGoal::VerifySnapshot(snapshot) => Some(snapshot),
             _ => view.input_snapshot,
         };
+        let covered_epoch = match rebuild.goal {
+            RebuildGoal::VerifySnapshot(snapshot) if is_merge(view, rebuild.goal) => {
+                view.find_covered_epoch(&snapshot)
+            }
+            _ => None,
+        };
         let generation = (view.version + 1) | REBUILD_GENERATION_FLAG;
         let start_error = match rebuild.goal {
             // Another pruner's snapshot has been committed while this rebuild was queued.
@@ -324,6 +352,9 @@ impl RebuildPlanner {
                     first_epoch,
                     job_version,
                     is_base_only: draft.view.is_rebuilt_base_only(job_version),
+                    covered_epoch,
+                    is_urgent: false,
+                    finished_shares: BTreeMap::new(),
                 });
             }
         }
@@ -356,6 +387,26 @@ fn find_misplaced_host(
     .then(|| RebuildError::Interrupted(format!("node {host} has become a compute node")))
 }
 
+/// Returns why `host` cannot continue a rebuild, if it cannot.
+pub(super) fn find_host_error(
+    observations: &Observations,
+    now: Instant,
+    view: &ClusterView,
+    host: NodeId,
+) -> Option<RebuildError> {
+    let description = match view.is_live(host) {
+        false => "is down",
+        true if view.is_up(host) => return None,
+        true => observations
+            .get_report(now, host)?
+            .disk_fault?
+            .get_description(),
+    };
+    Some(RebuildError::Interrupted(format!(
+        "node {host} {description}"
+    )))
+}
+
 /// Returns the state of all workers of `attempt`, or `None` while a host has yet to report.
 fn merge_reports(
     observations: &Observations,
@@ -364,33 +415,24 @@ fn merge_reports(
     rebuild: &Rebuild,
     attempt: &RebuildAttempt,
 ) -> Option<RebuildReport> {
-    if let Some(host) = attempt.hosts.iter().find(|&&host| !view.is_live(host)) {
-        let error = RebuildError::Interrupted(format!("node {host} is down"));
+    let find_error = |&host| find_host_error(observations, now, view, host);
+    if let Some(error) = attempt.hosts.iter().find_map(find_error) {
         return Some(RebuildReport::Failed(error));
     }
-    for &host in attempt.hosts.iter().filter(|&&host| !view.is_up(host)) {
-        if let Some(fault) = observations
-            .get_report(now, host)
-            .and_then(|it| it.disk_fault)
-        {
-            let error =
-                RebuildError::Interrupted(format!("node {host} {}", fault.get_description()));
-            return Some(RebuildReport::Failed(error));
+    let get_report = |(worker, host): (WorkerId, NodeId)| {
+        let report = observations.get_report(now, host);
+        let worker_report = report.and_then(|report| report.rebuilds.get(&worker));
+        match (worker_report, attempt.finished_shares.get(&worker.index)) {
+            // A finished worker still reads for the others, which can fail.
+            (Some(report @ RebuildReport::Failed(_)), _)
+            | (_, Some(report))
+            | (Some(report), _) => Some(report.clone()),
+            _ => (report.is_some() || rebuild.stage == RebuildStage::Running)
+                .then(RebuildReport::default),
         }
-    }
-    let get_report = |&host| match observations.get_report(now, host) {
-        Some(report) => Some(
-            report
-                .rebuilds
-                .get(&attempt.generation)
-                .cloned()
-                .unwrap_or_default(),
-        ),
-        None => (rebuild.stage == RebuildStage::Running).then(RebuildReport::default),
     };
     let reports: Vec<_> = attempt
-        .hosts
-        .iter()
+        .iterate_workers()
         .map(get_report)
         .collect::<Option<_>>()?;
     reports.into_iter().reduce(RebuildReport::merge)

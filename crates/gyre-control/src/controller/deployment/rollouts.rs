@@ -399,8 +399,11 @@ fn list_incarnations(draft: &Draft) -> Vec<Option<u64>> {
 fn count_rebuild_steps(draft: &Draft) -> Option<u64> {
     let count_steps = |generation: u64| -> u64 {
         (draft.observations.list_reports(draft.state.now))
-            .map(|report| match report.rebuilds.get(&generation) {
-                Some(&RebuildReport::Running { step_count, .. }) => step_count,
+            .flat_map(|report| &report.rebuilds)
+            .map(|(worker, report)| match *report {
+                RebuildReport::Running { step_count, .. } if worker.generation == generation => {
+                    step_count
+                }
                 _ => 0,
             })
             .sum()

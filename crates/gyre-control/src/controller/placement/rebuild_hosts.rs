@@ -4,18 +4,21 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gyre_protocol::control::{ClusterView, MemoryUsage, Rebuild, RebuildGoal};
+use gyre_protocol::control::{ClusterView, MemoryUsage, PartitionPlacement, Rebuild, RebuildGoal};
 use gyre_protocol::{Instant, NodeId};
 
 use crate::controller::draft::Draft;
 use crate::controller::health::HealthTracker;
 
-/// A node that has returned from a failure within this time may fail again. A rebuild starts over
-/// if it loses any host, so one node that keeps failing would let none finish.
+/// A node that has returned from a failure within this time may fail again. A rebuild repeats
+/// the work of a lost host or all of it, so one node that keeps failing would let none finish.
 const RECENT_FAILURE_WINDOW: Duration = Duration::from_secs(3600);
 
 /// The budget beyond which all hosts are equal for a merge.
 const MERGE_BUDGET_BYTES: u64 = 32 << 20;
+
+/// Each worker of a merge has a thread, and several megabytes of buffers.
+const MAX_WORKERS_PER_HOST: usize = 4;
 
 /// Returns whether a rebuild for `goal` with `job_version` may use only storage nodes.
 ///
@@ -73,13 +76,40 @@ pub(crate) fn place_workers(
         }
         omit_recent_failures(&mut candidates, health, draft.state.now);
     }
-    let mut hosts = choose_hosts(candidates, avoids_critical);
-    if ignores_memory && let Some(exponent) = hosts.len().checked_ilog2() {
-        // Only as many hosts reuse the parts of an interrupted attempt, so a failure should rarely
-        // change their number.
-        hosts.drain(..hosts.len() - (1 << exponent));
+    let leaders = ignores_memory
+        .then(|| place_on_leaders(view, &choose_hosts(candidates.clone(), false)))
+        .flatten();
+    let mut hosts = leaders.unwrap_or_else(|| choose_hosts(candidates, avoids_critical));
+    if let Some(worker_count) = rebuild.worker_count {
+        hosts = hosts.into_iter().cycle().take(worker_count).collect();
     }
     Some(hosts)
+}
+
+/// Returns a host among `nodes` for each partition: its leader if possible, and otherwise a replica.
+/// Neither the partition's pages nor its parts then cross a link on their way to or from the leader, and
+/// the next merge finds each shard's parts at its own host.
+///
+/// Returns `None` if that saves nothing or overloads a host.
+fn place_on_leaders(view: &ClusterView, nodes: &[NodeId]) -> Option<Vec<NodeId>> {
+    let mut worker_counts = BTreeMap::from_iter(nodes.iter().map(|&node| (node, 0)));
+    let choose_host = |placement: &PartitionPlacement| {
+        let host = *(placement.replicas.iter())
+            .filter(|node| {
+                worker_counts
+                    .get(node)
+                    .is_some_and(|&it| it < MAX_WORKERS_PER_HOST)
+            })
+            .min_by_key(|&&node| (node != placement.preferred_leader, worker_counts[&node]))?;
+        *worker_counts.get_mut(&host)? += 1;
+        Some(host)
+    };
+    let hosts: Vec<_> = view
+        .partitions
+        .iter()
+        .map(choose_host)
+        .collect::<Option<_>>()?;
+    hosts.iter().any(|&host| host != hosts[0]).then_some(hosts)
 }
 
 /// Returns the `candidates` with the build that has the most capacity.

@@ -660,7 +660,9 @@ impl Model {
                 .hosted_workers(node)
                 .map(|worker| self.describe_instance(node, worker))
                 .collect(),
-            rebuilds: self.rebuild_reports.clone(),
+            rebuilds: (self.view.list_worker_services(node).into_iter())
+                .filter_map(|id| Some((id, self.rebuild_reports.get(&id.generation)?.clone())))
+                .collect(),
             max_rebuild_bytes: 0,
             stuck_workers: (self.stuck_threads.iter())
                 .filter_map(|&(host, worker)| (host == node).then_some(worker))

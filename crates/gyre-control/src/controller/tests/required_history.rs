@@ -57,6 +57,7 @@ fn deployment_never_reuses_the_snapshot_of_an_earlier_rollout() {
         attempt: None,
         interruption_count: 0,
         memory_remedy: None,
+        worker_count: None,
     };
     model.view.rebuilds.insert(1, Arc::new(rebuild));
     (model.administer(create_command(RequiredHistory::None))).unwrap();

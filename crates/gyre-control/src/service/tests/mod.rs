@@ -121,12 +121,13 @@ fn history_is_readable_from_any_node_after_power_loss_and_pruning() {
         );
     }
 
-    cluster
-        .call(
-            node,
-            ControlRequest::Administer(AdminCommand::PruneBefore(500)),
-        )
-        .unwrap();
+    let prune_summaries = AdminCommand::PruneSummaries {
+        before_epoch: 500,
+        last_job_version: 0,
+    };
+    for command in [AdminCommand::PruneBefore(500), prune_summaries] {
+        (cluster.call(node, ControlRequest::Administer(command))).unwrap();
+    }
     let get_summary = |epoch| ControlRequest::GetSummaries {
         from: epoch,
         to: epoch,

@@ -1,211 +1,138 @@
-//! Reads one worker's partitions a page at a time, so that no epoch has to fit in memory.
+//! Reads one partition a page at a time, so that no epoch has to fit in memory.
 
-use std::ops::Range;
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use gyre_protocol::Epoch;
 use gyre_protocol::control::InputSnapshot;
 use gyre_protocol::input::{
-    BatchKind, LogError, LogMessage, LogReply, LogRequest, LogResponse, OffsetVerifier,
-    ReadRequest, SnapshotPartDecoder,
+    BatchKind, LogError, LogReply, LogRequest, LogResponse, OffsetVerifier, ReadRequest,
+    SnapshotPartDecoder,
 };
-use gyre_protocol::{Address, Epoch, Instant, Outbox, RateLimiter, RequestId, ServiceContext};
 
 use crate::rebuild::Failure;
 
 /// The consecutive failed reads that end the attempt. A leader change causes fewer.
 const MAX_FAILED_READS: u32 = 3;
 
-/// The unread pages of a range of one partition.
+/// The unread pages of a range of epochs.
 struct Scan {
     request: ReadRequest,
     offsets: OffsetVerifier,
-    /// Set if the range holds the parts of a snapshot, whose position is 0.
+    /// Set if the range holds the parts of a snapshot.
     part_decoder: Option<SnapshotPartDecoder>,
-    /// No unread batch has an earlier position.
-    position: u64,
 }
 
-/// Keeps one read outstanding, for the scan with the earliest position.
-pub(super) struct LogReader {
-    log: Address,
-    partition_count: usize,
-    /// The start of each scan, and the snapshot whose parts it selects.
-    first_requests: Vec<(ReadRequest, Option<InputSnapshot>)>,
-    scans: Vec<Scan>,
-    request_id: RequestId,
-    /// The index of the scan with the outstanding read.
-    active_index: Option<usize>,
+/// Yields the parts of a snapshot and then the later events. Every reader of a partition yields the same
+/// sequence.
+pub(super) struct PartitionReader {
+    scans: VecDeque<Scan>,
     failed_read_count: u32,
-    limiter: RateLimiter,
-    pub byte_count: u64,
-    pub last_epoch: Option<Epoch>,
 }
 
-impl LogReader {
-    /// Creates a reader of `snapshot` and the later events through `last_epoch`, as far as they are in `partitions`.
+/// The result of one read.
+#[derive(Default)]
+pub(super) struct Page {
+    /// Each payload with its epoch, which is `None` for a part of the snapshot.
+    pub payloads: Vec<(Option<Epoch>, Bytes)>,
+    /// The bytes that were read, including those of skipped batches.
+    pub byte_count: usize,
+}
+
+impl PartitionReader {
+    /// Creates a reader of `snapshot` and of the events in `event_epochs`, as far as they are in `partition`.
     pub fn new(
-        context: &ServiceContext,
-        partitions: Range<usize>,
+        partition: usize,
         snapshot: Option<InputSnapshot>,
-        last_epoch: Epoch,
+        event_epochs: RangeInclusive<Epoch>,
     ) -> Self {
-        let event_epochs = snapshot.map_or(0, |snapshot| snapshot.next_epoch)..=last_epoch;
         let part_range = snapshot.map(|snapshot| (snapshot.get_part_epochs(), Some(snapshot)));
-        let ranges = part_range.into_iter().chain([(event_epochs, None)]);
-        let requests = ranges.flat_map(|(epochs, snapshot)| {
-            partitions.clone().map(move |partition| {
-                let request = ReadRequest {
-                    partition,
-                    from_epoch: *epochs.start(),
-                    to_epoch: *epochs.end(),
-                    cursor: None,
-                };
-                (request, snapshot)
-            })
-        });
-        let mut reader = Self {
-            log: Address::log(context.node_id),
-            partition_count: context.cluster.partition_count(),
-            first_requests: requests.collect(),
-            scans: Vec::new(),
-            // The ids of the `PartWriter` count up from the seed.
-            request_id: RequestId(context.random_seed ^ 1 << 63),
-            active_index: None,
-            failed_read_count: 0,
-            limiter: RateLimiter::new(context.settings.rebuild_bytes_per_second),
-            byte_count: 0,
-            last_epoch: None,
-        };
-        reader.rewind();
-        reader
-    }
-
-    /// Starts a pass. The previous one must have ended.
-    pub fn rewind(&mut self) {
-        let create_scan = |(request, snapshot): &(ReadRequest, Option<InputSnapshot>)| Scan {
-            request: *request,
-            offsets: OffsetVerifier::new(request.from_epoch),
+        let event_range = (!event_epochs.is_empty()).then_some((event_epochs, None));
+        let scans = (part_range.into_iter().chain(event_range)).map(|(epochs, snapshot)| Scan {
+            request: ReadRequest {
+                partition,
+                from_epoch: *epochs.start(),
+                to_epoch: *epochs.end(),
+                cursor: None,
+            },
+            offsets: OffsetVerifier::new(*epochs.start()),
             part_decoder: snapshot.as_ref().map(SnapshotPartDecoder::new),
-            position: 0,
-        };
-        self.scans = self.first_requests.iter().map(create_scan).collect();
-    }
-
-    /// Returns the earliest position of an unread batch, or `None` after the last page.
-    pub fn get_frontier(&self) -> Option<u64> {
-        self.scans.iter().map(|scan| scan.position).min()
-    }
-
-    /// Returns the epoch of the batch at `position`, unless that is a part of the snapshot.
-    pub fn get_epoch(&self, position: u64) -> Option<Epoch> {
-        Some(position.checked_sub(1)? / self.partition_count as u64)
-    }
-
-    pub fn is_awaiting(&self, request_id: RequestId) -> bool {
-        self.active_index.is_some() && request_id == self.request_id
-    }
-
-    /// Requests the next page, or returns when the rate limit allows that.
-    pub fn start_read(&mut self, now: Instant, outbox: &mut Outbox) -> Option<Instant> {
-        let (index, scan) = (self.scans.iter().enumerate())
-            .min_by_key(|(_, scan)| scan.position)
-            .filter(|_| self.active_index.is_none())?;
-        if let Some(deadline) = self.limiter.get_deadline(now) {
-            return Some(deadline);
+        });
+        Self {
+            scans: scans.collect(),
+            failed_read_count: 0,
         }
-        self.active_index = Some(index);
-        self.request_id.0 = self.request_id.0.wrapping_add(1);
-        let uncounted_parts = (scan.part_decoder.as_ref()).and_then(|it| it.get_uncounted_parts());
-        let message = LogMessage::Request {
-            request_id: self.request_id,
-            request: match uncounted_parts {
+    }
+
+    /// Returns the next request to the log, or `None` after the last page.
+    pub fn get_request(&self) -> Option<LogRequest> {
+        let scan = self.scans.front()?;
+        let decoder = scan.part_decoder.as_ref();
+        Some(
+            match decoder.and_then(SnapshotPartDecoder::get_uncounted_parts) {
                 Some(selection) => LogRequest::CountParts {
                     partition: scan.request.partition,
                     selection,
                 },
                 None => LogRequest::Read(scan.request),
             },
-        };
-        outbox.send(self.log, message);
-        None
+        )
     }
 
-    /// Returns the position and the payload of each batch in the `reply` to the outstanding read.
-    pub fn handle_reply(
-        &mut self,
-        now: Instant,
-        reply: LogReply,
-    ) -> Result<Vec<(u64, Bytes)>, Failure> {
-        let index = self.active_index.take().expect("a read is outstanding");
-        self.failed_read_count = if reply.is_ok() {
-            0
-        } else {
-            self.failed_read_count + 1
+    /// Consumes the `reply` to [`Self::get_request`].
+    pub fn handle_reply(&mut self, reply: LogReply) -> Result<Page, Failure> {
+        let scan = self.scans.front_mut().expect("a read is outstanding");
+        self.failed_read_count = match reply {
+            Ok(_) => 0,
+            Err(_) => self.failed_read_count + 1,
         };
+        let mut result = Page::default();
         let page = match reply {
             Ok(LogResponse::Page(page)) => page,
             Ok(LogResponse::PartCount(part_count))
-                if let Some(decoder) = &mut self.scans[index].part_decoder =>
+                if let Some(decoder) = &mut scan.part_decoder =>
             {
                 decoder.set_expected_count(part_count);
-                return Ok(Vec::new());
+                return Ok(result);
             }
             Ok(response) => unreachable!("a read was answered with {response:?}"),
             Err(error @ (LogError::Lost(_) | LogError::Invalid(_))) => {
                 return Err(Failure::permanent(error));
             }
-            Err(_) if self.failed_read_count < MAX_FAILED_READS => return Ok(Vec::new()),
+            Err(_) if self.failed_read_count < MAX_FAILED_READS => return Ok(result),
             Err(error) => return Err(Failure::interrupted(error)),
         };
-        let (scan, mut payloads) = (&mut self.scans[index], Vec::new());
         for batch in page.batches {
             (scan.offsets.verify_batch(&batch)).map_err(Failure::permanent)?;
-            self.limiter.charge_bytes(now, batch.payload.len());
-            self.byte_count += batch.payload.len() as u64;
-            let payload = match &mut scan.part_decoder {
-                Some(decoder) => decoder.decode_part(&batch).map_err(Failure::permanent)?,
-                None => {
-                    let partition = scan.request.partition as u64;
-                    scan.position = 1 + batch.epoch * self.partition_count as u64 + partition;
-                    self.last_epoch = self.last_epoch.max(Some(batch.epoch));
-                    (batch.kind != BatchKind::SnapshotPart).then_some(batch.payload)
-                }
-            };
-            payloads.extend(payload.map(|payload| (scan.position, payload)));
+            result.byte_count += batch.payload.len();
+            result.payloads.extend(match &mut scan.part_decoder {
+                Some(decoder) => (decoder.decode_part(&batch).map_err(Failure::permanent)?)
+                    .map(|payload| (None, payload)),
+                None => (batch.kind != BatchKind::SnapshotPart)
+                    .then_some((Some(batch.epoch), batch.payload)),
+            });
         }
         scan.request.cursor = page.next_cursor;
-        if page.next_cursor.is_none()
-            && let Some(decoder) = self.scans.remove(index).part_decoder
+        if let Some(scan) = self.scans.pop_front_if(|_| page.next_cursor.is_none())
+            && let Some(decoder) = scan.part_decoder
         {
             decoder.verify_completeness().map_err(Failure::permanent)?;
         }
-        Ok(payloads)
+        Ok(result)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use gyre_fs::SimulatedFileSystem;
-    use gyre_protocol::NodeId;
     use gyre_protocol::input::{ReadPage, SavedBatch, encode_snapshot_part};
-    use gyre_protocol::testing::{build_cluster, create_context};
 
     use super::*;
 
     /// Returns whether a reader of `snapshot` and the later input accepts `responses`.
     fn is_accepted(snapshot: Option<InputSnapshot>, responses: Vec<LogResponse>) -> bool {
-        let (cluster, disk) = (
-            Arc::new(build_cluster(1, 0, 1)),
-            SimulatedFileSystem::new(0),
-        );
-        let context = create_context(NodeId(0), &cluster, &Arc::default(), &disk);
-        let mut reader = LogReader::new(&context, 0..1, snapshot, 9);
-        responses.into_iter().all(|response| {
-            reader.start_read(Instant::ZERO, &mut Outbox::default());
-            reader.handle_reply(Instant::ZERO, Ok(response)).is_ok()
-        })
+        let mut reader = PartitionReader::new(0, snapshot, 0..=9);
+        (responses.into_iter()).all(|response| reader.handle_reply(Ok(response)).is_ok())
     }
 
     fn create_last_page(kind: BatchKind, offset: u64) -> LogResponse {

@@ -114,7 +114,7 @@ fn build_failure_report(
 ) -> ControlMessage {
     if id.is_rebuild() {
         let report = RebuildReport::Failed(RebuildError::InsufficientMemory(message));
-        return ControlMessage::RebuildReport(id.generation, report);
+        return ControlMessage::RebuildReport(id, report);
     }
     ControlMessage::WorkerReport(WorkerReport {
         worker: id.index,
