@@ -82,6 +82,7 @@ pub struct Context {
     pub(crate) notifications: SmallVec<[Iteration; 1]>,
     pub(crate) is_in_bounded_loop: bool,
     pub(crate) resumes: bool,
+    pub(crate) skips_exchange: bool,
     pub(crate) has_idle_work: bool,
     pub(crate) explanation: Option<String>,
     pub(crate) refusal_reason: Option<String>,
@@ -96,6 +97,7 @@ impl Context {
             notifications: SmallVec::new(),
             is_in_bounded_loop: false,
             resumes: false,
+            skips_exchange: false,
             has_idle_work: false,
             explanation: None,
             refusal_reason: None,
@@ -157,6 +159,14 @@ impl Context {
     /// next round. This bounds the memory of a large output; input may stay untaken until then.
     pub fn resume_next_round(&mut self) {
         self.resumes = true;
+    }
+
+    /// Lets the next iteration of this operator of a [`BoundedLoop`](crate::BoundedLoop) run in the same round.
+    ///
+    /// The caller must know that no worker sends it a record through an exchange. A record that arrives
+    /// nevertheless fails the job. The call has an effect only in the last run of an iteration.
+    pub fn skip_exchange(&mut self) {
+        self.skips_exchange = true;
     }
 
     /// Asks for calls of [`Operator::do_idle_work`] until one returns `false`.

@@ -37,6 +37,8 @@ struct Pending {
     has_input: bool,
     /// The operator asked to resume in the next round.
     is_deferred: bool,
+    /// The operator has [declared](crate::Context::skip_exchange) that no exchange brings it input here.
+    has_no_remote_input: bool,
     /// The frontier is known to reach the pointstamp in this round. It only saves repeating the check.
     is_reached_remotely: Cell<bool>,
 }
@@ -217,6 +219,7 @@ impl EpochState {
                 // A link batch tells its receiver whether the epoch is checkpointed.
                 Schedule::LinkSender(_) if !self.is_checkpoint_known => continue,
                 Schedule::Serial => self.is_next_in_series(&pointstamp, vertex, paths),
+                _ if pending.has_no_remote_input => !self.is_reached_locally(&pointstamp, paths),
                 _ => {
                     let is_reached = &pending.is_reached_remotely;
                     is_reached.update(|it| it || self.is_reached_remotely(&pointstamp, paths));
@@ -273,6 +276,19 @@ impl EpochState {
             );
         }
         self.phase = Phase::Selecting;
+    }
+
+    /// Lets the repetition that follows `finished` run without waiting for the frontier.
+    pub(super) fn exclude_remote_input(&mut self, finished: Pointstamp, vertices: &[Vertex]) {
+        let repetition = vertices[finished.location].repetition;
+        if let Some(iteration) = repetition.and_then(|it| it.get_next_iteration(finished.iteration))
+            && let Some(pending) = self.pending.get_mut(&Pointstamp {
+                iteration,
+                ..finished
+            })
+        {
+            pending.has_no_remote_input = true;
+        }
     }
 
     /// Starts the next round, or finishes the epoch if no work is left or can still arrive.

@@ -109,6 +109,9 @@ impl Worker {
     fn finish_run(&mut self, index: usize, task: Task, context: Context) {
         let (state, location) = (&mut self.epochs[index], task.pointstamp.location);
         state.finish_task(task, context.resumes, &self.vertices);
+        if context.skips_exchange && task.is_complete && !context.resumes {
+            state.exclude_remote_input(task.pointstamp, &self.vertices);
+        }
         for &(_, pointstamp) in self.triggers.iter().filter(|it| it.0 == location) {
             state.add_pending(pointstamp, false);
         }

@@ -18,7 +18,7 @@ use crate::usage::ThreadUsage;
 use crate::{Arguments, input};
 
 /// The rounds of an epoch that changes the graph, with the default settings.
-const ROUNDS_PER_EPOCH: usize = 35;
+const ROUNDS_PER_EPOCH: usize = 34;
 
 /// What one worker receives before a hop.
 #[derive(Default)]

@@ -253,6 +253,13 @@ impl Graph {
         self.undo_seed_changes(seeds, epoch, 0..u32::MAX)
     }
 
+    /// Returns the length of [`Self::seeds`].
+    pub fn count_seeds(&self, epoch: Epoch) -> usize {
+        (self.history.iterate_after(epoch).rev()).fold(self.seeds.len(), |count, changes| {
+            count + changes.removed_seeds.len() - changes.added_seeds.len()
+        })
+    }
+
     /// Returns some of [`Self::seeds`] from `start_index` on, and the `start_index` of the next page.
     pub fn list_seed_page(&self, epoch: Epoch, start_index: u32) -> (BTreeSet<u32>, Option<u32>) {
         let removals = (self.history.iterate_after(epoch)).map(|it| it.removed_seeds.len());

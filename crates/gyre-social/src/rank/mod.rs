@@ -19,6 +19,7 @@ mod delta;
 mod differences;
 mod early_changes;
 mod edit;
+mod first_messages;
 mod history;
 mod mass_block;
 mod masses;
@@ -122,10 +123,15 @@ pub fn build(
         .link_to(&region, Route::nested(move |_| rank_worker));
     let edited = edit::build(&graph.graph, &deltas);
     let spare_columns = spare_columns::build(&deltas, &edited.0, rank_loop.iterations().count());
+    let first_messages = (region.is_on_base_group() && settings.iterations > 0).then(|| {
+        first_messages::build(graph, &plans, &activity, settings)
+            .link_to(&region, Route::nested(move |_| rank_worker))
+    });
     let reports = propagate::build(
         &region,
         &rank_loop,
         edited,
+        first_messages,
         spare_columns,
         placement,
         settings,

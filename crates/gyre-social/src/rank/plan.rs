@@ -58,6 +58,10 @@ pub(super) struct RankPlan {
 }
 
 impl RankPlan {
+    pub fn has_shadow(&self) -> bool {
+        self.iterate_sets().any(|set| set.is_shadow)
+    }
+
     pub fn iterate_sets(&self) -> impl Iterator<Item = &MassSet> + Clone {
         std::iter::once(&self.live).chain(&self.shadow)
     }

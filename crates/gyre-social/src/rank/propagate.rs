@@ -40,6 +40,7 @@ pub(super) fn build(
     region: &Scope,
     rank_loop: &BoundedLoop,
     (graph, seed_masses): (SharedRankGraph, Stream<SeedMass>),
+    first_messages: Option<Stream<MessageBatch>>,
     spare_columns: SpareColumns,
     placement: Placement,
     settings: RankSettings,
@@ -72,6 +73,8 @@ pub(super) fn build(
         worker: region.worker_index(),
         seed_masses: builder.new_input(&rank_loop.enter(&seed_masses)),
         batches: builder.new_input(&received_batches),
+        first_messages: first_messages.map(|stream| builder.new_input(&rank_loop.enter(&stream))),
+        local_batches: BTreeMap::new(),
         batch_output,
         report_output,
         stages: (rank_loop.iterations().zip(next_iterations).enumerate())
@@ -154,6 +157,10 @@ struct Propagate {
     worker: usize,
     seed_masses: Input<SeedMass>,
     batches: Input<MessageBatch>,
+    /// The input of iteration 1, if it is [computed locally](super::first_messages). It arrives at iteration 0.
+    first_messages: Option<Input<MessageBatch>>,
+    /// The records of `first_messages`, until iteration 1 takes them.
+    local_batches: BTreeMap<Epoch, MessageBatch>,
     batch_output: Output<MessageBatch>,
     report_output: Output<MassReport>,
     /// The iterations of this worker's group.
@@ -180,7 +187,16 @@ impl Propagate {
         for (slot, (index, mass)) in self.seed_masses.take(context) {
             inputs[usize::from(slot)].seed_masses.insert(index, mass);
         }
-        let batches = self.batches.take(context);
+        let mut batches = self.batches.take(context);
+        if context.iteration().counter() > 0 {
+            batches.extend(self.local_batches.remove(&context.epoch()));
+        } else if let Some(batch) = self
+            .first_messages
+            .as_ref()
+            .and_then(|it| it.take(context).pop())
+        {
+            self.local_batches.insert(context.epoch(), batch);
+        }
         for (slot, input) in (0..).zip(&mut *inputs) {
             let batches = batches.iter().filter(|batch| batch.slot == slot);
             input
@@ -305,6 +321,10 @@ impl Operator for Propagate {
             self.run_iteration(context);
         }
         let parts = &mut get_stage(&mut self.stages, context).unsent_parts;
+        if context.is_complete() && self.local_batches.contains_key(&context.epoch()) {
+            parts.clear();
+            context.skip_exchange();
+        }
         self.batch_output
             .send_all(parts.pop_front().unwrap_or_default());
         if !parts.is_empty() {

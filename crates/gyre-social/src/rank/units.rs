@@ -140,8 +140,7 @@ pub(super) fn build(
             };
             (state.totals, state.seed_scale) = (totals, seed_scale);
             let plan = state.planner.plan_epoch(epoch, units, &activity);
-            let is_live_only = plan.iterate_sets().all(|set| !set.is_shadow);
-            results.borrow_mut().record_plan(epoch, is_live_only);
+            results.borrow_mut().record_plan(epoch, !plan.has_shadow());
             plan
         },
     )

@@ -66,9 +66,15 @@ fn round_count_follows_what_an_epoch_changes() {
     let busy_epoch = fixture.push_epoch(&[follow(5, 1)]);
     let redundant_epoch = fixture.push_epoch(&[follow(5, 1)]);
     let idle_epoch = fixture.push_epoch(&[]);
+    let seed_edge_epoch = fixture.push_epoch(&[unfollow(1, 2), follow(1, 4), follow(1, 5)]);
+    let seed_epoch = fixture.push_epoch(&[add_seed(4), follow(1, 2)]);
     fixture.complete_and_assert_summaries();
     let count_rounds = |epoch| fixture.cluster.count_rounds(epoch);
-    assert_eq!(count_rounds(busy_epoch), 34);
+    // Iteration 0 needs an exchange only in the epoch that changes the seeds.
+    assert_eq!(
+        [busy_epoch, seed_edge_epoch, seed_epoch].map(count_rounds),
+        [33, 33, 34]
+    );
     assert!(
         count_rounds(redundant_epoch) <= 8,
         "{}",
