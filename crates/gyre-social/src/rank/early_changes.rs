@@ -34,6 +34,15 @@ pub(super) struct EarlyChanges {
 }
 
 impl EarlyChanges {
+    /// Takes the memory of `spare_changes`, unless it has its own.
+    pub fn reuse_memory(&mut self, spare_changes: &mut Vec<Change>) {
+        if self.changes.capacity() == 0 {
+            self.changes = std::mem::take(spare_changes);
+            self.changes.shrink_to(2 * self.changes.len());
+            self.changes.clear();
+        }
+    }
+
     /// Does one step for `pending`, and returns whether there was any. It applies nothing until the
     /// first five sixths of `iteration_count` are reported, which hold about 95% of the messages.
     pub fn advance(
@@ -51,10 +60,6 @@ impl EarlyChanges {
         let has_enough_reports = pending.get_reported_iteration() >= Some(iteration_count * 5 / 6);
         let is_applying = self.end_index > 0 || (has_enough_reports && unsummed_list.is_none());
         if is_applying && self.end_index < graph.index_count() {
-            if self.end_index == 0 {
-                // A message takes about two bytes.
-                self.changes.reserve(pending.byte_count / 2);
-            }
             self.apply_sums(self.end_index + STEP_INDEX_COUNT, sums, finished, graph);
         } else if let Some(list) = unsummed_list {
             sums.add_lists(std::slice::from_ref(list));

@@ -19,6 +19,8 @@ pub(super) struct RankHistory {
     epochs: BTreeMap<Epoch, PackedChanges>,
     /// It follows all of `epochs`.
     newest: Option<UnpackedEpoch>,
+    /// The first part of the last packed epoch, for reuse. A new one would cause page faults.
+    pub spare_changes: Vec<Change>,
     /// The epochs that the checkpoint holds, in ascending order.
     saved_epochs: VecDeque<Epoch>,
 }
@@ -50,10 +52,13 @@ impl RankHistory {
     pub fn insert_sum(&mut self, epoch: Epoch, encoder: ChangeEncoder, parts: [Vec<Change>; 2]) {
         self.finish_packing();
         let is_packed = parts.iter().all(Vec::is_empty);
-        let parts = parts.map(Vec::into_iter);
         self.newest = Some(UnpackedEpoch {
             epoch,
-            packer: RefCell::new(Box::new(Packer { encoder, parts })),
+            packer: RefCell::new(Box::new(Packer {
+                encoder,
+                parts,
+                counts: [0; 2],
+            })),
             packed: OnceCell::new(),
         });
         if is_packed {
@@ -75,6 +80,7 @@ impl RankHistory {
     fn finish_packing(&mut self) {
         if let Some(newest) = self.newest.take() {
             newest.get_packed();
+            [self.spare_changes, _] = newest.packer.into_inner().parts;
             let changes = newest.packed.into_inner().filter(|it| !it.list.is_empty());
             self.epochs.extend(changes.map(|it| (newest.epoch, it)));
         }
@@ -136,20 +142,26 @@ impl UnpackedEpoch {
 #[derive(Debug)]
 struct Packer {
     encoder: ChangeEncoder,
-    parts: [std::vec::IntoIter<Change>; 2],
+    parts: [Vec<Change>; 2],
+    /// The number of packed changes of each part.
+    counts: [usize; 2],
 }
 
 impl Packer {
     /// Packs up to [`PACKING_STEP_LENGTH`] changes, and returns whether there were any.
     fn pack_changes(&mut self) -> bool {
-        let [first, second] = &mut self.parts;
+        let [mut first, mut second] = [0, 1].map(|it| &self.parts[it][self.counts[it]..]);
         let length = PACKING_STEP_LENGTH.min(first.len() + second.len());
         // The second list is much shorter, so the branch is predictable.
-        let take_least = |_| match (first.as_slice(), second.as_slice()) {
-            ([left, ..], [right, ..]) if right.index < left.index => second.next(),
-            _ => first.next().or_else(|| second.next()),
+        let take_least = |_| match (first, second) {
+            ([left, ..], [right, ..]) if right.index < left.index => second.split_off_first(),
+            _ => first.split_off_first().or_else(|| second.split_off_first()),
         };
-        self.encoder.extend((0..length).map_while(take_least));
+        (self.encoder).extend((0..length).map_while(take_least).copied());
+        self.counts = [
+            self.parts[0].len() - first.len(),
+            self.parts[1].len() - second.len(),
+        ];
         length > 0
     }
 }

@@ -326,6 +326,7 @@ impl RankResults {
     pub(super) fn do_idle_work(&mut self, graph: &Graph) -> bool {
         self.history.advance_packing()
             || self.pending_epochs.values().next().is_some_and(|pending| {
+                self.early.reuse_memory(&mut self.history.spare_changes);
                 let (sums, finished) = (&mut self.sums, &mut self.finished);
                 (self.early).advance(pending, self.iteration_count, sums, finished, graph)
             })
