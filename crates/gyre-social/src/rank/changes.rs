@@ -104,7 +104,15 @@ impl Default for ChangeEncoder {
 impl ChangeEncoder {
     /// Adds `changes`, whose indexes must not descend from the previous ones.
     pub fn extend(&mut self, changes: impl IntoIterator<Item = Change>) {
-        self.extend_from_slice(&Vec::from_iter(changes));
+        let (mut buffer, mut length) = ([Change::default(); CHUNK_LENGTH], 0);
+        for change in changes {
+            buffer[length] = change;
+            length += 1;
+            if length == CHUNK_LENGTH {
+                self.extend_from_slice(&buffer[..std::mem::take(&mut length)]);
+            }
+        }
+        self.extend_from_slice(&buffer[..length]);
     }
 
     /// Like [`Self::extend`], without a copy.

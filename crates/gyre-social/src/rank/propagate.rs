@@ -11,7 +11,7 @@ use gyre_dataflow::{
 use gyre_model::RankSettings;
 
 use super::change_sums::ChangeSums;
-use super::changes::{Change, ChangeEncoder, ListDecoder};
+use super::changes::{Change, ChangeEncoder};
 use super::column::Columns;
 use super::delta::SeedMass;
 use super::edit::{EdgeStore, SharedRankGraph};
@@ -22,10 +22,10 @@ use super::part_writer::Part;
 use super::placement::Placement;
 use super::plan::{MassSet, Slot};
 use super::replica::ReplicaSources;
-use super::share::{Damping, ShareBatch};
+use super::share::Damping;
 use super::sources::{EpochEdits, GraphSources, Sources};
 use super::spare_columns::SpareColumns;
-use super::step::Step;
+use super::step::{Step, StepBuffers};
 
 /// A group of its own reports its mass changes once in this many of its iterations, because each
 /// report costs a packet per base worker.
@@ -84,8 +84,7 @@ pub(super) fn build(
         unsent_reports: BTreeMap::new(),
         spare_columns,
         spare_sums: Vec::new(),
-        decoder: Box::default(),
-        batch: Box::default(),
+        buffers: Box::default(),
         writer: MessageWriter::new(placement, region.part_bytes().div_ceil(2)),
     };
     builder.build(operator);
@@ -172,8 +171,7 @@ struct Propagate {
     spare_columns: SpareColumns,
     /// The working memory of finished large iterations, until an epoch retires.
     spare_sums: Vec<ChangeSums>,
-    decoder: Box<ListDecoder>,
-    batch: Box<ShareBatch>,
+    buffers: Box<StepBuffers>,
     writer: MessageWriter,
 }
 
@@ -260,7 +258,7 @@ impl Propagate {
                 false => 0,
             }),
             masses: stage.masses.get_or_create(set.slot),
-            batch: &mut self.batch,
+            buffers: &mut self.buffers,
             writer: &mut self.writer,
         };
         // An array that grows in small steps would start with small pages.
@@ -289,7 +287,7 @@ impl Propagate {
             list = encoder.take_list();
             self.spare_sums.push(sums);
         } else {
-            step.receive_list(&list, &mut self.decoder);
+            step.receive_list(&list);
         }
         step.prepare_slack(match edits {
             Some(_) => list.len() / BYTES_PER_PREPARED_ACCOUNT,
@@ -355,6 +353,7 @@ impl Operator for Propagate {
 
     fn retire_epoch(&mut self, _: Epoch) {
         self.spare_sums.clear();
+        self.buffers.release_memory();
         self.writer.release_memory();
     }
 }

@@ -8,7 +8,28 @@ use super::message_writer::MessageWriter;
 use super::narrow_array::READ_LENGTH;
 use super::share::{Damping, ShareBatch};
 use super::sources::{EpochEdits, Sources};
-use crate::state::sort_by_radix;
+use crate::state::sort_with_buffer;
+
+const RETAINED_MESSAGE_COUNT: usize = 1 << 13;
+
+/// The working memory that all steps of a worker share.
+#[derive(Default)]
+pub(super) struct StepBuffers {
+    batch: ShareBatch,
+    decoder: ListDecoder,
+    /// The messages that exceed the slack, and the buffer for their sort.
+    exceeding: [Vec<Change>; 2],
+}
+
+impl StepBuffers {
+    /// Frees the memory that only large iterations need.
+    pub fn release_memory(&mut self) {
+        for buffer in &mut self.exceeding {
+            buffer.clear();
+            buffer.shrink_to(RETAINED_MESSAGE_COUNT);
+        }
+    }
+}
 
 /// The state that one iteration of one epoch reads and writes.
 ///
@@ -19,7 +40,7 @@ pub(super) struct Step<'a, S> {
     /// 0 at the last iteration, which passes nothing on.
     pub damping: Damping,
     pub masses: &'a mut MassColumn,
-    pub batch: &'a mut ShareBatch,
+    pub buffers: &'a mut StepBuffers,
     pub writer: &'a mut MessageWriter,
 }
 
@@ -30,7 +51,7 @@ impl<S: Sources> Step<'_, S> {
     /// the account's current list needs the same difference.
     #[inline(never)]
     pub fn apply_edits(&mut self, edits: &EpochEdits) {
-        let batch = &mut *self.batch;
+        let batch = &mut self.buffers.batch;
         for (group, later_edits) in split_groups(&edits.sources) {
             (later_edits.iter()).for_each(|edit| self.masses.values.prefetch(edit.index));
             for (position, edit) in (0..READ_LENGTH).zip(group) {
@@ -58,14 +79,17 @@ impl<S: Sources> Step<'_, S> {
     }
 
     /// Adds the messages of `list` to the masses, at a cost proportional to their number.
-    pub fn receive_list(&mut self, list: &[u8], decoder: &mut ListDecoder) {
-        let mut exceeding = Vec::new();
+    pub fn receive_list(&mut self, list: &[u8]) {
+        let mut exceeding = std::mem::take(&mut self.buffers.exceeding[0]);
+        exceeding.clear();
         let add_messages =
             |messages: Changes| self.masses.add_within_slack(messages, &mut exceeding);
-        decoder
+        (self.buffers.decoder)
             .decode_lists(&[list], add_messages)
             .expect(VALID_LIST);
-        sort_by_radix(&mut exceeding, |message| message.index);
+        sort_with_buffer(&mut exceeding, &mut self.buffers.exceeding[1], |message| {
+            message.index
+        });
         exceeding.dedup_by(|message, sum| {
             let is_repeated = message.index == sum.index;
             if is_repeated {
@@ -74,6 +98,7 @@ impl<S: Sources> Step<'_, S> {
             is_repeated
         });
         self.apply_sums(&exceeding);
+        self.buffers.exceeding[0] = exceeding;
     }
 
     /// Adds `sums`, each of which must be the last change of its mass in this step.
@@ -88,8 +113,8 @@ impl<S: Sources> Step<'_, S> {
             for (position, &sum) in (0..READ_LENGTH).zip(group) {
                 self.masses.values.add(sum);
                 self.masses
-                    .set_slack(sum.index, self.batch.get_slack(position));
-                (self.writer).push_share(sum.index, self.batch.get_difference(position));
+                    .set_slack(sum.index, self.buffers.batch.get_slack(position));
+                (self.writer).push_share(sum.index, self.buffers.batch.get_difference(position));
             }
         }
     }
@@ -97,7 +122,7 @@ impl<S: Sources> Step<'_, S> {
     /// Fills the batch with the effects of up to [`READ_LENGTH`] `changes`, which it does not apply.
     #[inline(always)]
     fn evaluate_changes(&mut self, changes: impl ExactSizeIterator<Item = Change> + Clone) {
-        let (batch, length) = (&mut *self.batch, changes.len());
+        let (batch, length) = (&mut self.buffers.batch, changes.len());
         (self.masses.values).read_values(
             changes.clone().map(|change| change.index),
             &mut batch.masses[0],
@@ -126,7 +151,8 @@ impl<S: Sources> Step<'_, S> {
                 difference: 0,
             }));
             for (position, index) in (0..READ_LENGTH).zip(indexes) {
-                self.masses.set_slack(index, self.batch.get_slack(position));
+                self.masses
+                    .set_slack(index, self.buffers.batch.get_slack(position));
             }
         }
         self.masses.prepared_count = end;
