@@ -34,7 +34,7 @@ struct Window {
 
 impl Window {
     /// Moves the nonzero `sums` of the groups in `flag_bits` here, and returns their number.
-    #[inline]
+    #[inline(always)]
     fn take_sums(&mut self, sums: &mut [i16], mut flag_bits: u64) -> usize {
         prefer_avx512!(take_sums(
             sums,
@@ -47,17 +47,26 @@ impl Window {
             let start = flag_bits.trailing_zeros() as usize * GROUP_LENGTH;
             flag_bits &= flag_bits - 1;
             prefetch_later_group(sums, start);
-            let (group, mut zero_flags) = (&mut sums[start..][..GROUP_LENGTH], [0; GROUP_LENGTH]);
-            for (flag, &sum) in zero_flags.iter_mut().zip(&*group) {
+            let mut zero_flags = [0; GROUP_LENGTH];
+            for (flag, &sum) in zero_flags.iter_mut().zip(&sums[start..][..GROUP_LENGTH]) {
                 *flag = u8::from(sum == 0).wrapping_neg();
             }
             let mut bits = !pack_high_bits(&zero_flags);
-            while bits != 0 {
-                let offset = bits.trailing_zeros() as usize;
-                self.offsets[length] = (start + offset) as u16;
-                self.values[length] = std::mem::take(&mut group[offset]);
-                (bits, length) = (bits & (bits - 1), length + 1);
+            let offsets = &mut self.offsets[length..][..GROUP_LENGTH];
+            length += bits.count_ones() as usize;
+            // Storing four offsets at a time spares most groups an unpredictable branch.
+            for offsets in offsets.as_chunks_mut::<4>().0 {
+                for offset in offsets {
+                    *offset = start as u16 + bits.trailing_zeros() as u16;
+                    bits &= bits.wrapping_sub(1);
+                }
+                if bits == 0 {
+                    break;
+                }
             }
+        }
+        for (value, &offset) in self.values.iter_mut().zip(&self.offsets[..length]) {
+            *value = std::mem::take(&mut sums[usize::from(offset)]);
         }
         length
     }
@@ -171,7 +180,10 @@ impl ChangeSums {
                 continue;
             }
             let first_index = start * GROUP_LENGTH;
-            let length = window.take_sums(&mut self.sums[first_index..], flag_bits);
+            let length = run_optimized(
+                #[inline(always)]
+                || window.take_sums(&mut self.sums[first_index..], flag_bits),
+            );
             let pairs = window.offsets[..length].iter().zip(&window.values);
             self.slice.extend(pairs.map(|(&offset, &value)| Change {
                 index: first_index as u32 + u32::from(offset),
