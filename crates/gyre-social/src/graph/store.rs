@@ -318,11 +318,6 @@ impl Graph {
         self.lists[direction as usize].prefetch_list(index);
     }
 
-    /// Prefetches the first neighbors of each of `indexes`, which should be a few hundred.
-    pub fn prefetch_lists(&self, direction: Direction, indexes: impl Iterator<Item = u32> + Clone) {
-        self.lists[direction as usize].prefetch_lists(indexes);
-    }
-
     /// Returns the epoch in `epoch + 1..=newest_epoch` that has `tag`, if any.
     #[inline]
     fn find_tagged_epoch(&self, tag: u16, epoch: Epoch) -> Option<Epoch> {

@@ -7,9 +7,7 @@ use super::placement::Placement;
 use super::plan::Slot;
 use super::sources::Sources;
 use crate::graph::Vertex;
-
-/// The number of shares whose lists are prefetched together.
-const PREFETCHED_SHARE_COUNT: usize = 512;
+use crate::state::{Lookahead, PREFETCH_DISTANCE};
 
 /// The number of messages that can be sorted within the second-level cache.
 const CACHED_MESSAGE_COUNT: usize = 1 << 15;
@@ -26,8 +24,6 @@ const MAX_DENSE_HANDLE_COUNT: usize = 1 << 29;
 pub(super) struct MessageWriter {
     /// By the rank index of their source.
     changed_shares: Vec<Change>,
-    /// The number of the next shares whose lists have been prefetched.
-    prefetched_count: usize,
     messages: Messages,
     /// By handle.
     sums: ChangeSums,
@@ -41,7 +37,6 @@ impl MessageWriter {
     pub fn new(placement: Placement, max_part_length: usize) -> Self {
         Self {
             changed_shares: Vec::new(),
-            prefetched_count: 0,
             messages: Messages::default(),
             sums: ChangeSums::default(),
             has_sums: false,
@@ -138,17 +133,13 @@ impl MessageWriter {
         shares: &mut &[Change],
         message_count: usize,
     ) {
-        while self.messages.len() < message_count && !shares.is_empty() {
-            if self.prefetched_count == 0 {
-                self.prefetched_count = shares.len().min(PREFETCHED_SHARE_COUNT);
-                sources.prefetch_targets(
-                    shares[..self.prefetched_count]
-                        .iter()
-                        .map(|share| share.index),
-                );
-            }
-            let share = shares[0];
-            (*shares, self.prefetched_count) = (&shares[1..], self.prefetched_count - 1);
+        let mut source_lookahead = Lookahead::with_distance(*shares, 3 * PREFETCH_DISTANCE);
+        let mut target_lookahead = Lookahead::new(*shares);
+        while self.messages.len() < message_count
+            && let Some(share) = shares.split_off_first()
+        {
+            source_lookahead.advance(|later| sources.prefetch_degree(later.index));
+            target_lookahead.advance(|later| sources.prefetch_targets(later.index));
             sources.append_targets(share.index, &mut self.messages.targets);
             self.messages.fill_differences(share.difference);
         }

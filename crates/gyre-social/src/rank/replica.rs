@@ -246,8 +246,8 @@ impl Sources for ReplicaSources<'_> {
         self.replica.prefetch_source(index);
     }
 
-    fn prefetch_targets(&self, indexes: impl Iterator<Item = u32> + Clone) {
-        (indexes.clone()).for_each(|index| prefetch(&self.replica.accounts, index as usize));
-        self.replica.lists.prefetch_lists(indexes);
+    #[inline]
+    fn prefetch_targets(&self, index: u32) {
+        self.replica.lists.prefetch_list(index);
     }
 }

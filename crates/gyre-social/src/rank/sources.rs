@@ -19,8 +19,13 @@ pub(super) trait Sources {
 
     fn prefetch_source(&self, index: u32);
 
-    /// Prefetches what [`Self::append_targets`] reads for each of `indexes`.
-    fn prefetch_targets(&self, indexes: impl Iterator<Item = u32> + Clone);
+    /// Like [`Self::prefetch_source`], without the id.
+    fn prefetch_degree(&self, index: u32) {
+        self.prefetch_source(index);
+    }
+
+    /// Reads what [`Self::prefetch_degree`] prefetches.
+    fn prefetch_targets(&self, index: u32);
 }
 
 /// The [`Sources`] of a base worker, which are those of its graph store.
@@ -55,8 +60,14 @@ impl Sources for GraphSources<'_> {
         self.graph.prefetch_account_id(index);
     }
 
-    fn prefetch_targets(&self, indexes: impl Iterator<Item = u32> + Clone) {
-        self.graph.prefetch_lists(Direction::Out, indexes);
+    #[inline]
+    fn prefetch_degree(&self, index: u32) {
+        self.graph.prefetch_degree(Direction::Out, index);
+    }
+
+    #[inline]
+    fn prefetch_targets(&self, index: u32) {
+        self.graph.prefetch_neighbors(Direction::Out, index);
     }
 }
 

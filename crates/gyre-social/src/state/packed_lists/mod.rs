@@ -12,7 +12,6 @@ mod edit;
 mod tests;
 
 use gyre_dataflow::DecodeError;
-use smallvec::SmallVec;
 
 use self::arena::{Arena, Chunk};
 pub use self::edit::{Assignment, ListEdit};
@@ -26,7 +25,7 @@ const MAX_CHUNK_LENGTH: usize = 128;
 const INITIAL_CHUNK_LENGTH: usize = 112;
 
 /// How many chunks ahead a read of a long list prefetches.
-const CHUNK_PREFETCH_DISTANCE: usize = 12;
+const CHUNK_PREFETCH_DISTANCE: usize = 6;
 
 const TAG_BITS: u32 = 12;
 const SATURATED_LENGTH: usize = (u32::MAX >> TAG_BITS) as usize;
@@ -163,44 +162,16 @@ impl PackedLists {
     #[inline]
     pub fn prefetch_list(&self, index: u32) {
         let header = self.get_header(index);
-        match header.get_length() > MAX_CHUNK_LENGTH {
-            true => prefetch(&self.long_lists[header.location as usize].chunks, 0),
-            false => self.prefetch_short_list(header),
-        }
-    }
-
-    #[inline(always)]
-    fn prefetch_short_list(&self, header: Header) {
         let length = header.get_length();
+        if length > MAX_CHUNK_LENGTH {
+            return prefetch(&self.long_lists[header.location as usize].chunks, 0);
+        }
         // A mispredicted branch on the other forms would keep the page walks of a burst from overlapping.
         self.arena.prefetch_chunk(Chunk {
             base: Vertex(0),
             offset: std::hint::select_unpredictable(length > 1, header.location, 0),
             length: length as u16,
         });
-    }
-
-    /// Prefetches the headers of `indexes`, and then their lists, of which a long one only in part.
-    ///
-    /// A long list is four dependent misses away. Each pass overlaps those of one level.
-    pub fn prefetch_lists(&self, indexes: impl Iterator<Item = u32> + Clone) {
-        indexes
-            .clone()
-            .for_each(|index| self.prefetch_header(index));
-        let mut long_lists = SmallVec::<[&LongList; 32]>::new();
-        for header in indexes.map(|index| self.get_header(index)) {
-            if header.get_length() > MAX_CHUNK_LENGTH {
-                prefetch(&self.long_lists, header.location as usize);
-                long_lists.push(&self.long_lists[header.location as usize]);
-            } else {
-                self.prefetch_short_list(header);
-            }
-        }
-        long_lists.iter().for_each(|list| prefetch(&list.chunks, 0));
-        for list in long_lists {
-            (list.chunks.iter().take(CHUNK_PREFETCH_DISTANCE))
-                .for_each(|&chunk| self.arena.prefetch_chunk(chunk));
-        }
     }
 
     /// Passes the elements of the list at `index` to `visit`, in ascending order.
