@@ -389,17 +389,17 @@ pub(super) mod tests {
         }
 
         #[test]
-        fn damaged_list_decodes_without_a_panic(mut changes in generate_changes(32), position: usize, byte: u8) {
+        fn damaged_list_decodes_alike_in_both_variants(mut changes in generate_changes(32), position: usize, byte: u8) {
             changes.sort_by_key(|change| change.index);
             let mut list = encode_changes(&changes).to_vec();
             if let Some(position) = position.checked_rem(list.len().min(120)) {
                 list[position] = byte;
             }
-            compare_variants(|| {
+            _ = compare_variants(|| {
                 let mut decoded = Vec::new();
                 let result = ListDecoder::default().decode_lists(&[&list], |changes| decoded.extend(changes.iter()));
                 (result, decoded)
-            }).0.ok();
+            });
         }
 
         #[test]

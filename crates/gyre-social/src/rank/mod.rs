@@ -14,6 +14,7 @@ mod avx512;
 mod change_sums;
 mod changes;
 mod chunk;
+mod chunk_passes;
 mod column;
 mod delta;
 mod differences;

@@ -71,7 +71,7 @@ impl BucketScale {
             first_index,
             shift,
             bias: (range >> 2 >> Self::OCTAVE_COUNT) + 1,
-            logarithm_shift: (max_logarithm / ((range >> shift) / 4 + 1) | 1).ilog2(),
+            logarithm_shift: ((max_logarithm / ((range >> shift) / 4 + 1)) | 1).ilog2(),
         }
     }
 
