@@ -14,7 +14,7 @@ The figures are from `experiments/seal-pacing/model.py`, at three times the rate
 | A window: at most the bytes that complete in 2.3 s | 2.11 / 2.65; 2.95 | 3.24 / 3.76; 1.63 |
 | A rate: the throughput, corrected toward that backlog within 1 s | 2.01 / 2.52; 2.91 | 2.39 / 2.83; 2.11 |
 | The same within 2 s | 2.05 / 2.65; 2.92 | 2.26 / 2.67; 2.57 |
-| **The same within 4 s** | 2.06 / 2.52; 2.95 | 2.23 / 2.56; 2.88 |
+| **The same within 4 s** | 2.05 / 2.52; 2.98 | 2.24 / 2.66; 3.05 |
 
 The rows between the first and the last were variants of the model that I did not keep; `is_paced=False` is the nearest to the second.
 
@@ -23,7 +23,7 @@ The rows between the first and the last were variants of the model that I did no
 ## When the limit starts
 
 The age of the oldest batch shows an overload late: at five times the capacity, an age of 2 s is 10 s of work. The expected wait, which is the pending bytes over the throughput, is far too high while a pipeline fills. The limit starts when their
-geometric mean exceeds 2.55 s, and never below an age of 1.2 s.
+geometric mean exceeds 2.3 s, and never below an age of 1.2 s. With 2.55 s, a load of 1.5 times the capacity peaked at 3.4 s in the test, instead of 2.96.
 
 ## What is never refused
 
@@ -32,7 +32,7 @@ and admits 1.2 times that, up to `max_pending_bytes`. It forgets 1% per second, 
 
 | In the model, million events refused | A stall of 4 s on 15 machines | On 8 groups | A pause of 4 s on 8 groups |
 |---|---|---|---|
-| Without the carried rate | 3.5 | 3.5 | 2.1 |
+| Without the carried rate | 3.5 | 3.6 | 2.1 |
 | 1.1 times that rate | 0 | 0 | 0.1 |
 | **1.2 times** | 0 | 0 | 0 |
 

@@ -86,9 +86,9 @@ class Admission:
             self.completions.popleft()
         age = max(now - oldest_time, TICK)
         throughput = sum(count for _, count in self.completions) / age
-        is_late = age * pending_count > throughput * (0.85 * self.max_time) ** 2
+        is_late = age * pending_count > throughput * (0.77 * self.max_time) ** 2
         is_limited = age > 0.4 * self.max_time and (is_late or now < self.refused_at + 1)
-        excess_count = pending_count - throughput * 0.75 * self.max_time
+        excess_count = pending_count - throughput * 0.77 * self.max_time
         is_excess = (
             self.short_input_rate > throughput - excess_count / (1.33 * self.max_time)
             if self.is_paced

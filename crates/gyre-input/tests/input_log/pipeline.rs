@@ -140,7 +140,7 @@ impl Trial {
                 false => (time / STEP_TIME - sent_count).min(MAX_BATCHES_PER_STEP),
             };
             sent_count += due_count;
-            let extra_count = self.extra_batch_count * u64::from(time >= OVERLOAD_TIME);
+            let extra_count = self.extra_batch_count * due_count * u64::from(time >= OVERLOAD_TIME);
             let counts = [due_count, extra_count].into_iter().enumerate();
             for (producer, count) in counts.filter(|&(_, count)| count > 0) {
                 let (name, sequence) = (producer.to_string(), sequences[producer]);
@@ -215,16 +215,15 @@ fn overload_is_bounded_in_time_and_keeps_the_workers_busy() {
         };
         let measurements = trial.run();
         let max_freshness = measurements.find_max_freshness(0..60_000);
-        let later_freshness = measurements.find_max_freshness(OVERLOAD_TIME + 5000..60_000);
         assert!(
-            max_freshness <= 3500 && later_freshness <= 3000,
-            "freshness reached {max_freshness} ms, and later {later_freshness} ms in {trial:?}"
+            max_freshness <= 3000,
+            "freshness reached {max_freshness} ms in {trial:?}"
         );
         // Each step offers 6 batches, of which the workers have time for less than 4.
         let step_count = (60_000 - OVERLOAD_TIME) / STEP_TIME;
         let [steady_count, extra_count] = measurements.refused_batch_counts;
         assert!(
-            steady_count == 0 && extra_count < step_count * 5 / 2,
+            steady_count == 0 && (step_count * 2..step_count * 5 / 2).contains(&extra_count),
             "{steady_count} and {extra_count} batches of {step_count} steps were refused in {trial:?}"
         );
     }

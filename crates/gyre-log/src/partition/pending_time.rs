@@ -16,13 +16,12 @@ use crate::Epoch;
 /// Fewer pending bytes are never limited, because the latency of small epochs does not depend on their input.
 const MIN_PENDING_BYTES: u64 = 1 << 20;
 
-// The next four are fractions of `max_pending_time`.
+// The next three are fractions of `max_pending_time`.
 /// Nothing is limited while the oldest pending batch is younger.
 const MIN_AGE_FRACTION: f64 = 0.4;
-/// The limit starts when the geometric mean of that age and of the expected wait exceeds this.
-const ONSET_FRACTION: f64 = 0.85;
-/// The expected wait at which batches are admitted exactly as fast as they complete.
-const TARGET_FRACTION: f64 = 0.75;
+/// The limit starts when the geometric mean of that age and of the expected wait exceeds this. At this expected
+/// wait, batches are then admitted exactly as fast as they complete.
+const TARGET_FRACTION: f64 = 0.77;
 /// The time over which a deviation from the target is corrected.
 const CORRECTION_FRACTION: f64 = 1.33;
 
@@ -171,7 +170,7 @@ impl PendingTime {
         let completed_bytes: u64 = self.completions.iter().map(|&(_, bytes)| bytes).sum();
         let (throughput, pending_bytes) = (completed_bytes as f64 / age, self.pending_bytes as f64);
         // The age alone shows a steep rise too late, and the expected wait is too high while a pipeline fills.
-        let is_late = age * pending_bytes > throughput * (max_time * ONSET_FRACTION).powi(2);
+        let is_late = age * pending_bytes > throughput * (max_time * TARGET_FRACTION).powi(2);
         let excess_bytes = pending_bytes - throughput * max_time * TARGET_FRACTION;
         (is_late || self.has_recent_refusal(LIMIT_LIFETIME))
             .then(|| throughput - excess_bytes / (max_time * CORRECTION_FRACTION))
