@@ -78,5 +78,6 @@ Only the commit named there is in the history; the others were variants of a bar
 ## What remains
 
 Rank takes about 45 ns per message, 2.8 times the floor, and nearly half of that is the misses above. By count, keeping `mix(id)` beside each rank would save 100,000 lines per epoch for 8 bytes per account.
-On 15 machines, `rank.propagate` of all epochs was 31 ms of a critical path of about 650 ms, so moving edited accounts (40 µs per iteration) to idle time was not built.
+The full-size machines have AVX-512, and a profile of one at the standard load has about the same proportions.
+On 15 machines with 500 million edges, `rank.propagate` of all epochs was 31 ms of a critical path of about 650 ms, so moving edited accounts (40 µs per iteration) to idle time was not built.
 A share change of an account that follows 500,000 others is still sorted in one run.
