@@ -6,7 +6,7 @@
 
 use gyre_dataflow::DecodeError;
 
-use crate::state::{Decoder, write_varint};
+use crate::state::{Decoder, prefetch, write_varint};
 
 /// A shorter column has the base 0, because its minimum would cost more than it saves.
 const MIN_BASED_LENGTH: usize = 32;
@@ -60,7 +60,45 @@ pub(crate) struct Column<'a> {
     bytes: &'a [u8],
 }
 
+/// The header of a column, for an owner that reads single values without a cache miss for the header.
+#[derive(Clone, Copy)]
+pub(crate) struct ColumnHeader {
+    base: u64,
+    length: u32,
+    width: u8,
+    /// The number of bytes from the first value to the end of the buffer.
+    remaining_length: usize,
+}
+
+impl ColumnHeader {
+    /// Returns the column in the `buffer` from which it was read.
+    #[inline]
+    pub fn open(self, buffer: &[u8]) -> Column<'_> {
+        Column {
+            length: self.length as usize,
+            base: self.base,
+            width: self.width.into(),
+            bytes: &buffer[buffer.len() - self.remaining_length..],
+        }
+    }
+}
+
 impl<'a> Column<'a> {
+    pub fn get_header(&self) -> ColumnHeader {
+        ColumnHeader {
+            base: self.base,
+            length: self.length as u32,
+            width: self.width as u8,
+            remaining_length: self.bytes.len(),
+        }
+    }
+
+    /// Prefetches the value at `position`.
+    #[inline]
+    pub fn prefetch(&self, position: usize) {
+        prefetch(self.bytes, position * self.width / 8);
+    }
+
     #[inline]
     pub fn read(decoder: &mut Decoder<'a>) -> Result<Self, DecodeError> {
         let length = decoder.read_u32()? as usize;

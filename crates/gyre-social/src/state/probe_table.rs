@@ -125,7 +125,7 @@ impl<T> ProbeTable<T> {
         let shard = &self.shards[hash as usize % SHARD_COUNT];
         let index = shard.get_home_index(hash);
         prefetch(&shard.slots, index);
-        prefetch(&shard.slots, index + 2);
+        prefetch(&shard.slots, index + 4);
     }
 
     #[inline]

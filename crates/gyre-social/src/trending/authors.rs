@@ -19,13 +19,15 @@ use super::expiring_records::ExpiringRecords;
 use super::frequent::{PublishedGroups, publish_groups};
 use super::mentions::MentionStreams;
 use super::resolve::{MAX_PACKET_LENGTH, MentionPackets, read_mentions};
-use super::segment::Position;
-use super::window::Window;
+use super::window::{Move, Window};
 use crate::communities::{Communities, CommunityIndex, DEFAULT_GROUP, Group, GroupChange};
 use crate::graph::packet::Packet;
 
 /// The number of changes after which a worker continues in the next round. They take 4 MiB.
 const MAX_ROUND_CHANGE_COUNT: usize = (4 << 20) / size_of::<CountChange>();
+
+/// About this many authors move together.
+const MOVE_BATCH_LENGTH: usize = 32;
 
 const WINDOW_TABLE: u8 = 0;
 const GROUP_TABLE: u8 = 1;
@@ -149,8 +151,8 @@ struct Authors<S> {
 struct Backlog {
     expired_epoch: Option<Epoch>,
     group_changes: std::vec::IntoIter<GroupChange>,
-    /// The change that is being applied, and its author's next mention.
-    current_move: Option<(GroupChange, Option<Position>)>,
+    /// The changes that are being applied.
+    moves: Vec<Move>,
     packets: std::vec::IntoIter<Packet>,
 }
 
@@ -178,15 +180,16 @@ impl<S: GroupSource> Authors<S> {
                 (backlog.expired_epoch).and_then(|epoch| window.expire_segment(epoch))
             {
                 segment.visit_labeled_mentions(|group, topic| emit(group, topic, -1));
-            } else if let Some((change, cursor)) = &mut backlog.current_move
-                && let Some(topic) = window.move_mention(cursor, change.new)
-            {
-                emit(change.old, topic, -1);
-                emit(change.new, topic, 1);
-            } else if let Some(change) = backlog.group_changes.next() {
-                backlog.current_move =
-                    Some((change, window.start_move(change.account, change.new)));
+            } else if backlog.moves.len() < MOVE_BATCH_LENGTH && backlog.group_changes.len() > 0 {
+                let changes =
+                    Vec::from_iter(backlog.group_changes.by_ref().take(MOVE_BATCH_LENGTH));
+                window.start_moves(&changes, &mut backlog.moves);
                 continue;
+            } else if !backlog.moves.is_empty() {
+                window.advance_moves(&mut backlog.moves, |change, topic| {
+                    emit(change.old, topic, -1);
+                    emit(change.new, topic, 1);
+                });
             } else if backlog.packets.len() > 0 {
                 let (mut mentions, mut record) = (Vec::new(), Vec::new());
                 while mentions.len() < MAX_PACKET_LENGTH
@@ -214,7 +217,7 @@ impl<S: GroupSource> Operator for Authors<S> {
         let backlog = self.backlog.take().unwrap_or_else(|| Backlog {
             expired_epoch: self.expirations.take(context).pop(),
             group_changes: self.groups.take_changes(context).into_iter(),
-            current_move: None,
+            moves: Vec::new(),
             packets: self.packets.take(context).into_iter(),
         });
         if let Some(expired_epoch) = backlog.expired_epoch {

@@ -5,8 +5,8 @@ use gyre_model::AccountId;
 
 use super::topic::TopicId;
 use crate::communities::{ClusterId, DEFAULT_GROUP, Group};
-use crate::graph::column::{Column, write_column};
-use crate::state::Decoder;
+use crate::graph::column::{Column, ColumnHeader, write_column};
+use crate::state::{Decoder, prefetch};
 
 /// The number of a mention among all that a window has held, from 1. A restore renumbers them.
 pub(super) type Position = u64;
@@ -31,6 +31,7 @@ pub(super) struct Segment {
     pub start: Position,
     /// The column of the topics, and that of the distances to each author's previous mention.
     columns: Box<[u8]>,
+    headers: [ColumnHeader; 2],
     /// For each block, the mentions outside [`DEFAULT_GROUP`], by their offset in the block.
     labels: Box<[Vec<(u8, Label)>]>,
 }
@@ -48,6 +49,13 @@ impl Segment {
         let mut columns = Vec::with_capacity(8 * topics.len() + 64);
         write_column(topics, &mut columns);
         write_column(distances, &mut columns);
+        let mut decoder = Decoder::new(&columns);
+        let read_header = |()| {
+            Column::read(&mut decoder)
+                .expect("the columns are valid")
+                .get_header()
+        };
+        let headers = [(); 2].map(read_header);
         let mut labels = vec![Vec::new(); topics.len().div_ceil(BLOCK_LENGTH)];
         for block in groups.chunk_by(|left, right| left.0 / BLOCK_LENGTH == right.0 / BLOCK_LENGTH)
         {
@@ -58,13 +66,32 @@ impl Segment {
             epoch,
             start,
             columns: columns[..].into(),
+            headers,
             labels: labels.into(),
         }
     }
 
+    #[inline]
     fn read_columns(&self) -> [Column<'_>; 2] {
-        let mut decoder = Decoder::new(&self.columns);
-        [(); 2].map(|()| Column::read(&mut decoder).expect("Segment::new wrote the columns"))
+        self.headers.map(|header| header.open(&self.columns))
+    }
+
+    /// Prefetches the mention at `position`, and what [`Self::prefetch_label`] reads.
+    #[inline]
+    pub fn prefetch_mention(&self, position: Position) {
+        let offset = (position - self.start) as usize;
+        self.read_columns()
+            .iter()
+            .for_each(|it| it.prefetch(offset));
+        prefetch(&self.labels, offset / BLOCK_LENGTH);
+    }
+
+    #[inline]
+    pub fn prefetch_label(&self, position: Position) {
+        prefetch(
+            &self.labels[(position - self.start) as usize / BLOCK_LENGTH],
+            0,
+        );
     }
 
     /// Moves the mention at `position` to `group`, and returns its topic and distance.

@@ -5,12 +5,13 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use gyre_dataflow::Epoch;
 use gyre_model::AccountId;
+use smallvec::SmallVec;
 
 use super::author_table::AuthorTable;
 use super::resolve::{Mention, encode_mentions};
 use super::segment::{Position, Segment};
 use super::topic::TopicId;
-use crate::communities::{DEFAULT_GROUP, Group};
+use crate::communities::{DEFAULT_GROUP, Group, GroupChange};
 use crate::state::Lookahead;
 
 /// Identifies a mention. Unlike its position, it survives a restore.
@@ -21,9 +22,17 @@ pub(super) struct MentionCursor {
     distance_from_end: u64,
 }
 
+/// A change of an author's group, and the newest mention that does not reflect it yet.
+pub(super) struct Move {
+    change: GroupChange,
+    position: Position,
+}
+
 /// A log of mentions in which each author's form a linked list. A mention does not store its author.
 pub(super) struct Window {
     segments: VecDeque<Segment>,
+    /// The `start` of each segment, in few cache lines.
+    starts: VecDeque<Position>,
     /// The position of the next mention.
     end: Position,
     authors: AuthorTable,
@@ -33,6 +42,7 @@ impl Window {
     pub fn new() -> Self {
         Self {
             segments: VecDeque::new(),
+            starts: VecDeque::new(),
             end: 1,
             authors: AuthorTable::default(),
         }
@@ -82,6 +92,7 @@ impl Window {
         }
         let topics = Vec::from_iter(mentions.iter().map(|mention| mention.topic.0));
         let segment = Segment::new(epoch, self.end, &topics, &distances, &groups);
+        self.starts.push_back(self.end);
         self.end += mentions.len() as u64;
         self.segments.push_back(segment);
         &self.segments[self.segments.len() - 1]
@@ -90,6 +101,7 @@ impl Window {
     /// Removes and returns the oldest segment, unless it is later than `epoch`.
     pub fn expire_segment(&mut self, epoch: Epoch) -> Option<Segment> {
         let segment = (self.segments).pop_front_if(|segment| segment.epoch <= epoch)?;
+        self.starts.pop_front();
         let start = self.get_start();
         (self.authors).sweep_expired(start - segment.start, start..self.end);
         Some(segment)
@@ -111,7 +123,7 @@ impl Window {
         };
         std::iter::from_fn(move || {
             let position = next_position?;
-            let count = (self.segments).partition_point(|segment| segment.start <= position);
+            let count = (self.starts).partition_point(|&start| start <= position);
             let segment = &self.segments[count.checked_sub(1)?];
             let (topic, distance) = segment.get_mention(position);
             next_position = (distance > 0).then(|| position - distance);
@@ -153,20 +165,43 @@ impl Window {
         records
     }
 
-    /// Records that `account` is in `group`, and returns the cursor for [`Self::move_mention`].
-    pub fn start_move(&mut self, account: AccountId, group: Group) -> Option<Position> {
-        (self.authors).set_default_flag(account, group == DEFAULT_GROUP)
+    /// Records the new groups of `changes`, and appends a move to `moves` for each author with a mention.
+    pub fn start_moves(&mut self, changes: &[GroupChange], moves: &mut Vec<Move>) {
+        let start = self.get_start();
+        (changes.iter()).for_each(|change| self.authors.prefetch(change.account));
+        for &change in changes {
+            let position =
+                (self.authors).set_default_flag(change.account, change.new == DEFAULT_GROUP);
+            moves.extend(
+                (position.filter(|&it| it >= start)).map(|position| Move { change, position }),
+            );
+        }
     }
 
-    /// Moves the mention at `cursor` to `group`, returns its topic, and sets `cursor` to the same
-    /// author's previous mention. Returns `None` after the oldest one in the window.
-    pub fn move_mention(&mut self, cursor: &mut Option<Position>, group: Group) -> Option<TopicId> {
-        let position = cursor.take()?;
-        let started_count = (self.segments).partition_point(|segment| segment.start <= position);
-        let segment = &mut self.segments[started_count.checked_sub(1)?];
-        let (topic, distance) = segment.move_mention(position, group);
-        *cursor = (distance > 0).then(|| position - distance);
-        Some(topic)
+    /// Moves one mention of each of `moves`, passes its topic to `visit`, and removes the finished moves.
+    ///
+    /// An author's mentions are a linked list, so only the cache misses of different authors can overlap.
+    pub fn advance_moves(
+        &mut self,
+        moves: &mut Vec<Move>,
+        mut visit: impl FnMut(GroupChange, TopicId),
+    ) {
+        let find_segment =
+            |it: &Move| self.starts.partition_point(|&start| start <= it.position) - 1;
+        let numbers = SmallVec::<[usize; 64]>::from_iter(moves.iter().map(find_segment));
+        for prefetch in [Segment::prefetch_mention, Segment::prefetch_label] {
+            for (&number, it) in numbers.iter().zip(&*moves) {
+                prefetch(&self.segments[number], it.position);
+            }
+        }
+        let (start, mut numbers) = (self.get_start(), numbers.into_iter());
+        moves.retain_mut(|Move { change, position }| {
+            let segment = &mut self.segments[numbers.next().expect("each move has a segment")];
+            let (topic, distance) = segment.move_mention(*position, change.new);
+            visit(*change, topic);
+            *position -= distance;
+            distance > 0 && *position >= start
+        });
     }
 }
 
@@ -208,9 +243,19 @@ mod tests {
                     .collect();
                 // The moves of a frequent author are not published while it has no mention.
                 if !expected_topics.is_empty() || random.random() {
-                    let mut cursor = window.start_move(account, group);
-                    let topics = std::iter::from_fn(|| window.move_mention(&mut cursor, group));
-                    assert_eq!(Vec::from_iter(topics), expected_topics, "epoch {epoch}");
+                    let (old, mut moves, mut topics) = (DEFAULT_GROUP, Vec::new(), Vec::new());
+                    window.start_moves(
+                        &[GroupChange {
+                            account,
+                            old,
+                            new: group,
+                        }],
+                        &mut moves,
+                    );
+                    while !moves.is_empty() {
+                        window.advance_moves(&mut moves, |_, topic| topics.push(topic));
+                    }
+                    assert_eq!(topics, expected_topics, "epoch {epoch}");
                 }
             }
             let mention_count = [1, 20, 600][random.random_range(0..3)];
