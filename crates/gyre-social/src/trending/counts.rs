@@ -11,12 +11,14 @@ use gyre_model::{AccountId, weight};
 
 use super::authors::AuthorStreams;
 use super::count_change::{CountChange, consolidate_changes};
+use super::dictionary::Dictionary;
 use super::lists::PartialList;
 use super::ranking::{Rankings, TopicLookup};
 use super::totals::{TopicDifference, TopicStore, TotalChanges, Totals, consolidate_differences};
 use crate::communities::{
     ClusterChange, ClusterId, Communities, CommunityIndex, DEFAULT_GROUP, Group,
 };
+use crate::state::Lookahead;
 
 /// The differences of the default group wait for the end of the epoch, so that opposite ones cancel,
 /// unless there are more than this many.
@@ -138,7 +140,12 @@ struct EpochChanges {
 
 impl Counts {
     /// Takes the input of one round, and applies its changes to the counts.
-    fn apply_changes(&mut self, context: &Context, get_topic: TopicLookup) {
+    fn apply_changes(
+        &mut self,
+        context: &Context,
+        dictionary: &Dictionary,
+        get_topic: TopicLookup,
+    ) {
         let current = &mut self.current_epoch;
         (current.cluster_changes).extend(self.cluster_changes.take(context));
         (current.large_groups).extend(
@@ -153,11 +160,14 @@ impl Counts {
         }
         let (mut changes, mut differences) = (self.changes.take(context), Vec::new());
         consolidate_changes(&mut changes);
+        let get_index = |change: &CountChange| change.topic.get_index(self.worker_count);
+        let mut lookahead = Lookahead::new(changes.iter().map(get_index));
         for run in changes.chunk_by(|left, right| left.group == right.group) {
             let (group, mut checksum) = (run[0].group, 0_u64);
             differences.clear();
             for change in run {
-                let index = change.topic.get_index(self.worker_count);
+                lookahead.advance(|later| dictionary.prefetch_topic(later));
+                let index = get_index(change);
                 checksum =
                     checksum.wrapping_add(get_topic(index).compute_checksum(change.difference));
                 differences.push((index, change.difference));
@@ -237,7 +247,7 @@ impl Operator for Counts {
         let (epoch, topics) = (context.epoch(), Rc::clone(&self.topics));
         let dictionary = &topics.borrow().dictionary;
         let get_topic = |index| dictionary.get_topic(index, epoch).clone();
-        self.apply_changes(context, &get_topic);
+        self.apply_changes(context, dictionary, &get_topic);
         if !context.is_complete() {
             return;
         }

@@ -60,8 +60,9 @@ struct EntryArray {
 impl EntryArray {
     #[inline]
     fn prefetch(&self, index: TopicIndex) {
-        let chunk = &self.chunks[index as usize / CHUNK_LENGTH];
-        prefetch_packed(chunk, index as usize % CHUNK_LENGTH);
+        if let Some(chunk) = self.chunks.get(index as usize / CHUNK_LENGTH) {
+            prefetch_packed(chunk, index as usize % CHUNK_LENGTH);
+        }
     }
 
     #[inline]
