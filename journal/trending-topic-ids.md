@@ -67,3 +67,14 @@ The time is 44 times the floor of 20 ns. The guess that the default group's hash
 wrong: with an array, 291 ns remain. The likely causes, not yet separated, are the B-trees and lists of small communities
 and the ordered leaders. In `authors`, `list_groups` does not prefetch the directory. Indexing authors by handle would
 save about 0.7 bytes per edge, for a second cache miss per mention.
+
+## Moves with a full window
+
+With a full window, most of `authors` and `counts` is the mentions of authors whose small community merges, splits or changes its name.
+A benchmark with a short window hides that. Cells are ns per event on 24M edges and three workers, with 16,000 events per epoch and a window of 550 epochs,
+which is twice the standard number of mentions per account. Each pair ran side by side once, and untouched operators differed by 2 to 10%.
+
+| Change | Operator | Before | After |
+|---|---|---|---|
+| 32 authors follow their lists together with prefetches, and a segment caches its column headers | `authors` | 206 | 103 |
+| The topics of count changes are prefetched | `counts` | 220 | 203 |

@@ -127,6 +127,6 @@ reference. A test exceeds both limits on one of 150 workers.
 - **Unsorted rank messages.** A fixed width takes about 3.5 bytes on the first hop instead of 2.8, and would spare most of the codec. It
   gives up the exact sums, without which the top account's worker receives three times the mean on 252 workers.
 - **33 rounds.** Iteration 0 has no work unless a seed or its edges change, but the frontier cannot know that. Skipping it needs
-  either an operator that overrules the frontier or every seed's edges on every worker, for 3% of the latency.
+  either an operator that overrules the frontier or every seed's edges on every worker, for 3% of the latency. It was [built later](first-iteration.md).
 - **Decoding each batch on arrival** instead of after a hop's last one. It would move at most a tenth of a worker's time off the
   critical path, and needs a buffer per epoch in flight.
