@@ -27,6 +27,9 @@ const METADATA_PREFIXES: [&str; 7] = [
     ".DS_Store",
 ];
 
+/// The most symbolic links that Linux follows in one path.
+const MAX_LINK_COUNT: usize = 40;
+
 /// A column with one value in all rows of a part, which the name of a directory holds.
 #[derive(Clone)]
 pub(super) struct PartitionColumn {
@@ -76,7 +79,7 @@ impl Listing {
             let mut columns = Vec::new();
             if let Some(directory) = directory {
                 columns = list_partitions(directory, is_at_or_above_root);
-                append_target_partitions(directory, &mut columns)?;
+                append_target_partitions(path, &mut columns)?;
                 listing.check_ancestors(path)?;
             }
             if is_directory(path) {
@@ -115,7 +118,11 @@ impl Listing {
             let mut partition_columns = columns.to_vec();
             if metadata.is_dir() {
                 partition_columns.extend(parse_partition(&path));
+            }
+            if path.is_symlink() {
                 append_target_partitions(&path, &mut partition_columns)?;
+            }
+            if metadata.is_dir() {
                 self.append_parts(&path, &partition_columns)?;
             } else {
                 ensure!(
@@ -182,20 +189,25 @@ fn resolve_directory(path: &Path) -> Result<Option<PathBuf>> {
     } else if !is_directory(path) {
         return Ok(None);
     }
-    let canonicalize = |it: &Path| it.canonicalize().with_context(|| describe_failure(path));
     // The directory of a descriptor's path has the process id in its name.
-    let target = canonicalize(&directory)?;
+    let target = (directory.canonicalize()).with_context(|| describe_failure(path))?;
     if target.starts_with("/proc") || target == Path::new("/dev") {
         return Ok(None);
     }
+    make_absolute(&directory).map(Some)
+}
+
+/// Returns `path` from the root and without `..`. It keeps the names of the other symbolic links.
+fn make_absolute(path: &Path) -> Result<PathBuf> {
     let mut absolute_path = PathBuf::new();
-    for component in std::path::absolute(directory)?.components() {
+    for component in std::path::absolute(path)?.components() {
         absolute_path.push(component);
         if component == Component::ParentDir {
-            absolute_path = canonicalize(&absolute_path)?;
+            absolute_path =
+                (absolute_path.canonicalize()).with_context(|| describe_failure(path))?;
         }
     }
-    Ok(Some(absolute_path))
+    Ok(absolute_path)
 }
 
 /// Returns the deepest directory that is or contains each of the absolute `directories`.
@@ -224,12 +236,21 @@ fn list_partitions(
     columns
 }
 
-/// Appends to `columns` those that only the canonical path of `directory` has.
-fn append_target_partitions(directory: &Path, columns: &mut Vec<PartitionColumn>) -> Result<()> {
-    let target = (directory.canonicalize()).with_context(|| describe_failure(directory))?;
-    for column in list_partitions(&target, |_| true) {
-        if !(columns.iter()).any(|it| it.key == column.key && it.value == column.value) {
-            columns.push(column);
+/// Appends to `columns` those that the file or directory `path` has after each link is followed.
+fn append_target_partitions(path: &Path, columns: &mut Vec<PartitionColumn>) -> Result<()> {
+    let (mut target, is_directory) = (make_absolute(path)?, path.is_dir());
+    for _ in 0..MAX_LINK_COUNT {
+        let Some(link) = target.ancestors().find(|it| it.is_symlink()) else {
+            break;
+        };
+        let link_text = fs::read_link(link).with_context(|| describe_failure(link))?;
+        let link_target = link.parent().unwrap_or(link).join(link_text);
+        target = make_absolute(&link_target.join(target.strip_prefix(link)?))?;
+        let directory = target.parent().filter(|_| !is_directory).unwrap_or(&target);
+        for column in list_partitions(directory, |_| true) {
+            if !(columns.iter()).any(|it| it.key == column.key && it.value == column.value) {
+                columns.push(column);
+            }
         }
     }
     Ok(())

@@ -1,41 +1,53 @@
 //! The columns that say what a row means: Gephi's direction, a relation such as `FOLLOWS`, or an event.
 //!
-//! All rows become the same event, so a table may have only one relation, and no other event.
+//! All rows become the same event, so such a column may hold only words that are known to add an edge.
 
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
 use super::EdgeListArgs;
 use super::columns::normalize_name;
 use super::quote_excerpt;
 
-const DIRECTION_NAMES: [&str; 2] = ["direction", "edgedirection"];
-const TYPE_NAMES: [&str; 2] = ["type", "edgetype"];
-const EVENT_TYPE_NAMES: [&str; 6] = [
-    "event",
-    "eventtype",
-    "action",
-    "op",
-    "operation",
-    "changetype",
-];
+/// A type column's name is one of these, optionally after a qualifier and before a suffix, as in
+/// `follow_direction` and `cdc_op_code`. `source_type` describes something else.
+const DIRECTION_NAMES: &str = "direction dir";
+const RELATION_NAMES: &str = "type kind rel relation relationship";
+const EVENT_NAMES: &str = "event action op operation change";
+const NAME_QUALIFIERS: &str = "edge link follow interaction row record cdc";
+const NAME_SUFFIXES: &str = "type kind name code";
 
-/// The starts of values that state a direction in other words, and so are not relations.
-const DIRECTION_PREFIXES: &str =
-    "undir nondir notdir bidir mixed mutual reciprocal symmetric twoway bothway";
+/// The directions that mean from the source to the target.
+const FORWARD_WORDS: &str = "directed out outgoing outbound forward";
 
-/// The values of a column in [`DIRECTION_NAMES`] that mean from the source to the target.
-const FORWARD_WORDS: [&str; 5] = ["directed", "out", "outgoing", "outbound", "forward"];
+/// The relations that the source has to the target, and that rank it as a follow does.
+const RELATION_WORDS: &str = "follow follows following knows friend friends friendof friendswith \
+    friendship subscribe subscribes subscribesto trust trusts like likes retweet retweets mention \
+    mentions reply replies cites link links linksto edge connection connected connectedto";
 
-/// The values that may mean from the target to the source, and so are not relations.
-const REVERSE_WORDS: &str = "in incoming inbound inward inverse inverted rev reverse reversed back \
-    backward backwards follower followers followedby isfollowedby";
+const ADDITION_WORDS: &str = "add added insert inserted create created";
+
+/// The additions that are known only under the name of an event, such as the codes of Debezium.
+const EVENT_WORDS: &str = "c r i followed addseed";
+
+/// The words that make a type column of any column with at most [`MAX_TYPE_COUNT`] first values.
+const TYPE_EVIDENCE_WORDS: &str = "follow follows add insert out outgoing outbound";
+const MAX_TYPE_COUNT: usize = 8;
+
+/// No longer field is a known word.
+pub(super) const MAX_WORD_BYTES: usize = 32;
 
 /// The events that remove something. Unlike `message`, they are unlikely in a column of other text.
-const REMOVAL_EVENTS: [&str; 4] = ["unfollow", "unfollowed", "remove_seed", "delete_account"];
+const REMOVAL_EVENTS: [&str; 4] = ["unfollow", "unfollowed", "removeseed", "deleteaccount"];
 
 const OVERRIDE: &str = "or pass --directed or --undirected";
 
-/// Returns whether `field` says undirected, if it is a direction. `DIRECTED` is a relation, as `ACTED_IN` is.
+/// The remedy must be right whatever the unknown word means, and whatever the other rows have.
+const UNKNOWN_WORD_CAUSE: &str = "must be Directed or Undirected, or a word that is known to add a \
+    follow; delete the rows that add none, swap the ids of those in which the target follows the \
+    source, and then pass --directed or --undirected, which loads every row";
+
+/// Returns whether `field` says undirected, if it is a direction in any column. `DIRECTED` may be a relation.
 fn parse_direction(field: &[u8]) -> Option<bool> {
     match field {
         b"Directed" | b"directed" => Some(false),
@@ -43,19 +55,21 @@ fn parse_direction(field: &[u8]) -> Option<bool> {
     }
 }
 
+/// Returns whether `field` is `word` in any letter case and with any inner separators.
+fn equals_word(field: &[u8], word: &str) -> bool {
+    let letters = (field.iter()).filter(|byte| !b"_- ".contains(byte));
+    field.first().map(u8::to_ascii_lowercase) == word.bytes().next()
+        && field.last().is_some_and(u8::is_ascii_alphabetic)
+        && field.len() <= MAX_WORD_BYTES
+        && letters.map(u8::to_ascii_lowercase).eq(word.bytes())
+}
+
+fn is_listed(field: &[u8], words: &str) -> bool {
+    words.split(' ').any(|word| equals_word(field, word))
+}
+
 pub(super) fn is_type_name(name: &str) -> bool {
-    DIRECTION_NAMES.contains(&name)
-        || TYPE_NAMES.contains(&name)
-        || EVENT_TYPE_NAMES.contains(&name)
-}
-
-fn is_forward(field: &[u8]) -> bool {
-    (FORWARD_WORDS.iter()).any(|word| field.eq_ignore_ascii_case(word.as_bytes()))
-}
-
-fn is_reverse(field: &[u8]) -> bool {
-    let word = normalize_name(field);
-    field.starts_with(b"<-") || REVERSE_WORDS.split(' ').any(|it| it == word)
+    ColumnKind::from_name(name).is_some()
 }
 
 fn is_direction(field: &[u8]) -> bool {
@@ -63,17 +77,20 @@ fn is_direction(field: &[u8]) -> bool {
 }
 
 fn is_removal(field: &[u8]) -> bool {
-    (REMOVAL_EVENTS.iter()).any(|event| field.eq_ignore_ascii_case(event.as_bytes()))
+    (REMOVAL_EVENTS.iter()).any(|event| equals_word(field, event))
 }
 
-fn is_relation(field: &[u8]) -> bool {
-    let word = normalize_name(field);
-    !(DIRECTION_PREFIXES
-        .split(' ')
-        .any(|prefix| word.starts_with(prefix))
-        || word == "both"
-        || is_reverse(field)
-        || word.starts_with('u') && strsim::osa_distance(&word, "undirected") <= 2)
+/// Returns whether the first values of a column, `sample`, are the types of their rows.
+fn has_types<'a>(sample: impl Iterator<Item = &'a [u8]>) -> bool {
+    let values = BTreeSet::from_iter(sample);
+    // A removal is refused in any column, with a more exact cause.
+    let is_evidence = |field: &&[u8]| {
+        is_listed(field, TYPE_EVIDENCE_WORDS)
+            || field.len() <= MAX_WORD_BYTES
+                && !is_removal(field)
+                && normalize_name(field).contains("unfollow")
+    };
+    values.len() <= MAX_TYPE_COUNT && values.iter().any(is_evidence)
 }
 
 /// Describes the refusal of the relation `found` in a table that has `expected`.
@@ -86,15 +103,41 @@ pub(super) fn describe_second_relation(found: &[u8], expected: &[u8]) -> String 
     )
 }
 
-/// What a type column may hold.
+/// What a type column may hold besides `Directed` and `Undirected`.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ColumnKind {
-    /// Only directions, because of its name or its first rows.
+    /// Words for the forward direction.
     Direction,
-    /// Directions if any column has them, and otherwise one relation.
-    EdgeType,
-    /// One relation, also beside a column of directions.
-    EventType,
+    /// Those, and one relation or addition.
+    Relation,
+    /// One relation or addition.
+    Event,
+}
+
+impl ColumnKind {
+    fn from_name(name: &str) -> Option<Self> {
+        let qualifiers = NAME_QUALIFIERS.split(' ').chain([""]);
+        let stems = (qualifiers.filter_map(|it| name.strip_prefix(it))).flat_map(|rest| {
+            (NAME_SUFFIXES.split(' ').chain([""])).filter_map(|it| rest.strip_suffix(it))
+        });
+        let kinds = [
+            (DIRECTION_NAMES, Self::Direction),
+            (EVENT_NAMES, Self::Event),
+            (RELATION_NAMES, Self::Relation),
+        ];
+        let is_named = |names: &str| stems.clone().any(|it| is_listed(it.as_bytes(), names));
+        (kinds.into_iter()).find_map(|(names, kind)| is_named(names).then_some(kind))
+    }
+
+    fn is_forward(self, field: &[u8]) -> bool {
+        self != Self::Event && is_listed(field, FORWARD_WORDS)
+    }
+
+    fn is_addition(self, field: &[u8]) -> bool {
+        self != Self::Direction
+            && (is_listed(field, ADDITION_WORDS) || is_listed(field, RELATION_WORDS))
+            || self == Self::Event && is_listed(field, EVENT_WORDS)
+    }
 }
 
 /// The type columns of a table with `N` ids per row.
@@ -103,8 +146,6 @@ pub(super) struct TypeColumns<const N: usize> {
     /// The only relation of each column, once a row has shown it.
     relations: Vec<OnceLock<Vec<u8>>>,
     kinds: Vec<ColumnKind>,
-    /// Whether the first rows have a direction in any column.
-    has_directions: bool,
     /// See [`EdgeListArgs::partition_direction`].
     partition_direction: Option<bool>,
     /// Whether the rows are edges whose direction no option overrides.
@@ -117,50 +158,46 @@ impl<const N: usize> TypeColumns<N> {
             indexes: Vec::new(),
             relations: Vec::new(),
             kinds: Vec::new(),
-            has_directions: false,
             partition_direction: args.partition_direction,
             reads_directions: N > 1 && !args.undirected && !args.directed,
         }
     }
 
-    /// Adds the column `name` at `index`, whose first values are `sample`.
+    /// Adds the column `name` at `index` if its name or its first values, `sample`, make it a type
+    /// column, and returns whether they do.
     pub fn add_column<'a>(
         &mut self,
         index: usize,
         name: &str,
-        sample: impl Iterator<Item = &'a [u8]> + Clone,
-    ) {
+        mut sample: impl Iterator<Item = &'a [u8]> + Clone,
+    ) -> bool {
+        let infer_kind =
+            || (self.reads_directions && has_types(sample.clone())).then_some(ColumnKind::Relation);
+        let Some(kind) = ColumnKind::from_name(name).or_else(infer_kind) else {
+            return false;
+        };
+        let relation = sample.find(|field| N > 1 && kind.is_addition(field));
         self.indexes.push(index);
-        let has_directions = sample.clone().any(is_direction);
-        self.has_directions |= has_directions;
-        let first_value = sample.into_iter().find(|field| !field.is_empty());
-        let relation = first_value.filter(|field| is_relation(field) && !is_direction(field));
-        self.kinds
-            .push(if has_directions || DIRECTION_NAMES.contains(&name) {
-                ColumnKind::Direction
-            } else if TYPE_NAMES.contains(&name) {
-                ColumnKind::EdgeType
-            } else {
-                ColumnKind::EventType
-            });
+        self.kinds.push(kind);
         self.relations
             .push(relation.map_or_else(OnceLock::new, |it| it.to_vec().into()));
+        true
     }
 
-    /// Returns whether the type column at `position` must have directions instead of a relation.
-    fn requires_direction(&self, position: usize) -> bool {
-        match self.kinds[position] {
-            ColumnKind::Direction => true,
-            ColumnKind::EdgeType => self.has_directions,
-            ColumnKind::EventType => false,
-        }
+    /// Returns whether each value of a column `name` must be a known word.
+    pub fn requires_known_words(&self, name: &str) -> bool {
+        ColumnKind::from_name(name).is_some_and(|kind| self.is_checked(kind))
+    }
+
+    /// The type of a seed describes the account, but its event does not.
+    fn is_checked(&self, kind: ColumnKind) -> bool {
+        self.reads_directions || N == 1 && kind == ColumnKind::Event
     }
 
     /// Returns the relations of the first rows, unless an option has declared all rows to be edges.
     pub fn list_relations(&self) -> Vec<Vec<u8>> {
-        (0..self.relations.len())
-            .filter(|&position| self.reads_directions && !self.requires_direction(position))
-            .filter_map(|position| self.relations[position].get().cloned())
+        (self.relations.iter().filter(|_| self.reads_directions))
+            .filter_map(|relation| relation.get().cloned())
             .collect()
     }
 
@@ -171,21 +208,27 @@ impl<const N: usize> TypeColumns<N> {
             Err(format!("{value} in column {number} {cause}"))
         };
         let mut direction = None;
-        for (position, (&index, relation)) in self.indexes.iter().zip(&self.relations).enumerate() {
+        for ((&index, &kind), relation) in self.indexes.iter().zip(&self.kinds).zip(&self.relations)
+        {
             let field = fields.get(index).copied().unwrap_or_default();
-            let other_events: &[&[u8]] = match N {
-                1 => &[b"message", b"follow"],
-                _ => &[b"message", b"add_seed"],
-            };
-            if is_removal(field) || other_events.contains(&field) {
+            let other_events = ["message", if N == 1 { "follow" } else { "addseed" }];
+            if is_removal(field) || other_events.iter().any(|it| equals_word(field, it)) {
                 let cause = "is another event than this file adds; convert the rows to JSON Lines for `gyre send`";
                 return refuse(index, cause);
-            } else if !self.reads_directions || field.is_empty() {
+            } else if !self.is_checked(kind)
+                || field.is_empty()
+                || relation.get().is_some_and(|it| it == field)
+            {
                 continue;
+            } else if N == 1 {
+                if is_listed(field, ADDITION_WORDS) || is_listed(field, EVENT_WORDS) {
+                    continue;
+                }
+                let cause = "is not known to add a seed; delete the rows that add none, and then \
+                             rename the column";
+                return refuse(index, cause);
             }
-            let requires_direction = self.requires_direction(position);
-            let is_directed = requires_direction && is_forward(field);
-            match parse_direction(field).or(is_directed.then_some(false)) {
+            match parse_direction(field).or_else(|| kind.is_forward(field).then_some(false)) {
                 Some(is_undirected) if direction == Some(!is_undirected) => {
                     let cause = "contradicts another edge type; rename one column";
                     return refuse(index, &format!("{cause}, {OVERRIDE}"));
@@ -196,23 +239,13 @@ impl<const N: usize> TypeColumns<N> {
                     return refuse(index, &format!("{cause}, {OVERRIDE}"));
                 }
                 Some(is_undirected) => direction = Some(is_undirected),
-                None if !requires_direction && relation.get().is_some_and(|it| it == field) => {}
-                None if !requires_direction && is_relation(field) => {
+                None if kind.is_addition(field) => {
                     let expected = relation.get_or_init(|| field.to_vec());
                     if !expected.eq_ignore_ascii_case(field) {
                         return Err(describe_second_relation(field, expected));
                     }
                 }
-                None if is_reverse(field) => {
-                    let cause = "may mean that the target follows the source; select the follower \
-                                 with --source-column and the other id with --target-column, and \
-                                 pass --directed";
-                    return refuse(index, cause);
-                }
-                None => {
-                    let cause = "must be Directed or Undirected; correct it";
-                    return refuse(index, &format!("{cause}, {OVERRIDE}"));
-                }
+                None => return refuse(index, UNKNOWN_WORD_CAUSE),
             }
         }
         if !self.reads_directions || fields.len() == N {

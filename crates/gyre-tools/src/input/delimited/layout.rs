@@ -101,9 +101,10 @@ impl<const N: usize> Layout<N> {
             .map(|row| Vec::from_iter(layout.separator.split_fields(row.text)))
             .filter(|fields| fields.len() == field_count),
         );
-        for index in (0..names.len()).filter(|&index| is_type_name(&names[index])) {
+        for index in 0..field_count {
             let values = sample.iter().map(|fields| fields[index]);
-            (layout.type_columns).add_column(index, &names[index], values);
+            let name = names.get(index).map_or("", String::as_str);
+            (layout.type_columns).add_column(index, name, values);
         }
         layout.schema = Schema {
             names,

@@ -7,14 +7,25 @@ use parquet::column::reader::ColumnReader;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::schema::types::SchemaDescriptor;
 
-use super::values::{ColumnValues, Value};
-use crate::input::edge_type::is_type_value;
+use super::values::ColumnValues;
+use crate::input::edge_type::{MAX_WORD_BYTES, is_type_value};
 use crate::input::quote_excerpt;
 
 /// The rows of a searched column that are decoded at once. Each text keeps its page in memory.
 const SEARCH_ROW_COUNT: usize = 64;
 
-/// A direction or a removal in a searched column.
+/// The bytes of a searched text that are kept, which suffice to quote it and to tell it from a word.
+const KEPT_TEXT_BYTES: usize = 8 * MAX_WORD_BYTES;
+
+/// A column that is decoded [`SEARCH_ROW_COUNT`] rows at a time.
+#[derive(Clone, Copy)]
+pub(super) struct SearchedColumn {
+    pub index: usize,
+    /// Otherwise, all values but directions and removals count as empty.
+    pub keeps_all_values: bool,
+}
+
+/// The value of a searched column from one row until the next such value. Each batch starts empty.
 pub(super) struct TypeValue {
     /// The index of its row in the batch.
     pub row_offset: usize,
@@ -32,13 +43,13 @@ pub(super) struct RowBatch {
     pub type_values: Vec<TypeValue>,
 }
 
-/// A position in the columns at `column_indexes`, which are returned, and at `searched_indexes`, of
+/// A position in the columns at `column_indexes`, which are returned, and in `searched_columns`, of
 /// which only each [`TypeValue`] is.
 #[derive(Default)]
 pub(super) struct RowCursor {
     column_indexes: Vec<usize>,
     column_readers: Vec<ColumnReader>,
-    searched_indexes: Vec<usize>,
+    searched_columns: Vec<SearchedColumn>,
     searched_readers: Vec<ColumnReader>,
     next_group_index: usize,
     remaining_group_row_count: usize,
@@ -46,10 +57,10 @@ pub(super) struct RowCursor {
 }
 
 impl RowCursor {
-    pub fn new(column_indexes: Vec<usize>, searched_indexes: Vec<usize>) -> Self {
+    pub fn new(column_indexes: Vec<usize>, searched_columns: Vec<SearchedColumn>) -> Self {
         Self {
             column_indexes,
-            searched_indexes,
+            searched_columns,
             ..Self::default()
         }
     }
@@ -92,16 +103,16 @@ impl RowCursor {
         Ok(batches)
     }
 
-    /// Returns the directions and removals in the next `row_count` rows of the searched columns.
+    /// Returns the changes of value in the next `row_count` rows of the searched columns.
     fn search_columns(
         &mut self,
         schema: &SchemaDescriptor,
         row_count: usize,
     ) -> Result<Vec<TypeValue>> {
         let mut type_values = Vec::new();
-        for (reader, &column_index) in self.searched_readers.iter_mut().zip(&self.searched_indexes)
-        {
-            let column = schema.column(column_index);
+        for (reader, searched) in self.searched_readers.iter_mut().zip(&self.searched_columns) {
+            let column = schema.column(searched.index);
+            let mut previous_text = Vec::new();
             for start in (0..row_count).step_by(SEARCH_ROW_COUNT) {
                 let values = ColumnValues::read(reader, &column, SEARCH_ROW_COUNT.min(row_count - start))
                     .with_context(|| format!(
@@ -109,12 +120,16 @@ impl RowCursor {
                         quote_excerpt(column.path().string().as_bytes())
                     ))?;
                 for (row_offset, value) in (start..).zip(values.iter()) {
-                    if let Value::Text(text) = value
-                        && is_type_value(text)
-                    {
+                    let text = value.to_text();
+                    let text = match searched.keeps_all_values || is_type_value(&text) {
+                        true => &text[..text.len().min(KEPT_TEXT_BYTES)],
+                        false => &[],
+                    };
+                    if text != previous_text {
+                        text.clone_into(&mut previous_text);
                         type_values.push(TypeValue {
                             row_offset,
-                            column_index,
+                            column_index: searched.index,
                             text: text.to_vec(),
                         });
                     }
@@ -134,8 +149,9 @@ impl RowCursor {
                 .map(|&index| group.get_column_reader(index))
                 .collect()
         };
+        let searched_indexes = Vec::from_iter(self.searched_columns.iter().map(|it| it.index));
         self.column_readers = open_readers(&self.column_indexes)?;
-        self.searched_readers = open_readers(&self.searched_indexes)?;
+        self.searched_readers = open_readers(&searched_indexes)?;
         self.remaining_group_row_count = usize::try_from(group.metadata().num_rows())
             .context("a row group has a negative row count")?;
         Ok(())

@@ -7,12 +7,13 @@ mod values;
 use std::fs::File;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
+use parquet::basic::LogicalType;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::schema::types::ColumnDescPtr;
 use serde_json::Value as JsonValue;
 
-use self::batches::{RowBatch, RowCursor};
+use self::batches::{RowBatch, RowCursor, SearchedColumn};
 use self::footer::{PandasIndex, list_pandas_indexes, open_reader};
 use self::values::{ColumnValues, Value, ValueType, describe_type};
 use super::columns::{Columns, IdRow, SAMPLE_ROW_COUNT, Schema, could_be_ids, normalize_name};
@@ -35,8 +36,8 @@ pub(super) struct ParquetFile<const N: usize> {
     schema: Schema,
     indexes: [usize; N],
     type_columns: TypeColumns<N>,
-    /// The other text columns, which are searched for directions and removals.
-    text_indexes: Vec<usize>,
+    /// The type columns, and the other text columns, which may have directions and removals.
+    searched_columns: Vec<SearchedColumn>,
     is_undirected: bool,
 }
 
@@ -53,13 +54,12 @@ impl<const N: usize> ParquetFile<N> {
             columns,
             schema: Schema::default(),
             type_columns: TypeColumns::new(args),
-            text_indexes: Vec::new(),
+            searched_columns: Vec::new(),
             is_undirected: args.undirected || args.partition_direction == Some(true),
         };
         if file.has_rows() {
             file.select_id_columns()?;
             file.select_type_columns()?;
-            // A column of long text is refused before many blocks of it are in memory.
             file.parse_block(&file.read_rows(&mut file.create_cursor(), 1)?)?;
         }
         Ok(file)
@@ -161,19 +161,35 @@ impl<const N: usize> ParquetFile<N> {
 
     fn select_type_columns(&mut self) -> Result<()> {
         for (index, name) in self.schema.names.iter().enumerate() {
-            let value_type = ValueType::from_column(&self.get_descriptors()[index]);
-            if is_type_name(name) && value_type.is_some() {
-                let sample = self.read_sample(index)?;
-                let values = sample.iter().flat_map(ColumnValues::iter);
-                let texts = Vec::from_iter(values.map(Value::to_text));
-                self.type_columns
-                    .add_column(index, name, texts.iter().map(AsRef::as_ref));
-            } else if value_type == Some(ValueType::Text)
+            let descriptor = &self.get_descriptors()[index];
+            let Some(value_type) = ValueType::from_column(descriptor) else {
+                ensure!(
+                    !self.type_columns.requires_known_words(name)
+                        || descriptor.logical_type_ref() == Some(&LogicalType::Unknown),
+                    "{}: {} may say what a row means, but its type {} holds no words; if every row \
+                     is to be added as it is, rename the column",
+                    self.name,
+                    self.schema.describe_column(index),
+                    describe_type(descriptor)
+                );
+                continue;
+            };
+            let is_searched_text = value_type == ValueType::Text
                 && self.type_columns.reads_directions
-                && !self.indexes.contains(&index)
-            {
-                self.text_indexes.push(index);
+                && !self.indexes.contains(&index);
+            if !is_type_name(name) && !is_searched_text {
+                continue;
             }
+            let mut column = SearchedColumn {
+                index,
+                keeps_all_values: true,
+            };
+            let mut cursor = RowCursor::new(Vec::new(), vec![column]);
+            let batches = self.read_rows(&mut cursor, SAMPLE_ROW_COUNT)?;
+            let sample =
+                (batches.iter().flat_map(|batch| &batch.type_values)).map(|it| &it.text[..]);
+            column.keeps_all_values = self.type_columns.add_column(index, name, sample);
+            self.searched_columns.push(column);
         }
         Ok(())
     }
@@ -193,10 +209,9 @@ impl<const N: usize> ParquetFile<N> {
             .collect())
     }
 
-    /// Returns a cursor over the id columns and then the edge type columns, which searches the other text.
+    /// Returns a cursor over the id columns, which searches the others.
     fn create_cursor(&self) -> RowCursor {
-        let indexes = [&self.indexes[..], &self.type_columns.indexes].concat();
-        RowCursor::new(indexes, self.text_indexes.clone())
+        RowCursor::new(self.indexes.into(), self.searched_columns.clone())
     }
 
     fn read_rows(&self, cursor: &mut RowCursor, row_count: usize) -> Result<Vec<RowBatch>> {
@@ -269,38 +284,27 @@ impl<const N: usize> ParquetFile<N> {
 
     /// Fills `rows` from `batch`, or returns the offset of an invalid row and the reason.
     fn parse_batch(&self, batch: &RowBatch, rows: &mut [IdRow<N>]) -> Result<(), (usize, String)> {
-        let (id_columns, type_columns) = batch.columns.split_at(N);
-        for (position, values) in id_columns.iter().enumerate() {
+        for (position, values) in batch.columns.iter().enumerate() {
             let role = self.columns.0[position].role;
             for (offset, (row, value)) in rows.iter_mut().zip(values.iter()).enumerate() {
                 row.ids[position] =
                     (value.to_id()).ok_or_else(|| (offset, value.describe_invalid_id(role)))?;
             }
         }
-        if type_columns.is_empty() && batch.type_values.is_empty() {
-            return Ok(());
-        }
-        let list_texts = |values| Vec::from_iter(ColumnValues::iter(values).map(Value::to_text));
-        let type_texts = Vec::from_iter(type_columns.iter().map(list_texts));
         let mut fields = vec![&[][..]; self.schema.names.len()];
-        let mut type_values = &batch.type_values[..];
-        for (offset, row) in rows.iter_mut().enumerate() {
-            for (texts, &index) in type_texts.iter().zip(&self.type_columns.indexes) {
-                fields[index] = &texts[offset];
-            }
-            let value_count = type_values
-                .iter()
-                .take_while(|it| it.row_offset == offset)
-                .count();
-            let row_values;
-            (row_values, type_values) = type_values.split_at(value_count);
-            for value in row_values {
+        let changes = batch
+            .type_values
+            .chunk_by(|a, b| a.row_offset == b.row_offset);
+        let mut changes = changes.peekable();
+        while let Some(values) = changes.next() {
+            for value in values {
                 fields[value.column_index] = &value.text;
             }
+            let start = values[0].row_offset;
+            let end = changes.peek().map_or(rows.len(), |next| next[0].row_offset);
             let direction = self.type_columns.read_direction(&fields);
-            row.is_undirected |= direction.map_err(|reason| (offset, reason))? == Some(true);
-            for value in row_values {
-                fields[value.column_index] = &[];
+            if direction.map_err(|reason| (start, reason))? == Some(true) {
+                (rows[start..end].iter_mut()).for_each(|row| row.is_undirected = true);
             }
         }
         Ok(())

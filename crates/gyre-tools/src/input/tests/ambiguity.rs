@@ -102,7 +102,7 @@ fn uncertain_columns_are_refused_until_options_select_them() {
         ),
         ("user_to,user_from\n80,70\n60,90\n", "by its name", "2", "1"),
         (
-            "_end,_start,_type\n80,70,F\n60,90,F\n",
+            "_end,_start,_type\n80,70,KNOWS\n60,90,KNOWS\n",
             "by its name",
             "2",
             "1",

@@ -187,9 +187,12 @@ fn adjacency_list_of_equal_degrees_is_refused() {
 /// The unquoted separator makes up for the omitted weight.
 #[test]
 fn shifted_type_in_a_row_of_full_length_is_refused() {
-    for label in ["Lee, Bo", "Lee,"] {
+    for (label, expected_cause) in [
+        ("Lee, Bo", "in column 4 must be Directed"),
+        ("Lee,", "may be an edge type"),
+    ] {
         let text = format!("Source,Target,Label,Type,Weight\n1,2,{label},Undirected\n");
-        assert_error(&text, &EdgeListArgs::default(), "may be an edge type");
+        assert_error(&text, &EdgeListArgs::default(), expected_cause);
     }
 }
 
@@ -356,7 +359,7 @@ fn relation_named_directed_is_not_an_edge_type() {
             assert_error(
                 &format!("{header}{rows}"),
                 &args,
-                "\"DIRECTED\" and \"ACTED_IN\"",
+                ":2002: \"ACTED_IN\" in column 3",
             );
             args.directed = true;
         }
@@ -375,11 +378,8 @@ fn edge_type_in_a_row_with_another_separator_is_refused() {
 fn relation_names_and_labels_are_not_edge_types() {
     for text in [
         "source,target,type\n1,2,FOLLOWS\n3,4,follows\n",
-        "source,target,type\n1,2,indirect\n3,4,\n",
-        "source,target,type\n1,2,direct\n3,4,direct\n",
-        "source,target,type\n1,2,\n3,4,redirect\n",
-        "source,target,type\n1,2,REDIRECTED\n3,4,\n",
-        "source,target,type\n1,2,BOTHERS\n3,4,\n",
+        "source,target,type\n1,2,KNOWS\n3,4,\n",
+        "source,target,type\n1,2,\n3,4,FRIEND_OF\n",
         "source,target,label,type\n1,2,undirected,Directed\n3,4,undirected,Directed\n",
     ] {
         let edges = read_edges(text, &EdgeListArgs::default());
@@ -591,13 +591,18 @@ fn rows_of_other_events_are_not_follows() {
         ),
         ("event_type", "Unfollow,1,2\n", "another event"),
         ("type", "message,1,2\n", "another event"),
-        ("kind", "follow,1,2\nunfollow,1,2\n", "may be an edge type"),
-        ("op", &later_block, "\"add\" and \"remove\""),
-        ("op", &after_empty_values, "cannot both be known as follows"),
+        ("kind", "follow,1,2\nunfollow,1,2\n", "another event"),
+        ("op", &later_block, ":100002: \"remove\""),
+        ("op", &after_empty_values, ":102002: \"remove\""),
+        (
+            "op",
+            &after_empty_values.replace("remove", "like"),
+            "cannot both be known as follows",
+        ),
         (
             "direction",
             "in,1,2\nout,1,3\n",
-            ":2: \"in\" in column 1 may mean that the target follows",
+            ":2: \"in\" in column 1 must be Directed or Undirected",
         ),
     ] {
         let text = format!("{name},source,target\n{rows}");

@@ -5,6 +5,7 @@ mod parquet_files;
 mod part_files;
 mod partitions;
 mod skipped_text;
+mod type_columns;
 
 use std::io::Write;
 

@@ -276,7 +276,8 @@ fn type_column_of_other_events_is_refused() {
             "1,2,follow 3,4,unfollow",
             "row 2: \"unfollow\"",
         ),
-        ("int32 op", "1,2,1 3,4,-1", "\"1\" and \"-1\""),
+        ("int32 op", "1,2,1 3,4,-1", "row 1: \"1\" in column 3"),
+        ("int32 direction (DATE)", "1,2,1", "holds no words"),
     ] {
         let fields = format!("{INTEGER_FIELDS} optional {field};");
         assert_refused(read_parquet(&fields, &[rows]), &[expected_cause]);
@@ -392,13 +393,15 @@ fn direction_in_other_text_is_compared_with_its_own_row() {
 }
 
 /// Encodes `row_count` rows `1,2` with a text of 60 KB each, in pages of about 1 MB.
-fn encode_long_texts(row_count: usize) -> Vec<u8> {
-    let message = "message table { required int64 source; required int64 target; required binary note (STRING); }";
+fn encode_long_texts(name: &str, row_count: usize) -> Vec<u8> {
+    let message = format!(
+        "message table {{ required int64 source; required int64 target; required binary {name} (STRING); }}"
+    );
     let properties = WriterProperties::builder()
         .set_compression(Compression::ZSTD(Default::default()))
         .set_dictionary_enabled(false)
         .set_write_batch_size(16);
-    let schema = parse_message_type(message).unwrap().into();
+    let schema = parse_message_type(&message).unwrap().into();
     let mut file =
         SerializedFileWriter::new(Vec::new(), schema, properties.build().into()).unwrap();
     let mut group = file.next_row_group().unwrap();
@@ -423,17 +426,26 @@ fn encode_long_texts(row_count: usize) -> Vec<u8> {
 #[test]
 fn unused_text_of_a_block_is_not_in_memory_at_once() {
     const PATH_VARIABLE: &str = "GYRE_TEST_LONG_TEXT_FILE";
+    const NAME_VARIABLE: &str = "GYRE_TEST_LONG_TEXT_COLUMN";
     const ROW_COUNT: usize = 4000;
     let Some(path) = std::env::var_os(PATH_VARIABLE) else {
-        let file = create_file(encode_long_texts(ROW_COUNT));
-        let mut command = Command::new(std::env::current_exe().unwrap());
-        command.arg("unused_text_of_a_block_is_not_in_memory_at_once");
-        let output = command.env(PATH_VARIABLE, file.path()).output().unwrap();
-        let report = String::from_utf8_lossy(&output.stdout);
-        return assert!(report.contains("ok. 1 passed"), "{report}");
+        for name in ["note", "event"] {
+            let file = create_file(encode_long_texts(name, ROW_COUNT));
+            let mut command = Command::new(std::env::current_exe().unwrap());
+            command.arg("unused_text_of_a_block_is_not_in_memory_at_once");
+            command.env(NAME_VARIABLE, name);
+            let output = command.env(PATH_VARIABLE, file.path()).output().unwrap();
+            let report = String::from_utf8_lossy(&output.stdout);
+            assert!(report.contains("ok. 1 passed"), "{name}: {report}");
+        }
+        return;
     };
-    let edges = read_bytes(&std::fs::read(path).unwrap(), &EdgeListArgs::default());
-    assert_eq!(edges, Ok(vec![(1, 2); ROW_COUNT]));
+    let (content, mut args) = (std::fs::read(path).unwrap(), EdgeListArgs::default());
+    if std::env::var(NAME_VARIABLE).unwrap() == "event" {
+        assert_refused(read_bytes(&content, &args), &["row 1", "--directed"]);
+        args.directed = true;
+    }
+    assert_eq!(read_bytes(&content, &args), Ok(vec![(1, 2); ROW_COUNT]));
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
     let mut words = status.split_whitespace().skip_while(|&it| it != "VmHWM:");
     let peak_kibibytes: u64 = words.nth(1).unwrap().parse().unwrap();

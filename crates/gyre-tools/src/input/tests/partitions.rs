@@ -94,7 +94,7 @@ fn partition_of_types_is_read_as_a_type_column() {
     );
     assert_refused(
         read_types("op=add", "op=remove"),
-        &["\"add\" and \"remove\""],
+        &["\"remove\" in column 1"],
     );
 }
 
@@ -166,6 +166,25 @@ fn link_and_its_target_are_both_partitions() {
 }
 
 #[test]
+fn link_to_a_file_has_the_partitions_of_each_target() {
+    let directory =
+        create_directory(&[("type=Undirected/part", b"1,2\n"), ("store/blob", b"1,2\n")]);
+    let root = directory.path();
+    for (link, target) in [
+        ("direct/part", "../type=Undirected/part"),
+        ("type=Undirected/stored", "../store/blob"),
+        ("chained/part", "../type=Undirected/stored"),
+    ] {
+        std::fs::create_dir_all(root.join(link).parent().unwrap()).unwrap();
+        std::os::unix::fs::symlink(target, root.join(link)).unwrap();
+    }
+    for argument in ["direct", "direct/part", "chained", "chained/part"] {
+        let edges = read_paths(root, &[argument]);
+        assert_eq!(edges, Ok(vec![(1, 2), (2, 1)]), "{argument}");
+    }
+}
+
+#[test]
 fn location_with_a_key_holds_ids_only_if_it_names_accounts() {
     let read_part = |path| read_table(&[(path, b"10 20\n")], &[path]);
     assert_eq!(read_part("run=7/input/part"), Ok(vec![(10, 20)]));
@@ -199,7 +218,12 @@ fn relation_beside_a_direction_is_the_same_in_all_parts() {
     );
     assert_refused(
         read_table(&[first, second], &["."]),
-        &["\"add\" and \"remove\""],
+        &["\"remove\" in column 4"],
+    );
+    let third = ("c", &b"Source,Target,Type,action\n1,2,Directed,like\n"[..]);
+    assert_refused(
+        read_table(&[first, third], &["."]),
+        &["\"add\" and \"like\""],
     );
 }
 

@@ -1,0 +1,119 @@
+//! A column that says what its rows mean may hold only known words, in text and in Parquet.
+
+use super::ambiguity::assert_refused;
+use super::parquet_files::encode_parquet;
+use super::{EdgeListArgs, read_bytes, read_edges, read_seeds};
+
+/// Returns the edges `1,2` and `3,4` with `values` in the column `name`, as CSV and as Parquet.
+fn encode_tables(name: &str, [first, second]: [&str; 2]) -> [Vec<u8>; 2] {
+    let rows = format!("1,2,{first}\n3,4,{second}\n");
+    let fields =
+        format!("required int64 source; required int64 target; optional binary {name} (STRING);");
+    [
+        format!("source,target,{name}\n{rows}").into(),
+        encode_parquet(&fields, &[&rows]),
+    ]
+}
+
+#[test]
+fn unknown_word_is_refused_until_an_option_declares_all_rows_to_be_edges() {
+    let directed_args = EdgeListArgs {
+        directed: true,
+        ..EdgeListArgs::default()
+    };
+    for (name, value) in [
+        ("op", "delete"),
+        ("__op", "d"),
+        ("_change_type", "delete"),
+        ("action", "block"),
+        ("action", "out"),
+        ("event_name", "entfolgt"),
+        ("type", "UNFOLLOWS"),
+        ("type", "-follow"),
+        ("type", "r"),
+        ("type", "BOTHERS"),
+        ("kind", "muted"),
+        ("relationship_type", "BLOCKS"),
+        ("dir", "in"),
+        ("follow_direction", "in"),
+        ("what", "user_unfollowed"),
+    ] {
+        for content in encode_tables(name, [value; 2]) {
+            let result = read_bytes(&content, &EdgeListArgs::default());
+            assert_refused(result, &[&format!("{value:?} in column 3"), "--directed"]);
+            assert_eq!(
+                read_bytes(&content, &directed_args),
+                Ok(vec![(1, 2), (3, 4)])
+            );
+        }
+    }
+}
+
+#[test]
+fn known_word_makes_a_type_column_under_any_name() {
+    for values in [["FOLLOWS", "BLOCKS"], ["out", "in"], ["drop", "add"]] {
+        for content in encode_tables("x", values) {
+            let result = read_bytes(&content, &EdgeListArgs::default());
+            assert_refused(result, &["in column 3"]);
+        }
+    }
+    let result = read_edges("1 2 add\n3 4 drop\n", &EdgeListArgs::default());
+    assert_refused(result, &["\"drop\" in column 3"]);
+}
+
+#[test]
+fn additions_and_other_columns_need_no_option() {
+    for (name, values) in [
+        ("op", ["c", "c"]),
+        ("_change_type", ["insert", "INSERT"]),
+        ("relation", ["friends_with", "friends_with"]),
+        ("dir", ["out", "outgoing"]),
+        ("source_type", ["user", "page"]),
+        ("dataset", ["twitter_followers", "twitter_followers"]),
+    ] {
+        for content in encode_tables(name, values) {
+            let edges = read_bytes(&content, &EdgeListArgs::default());
+            assert_eq!(edges, Ok(vec![(1, 2), (3, 4)]), "{name}");
+        }
+    }
+    let rows = String::from_iter((0..20).map(|index| format!("1,2,word{index}\n")));
+    let text = format!("source,target,word\n1,2,out\n{rows}");
+    assert_eq!(
+        read_edges(&text, &EdgeListArgs::default()),
+        Ok(vec![(1, 2); 21])
+    );
+}
+
+#[test]
+fn remedy_for_mixed_directions_changes_only_the_reverse_rows() {
+    for content in encode_tables("direction", ["out", "in"]) {
+        let error = read_bytes(&content, &EdgeListArgs::default()).unwrap_err();
+        let remedy = "swap the ids of those in which the target follows the source";
+        assert!(
+            error.contains(remedy) && !error.contains("--source-column"),
+            "{error}"
+        );
+    }
+}
+
+#[test]
+fn event_of_a_seed_must_be_an_addition() {
+    for (name, value) in [
+        ("op", "delete"),
+        ("action", "RemoveSeed"),
+        ("type", "RemoveSeed"),
+    ] {
+        let error = read_seeds(&format!("seed,{name}\n1,{value}\n"), None).unwrap_err();
+        assert!(error.contains(value), "{error}");
+    }
+    for (name, value) in [
+        ("op", "insert"),
+        ("event", "add_seed"),
+        ("type", "journalist"),
+    ] {
+        assert_eq!(
+            read_seeds(&format!("seed,{name}\n1,{value}\n"), None),
+            Ok(vec![1])
+        );
+    }
+}
