@@ -3,10 +3,11 @@
 use std::fs;
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use gyre_client::{Client, ClientError, EpochSelector, SubscriptionEvent, SubscriptionOptions};
+use gyre_client::{Client, ClientError, SubscriptionEvent, SubscriptionOptions};
 use gyre_model::Epoch;
 use gyre_model::api::Change;
 use reqwest::Url;
@@ -14,10 +15,10 @@ use reqwest::header::{CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::sleep;
+use tokio::time::{MissedTickBehavior, interval, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::changes::SelectionArgs;
+use crate::changes::{SelectionArgs, find_default_first_epoch};
 use crate::connection::ConnectionArgs;
 use crate::output::print_diagnostic;
 use crate::replacement::Replacement;
@@ -118,6 +119,23 @@ impl Position {
     }
 }
 
+/// A position and its file, which may lag behind it by epochs without changes.
+struct PositionFile {
+    position: Position,
+    path: PathBuf,
+    saved_epoch: Option<Epoch>,
+}
+
+impl PositionFile {
+    fn save_position(&mut self) -> Result<()> {
+        if self.saved_epoch != Some(self.position.next_epoch) {
+            self.position.write_file(&self.path)?;
+            self.saved_epoch = Some(self.position.next_epoch);
+        }
+        Ok(())
+    }
+}
+
 /// Fails if the working directory has any default position file. The name of that depends on the
 /// history, the selection and the URL, so it may be this sink's from before a change of those.
 fn check_no_default_file_exists() -> Result<()> {
@@ -155,20 +173,19 @@ async fn retry_request<T, E: Into<anyhow::Error>>(
 impl WebhookSinkArgs {
     pub(super) async fn run(self) -> Result<()> {
         let mut terminate = signal(SignalKind::terminate())?;
+        let mut position_file = None;
         // Stopping at any point is as safe as a crash.
-        tokio::select! {
-            result = self.post_epochs() => result,
-            result = tokio::signal::ctrl_c() => Ok(result?),
+        let result = tokio::select! {
+            result = self.post_epochs(&mut position_file) => result,
+            result = tokio::signal::ctrl_c() => result.map_err(Into::into),
             _ = terminate.recv() => Ok(()),
-        }
+        };
+        result.and(position_file.map_or(Ok(()), |mut file| file.save_position()))
     }
 
     /// Returns the saved position, or else the first one, and its file.
-    async fn find_position(&self, client: &Client) -> Result<(Position, PathBuf)> {
-        let latest_epoch = client
-            .wait_for_job_summary(EpochSelector::Latest)
-            .await?
-            .epoch;
+    async fn find_position(&self, client: &Client) -> Result<PositionFile> {
+        let default_epoch = find_default_first_epoch(client).await?;
         let feed = (client.get_history_id(), self.selection.to_selection());
         let feed = format!("{:016x}", xxh3_64(&serde_json::to_vec(&feed)?));
         let path = self.position_file.clone().unwrap_or_else(|| {
@@ -182,17 +199,22 @@ impl WebhookSinkArgs {
         }
         let position = position.unwrap_or_else(|| Position {
             feed: feed.clone(),
-            next_epoch: self.from_epoch.unwrap_or(latest_epoch),
+            next_epoch: self.from_epoch.unwrap_or(default_epoch),
         });
         ensure!(
             position.feed == feed,
             "{} is from another cluster or selection; delete it, or pass another --position-file",
             path.display()
         );
-        Ok((position, path))
+        Ok(PositionFile {
+            position,
+            path,
+            saved_epoch: None,
+        })
     }
 
-    async fn post_epochs(&self) -> Result<()> {
+    /// Keeps the position in `position_file`, so that it can be saved after a cancellation.
+    async fn post_epochs(&self, position_file: &mut Option<PositionFile>) -> Result<()> {
         let client = self
             .connection
             .discover_cluster()
@@ -200,7 +222,7 @@ impl WebhookSinkArgs {
             .client
             .pin_history();
         let selection = self.selection.to_selection();
-        let (mut position, path) = self.find_position(&client).await?;
+        let file = position_file.insert(self.find_position(&client).await?);
         let mut builder = reqwest::Client::builder()
             .default_headers(HeaderMap::from_iter(self.headers.clone()))
             .timeout(REQUEST_TIMEOUT)
@@ -211,15 +233,16 @@ impl WebhookSinkArgs {
             builder = builder.tls_certs_only([]);
         }
         let http = builder.build().context("cannot set up TLS")?;
-        position.write_file(&path)?;
-        let mut saved_at = Instant::now();
+        file.save_position()?;
+        let mut save_timer = interval(IDLE_SAVE_INTERVAL);
+        save_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         print_diagnostic(format_args!(
             "posting from epoch {}; the position is in {}",
-            position.next_epoch,
-            path.display()
+            file.position.next_epoch,
+            file.path.display()
         ));
         let mut subscription = client.subscribe(SubscriptionOptions {
-            from_epoch: Some(position.next_epoch),
+            from_epoch: Some(file.position.next_epoch),
             changes: Some(selection),
             ..SubscriptionOptions::default()
         });
@@ -229,9 +252,14 @@ impl WebhookSinkArgs {
                     .read_next_as::<EpochChanges, IgnoredAny>()
                     .await
             };
-            let SubscriptionEvent::Complete(mut event) =
-                retry_request(read_event, ClientError::is_transient).await?
-            else {
+            let mut next_event = pin!(retry_request(read_event, ClientError::is_transient));
+            let event = loop {
+                tokio::select! {
+                    event = &mut next_event => break event?,
+                    _ = save_timer.tick() => file.save_position()?,
+                }
+            };
+            let SubscriptionEvent::Complete(mut event) = event else {
                 continue;
             };
             if !event.changes.is_empty() {
@@ -239,7 +267,7 @@ impl WebhookSinkArgs {
                     .header(CONTENT_TYPE, "application/json")
                     .header(
                         "idempotency-key",
-                        format!("{}-{}", position.feed, event.epoch),
+                        format!("{}-{}", file.position.feed, event.epoch),
                     )
                     .body(event.encode_body()?);
                 let post_epoch = async || {
@@ -249,10 +277,9 @@ impl WebhookSinkArgs {
                 };
                 retry_request(post_epoch, |_| true).await?;
             }
-            position.next_epoch = event.epoch + 1;
-            if !event.changes.is_empty() || saved_at.elapsed() >= IDLE_SAVE_INTERVAL {
-                position.write_file(&path)?;
-                saved_at = Instant::now();
+            file.position.next_epoch = event.epoch + 1;
+            if !event.changes.is_empty() {
+                file.save_position()?;
             }
         }
     }

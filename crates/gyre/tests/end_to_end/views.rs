@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::{BufRead, BufReader};
 
 use gyre_model::api::{Change, NamedView};
 use gyre_model::{Event, JobSettings, ViewCatalog, ViewRule, mix};
@@ -352,6 +353,48 @@ fn webhook_sink_without_its_default_position_file_does_not_start_beside_another(
             "{output}"
         );
     }
+}
+
+#[test]
+fn webhook_sink_saves_the_position_after_epochs_without_changes() {
+    let (cluster, receiver) = (Cluster::start(JOB), WebhookReceiver::start(0));
+    let (api, address) = (cluster.get_api(0), cluster.ports.get_address(0));
+    let arguments = format!(
+        "webhook-sink --position-file position --url {address} {}",
+        receiver.url
+    );
+    api.wait_for_summary(api.send_epoch(&[] as &[Event]));
+    let mut sink = Process::spawn(cluster.path(), &arguments);
+    sink.wait_for_output("posting from epoch");
+    let epoch = api.send_epoch(&[] as &[Event]);
+    wait_until("the position after the last epoch", || {
+        let bytes = fs::read(cluster.path().join("position")).unwrap();
+        serde_json::from_slice::<Value>(&bytes).unwrap()["next_epoch"] == epoch + 1
+    });
+    assert!(sink.stop(libc::SIGTERM).success());
+}
+
+#[test]
+fn new_readers_of_changes_start_after_a_latest_epoch_whose_predecessor_is_pruned() {
+    let (cluster, receiver) = (Cluster::start(JOB), WebhookReceiver::start(0));
+    let (api, address) = (cluster.get_api(0), cluster.ports.get_address(0));
+    api.send_epoch(&[] as &[Event]);
+    let epoch = api.send_epoch(&[] as &[Event]);
+    api.wait_for_summary(epoch);
+    cluster.run_client(0, &format!("prune --before-epoch {epoch}"));
+    let arguments = format!("webhook-sink --url {address} {}", receiver.url);
+    let mut sink = Process::spawn(cluster.path(), &arguments);
+    sink.wait_for_output(&format!("posting from epoch {}", epoch + 1));
+    let request = api.create_request(Method::GET, "/v1/subscribe?changes=true");
+    let mut lines = BufReader::new(request.send().unwrap())
+        .lines()
+        .map(Result::unwrap);
+    api.send_epoch(generate_events(1));
+    let first_line = lines.find(|line| line.starts_with("id:") || line.contains("not retained"));
+    assert_eq!(first_line, Some(format!("id: {}", epoch + 1)));
+    wait_until("the next epoch", || !receiver.list_requests().is_empty());
+    assert_eq!(receiver.list_requests()[0].body["epoch"], epoch + 1);
+    assert!(sink.stop(libc::SIGTERM).success());
 }
 
 #[test]
