@@ -40,7 +40,7 @@ Each node reports its free bytes, reserves and replica sizes in one message, so 
 
 ## Planning
 
-`gyre init` adds the log's peak from [sorted-snapshots.md](sorted-snapshots.md), the temporary files and the checkpoints, for the host with the most replicas after a loss in its zone.
+`gyre init` adds the log's peak from [sorted-snapshots.md](sorted-snapshots.md), the temporary files, the checkpoints, M and W, for the host with the most replicas after a loss in its zone.
 The checkpoints' 13 bytes per edge and 50 per event of the window are fitted to one observation, 7 GB on each of 15 machines, so the estimate is rough. It assumes that a snapshot keeps up with the input.
 
 ## What remains

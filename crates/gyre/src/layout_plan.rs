@@ -113,8 +113,14 @@ impl LayoutPlanner<'_> {
 
     /// Returns the events per second that are expected or that the plan allows, and otherwise 0.
     pub fn estimate_event_rate(&self) -> u64 {
-        let find_edge_count = || Some(self.has_many_nodes().then(|| self.find_plan())??.edge_count);
-        self.get_event_rate((self.options.expected_edges.or_else(find_edge_count)).unwrap_or(0))
+        self.get_event_rate(self.estimate_edge_count())
+    }
+
+    /// Returns the number of edges that is expected or that the plan allows, and otherwise 0.
+    pub fn estimate_edge_count(&self) -> u64 {
+        let is_planned = self.has_many_nodes() || self.options.expected_rate.is_some();
+        let find_edge_count = || Some(is_planned.then(|| self.find_plan())??.edge_count);
+        (self.options.expected_edges.or_else(find_edge_count)).unwrap_or(0)
     }
 
     fn get_event_rate(&self, edge_count: u64) -> u64 {

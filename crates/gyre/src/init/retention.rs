@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use gyre_protocol::control::build_initial_view;
 use gyre_protocol::{ClusterConfig, NodeId, Settings, WriteClass};
+use indicatif::HumanCount;
 
 /// The size of a snapshot, and that of the temporary files from which it is merged. Both are measured in
 /// `journal/sorted-snapshots.md`.
@@ -34,6 +35,8 @@ pub struct RetentionPlan {
     log_fraction: f64,
     checkpoint_fraction: f64,
     worker_host_count: usize,
+    /// The workers of one copy.
+    worker_count: usize,
 }
 
 /// Returns the most of `placements` that one host has after the loss of another. A host's zone takes
@@ -69,6 +72,7 @@ impl RetentionPlan {
             log_fraction: compute_fullest_fraction(cluster, &replicas),
             checkpoint_fraction: compute_fullest_fraction(cluster, &holders),
             worker_host_count: cluster.initial_members.len() - cluster.count_spares(),
+            worker_count: cluster.worker_count(),
         }
     }
 
@@ -88,6 +92,8 @@ impl RetentionPlan {
         log_bytes * self.log_fraction
             + checkpoint_bytes * self.checkpoint_fraction
             + edge_count * SORT_BYTES_PER_EDGE / self.worker_host_count as f64
+            // Input also leaves room for the merge of one worker's checkpoints.
+            + checkpoint_bytes / self.worker_count as f64
             + WriteClass::Input.get_min_reserve(&Settings::default()) as f64
     }
 
@@ -145,7 +151,9 @@ impl RetentionPlan {
         ensure!(
             (max_age.zip(disk_gigabytes))
                 .is_none_or(|(max_age, gigabytes)| get_gigabytes(max_age) <= gigabytes.into()),
-            "the retention does not fit in --host-disk. {description} Shorten it, or add hosts or disk space; with an archive, set it after archive_url with `gyre settings`"
+            "the retention does not fit in --host-disk with {} edges and {} events/s. {description} Shorten it, add hosts or disk space, or correct --expected-edges and --expected-rate; with an archive, set it after archive_url with `gyre settings`",
+            HumanCount(self.load.edge_count),
+            HumanCount(self.load.events_per_second)
         );
         Ok(description)
     }

@@ -454,3 +454,23 @@ fn init_refuses_a_retention_that_does_not_fit() {
     let (_, rest) = error.split_once("that fits in 100 GB is ").expect(&error);
     run_init(rest.split_once('.').unwrap().0).unwrap();
 }
+
+#[test]
+fn init_checks_the_retention_for_the_planned_load_and_the_whole_reserve() {
+    let directory = tempfile::tempdir().unwrap();
+    let hosts = (1..=15).map(|index| format!("127.0.0.{index}\n"));
+    fs::write(directory.path().join("hosts"), String::from_iter(hosts)).unwrap();
+    for (max_age, load_options) in [
+        ("30m", ""),
+        ("30m", " --expected-rate 1500K"),
+        ("2m", " --expected-rate 1500K --expected-edges 2B"),
+    ] {
+        let job = format!("retention.max_age = \"{max_age}\"");
+        fs::write(directory.path().join("job.toml"), job).unwrap();
+        let arguments = format!(
+            "init --hosts hosts --job job.toml --workers-per-node 4 --host-memory 16 --host-disk 24{load_options}"
+        );
+        let error = run_gyre(directory.path(), &arguments).unwrap_err();
+        assert!(error.contains("the retention does not fit"), "{error}");
+    }
+}
