@@ -260,3 +260,30 @@ fn removed_node_refuses_its_status_to_a_revoked_token() {
     let reply = revoked_api.get("/v1/status");
     assert_ne!(reply.status, 200, "the revoked token has read the status");
 }
+
+/// A node with an empty disk equals a new one, which must accept the tokens of its bundle.
+#[test]
+#[should_panic(expected = "the revoked token has activated the node")]
+fn wiped_node_refuses_an_activation_to_a_revoked_token_of_its_bundle() {
+    let (mut deployment, apis) = start_nodes();
+    let hash = gyre_http::hash_token(deployment.read_token("admin").trim());
+    let path = format!("/v1/tokens/{}", &hash[..gyre_http::TOKEN_ID_LENGTH]);
+    let other_api = apis[1].with_token(REVOKED_TOKEN);
+    (other_api.send_with_retries(Method::DELETE, &path)).expect_json();
+    (1..3).for_each(|index| deployment.kill_node(index));
+    deployment.wipe_node(0);
+    deployment.start_node(0);
+    let reply = apis[0].get_with_retries("/v1/activation");
+    if reply.status != 401 {
+        let incarnation = reply.expect_json()["incarnation"].take();
+        let path = format!(
+            "/v1/activation?incarnation={}",
+            incarnation.as_str().unwrap()
+        );
+        let reply = apis[0].send_with_retries(Method::POST, &path);
+        assert_ne!(
+            reply.status, 200,
+            "the revoked token has activated the node"
+        );
+    }
+}
