@@ -35,3 +35,8 @@ In seeds 62 and 75, a follower happens to have one sync of over 40 ms. The contr
 With the discarded change, seed 18 marked a healthy worker's node `slow` three seconds after the handover. That was not diagnosed, and none of the other 299 runs showed it.
 
 Later commits changed those schedules. At `d602c014`, only seed 148 of the first 160 fails, with a gap of 413 ms. It is now an expected failure; I did not confirm that its cause is the same.
+
+## One slow sync of a follower
+
+A later schedule moved that case to seed 11: a follower had one sync of 66 ms, and the handover took 3.5 s. A single slow sync now counts only until four fast ones have followed it, and seed 11 passes.
+Disks that slow down together have no such fast syncs, and a second slow one within two seconds restores the full wait. Seeds 100 to 340 pass with and without the change, so the remaining rate is unknown.

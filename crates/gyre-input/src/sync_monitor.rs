@@ -12,6 +12,10 @@ use gyre_protocol::control::{ClusterView, DiskSpeed};
 const MAX_FAST_SYNC_TIME: Duration = Duration::from_millis(40);
 const RECOVERY_TIME: Duration = Duration::from_secs(2);
 
+/// A single such sync counts only until this many fast ones have followed it. It would otherwise delay the
+/// handover from a slow leader, which waits for fast followers.
+const RECOVERY_SYNC_COUNT: usize = 4;
+
 /// A disk is slow once syncs of at least this duration total [`MIN_STREAK_TIME`] without a fast one.
 const MIN_SLOW_SYNC_TIME: Duration = Duration::from_millis(80);
 const MIN_STREAK_TIME: Duration = Duration::from_millis(750);
@@ -36,6 +40,9 @@ const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(120);
 #[derive(Default)]
 pub(super) struct SyncMonitor {
     fast_from: Instant,
+    /// Whether `fast_from` follows a sync that was the only one to exceed [`MAX_FAST_SYNC_TIME`] for
+    /// [`RECOVERY_TIME`].
+    is_outlier_isolated: bool,
     /// The total duration of the current streak of slow syncs.
     streak_time: Duration,
     recent_durations: VecDeque<Duration>,
@@ -58,6 +65,7 @@ impl SyncMonitor {
             self.streak_time += duration.min(MIN_STREAK_TIME / 2);
         }
         if duration > MAX_FAST_SYNC_TIME {
+            self.is_outlier_isolated = started_at >= self.fast_from;
             self.fast_from = ended_at + RECOVERY_TIME;
             self.is_recovery_unconfirmed |= self.streak_time >= MIN_STREAK_TIME;
         } else {
@@ -109,13 +117,18 @@ impl SyncMonitor {
                 true => probe_time,
                 false => self.compute_median_slow_sync_time(),
             })
-        } else if now >= self.fast_from {
+        } else if now >= self.fast_from || self.has_recovered_from_outlier() {
             DiskSpeed::Fast
         } else if self.streak_time >= MIN_STREAK_TIME {
             DiskSpeed::Slow(self.compute_median_slow_sync_time())
         } else {
             DiskSpeed::Degraded
         }
+    }
+
+    fn has_recovered_from_outlier(&self) -> bool {
+        let mut durations = self.recent_durations.iter().take(RECOVERY_SYNC_COUNT);
+        self.is_outlier_isolated && durations.all(|&duration| duration <= MAX_FAST_SYNC_TIME)
     }
 
     /// Omits the syncs from before the slowdown, so that disks that slow down together report
@@ -190,6 +203,9 @@ mod tests {
             (&[5000], 0, DiskSpeed::Degraded),
             (&[60; 20], 0, DiskSpeed::Degraded),
             (&[400, 5, 400], 0, DiskSpeed::Degraded),
+            (&[400, 5, 5, 5], 0, DiskSpeed::Degraded),
+            (&[400, 5, 5, 5, 5], 0, DiskSpeed::Fast),
+            (&[400, 5, 5, 5, 5, 400, 5, 5, 5, 5], 0, DiskSpeed::Degraded),
             (&[400, 400], 0, build_slow_speed(400)),
             (&[5, 5, 5, 400, 5000], 0, build_slow_speed(400)),
             (&[100; 8], 0, build_slow_speed(100)),
