@@ -53,6 +53,7 @@ use self::health::stragglers::StragglerPlanner;
 use self::observations::Observations;
 pub(super) use self::placement::departures::create_data_loss_error;
 use self::placement::disk_space::{DiskSpace, PressureTracker};
+use self::placement::leaders::LeaderPlanner;
 use self::placement::memory_rebalancer::MemoryRebalancer;
 use self::placement::replicas::ReplicaPlanner;
 use self::placement::settling::SettlingTracker;
@@ -102,6 +103,7 @@ pub(super) struct Controller {
     health: HealthTracker,
     stragglers: StragglerPlanner,
     workers: WorkerPlanner,
+    leaders: LeaderPlanner,
     memory_rebalancer: MemoryRebalancer,
     failover_reserve: FailoverReserve,
     epoch_rate: EpochRateMonitor,
@@ -138,6 +140,7 @@ impl Controller {
             liveness: LivenessPlanner::new(has_started, previous_leader),
             settling: SettlingTracker::new(now),
             stragglers: StragglerPlanner::default(),
+            leaders: LeaderPlanner::default(),
             workers: WorkerPlanner::new(now),
             memory_rebalancer: MemoryRebalancer::default(),
             failover_reserve: FailoverReserve::default(),
@@ -230,7 +233,8 @@ impl Controller {
                 .nominal_replica_count
                 .get_or_insert_with(count_replicas),
         };
-        replicas.place_groups(&mut draft);
+        let leader_hosts = self.leaders.choose_hosts(&draft);
+        replicas.place_groups(&mut draft, &leader_hosts);
         admission::memory::plan_input_limits(
             &mut draft,
             &mut self.shared_at,

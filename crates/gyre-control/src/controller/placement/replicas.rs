@@ -59,7 +59,8 @@ pub(crate) struct ReplicaPlanner<'a> {
 }
 
 impl ReplicaPlanner<'_> {
-    pub fn place_groups(&mut self, draft: &mut Draft) {
+    /// `leader_hosts` is the result of [`super::leaders::LeaderPlanner::choose_hosts`].
+    pub fn place_groups(&mut self, draft: &mut Draft, leader_hosts: &[NodeId]) {
         let reports = draft
             .observations
             .list_partitions(draft.state.now, &draft.view);
@@ -70,7 +71,13 @@ impl ReplicaPlanner<'_> {
                 }
                 self.place_partition(draft, partition, report);
             }
-            choose_partition_leader(draft, self.health, partition, *report);
+            choose_partition_leader(
+                draft,
+                self.health,
+                partition,
+                leader_hosts[partition],
+                *report,
+            );
         }
 
         let group = Group {
@@ -492,7 +499,7 @@ fn colocate_with_worker(
     )
 }
 
-/// Prefers a node without a slow disk, then the node of the partition's worker, or with dedicated
+/// Prefers a node without a slow disk, then the `host` of the partition's worker, or with dedicated
 /// roles any storage node, and then the current choice.
 ///
 /// A leader sends the log to a new replica. So another voter leads meanwhile if the worker's node has its
@@ -501,6 +508,7 @@ fn choose_partition_leader(
     draft: &mut Draft,
     health: &HealthTracker,
     partition: usize,
+    host: NodeId,
     report: Option<&PartitionReport>,
 ) {
     let placement = &draft.view.partitions[partition];
@@ -528,7 +536,7 @@ fn choose_partition_leader(
             // A new controller does not know which nodes its predecessor avoided.
             node != placement.preferred_leader && !has_fast_disk(draft, node),
             relieves_primary && (node == primary || !is_voter(node)),
-            node != primary && !draft.layout.has_dedicated_roles,
+            node != host && !draft.layout.has_dedicated_roles,
             node != placement.preferred_leader,
         )
     });

@@ -407,6 +407,40 @@ fn busy_twin_nodes_do_not_keep_some_primaries_each() {
 }
 
 #[test]
+fn busy_twin_nodes_share_their_partitions_unless_one_is_much_slower() {
+    let mut cluster = build_cluster(4, 1, 8);
+    (cluster.copy_count, cluster.planned_partition_count) = (2, Some(8));
+    let mut model = start_model(&cluster);
+    let count_led_partitions = |model: &Model| {
+        let leaders = model.view.partitions.iter().map(|it| it.preferred_leader);
+        [0, 1, 2, 3].map(|node| leaders.clone().filter(|it| it.0 == node).count())
+    };
+    assert_eq!(count_led_partitions(&model), [4, 4, 0, 0]);
+    for (busy_fractions, seconds, expected_counts) in [
+        ([0.3, 0.3, 0.3, 0.3], 6, [2, 2, 2, 2]),
+        // Node 0 becomes the copy, and node 3 is much slower.
+        ([0.38, 0.3, 0.3, 0.45], 10, [2, 4, 2, 0]),
+        ([0.3, 0.3, 0.3, 0.3], 50, [2, 4, 2, 0]),
+        ([0.3, 0.3, 0.3, 0.36], 30, [2, 4, 2, 0]),
+        ([0.45, 0.3, 0.3, 0.3], 10, [0, 2, 4, 2]),
+    ] {
+        model.busy_fractions = (0..).map(NodeId).zip(busy_fractions).collect();
+        model.run_for_seconds(seconds);
+        assert_eq!(
+            count_led_partitions(&model),
+            expected_counts,
+            "{busy_fractions:?}"
+        );
+    }
+    // A new controller has no history.
+    model.elect_leader(model.view.metadata_replicas[1], true);
+    for _ in 0..10 {
+        model.run_for_seconds(1);
+        assert_eq!(count_led_partitions(&model), [0, 2, 4, 2]);
+    }
+}
+
+#[test]
 fn spare_gives_all_workers_back_to_the_node_that_it_has_replaced() {
     for copy_count in [1, 2] {
         let mut model = start_model(&ClusterConfig {
