@@ -57,8 +57,8 @@ pub struct FlushScheduler {
     is_shared: bool,
     /// The start of the computation for which the flush is postponed.
     postponed_since: Option<Instant>,
-    /// The `oldest_epoch` of the last policy.
-    oldest_epoch: Epoch,
+    /// The last epoch whose batches start a write under the last policy.
+    last_written_epoch: Epoch,
     /// The last hop of each epoch, until [`Self::take_sent_hops`] returns it.
     new_hops: SortedMap<Epoch, SentHop>,
 }
@@ -102,12 +102,9 @@ impl FlushScheduler {
         self.unsent_run_time = (self.unsent_run_time + run_time) * u32::from(!has_output);
     }
 
-    /// Records that the worker has queued a batch of `hop`. Workers whose epochs have their own writes
-    /// run them in different orders, so they do not wait for each other's hops.
+    /// Records that the worker has queued a batch of `hop`.
     pub fn record_hop(&mut self, hop: SentHop) {
-        if self.is_shared {
-            self.new_hops.insert(hop.position.epoch, hop);
-        }
+        self.new_hops.insert(hop.position.epoch, hop);
     }
 
     /// Forgets `epoch`.
@@ -120,7 +117,7 @@ impl FlushScheduler {
         if !self.is_postponed() {
             hops.extend(
                 self.new_hops
-                    .drain(..=self.oldest_epoch)
+                    .drain(..=self.last_written_epoch)
                     .map(|(_, hop)| hop),
             );
         }
@@ -139,7 +136,11 @@ impl FlushScheduler {
         is_interrupted: bool,
         oldest_epoch: Epoch,
     ) -> FlushPolicy {
-        self.oldest_epoch = oldest_epoch;
+        self.last_written_epoch = if self.is_shared {
+            oldest_epoch
+        } else {
+            Epoch::MAX
+        };
         let busy_since = self.postponed_since.take().unwrap_or(start_time);
         if !self.is_shared {
             FlushPolicy::Always
@@ -154,6 +155,8 @@ impl FlushScheduler {
 
 #[cfg(test)]
 mod tests {
+    use gyre_protocol::execution::RoundPosition;
+
     use super::*;
 
     #[test]
@@ -170,6 +173,28 @@ mod tests {
         assert!(!scheduler.is_poll_finished(Duration::ZERO, true));
         scheduler.is_group_local = true;
         assert!(scheduler.is_poll_finished(Duration::ZERO, true));
+    }
+
+    #[test]
+    fn workers_of_a_node_share_the_write_of_each_epoch_that_starts_one() {
+        for (is_shared, expected_epochs) in [(false, &[7, 8][..]), (true, &[7])] {
+            let mut scheduler = FlushScheduler {
+                is_shared,
+                ..FlushScheduler::default()
+            };
+            for epoch in [7, 8] {
+                scheduler.record_hop(SentHop {
+                    group_start: 0,
+                    position: RoundPosition { epoch, round: 3 },
+                    hop: 0,
+                });
+            }
+            scheduler.choose_policy(Instant::ZERO, Instant::ZERO, false, 7);
+            let mut hops = Vec::new();
+            scheduler.take_sent_hops(&mut hops);
+            let epochs = Vec::from_iter(hops.iter().map(|hop| hop.position.epoch));
+            assert_eq!(epochs, expected_epochs);
+        }
     }
 
     #[test]

@@ -251,7 +251,8 @@ impl SourceSelector {
     /// idle, as its total `busy_time` shows.
     ///
     /// Its preferred senders are then too slow together, so that no wait singles one out. The
-    /// standbys have produced the batches of the complete epochs already.
+    /// standbys have produced the batches of the complete epochs already. If the receiver's own machine
+    /// is the slow one, its preferred senders keep pace, and the backoff spares the standbys.
     pub fn evaluate_lag(&mut self, now: Instant, lag_epoch_count: u64, busy_time: Duration) {
         let Some((sampled_at, previous_time)) = self.lag_sample.replace((now, busy_time)) else {
             return;
@@ -259,7 +260,11 @@ impl SourceSelector {
         let (elapsed_time, node) = (now - sampled_at, self.node);
         let idle_time = elapsed_time.saturating_sub(busy_time - previous_time);
         if lag_epoch_count >= MIN_LAG_EPOCH_COUNT && idle_time * SLOW_WAIT_DIVISOR > elapsed_time {
-            self.substitute_nodes(now, |preferred_node| Some(preferred_node) != node);
+            for sources in self.senders.values_mut() {
+                self.has_changed |= Some(sources.preferred_node) != node
+                    && now >= sources.backoff_end_time
+                    && sources.start_substitution(now);
+            }
         }
     }
 
@@ -342,6 +347,20 @@ mod tests {
             let expected_nodes = is_substituted.then(|| vec![PREFERRED, STANDBY]);
             assert_eq!(take_sending_nodes(&mut selector), expected_nodes);
         }
+    }
+
+    #[test]
+    fn lagging_receiver_rarely_substitutes_a_sender_that_keeps_pace() {
+        let mut selector = create_selector();
+        let mut substituted_count = 0;
+        for time_ms in (0..60_000).step_by(250) {
+            selector.record_batch((SENDER, PREFERRED), || true);
+            selector.evaluate_senders(get_time(time_ms), |_| Duration::ZERO);
+            selector.evaluate_lag(get_time(time_ms), MIN_LAG_EPOCH_COUNT, Duration::ZERO);
+            take_sending_nodes(&mut selector);
+            substituted_count += usize::from(selector.senders[&SENDER].is_sending(STANDBY));
+        }
+        assert!((1..24).contains(&substituted_count), "{substituted_count}");
     }
 
     #[test]

@@ -1,9 +1,11 @@
-//! Keeps the cores of a virtual machine from halting while its workers compute.
+//! Keeps the cores of a virtual machine from halting while its workers compute, if that saves time.
 //!
 //! A host may take milliseconds to resume a halted virtual core, and a round pays that for each thread
 //! on its path. While a process requests a wake-up latency of zero, Linux polls in its idle loop instead.
 //! A spinning thread would not do: the scheduler moves no waiting thread to its core. See
 //! `journal/fifteen-machines.md`.
+
+mod mode;
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -11,6 +13,8 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::Duration;
 
 use gyre_protocol::ServiceContext;
+
+use self::mode::{CoreTicks, ModeSelector};
 
 /// Linux's interface for quality-of-service requests on the latency of idle cores.
 const LATENCY_DEVICE_PATH: &str = "/dev/cpu_dma_latency";
@@ -22,6 +26,9 @@ const DEFAULT_LATENCY: i32 = -1;
 /// A shorter poll of a worker starts no polling, so that an idle cluster stays idle.
 const MIN_WORK_TIME: Duration = Duration::from_micros(500);
 
+/// The longest time between two choices of the mode. It spans several periods of a host's quota.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+
 /// A node polls only if it has at most this many cores per worker.
 const MAX_CORES_PER_WORKER: usize = 2;
 
@@ -32,7 +39,7 @@ pub struct IdlePolling {
 }
 
 impl IdlePolling {
-    /// Polls for `idle_poll_time` after each computation, unless that is zero, the machine is shared,
+    /// May poll for `idle_poll_time` after each computation, unless that is zero, the machine is shared,
     /// is not virtual or has one core, or the process may not request it.
     pub fn start_if_useful(context: &ServiceContext) -> io::Result<Option<Self>> {
         let poll_time = context.settings.idle_poll_time;
@@ -45,7 +52,7 @@ impl IdlePolling {
             return Ok(None);
         }
         match File::options().write(true).open(LATENCY_DEVICE_PATH) {
-            Ok(device) => Self::start(device, poll_time, core_count).map(Some),
+            Ok(device) => Self::start(device, CoreTicks::read, poll_time, core_count).map(Some),
             Err(error) => {
                 tracing::info!(%error, "idle cores halt; polling needs write access to {LATENCY_DEVICE_PATH}");
                 Ok(None)
@@ -55,14 +62,15 @@ impl IdlePolling {
 
     fn start(
         device: impl Write + Send + 'static,
+        read_ticks: impl FnMut() -> io::Result<CoreTicks> + Send + 'static,
         poll_time: Duration,
         core_count: usize,
     ) -> io::Result<Self> {
         let (work_sender, work_receiver) = mpsc::sync_channel(1);
         let builder = std::thread::Builder::new().name("idle-polling".to_owned());
         builder.spawn(move || {
-            if let Err(error) = hold_requests(device, &work_receiver, poll_time) {
-                tracing::warn!(%error, "cannot write to {LATENCY_DEVICE_PATH}");
+            if let Err(error) = hold_requests(device, read_ticks, &work_receiver, poll_time) {
+                tracing::warn!(%error, "idle cores halt; polling needs /proc/stat and {LATENCY_DEVICE_PATH}");
             }
         })?;
         Ok(Self {
@@ -79,18 +87,30 @@ impl IdlePolling {
     }
 }
 
-/// Requests polling from each message of `work_receiver` until `poll_time` passes without another.
+/// Requests the better mode from each message of `work_receiver` until `poll_time` passes without another.
 fn hold_requests(
     mut device: impl Write,
+    mut read_ticks: impl FnMut() -> io::Result<CoreTicks>,
     work_receiver: &Receiver<()>,
     poll_time: Duration,
 ) -> io::Result<()> {
+    let (mut selector, interval) = (ModeSelector::default(), poll_time.min(SAMPLE_INTERVAL));
     while work_receiver.recv().is_ok() {
-        device.write_all(&POLLING_LATENCY.to_ne_bytes())?;
-        // Sleeping instead of receiving spares the workers a wake-up per computation.
-        std::thread::sleep(poll_time);
-        while work_receiver.try_recv().is_ok() {
-            std::thread::sleep(poll_time);
+        let (mut remaining_time, mut ticks) = (poll_time, read_ticks()?);
+        while !remaining_time.is_zero() {
+            let latency = match selector.is_polling() {
+                true => POLLING_LATENCY,
+                false => DEFAULT_LATENCY,
+            };
+            device.write_all(&latency.to_ne_bytes())?;
+            // Sleeping instead of receiving spares the workers a wake-up per computation.
+            std::thread::sleep(interval);
+            let earlier_ticks = std::mem::replace(&mut ticks, read_ticks()?);
+            selector.record_sample(ticks.get_stolen_fraction_since(earlier_ticks));
+            remaining_time = match work_receiver.try_recv() {
+                Ok(()) => poll_time,
+                Err(_) => remaining_time.saturating_sub(interval),
+            };
         }
         device.write_all(&DEFAULT_LATENCY.to_ne_bytes())?;
     }
@@ -110,10 +130,19 @@ mod tests {
 
     use super::*;
 
-    /// Returns the latencies that two cores request after `work_time` on one of `worker_count` workers.
-    fn list_requests(work_time: Duration, worker_count: usize) -> Vec<i32> {
+    /// Returns the latencies that two cores request after `work_time` on one of `worker_count` workers,
+    /// if they lose `stolen_percent` of the time.
+    fn list_requests(work_time: Duration, worker_count: usize, stolen_percent: u64) -> Vec<i32> {
+        let mut sample_count = 0;
+        let read_ticks = move || {
+            sample_count += 1;
+            Ok(CoreTicks {
+                stolen: stolen_percent * sample_count,
+                total: 100 * sample_count,
+            })
+        };
         let (mut reader, device) = io::pipe().unwrap();
-        let polling = IdlePolling::start(device, Duration::from_millis(5), 2).unwrap();
+        let polling = IdlePolling::start(device, read_ticks, 2 * SAMPLE_INTERVAL, 2).unwrap();
         polling.record_work(work_time, || worker_count);
         drop(polling);
         let mut bytes = Vec::new();
@@ -122,9 +151,10 @@ mod tests {
     }
 
     #[test]
-    fn polling_is_requested_only_after_work_and_then_withdrawn() {
-        assert_eq!(list_requests(MIN_WORK_TIME, 1), [0, -1]);
-        assert!(list_requests(MIN_WORK_TIME / 2, 1).is_empty());
-        assert!(list_requests(MIN_WORK_TIME, 0).is_empty());
+    fn polling_is_requested_only_after_work_with_stolen_time_and_then_withdrawn() {
+        assert_eq!(list_requests(MIN_WORK_TIME, 1, 20), [-1, 0, -1]);
+        assert_eq!(list_requests(MIN_WORK_TIME, 1, 0), [-1; 3]);
+        assert!(list_requests(MIN_WORK_TIME / 2, 1, 20).is_empty());
+        assert!(list_requests(MIN_WORK_TIME, 0, 20).is_empty());
     }
 }
