@@ -107,7 +107,7 @@ def parse_lines(lines: dict[int, list[list[str]]], offsets: dict[int, int]) -> T
 
 
 def estimate_offsets(trace: Trace) -> dict[int, int]:
-    """Returns each node's clock offset, assuming that its fastest packets are equally fast both ways.
+    """Returns each node's clock offset, if the fastest packets are equally fast both ways.
 
     Nodes that exchange no batches are aligned by their announcements, to within a few milliseconds.
     """
