@@ -193,7 +193,22 @@ impl Catalog {
         let is_stored = |run: &RunInfo| self.is_extensible(Some(run.id.checkpoint));
         let runs = &runs[(runs.iter().rposition(is_stored)).map_or(0, |index| index + 1)..];
         // An interrupted transfer can end between a trimmed run and the checkpoint that it is for.
-        &runs[runs.iter().take_while(|run| self.contains(run.id)).count()..]
+        // The source may since have trimmed that run for a later one.
+        let checkpoints = BTreeSet::from_iter(runs.iter().map(|run| run.id.checkpoint));
+        let has_substitute = |run: &&RunInfo| {
+            let first_id = RunId {
+                kind: RunKind::Complete,
+                origin_epoch: 0,
+                ..run.id
+            };
+            let mut ids = (self.runs.range(first_id..).map(|(&id, _)| id))
+                .take_while(|id| (id.checkpoint, id.parent) == (run.id.checkpoint, run.id.parent));
+            ids.any(|id| {
+                id == run.id
+                    || (id.kind.get_trim_checkpoint()).is_some_and(|it| checkpoints.contains(&it))
+            })
+        };
+        &runs[runs.iter().take_while(has_substitute).count()..]
     }
 
     /// Returns the runs that are needed neither for `pinned` nor from `committed_epoch` on.
@@ -340,6 +355,11 @@ mod tests {
         let partial_copy = create_catalog(&runs[..3]);
         assert_eq!(partial_copy.find_missing_runs(&runs), &runs[3..]);
         runs[1].id.kind = RunKind::Complete;
+        assert_eq!(partial_copy.find_missing_runs(&runs), &runs[3..]);
+        // The trimmed run is of no use to an earlier checkpoint, or to another one of the same epoch.
+        assert_eq!(partial_copy.find_missing_runs(&runs[..3]), &runs[1..3]);
+        runs[3].id.checkpoint.digest = 1;
+        runs[4].id.parent = Some(runs[3].id.checkpoint);
         assert_eq!(partial_copy.find_missing_runs(&runs), &runs[1..]);
     }
 

@@ -19,7 +19,7 @@ use super::run::{Directory, Expiry, RunError};
 #[derive(Default)]
 pub struct Compactor {
     compaction: Option<Compaction>,
-    /// The directories of the runs that have been considered for a merge.
+    /// The directories of the runs that have been considered for a merge or a repair.
     directories: BTreeMap<RunId, Arc<Directory>>,
     /// The committed epoch and the number of its runs for which no merge was due.
     idle_inputs: Option<(Epoch, usize)>,
@@ -90,6 +90,25 @@ impl Compactor {
         Ok(MergeProgress::Unfinished)
     }
 
+    /// Returns the directory of each run of `path`, which is in `catalog`.
+    pub fn read_directories(
+        &mut self,
+        catalog: &Catalog,
+        directory: &RunDirectory,
+        path: &[RunInfo],
+    ) -> Result<Vec<Arc<Directory>>, RunError> {
+        self.directories.retain(|&run, _| catalog.contains(run));
+        let read_directory = |run: &RunInfo| {
+            Ok(Arc::clone(match self.directories.entry(run.id) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    entry.insert(directory.open_run(run.id)?.directory().clone())
+                }
+            }))
+        };
+        path.iter().map(read_directory).collect()
+    }
+
     fn start_merge(
         &mut self,
         catalog: &Catalog,
@@ -101,16 +120,11 @@ impl Compactor {
         if self.idle_inputs == inputs {
             return Ok(None);
         }
-        self.directories.retain(|&run, _| catalog.contains(run));
         let checkpoints = catalog.iterate_checkpoints(committed_epoch);
         for checkpoint in checkpoints.take_while(|id| id.epoch == committed_epoch) {
             let path = catalog.find_path(checkpoint);
-            for run in &path {
-                if let Entry::Vacant(entry) = self.directories.entry(run.id) {
-                    entry.insert(directory.open_run(run.id)?.directory().clone());
-                }
-            }
-            let directories = path.iter().map(|run| &self.directories[&run.id]);
+            let directories = self.read_directories(catalog, directory, &path)?;
+            let directories = directories.iter();
             let expiry = match catalog.is_common_ancestor(checkpoint, pinned) {
                 true => Expiry::from_iter(directories.clone().map(|run| &run.declared_expiry)),
                 false => Expiry::default(),

@@ -77,6 +77,26 @@ impl Download {
         }
     }
 
+    /// Replaces the runs that have not been requested by those of a later `offer` of the source, and
+    /// returns whether that leads through the checkpoints that the download depends on.
+    pub fn extend_to_offer(&mut self, offer: &[RunInfo]) -> bool {
+        let last_byte = self.locate_byte(self.requested_length.saturating_sub(1));
+        let find_position = |runs: &[RunInfo], run: RunInfo| {
+            (runs.iter()).position(|it| it.id.checkpoint == run.id.checkpoint)
+        };
+        let runs = self.runs.make_contiguous();
+        if let Some((run, _)) = last_byte
+            && let Some(position) = find_position(runs, run)
+            && let Some(offer_position) = find_position(offer, run)
+            && find_position(offer, runs[runs.len() - 1]).is_some()
+        {
+            self.runs.truncate(position + 1);
+            self.runs.extend(&offer[offer_position + 1..]);
+            return true;
+        }
+        false
+    }
+
     /// Returns the [origin](gyre_protocol::checkpoint::RunId::origin_epoch) of the run in transfer.
     pub fn get_origin_epoch(&self) -> Option<gyre_dataflow::Epoch> {
         self.runs.front().map(|run| run.id.origin_epoch)

@@ -18,6 +18,8 @@ mod generations;
 mod merge_policy;
 mod metrics;
 mod pacing;
+#[cfg(test)]
+mod repair_tests;
 mod replication;
 mod run;
 mod scrub;
@@ -27,6 +29,7 @@ mod session;
 pub mod testing;
 #[cfg(test)]
 mod tests;
+mod trimmer;
 mod worker_store;
 
 pub use client::{StoreClient, set_instance_record};

@@ -22,6 +22,7 @@ use super::directory::RunDirectory;
 use super::download::{Download, TRANSFER_TIMEOUT};
 use super::pacing::TransferMode;
 use super::run::{RunError, SealedRun};
+use super::trimmer::Trimmer;
 
 /// The time after which an unanswered offer or request is repeated.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -80,6 +81,8 @@ pub struct Replicator {
     /// Whether the worker has two permanent copies.
     has_twin: bool,
     holders: BTreeMap<NodeId, Holder>,
+    /// Trims the offers to the holders that run no instance.
+    pub trimmer: Trimmer,
     /// The nodes with a transfer from this node.
     readers: BTreeMap<NodeId, ReadLease>,
     download: Option<Download>,
@@ -103,6 +106,7 @@ impl Replicator {
             copy_budget: Arc::clone(&context.copy_budget),
             sender: Sender { worker, generation },
             holders: BTreeMap::new(),
+            trimmer: Trimmer::default(),
             readers: BTreeMap::new(),
             download: None,
             interrupted_download: None,
@@ -145,24 +149,42 @@ impl Replicator {
         outbox: &mut Outbox,
     ) -> Result<(), RunError> {
         match message {
-            StorePeerMessage::Offer { runs } => self.deferred_offer = Some((from, runs)),
+            StorePeerMessage::Offer { runs } => {
+                // A later offer lacks the tables that have expired meanwhile.
+                let download =
+                    (self.download.as_mut()).filter(|it| self.has_twin && it.source() == from);
+                let is_adopted = download.is_some_and(|it| it.extend_to_offer(&runs));
+                self.deferred_offer = (!is_adopted).then_some((from, runs));
+            }
             StorePeerMessage::Read {
                 run,
                 offset,
                 length,
                 is_repair,
-            } if catalog.contains(run) => {
+            } => {
+                let trimmed =
+                    (self.trimmer.find_read_run(run)).filter(|it| catalog.contains(it.source));
+                let data = match trimmed {
+                    Some(trimmed) => {
+                        trimmed.read_range(offset, length as usize, |offset, length| {
+                            directory.read_range(trimmed.source, offset, length)
+                        })?
+                    }
+                    None if catalog.contains(run) => {
+                        directory.read_range(run, offset, length as usize)?
+                    }
+                    None => return Ok(()),
+                };
                 let (epoch, expiry) = (run.checkpoint.epoch, now + TRANSFER_TIMEOUT);
                 self.readers.insert(from, ReadLease { epoch, expiry });
                 if let Some(holder) = self.holders.get_mut(&from) {
                     holder.retry_time = now + RETRY_INTERVAL;
                 }
-                let data = directory.read_range(run, offset, length as usize)?.into();
                 let bytes_per_second = is_repair.then(|| self.claim_rate(now, CopyDirection::Send));
                 let chunk = StorePeerMessage::Chunk {
                     run,
                     offset,
-                    data,
+                    data: data.into(),
                     bytes_per_second,
                 };
                 self.sender.send(from, chunk, outbox);
@@ -185,9 +207,7 @@ impl Replicator {
                     holder.retry_time = now + RECHECK_INTERVAL;
                 }
             }
-            StorePeerMessage::Read { .. }
-            | StorePeerMessage::Request { .. }
-            | StorePeerMessage::Verify { .. } => {}
+            StorePeerMessage::Request { .. } | StorePeerMessage::Verify { .. } => {}
         }
         Ok(())
     }
@@ -223,7 +243,8 @@ impl Replicator {
                 return None;
             }
             if holder.offered != Some(head) || now >= holder.retry_time {
-                let runs = catalog.find_path(head);
+                let mut runs = catalog.find_path(head);
+                self.trimmer.trim_path(&mut runs);
                 self.sender
                     .send(node, StorePeerMessage::Offer { runs }, outbox);
                 holder.offered = Some(head);

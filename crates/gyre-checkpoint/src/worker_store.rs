@@ -22,6 +22,7 @@ use super::replication::Replicator;
 use super::run::{RunError, SYNC_LENGTH, SealedRun};
 use super::scrub::Scrubber;
 use super::session::Session;
+use super::trimmer::Trimmer;
 
 /// The pause in writing after the disk was found to be full.
 const FULL_DISK_BACKOFF: Duration = Duration::from_secs(1);
@@ -118,9 +119,13 @@ impl WorkerStore {
     /// Returns whether a live holder lacks the committed checkpoint. A merge would remove the last
     /// checkpoint that it has in common with this node, and make its transfer start over.
     pub fn has_lagging_holder(&self, view: &ClusterView) -> bool {
-        let mut holders = view.workers[self.worker].checkpoint_holders.iter();
-        holders
-            .any(|node| view.is_live(*node) && !view.committed_holders(self.worker).contains(node))
+        self.iterate_lagging_holders(view).next().is_some()
+    }
+
+    fn iterate_lagging_holders(&self, view: &ClusterView) -> impl Iterator<Item = NodeId> {
+        let committed_holders = view.committed_holders(self.worker);
+        (view.workers[self.worker].checkpoint_holders.iter().copied())
+            .filter(move |node| view.is_live(*node) && !committed_holders.contains(node))
     }
 
     /// Returns whether writing is paused because the disk was full.
@@ -154,7 +159,9 @@ impl WorkerStore {
         match body {
             StoreBody::Local(request) => self.handle_request(now, request),
             StoreBody::Peer(StorePeerMessage::Verify { run }) => {
-                self.scrubber.prioritize_run(now, run);
+                let trimmed = self.replicator.trimmer.find_read_run(run);
+                self.scrubber
+                    .prioritize_run(now, trimmed.map_or(run, |it| it.source));
                 Ok(())
             }
             StoreBody::Peer(StorePeerMessage::Request { epoch }) => {
@@ -268,6 +275,8 @@ impl WorkerStore {
             .scrubber
             .verify_slice(now, &self.catalog, &self.directory);
         self.recover_from_error(now, result)?;
+        let result = self.trim_offers(view);
+        self.recover_from_error(now, result)?;
 
         let write_deadline = (self.get_save_deadline(now, view))
             .or_else(|| self.replicator.get_download_deadline(now));
@@ -308,6 +317,29 @@ impl WorkerStore {
             Err(error) => self.recover_from_error(now, Err(error))?,
         }
         Ok(true)
+    }
+
+    /// Trims the offers for the committed checkpoint while the successor of a twin lacks that.
+    fn trim_offers(&mut self, view: &ClusterView) -> Result<(), RunError> {
+        let placement = &view.workers[self.worker];
+        let checkpoint = (view.checkpoint_epoch())
+            .filter(|_| self.has_twin && placement.primary == self.node)
+            .filter(|_| {
+                self.iterate_lagging_holders(view)
+                    .any(|node| !placement.is_hosted_on(node))
+            })
+            .and_then(|epoch| self.catalog.find_checkpoint(epoch));
+        match checkpoint {
+            None => self.replicator.trimmer = Trimmer::default(),
+            Some(checkpoint) if self.replicator.trimmer.get_checkpoint() != Some(checkpoint) => {
+                let path = self.catalog.find_path(checkpoint);
+                let directories =
+                    (self.compactor).read_directories(&self.catalog, &self.directory, &path)?;
+                self.replicator.trimmer.trim_runs(checkpoint, &directories);
+            }
+            Some(_) => {}
+        }
+        Ok(())
     }
 
     /// Returns the checkpoints that further runs are about to follow.

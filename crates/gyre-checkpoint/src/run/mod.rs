@@ -16,6 +16,7 @@ pub mod fuzzing;
 mod merge;
 mod reader;
 mod record;
+mod trimmed;
 mod writer;
 
 use std::io;
@@ -24,6 +25,7 @@ use std::path::Path;
 use gyre_dataflow::TableId;
 use gyre_dataflow::codec::{DecodeError, decode, encode};
 use gyre_fs::FileFormat;
+use gyre_fs::frame::append_frame;
 use gyre_fs::owner_label::{FileLabeler, OwnerLabel, parse_label};
 use gyre_protocol::checkpoint::RunId;
 use serde::{Deserialize, Serialize};
@@ -32,6 +34,7 @@ pub(super) use expiry::Expiry;
 pub(super) use merge::TableMerger;
 pub(super) use reader::{RunError, RunReader, RunVerifier, list_tables};
 pub(super) use record::{Key, RunRecord};
+pub(super) use trimmed::TrimmedRun;
 #[cfg(test)]
 pub(super) use writer::MAX_FRAME_LENGTH;
 pub(super) use writer::{PendingFile, RunWriter, SYNC_LENGTH, SealedRun};
@@ -100,6 +103,12 @@ impl Directory {
             .map(|(id, extent)| (id, extent.end_offset.saturating_sub(extent.start_offset)))
     }
 
+    /// Appends the end of a file to `buffer`. It starts at `offset` in the file.
+    fn append_with_trailer(&self, offset: u64, buffer: &mut Vec<u8>) {
+        append_frame(buffer, &self.encode());
+        buffer.extend_from_slice(&offset.to_le_bytes());
+    }
+
     fn encode(&self) -> Vec<u8> {
         let suffix = (self.id.kind, &self.declared_expiry, &self.applied_expiry);
         let id = self.id;
@@ -148,7 +157,7 @@ struct Extent {
 
 #[cfg(test)]
 mod tests {
-    use gyre_fs::frame::{append_frame, split_frame};
+    use gyre_fs::frame::split_frame;
     use gyre_fs::{FileSystem, SimulatedFileSystem};
 
     use super::*;

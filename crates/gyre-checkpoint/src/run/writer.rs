@@ -244,9 +244,7 @@ impl RunWriter {
             declared_expiry: self.declared_expiry,
             applied_expiry: self.applied_expiry,
         };
-        append_frame(&mut self.frames, &directory.encode());
-        self.frames
-            .extend_from_slice(&directory_offset.to_le_bytes());
+        directory.append_with_trailer(directory_offset, &mut self.frames);
         self.file.append(&self.frames)?;
         Ok(self.file.seal(id))
     }
