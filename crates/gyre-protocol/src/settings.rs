@@ -154,7 +154,7 @@ impl Default for Settings {
             max_pipelined_peers: 2,
             realtime_workers: true,
             idle_poll_time: Duration::from_millis(500),
-            max_resident_batch_bytes: 32 << 20,
+            max_resident_batch_bytes: 64 << 20,
             min_discarded_batch_bytes: 64 << 20,
             batch_window_bytes: 4 << 20,
             min_large_batch_bytes: 64 << 10,
