@@ -112,11 +112,9 @@ impl RebuildWorker {
         let finished_report = attempt.finished_shares.get(&id.index).cloned();
         let part_writer = match rebuild.goal {
             RebuildGoal::WriteSnapshot { next_epoch, .. } if finished_report.is_none() => {
-                let (cluster_id, version) = (context.cluster.cluster_id, attempt.job_version);
-                let writer_hash = view.compute_writer_hash(attempt);
                 let snapshot = InputSnapshot {
                     next_epoch,
-                    id: InputSnapshot::derive_id(cluster_id, writer_hash, next_epoch, version),
+                    id: view.derive_snapshot_id(context.cluster.cluster_id, attempt, next_epoch),
                     ..InputSnapshot::default()
                 };
                 Some(PartWriter::new(&context, &projection, id, snapshot))

@@ -7,6 +7,7 @@ use gyre_protocol::control::{RebuildGoal, RebuildStage};
 use gyre_protocol::{DiskUsage, Instant, NodeId, WriteClass};
 
 use super::LogService;
+use super::snapshot_reserve::PendingSnapshot;
 
 impl LogService {
     pub(super) fn record_disk_state(&mut self, node: NodeId, shortage: Option<DiskShortage>) {
@@ -18,14 +19,17 @@ impl LogService {
     /// Measures the disk, and updates the budget, the limits that follow from it and the report.
     pub(super) fn update_disk_space(&mut self, now: Instant) -> io::Result<()> {
         let space = self.context.file_system.get_disk_space()?;
-        let budget = &self.context.disk_budget;
         // An archive frees space without a snapshot.
         let bytes_per_replica = match self.context.archive {
             Some(_) => 0,
             None => self.snapshot_bytes / self.view.partitions.len() as u64,
         };
         let replica_count = self.partitions.groups().iterate_groups().count() as u64;
-        let snapshot_bytes = bytes_per_replica * replica_count;
+        let share_bytes = bytes_per_replica * replica_count;
+        let pending = self.measure_pending_snapshot();
+        let reserve_bytes = (self.snapshot_reserve).update_reserve(now, share_bytes, pending);
+        // Only input leaves space for two snapshots.
+        let (budget, snapshot_bytes) = (&self.context.disk_budget, reserve_bytes.min(share_bytes));
         budget.record_snapshot(now, snapshot_bytes);
 
         let (health, available_bytes) = (&mut self.health, space.available_bytes);
@@ -37,45 +41,53 @@ impl LogService {
         let usage = DiskUsage::new(available_bytes, budget, bytes_per_replica, replica_bytes);
         health.disk_usage = Some(usage);
 
-        self.disk_shortage = self.find_disk_shortage(available_bytes, snapshot_bytes);
+        self.disk_shortage =
+            self.find_disk_shortage(available_bytes, share_bytes, reserve_bytes - snapshot_bytes);
         self.record_disk_state(self.context.node_id, self.disk_shortage);
         self.limit_learners();
         Ok(())
     }
 
-    /// Classifies the disk so that `snapshot_bytes` remain for the pruner's next snapshot after those
-    /// that are being written.
+    /// Returns the local space of the snapshot that the pruner has yet to commit, if there is one.
+    fn measure_pending_snapshot(&mut self) -> Option<PendingSnapshot> {
+        let snapshot = (self.view).find_uncommitted_snapshot(self.context.cluster.cluster_id)?;
+        let last_part_epoch = self.view.input_snapshot.map(|it| it.last_part_epoch);
+        Some(PendingSnapshot {
+            space: (self.partitions).measure_snapshot(snapshot.id, snapshot.next_epoch),
+            is_written: snapshot.is_written,
+            deletes_predecessor: Some(snapshot.next_epoch) > last_part_epoch,
+        })
+    }
+
+    /// Classifies the disk of a node whose share of a snapshot has `share_bytes`. Input leaves
+    /// `extra_bytes` besides its reserve in the budget.
     fn find_disk_shortage(
         &self,
         available_bytes: u64,
-        snapshot_bytes: u64,
+        share_bytes: u64,
+        extra_bytes: u64,
     ) -> Option<DiskShortage> {
         let budget = &self.context.disk_budget;
         if available_bytes < budget.get_reserve(WriteClass::SnapshotPart) {
             return Some(DiskShortage::AllBatches);
         }
         let input_reserve_bytes = budget.get_reserve(WriteClass::Input);
-        let last_part_epoch = self.view.input_snapshot.map(|it| it.last_part_epoch);
-        let mut reserve_bytes = input_reserve_bytes;
-        for rebuild in self.view.rebuilds.values().filter(|_| snapshot_bytes > 0) {
-            let RebuildGoal::WriteSnapshot {
-                next_epoch,
-                is_for_rollout,
-            } = rebuild.goal
-            else {
-                continue;
-            };
-            if is_for_rollout {
-                // It frees no input. If its parts are refused, the candidate replays the log instead.
-                if rebuild.stage == RebuildStage::Running && available_bytes < input_reserve_bytes {
-                    return Some(DiskShortage::AllBatches);
-                }
-            } else if rebuild.is_pending() && Some(next_epoch) <= last_part_epoch {
-                // It leaves its predecessor in the log, so it may free less than its own size.
-                reserve_bytes = input_reserve_bytes.saturating_add(snapshot_bytes);
-            }
+        let writes_rollout_snapshot = self.view.rebuilds.values().any(|rebuild| {
+            rebuild.stage == RebuildStage::Running
+                && matches!(
+                    rebuild.goal,
+                    RebuildGoal::WriteSnapshot {
+                        is_for_rollout: true,
+                        ..
+                    }
+                )
+        });
+        // That frees no input. If its parts are refused, the candidate replays the log instead.
+        if writes_rollout_snapshot && share_bytes > 0 && available_bytes < input_reserve_bytes {
+            return Some(DiskShortage::AllBatches);
         }
-        (available_bytes < reserve_bytes).then_some(DiskShortage::Events)
+        (available_bytes < input_reserve_bytes.saturating_add(extra_bytes))
+            .then_some(DiskShortage::Events)
     }
 
     /// Sets the free space that the copy of each partition to this node must leave.

@@ -5,6 +5,7 @@ mod disk_space;
 mod feeds;
 mod peers;
 mod seal_claims;
+mod snapshot_reserve;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,6 +31,7 @@ use gyre_protocol::{
 
 use self::feeds::FeedKey;
 use self::seal_claims::ClaimVote;
+use self::snapshot_reserve::SnapshotReserve;
 use crate::archive::{ArchiveReader, ArchiveWriter};
 use crate::clients::{Action, Clients};
 use crate::feed::PartitionFeed;
@@ -84,6 +86,7 @@ pub struct LogService {
     disk_shortage: Option<DiskShortage>,
     /// See [`LogMessage::SnapshotEstimate`].
     snapshot_bytes: u64,
+    snapshot_reserve: SnapshotReserve,
     next_housekeeping_at: Instant,
 }
 
@@ -130,6 +133,7 @@ impl LogService {
             peers: PeerQueue::new(),
             disk_shortage: None,
             snapshot_bytes: 0,
+            snapshot_reserve: SnapshotReserve::default(),
             next_housekeeping_at: Instant::ZERO,
             context,
         })

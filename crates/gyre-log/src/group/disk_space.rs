@@ -28,6 +28,11 @@ impl<S: StateMachine> Groups<S> {
             .map(|(&group, replica)| (group, replica.log_mut().measure_bytes()))
     }
 
+    /// Returns the [measured](Self::measure_replicas) bytes of the segments of `group` that end before `index`.
+    pub(crate) fn count_bytes_before(&self, group: GroupId, index: u64) -> u64 {
+        (self.replicas.get(&group)).map_or(0, |replica| replica.log().count_bytes_before(index))
+    }
+
     /// Deletes a former segment of each replica that has started over. It also runs after each sync, in
     /// order to keep up with the copy.
     pub(super) fn remove_superseded_segments(&mut self) -> io::Result<()> {

@@ -32,7 +32,7 @@ pub use copy::{CapturedState, PartitionCopy};
 pub use leader::SealClaim;
 pub use offload::{ArchiveChain, ArchivePage, LedArchive, LogPosition, ObjectBuilder, ObjectId};
 pub use offsets::OffsetVerifier;
-pub use partitions::Partitions;
+pub use partitions::{Partitions, SnapshotSpace};
 pub use producers::{
     PRODUCER_PAGE_LENGTH, ProducerRange, ProducerSelection, TEMPORARY_PRODUCER_PREFIX,
 };

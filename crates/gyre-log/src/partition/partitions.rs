@@ -27,6 +27,17 @@ pub struct Partitions<Ticket> {
     leaders: BTreeMap<usize, Leader<Ticket>>,
     /// The last pruning target of each partition: the epoch, and the index of the seal before it.
     pruned_epochs: BTreeMap<usize, (Epoch, u64)>,
+    /// The same for the last snapshot that has been measured.
+    replaced_epochs: BTreeMap<usize, (Epoch, u64)>,
+}
+
+/// What an uncommitted snapshot of the input means for a node's disk. Both sizes are lower bounds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SnapshotSpace {
+    /// The bytes of its saved parts.
+    pub part_bytes: u64,
+    /// The bytes of the segments that its commit deletes.
+    pub replaced_bytes: u64,
 }
 
 impl<Ticket> Partitions<Ticket> {
@@ -49,6 +60,7 @@ impl<Ticket> Partitions<Ticket> {
             context,
             leaders: BTreeMap::new(),
             pruned_epochs: BTreeMap::new(),
+            replaced_epochs: BTreeMap::new(),
         }
     }
 
@@ -217,6 +229,31 @@ impl<Ticket> Partitions<Ticket> {
                 groups.prune(partition, index);
             }
         }
+    }
+
+    /// Measures the snapshot `snapshot_id`, which replaces the epochs before `next_epoch`, in the local replicas.
+    pub fn measure_snapshot(
+        &mut self,
+        snapshot_id: Option<u64>,
+        next_epoch: Epoch,
+    ) -> SnapshotSpace {
+        let (groups, mut space) = (&self.context.groups, SnapshotSpace::default());
+        for partition in groups.iterate_groups() {
+            let Some(state) = groups
+                .get_state(partition)
+                .filter(|it| next_epoch <= it.open_epoch())
+            else {
+                continue;
+            };
+            space.part_bytes += snapshot_id.map_or(0, |id| state.saved_parts.count_bytes(id));
+            let index = match self.replaced_epochs.get(&partition) {
+                Some(&(epoch, index)) if epoch == next_epoch => index,
+                _ => find_seal(groups, partition, next_epoch - 1).unwrap_or(0),
+            };
+            self.replaced_epochs.insert(partition, (next_epoch, index));
+            space.replaced_bytes += groups.count_bytes_before(partition, index);
+        }
+        space
     }
 
     /// Returns whether the local files hold no record before `epoch`, and otherwise starts their

@@ -80,7 +80,13 @@ fn reduce_to_boundaries(tables: &[&PartTable]) -> PartTable {
 
 /// The parts in one partition, by snapshot id. The snapshot that was written last is at the back.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct SavedParts(VecDeque<(u64, PartTable)>);
+#[serde(transparent)]
+pub(super) struct SavedParts {
+    tables: VecDeque<(u64, PartTable)>,
+    /// The id of the last snapshot, and the bytes of its parts since the state was decoded.
+    #[serde(skip)]
+    last_size: (u64, u64),
+}
 
 impl SavedParts {
     /// Records the batch with `kind` and `payload`, if it is a part.
@@ -88,25 +94,39 @@ impl SavedParts {
         let Some(id) = PartId::parse_batch(kind, payload) else {
             return;
         };
-        let index = self.0.iter().position(|it| it.0 == id.snapshot_id);
-        let (_, mut parts) = index.and_then(|it| self.0.remove(it)).unwrap_or_default();
+        self.last_size = (
+            id.snapshot_id,
+            self.count_bytes(id.snapshot_id) + payload.len() as u64,
+        );
+        let index = self.tables.iter().position(|it| it.0 == id.snapshot_id);
+        let (_, mut parts) = index
+            .and_then(|it| self.tables.remove(it))
+            .unwrap_or_default();
         parts.insert((id.shard, id.index), (xxh3_64(payload), position));
-        self.0.push_back((id.snapshot_id, parts));
-        if let Some((_, parts)) = self.0.iter_mut().nth_back(RETAINED_SNAPSHOT_COUNT) {
+        self.tables.push_back((id.snapshot_id, parts));
+        if let Some((_, parts)) = self.tables.iter_mut().nth_back(RETAINED_SNAPSHOT_COUNT) {
             *parts = reduce_to_boundaries(&[parts]);
         }
-        if self.0.len() > TRACKED_SNAPSHOT_COUNT {
-            self.0[1] = (
+        if self.tables.len() > TRACKED_SNAPSHOT_COUNT {
+            self.tables[1] = (
                 MERGED_SNAPSHOT_ID,
-                reduce_to_boundaries(&[&self.0[0].1, &self.0[1].1]),
+                reduce_to_boundaries(&[&self.tables[0].1, &self.tables[1].1]),
             );
-            self.0.pop_front();
+            self.tables.pop_front();
+        }
+    }
+
+    /// Returns a lower bound on the bytes of the parts of the snapshot `snapshot_id`.
+    pub fn count_bytes(&self, snapshot_id: u64) -> u64 {
+        match self.last_size {
+            (id, byte_count) if id == snapshot_id => byte_count,
+            _ => 0,
         }
     }
 
     /// Iterates over the id of each snapshot and the last epoch with a part of it.
     pub fn iterate_last_epochs(&self) -> impl Iterator<Item = (u64, Epoch)> {
-        self.0.iter().filter_map(|(id, parts)| {
+        self.tables.iter().filter_map(|(id, parts)| {
             let epochs = parts.values().map(|(_, position)| position.epoch);
             Some((*id, epochs.max()?))
         })
@@ -115,7 +135,7 @@ impl SavedParts {
     /// Counts the distinct parts in `selection`. It misses those of a snapshot that
     /// [`RETAINED_SNAPSHOT_COUNT`] others have followed.
     pub fn count_parts(&self, selection: &PartSelection) -> usize {
-        let tables = (self.0.iter()).filter(|(id, _)| *id == selection.snapshot_id);
+        let tables = (self.tables.iter()).filter(|(id, _)| *id == selection.snapshot_id);
         (tables.flat_map(|(_, parts)| parts))
             .filter(|&(&(shard, _), (_, position))| {
                 shard != BOUNDARY_SHARD && selection.epochs.contains(&position.epoch)
@@ -126,7 +146,7 @@ impl SavedParts {
     /// Returns the position of `request` if it is a saved part. It fails if their payloads differ.
     pub fn find_part(&self, request: &AppendRequest) -> Result<Option<BatchPosition>, LogError> {
         let part = PartId::parse_batch(request.kind, &request.payload).and_then(|id| {
-            let (_, parts) = self.0.iter().find(|it| it.0 == id.snapshot_id)?;
+            let (_, parts) = self.tables.iter().find(|it| it.0 == id.snapshot_id)?;
             parts.get(&(id.shard, id.index))
         });
         match part {
@@ -178,6 +198,6 @@ mod tests {
                 snapshot_id as usize <= RETAINED_SNAPSHOT_COUNT
             );
         }
-        assert_eq!(saved_parts.0.len(), TRACKED_SNAPSHOT_COUNT);
+        assert_eq!(saved_parts.tables.len(), TRACKED_SNAPSHOT_COUNT);
     }
 }

@@ -247,6 +247,10 @@ impl ReplicaLog {
         self.store.measure_bytes()
     }
 
+    pub fn count_bytes_before(&self, index: u64) -> u64 {
+        self.store.count_bytes_before(index)
+    }
+
     pub fn base(&self) -> EntryId {
         self.terms.base()
     }

@@ -57,7 +57,7 @@ pub use reasons::{AbortCause, AbortReason, RefusalReason};
 pub use rebuild::{
     AdvanceRequest, MAX_PENDING_REBUILDS, MemoryRemedy, REBUILD_GENERATION_FLAG,
     RECENT_EPOCH_COUNT, Rebuild, RebuildAttempt, RebuildError, RebuildGoal, RebuildReport,
-    RebuildStage, SnapshotCheck,
+    RebuildStage, SnapshotCheck, UncommittedSnapshot,
 };
 pub use replay_plan::{JobWindow, ReplayPlan, SummaryCheck, get_window_start};
 pub use report::{

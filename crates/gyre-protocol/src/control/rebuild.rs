@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{ClusterView, ControlError, Deployment, Deployments, InputSnapshot, WorkerPlacement};
-use crate::{Epoch, NodeId, WorkerId};
+use crate::{ClusterId, Epoch, NodeId, WorkerId};
 
 /// The number of epochs before the last complete one that workers always answer.
 pub const RECENT_EPOCH_COUNT: Epoch = HISTORY_EPOCHS - MAX_EPOCHS_IN_FLIGHT as Epoch;
@@ -159,6 +159,17 @@ impl InputSnapshot {
             self.part_count
         )))
     }
+}
+
+/// The snapshot that the pruner's last rebuild writes or checks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct UncommittedSnapshot {
+    /// Its [`InputSnapshot::id`], once it has workers.
+    pub id: Option<u64>,
+    /// Its [`InputSnapshot::next_epoch`].
+    pub next_epoch: Epoch,
+    /// Whether all parts are saved.
+    pub is_written: bool,
 }
 
 /// Why a rebuild has stopped. The later variants can be effects of the earlier ones.
@@ -372,6 +383,61 @@ impl ClusterView {
                 ) => Some(*snapshot.get_part_epochs().end()),
                 _ => None,
             })
+    }
+
+    /// Returns the snapshot that the pruner of the cluster `cluster_id` is about to commit, if any.
+    pub fn find_uncommitted_snapshot(&self, cluster_id: ClusterId) -> Option<UncommittedSnapshot> {
+        let describe_rebuild = |rebuild: &Rebuild| {
+            let (id, next_epoch, is_written) = match (rebuild.goal, &rebuild.stage) {
+                (
+                    RebuildGoal::WriteSnapshot {
+                        is_for_rollout: true,
+                        ..
+                    },
+                    _,
+                ) => return None,
+                (RebuildGoal::VerifySnapshot(it), _)
+                    if self.find_rollout_snapshot() == Some(it) =>
+                {
+                    return None;
+                }
+                (RebuildGoal::VerifySnapshot(it), _) | (_, &RebuildStage::Finished(it)) => {
+                    (Some(it.id), it.next_epoch, true)
+                }
+                (RebuildGoal::WriteSnapshot { next_epoch, .. }, _) => {
+                    let derive_id =
+                        |attempt| self.derive_snapshot_id(cluster_id, attempt, next_epoch);
+                    (rebuild.attempt.as_ref().map(derive_id), next_epoch, false)
+                }
+                _ => return None,
+            };
+            let is_failed = matches!(rebuild.stage, RebuildStage::Failed(_));
+            Some((
+                is_failed,
+                UncommittedSnapshot {
+                    id,
+                    next_epoch,
+                    is_written,
+                },
+            ))
+        };
+        let (is_failed, snapshot) = self
+            .rebuilds
+            .values()
+            .rev()
+            .find_map(|it| describe_rebuild(it))?;
+        (!is_failed && snapshot.next_epoch > self.get_first_log_epoch()).then_some(snapshot)
+    }
+
+    /// Returns the id of the snapshot with `next_epoch` that `attempt` writes in the cluster `cluster_id`.
+    pub fn derive_snapshot_id(
+        &self,
+        cluster_id: ClusterId,
+        attempt: &RebuildAttempt,
+        next_epoch: Epoch,
+    ) -> u64 {
+        let writer_hash = self.compute_writer_hash(attempt);
+        InputSnapshot::derive_id(cluster_id, writer_hash, next_epoch, attempt.job_version)
     }
 
     /// Returns whether [`MAX_PENDING_REBUILDS`] wait or run.

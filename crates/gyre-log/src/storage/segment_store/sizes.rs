@@ -16,6 +16,15 @@ pub(super) struct SegmentSizes {
 }
 
 impl SegmentStore {
+    /// Returns the length of the measured segments that end before `index`.
+    pub fn count_bytes_before(&self, index: u64) -> u64 {
+        let lengths = &self.sizes.lengths;
+        let started_count = lengths.partition_point(|&(first_index, _)| first_index <= index);
+        (lengths.iter().take(started_count.saturating_sub(1)))
+            .map(|&(_, length)| length)
+            .sum()
+    }
+
     /// Returns the length of all segments. Those that it has yet to open count as average ones.
     pub fn measure_bytes(&mut self) -> u64 {
         let last_segment = self.get_written_extent().manifest.last_segment;
