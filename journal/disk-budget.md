@@ -46,6 +46,5 @@ The checkpoints' 13 bytes per edge and 50 per event of the window are fitted to 
 ## What remains
 
 - Nodes that share a disk do not add up their reserves, and the initial load has none for its snapshot.
-- The whole reserve for a snapshot stays free while its parts are written.
 - The warning before a loss counts replicas, but not the lost node's checkpoints.
 - None of this has run at full size.

@@ -123,6 +123,8 @@ while a benchmark with 16 workers ran on the same machine; the next had 647 ms. 
 
 ## What remains
 
+[A later change](snapshot-speed.md) has replaced the restart and the second merge.
+
 - **A snapshot starts over if a host fails,** or freezes for longer than the failure timeout. By my count, one fault a minute makes a write at the standard load take about 14 minutes instead of 4.
 - **Summaries are not archived.** They take 67 to 108 GB a year on each of three nodes: the metadata segments grew by 214 bytes per epoch, views included, over 3,657 epochs with 32 million edges,
   and [an earlier sample](tagged-encoding.md#smaller-summaries) had 344. `max_age` prunes them, and backups hold them. They could be a further chain of objects whose head is in the view, but the Control service would have to wait for the store

@@ -18,6 +18,8 @@ pub(super) struct Observations {
     /// report of the current one extends that.
     /// Incarnations are unordered, so the one that reported first may be the later after all.
     previous_incarnations: BTreeMap<NodeId, (u64, Instant)>,
+    /// When each node has last reported a new incarnation, and when it has before that.
+    restart_times: BTreeMap<NodeId, [Option<Instant>; 2]>,
     /// The nodes whose connection to the leader has closed since their last report.
     disconnected_nodes: BTreeSet<NodeId>,
     /// The retired epoch of each instance, and when it was first reported.
@@ -36,6 +38,7 @@ impl Observations {
         Self {
             reports: BTreeMap::new(),
             previous_incarnations: BTreeMap::new(),
+            restart_times: BTreeMap::new(),
             disconnected_nodes: BTreeSet::new(),
             advanced_at: BTreeMap::new(),
             last_members: BTreeMap::new(),
@@ -85,10 +88,17 @@ impl Observations {
         if let Some((_, previous)) = previous.filter(|(_, it)| it.incarnation != incarnation) {
             let entry = (previous.incarnation, now + self.failure_timeout);
             self.previous_incarnations.insert(node, entry);
+            let [last_time, _] = self.get_restart_times(node);
+            self.restart_times.insert(node, [Some(now), last_time]);
         } else if let Some((_, expires_at)) = self.previous_incarnations.get_mut(&node) {
             *expires_at = now + self.report_lifetime;
         }
         has_new_suspect
+    }
+
+    /// Returns the times of the last restart of `node` and of the one before it.
+    pub fn get_restart_times(&self, node: NodeId) -> [Option<Instant>; 2] {
+        self.restart_times.get(&node).copied().unwrap_or_default()
     }
 
     fn record_progress(&mut self, now: Instant, report: &NodeReport) {

@@ -51,13 +51,16 @@ impl SnapshotPacer {
             .filter(|it| it.preferred_leader == self.node)
             .count();
         let mean_count = view.partitions.len() as f64 / node_count as f64;
-        let workers_per_partition = view.workers.len() as f64 / view.partitions.len() as f64;
+        let attempt = view
+            .find_rebuild_attempt(view.generation)
+            .map(|(_, attempt)| attempt);
+        let writer_count = view.workers.len() - attempt.map_or(0, |it| it.finished_shares.len());
+        let writers_per_partition = writer_count as f64 / view.partitions.len() as f64;
         self.replication_factor = follower_count
-            * workers_per_partition
+            * writers_per_partition
             * mean_count.midpoint(led_count as f64).max(mean_count);
         self.local_worker_count = view.hosted_workers(self.node).count().max(1);
-        self.is_urgent =
-            (view.find_rebuild_attempt(view.generation)).is_some_and(|(_, it)| it.is_urgent);
+        self.is_urgent = attempt.is_some_and(|it| it.is_urgent);
         self.view = view;
     }
 
@@ -90,7 +93,9 @@ impl SnapshotPacer {
     /// Records a part for `partition`, with its way to the leader and its replication.
     pub fn charge_part(&mut self, now: Instant, partition: usize, byte_count: usize) {
         let forwarding_count = self.local_worker_count * usize::from(!self.is_leader(partition));
-        let factor = (self.replication_factor + forwarding_count as f64).max(1.0);
+        let follower_count = self.view.partitions[partition].replicas.len() - 1;
+        let factor =
+            (self.replication_factor + forwarding_count as f64).max(follower_count.max(1) as f64);
         let charged_bytes = self.scale_link_bytes(now, byte_count as f64 * factor);
         self.send_limiter.charge_bytes(now, charged_bytes);
     }

@@ -25,9 +25,6 @@ pub const MAX_PENDING_REBUILDS: usize = 16;
 /// The bit that is set in the generations of rebuilds, and in no other.
 pub const REBUILD_GENERATION_FLAG: u64 = 1 << 63;
 
-/// Changes whenever the same events are divided into other parts of a snapshot.
-const PART_LAYOUT_VERSION: u8 = 1;
-
 /// What a rebuild computes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -514,7 +511,6 @@ impl ClusterView {
         // Another release may encode the same events differently.
         xxh3_64(&encode(&(
             env!("CARGO_PKG_VERSION"),
-            PART_LAYOUT_VERSION,
             rollout_number,
             builds,
             pass_count,

@@ -110,3 +110,26 @@ fn check_and_merge_reject_a_snapshot_with_fewer_parts_than_its_part_count() {
         );
     }
 }
+
+/// A known issue: a worker that restarts repeats its whole share.
+#[test]
+#[should_panic(expected = "no snapshot was written")]
+fn merge_finishes_while_all_hosts_restart_in_turn() {
+    let slow_down_further = |scenario: &mut Scenario| {
+        slow_down_merges(scenario);
+        scenario.settings.rebuild_bytes_per_second = 100;
+    };
+    run_adjusted_script(0, slow_down_further, async |handle| {
+        prune_complete_epochs(handle).await.unwrap();
+        for machine in (0..4).cycle().take(60) {
+            handle.sleep(Duration::from_secs(2)).await;
+            let rebuilds = &get_view(handle).rebuilds;
+            if (rebuilds.values()).any(|it| matches!(it.stage, RebuildStage::Finished(_))) {
+                return Ok(());
+            }
+            handle.world().stop_process(machine, Shutdown::PowerLoss);
+            handle.world().start_process(machine);
+        }
+        panic!("no snapshot was written during 60 restarts");
+    });
+}

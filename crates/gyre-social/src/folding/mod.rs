@@ -156,8 +156,17 @@ impl InputMerging for GraphFolding {
                 |writer: BatchWriter| (writer.event_count() > 0).then(|| writer.finish().into());
             return writers.into_iter().map(finish_shard).collect();
         }
-        if shard_count == 1 {
-            return vec![Some(Bytes::copy_from_slice(payload))];
+        // A part of the previous snapshot belongs to one shard, unless their number has changed.
+        let mut indexes = batch.graph_events().map(get_indexes);
+        if let Some(first_indexes) = indexes.next()
+            && (shard_count == 1 || indexes.all(|indexes| indexes == first_indexes))
+        {
+            let copy_payload = |index| {
+                first_indexes
+                    .contains(&index)
+                    .then(|| Bytes::copy_from_slice(payload))
+            };
+            return (0..shards.len()).map(copy_payload).collect();
         }
         let mut keys = vec![(Vec::new(), Vec::new()); shards.len()];
         for event in batch.graph_events() {

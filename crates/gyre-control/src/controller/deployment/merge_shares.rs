@@ -1,6 +1,5 @@
 //! Keeps a merge running through the failures of its hosts, and sets its speed.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,8 +10,8 @@ use super::rebuilds::find_host_error;
 use crate::controller::draft::Draft;
 use crate::controller::placement::rebuild_hosts::is_merge;
 
-/// A worker starts again on a host that has restarted. It leaves at this many restarts during one attempt.
-const MAX_RESTART_COUNT: u32 = 2;
+/// A worker starts again on a host that has restarted. It leaves one that has done so twice in this time.
+const RESTART_WINDOW: Duration = Duration::from_secs(600);
 
 /// The time for which the urgency of a merge must have changed before a view says so.
 const URGENCY_DELAY: Duration = Duration::from_secs(2);
@@ -23,8 +22,6 @@ const URGENT_SPACE_DIVISOR: u64 = 4;
 /// What this leader has seen of the running merges.
 #[derive(Default)]
 pub(super) struct MergeShares {
-    /// The incarnation and the number of restarts of each host, by generation.
-    hosts: BTreeMap<(u64, NodeId), (u64, u32)>,
     /// Since when `is_urgent` of the running merge has been out of date.
     urgency_change_time: Option<Instant>,
 }
@@ -59,20 +56,14 @@ impl MergeShares {
         .flatten() else {
             return Arc::clone(rebuild);
         };
-        (self.hosts).retain(|&(generation, _), _| view.find_rebuild_attempt(generation).is_some());
         for (worker, host) in Vec::from_iter(attempt.iterate_workers()) {
-            if let Some(report) = draft.observations.get_report(now, host) {
-                let (incarnation, restart_count) = (self.hosts.entry((worker.generation, host)))
-                    .or_insert((report.incarnation, 0));
-                *restart_count += u32::from(*incarnation != report.incarnation);
-                *incarnation = report.incarnation;
-                if let Some(report @ (RebuildReport::Written(_) | RebuildReport::Checked(_))) =
-                    report.rebuilds.get(&worker)
-                {
-                    (attempt.finished_shares.entry(worker.index)).or_insert_with(|| report.clone());
-                }
+            let report = draft.observations.get_report(now, host);
+            if let Some(report @ (RebuildReport::Written(_) | RebuildReport::Checked(_))) =
+                report.and_then(|report| report.rebuilds.get(&worker))
+            {
+                (attempt.finished_shares.entry(worker.index)).or_insert_with(|| report.clone());
             }
-            if let Some(next_host) = self.find_next_host(draft, &attempt, host) {
+            if let Some(next_host) = find_next_host(draft, &attempt, host) {
                 tracing::info!(shard = worker.index, %host, %next_host, "moving a share of a snapshot");
                 attempt.hosts[worker.index] = next_host;
             }
@@ -92,33 +83,28 @@ impl MergeShares {
         draft.view.rebuilds.insert(number, Arc::clone(&rebuild));
         rebuild
     }
+}
 
-    /// Returns the node that takes a worker of `attempt` over from `host`, if that has failed or keeps
-    /// restarting.
-    fn find_next_host(
-        &self,
-        draft: &Draft,
-        attempt: &RebuildAttempt,
-        host: NodeId,
-    ) -> Option<NodeId> {
-        let is_unstable = |node| {
-            (self.hosts.get(&(attempt.generation, node)))
-                .is_some_and(|&(_, restart_count)| restart_count >= MAX_RESTART_COUNT)
-        };
-        let has_failed =
-            find_host_error(draft.observations, draft.state.now, &draft.view, host).is_some();
-        if !has_failed && !is_unstable(host) {
-            return None;
-        }
-        let count_workers = |node| attempt.hosts.iter().filter(|&&host| host == node).count();
-        (draft.view.iterate_rebuild_hosts(attempt.job_version))
-            // A move discards the progress since the restart, and a further worker slows its host.
-            .filter(|&node| {
-                has_failed || !is_unstable(node) && count_workers(node) <= count_workers(host)
-            })
-            .min_by_key(|&node| {
-                let instance_count = draft.get_load(node).instance_count();
-                (count_workers(node), is_unstable(node), instance_count)
-            })
+/// Returns the node that takes a worker of `attempt` over from `host`, if that has failed or keeps
+/// restarting.
+fn find_next_host(draft: &Draft, attempt: &RebuildAttempt, host: NodeId) -> Option<NodeId> {
+    let is_unstable = |node| {
+        let [_, restart_time] = draft.observations.get_restart_times(node);
+        restart_time.is_some_and(|time| draft.state.now - time < RESTART_WINDOW)
+    };
+    let has_failed =
+        find_host_error(draft.observations, draft.state.now, &draft.view, host).is_some();
+    if !has_failed && !is_unstable(host) {
+        return None;
     }
+    let count_workers = |node| attempt.hosts.iter().filter(|&&host| host == node).count();
+    (draft.view.iterate_rebuild_hosts(attempt.job_version))
+        // A move discards the progress since the restart, and a further worker slows its host.
+        .filter(|&node| {
+            has_failed || !is_unstable(node) && count_workers(node) <= count_workers(host)
+        })
+        .min_by_key(|&node| {
+            let instance_count = draft.get_load(node).instance_count();
+            (count_workers(node), is_unstable(node), instance_count)
+        })
 }

@@ -4,14 +4,14 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use gyre_protocol::NodeId;
 use gyre_protocol::control::{ClusterView, MemoryUsage, PartitionPlacement, Rebuild, RebuildGoal};
-use gyre_protocol::{Instant, NodeId};
 
 use crate::controller::draft::Draft;
 use crate::controller::health::HealthTracker;
 
-/// A node that has returned from a failure within this time may fail again. A rebuild repeats
-/// the work of a lost host or all of it, so one node that keeps failing would let none finish.
+/// A node that has returned from a failure within this time may fail again. A rebuild starts over
+/// if it loses any host, so one node that keeps failing would let none finish.
 const RECENT_FAILURE_WINDOW: Duration = Duration::from_secs(3600);
 
 /// The budget beyond which all hosts are equal for a merge.
@@ -74,7 +74,10 @@ pub(crate) fn place_workers(
         if rebuild.goal.get_first_epoch().is_some() && view.list_job_builds(job_version).len() > 1 {
             candidates = select_single_build(view, candidates);
         }
-        omit_recent_failures(&mut candidates, health, draft.state.now);
+        // A merge loses only the share of a failed host.
+        if !ignores_memory {
+            omit_recent_failures(&mut candidates, draft, health);
+        }
     }
     let leaders = ignores_memory
         .then(|| place_on_leaders(view, &choose_hosts(candidates.clone(), false)))
@@ -132,9 +135,12 @@ fn select_single_build(view: &ClusterView, mut candidates: Vec<Candidate>) -> Ve
 }
 
 /// Removes up to a third of `candidates`, starting with the one that has returned last.
-fn omit_recent_failures(candidates: &mut Vec<Candidate>, health: &HealthTracker, now: Instant) {
+fn omit_recent_failures(candidates: &mut Vec<Candidate>, draft: &Draft, health: &HealthTracker) {
     let get_return_time = |candidate: &Candidate| {
-        (health.get_return_time(candidate.node)).filter(|&time| now - time < RECENT_FAILURE_WINDOW)
+        // A quick restart does not make a node count as down.
+        let [restart_time, _] = draft.observations.get_restart_times(candidate.node);
+        (health.get_return_time(candidate.node).max(restart_time))
+            .filter(|&time| draft.state.now - time < RECENT_FAILURE_WINDOW)
     };
     candidates.sort_by_key(get_return_time);
     for _ in 0..candidates.len() / 3 {

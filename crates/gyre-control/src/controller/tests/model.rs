@@ -97,6 +97,8 @@ pub struct Model {
     pub unspilled_batch_bytes: u64,
     /// What all workers of a rebuild report, by its generation.
     pub rebuild_reports: BTreeMap<u64, RebuildReport>,
+    /// What single workers report on a node instead.
+    pub worker_reports: BTreeMap<(NodeId, gyre_protocol::WorkerId), RebuildReport>,
     pub job_builds: BTreeMap<NodeId, String>,
     pub incarnations: BTreeMap<NodeId, u64>,
     pub disk_speeds: BTreeMap<NodeId, DiskSpeed>,
@@ -203,6 +205,7 @@ impl Model {
             load_keys: Default::default(),
             unspilled_batch_bytes: 0,
             rebuild_reports: BTreeMap::new(),
+            worker_reports: BTreeMap::new(),
             job_builds: BTreeMap::new(),
             incarnations: BTreeMap::new(),
             disk_speeds: BTreeMap::new(),
@@ -661,7 +664,11 @@ impl Model {
                 .map(|worker| self.describe_instance(node, worker))
                 .collect(),
             rebuilds: (self.view.list_worker_services(node).into_iter())
-                .filter_map(|id| Some((id, self.rebuild_reports.get(&id.generation)?.clone())))
+                .filter_map(|id| {
+                    let report = (self.worker_reports.get(&(node, id)))
+                        .or(self.rebuild_reports.get(&id.generation));
+                    Some((id, report?.clone()))
+                })
                 .collect(),
             max_rebuild_bytes: 0,
             stuck_workers: (self.stuck_threads.iter())

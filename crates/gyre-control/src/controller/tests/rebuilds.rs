@@ -4,7 +4,7 @@ use std::time::Duration;
 use gyre_dataflow::Grid;
 use gyre_protocol::control::{
     AdminCommand, ClusterSettings, DeploymentRequest, InputSnapshot, RebuildAttempt, RebuildError,
-    RebuildGoal, RebuildReport, RebuildStage, Rollout, RolloutPhase,
+    RebuildGoal, RebuildReport, RebuildStage, Rollout, RolloutPhase, SnapshotCheck,
 };
 use gyre_protocol::{Epoch, NodeId};
 
@@ -359,18 +359,116 @@ fn request_snapshot(model: &mut Model) -> RebuildGoal {
     goal
 }
 
+/// Waits for the attempt at `goal`.
+fn wait_for_attempt(model: &mut Model, goal: RebuildGoal) -> RebuildAttempt {
+    let get_attempt = |model: &Model| model.view.find_rebuild(goal, 0).unwrap().attempt.clone();
+    model.run_until(|model| get_attempt(model).is_some());
+    get_attempt(model).unwrap()
+}
+
 #[test]
 fn snapshot_keeps_its_id_after_the_loss_of_a_host() {
     let mut model = Model::start(12, 0, 12);
     let goal = request_snapshot(&mut model);
-    let get_attempt = |model: &Model| model.view.find_rebuild(goal, 0).unwrap().attempt.clone();
-    model.run_until(|model| get_attempt(model).is_some());
-    let attempt = get_attempt(&model).unwrap();
+    let attempt = wait_for_attempt(&mut model, goal);
+    let leaders = model.view.partitions.iter().map(|it| it.preferred_leader);
+    assert_eq!(attempt.hosts, Vec::from_iter(leaders));
     let writer_hash = model.view.compute_writer_hash(&attempt);
     model.stopped_nodes.insert(attempt.hosts[0]);
-    model.run_until(|model| get_attempt(model).is_some_and(|next| next.hosts != attempt.hosts));
-    let attempt = get_attempt(&model).unwrap();
+    model.run_for_seconds(5);
+    let moved_attempt = wait_for_attempt(&mut model, goal);
+    assert_eq!(moved_attempt.generation, attempt.generation);
+    assert_ne!(moved_attempt.hosts[0], attempt.hosts[0]);
+    assert_eq!(moved_attempt.hosts[1..], attempt.hosts[1..]);
+    assert_eq!(model.view.compute_writer_hash(&moved_attempt), writer_hash);
+
+    let error = RebuildError::Interrupted("a run is corrupt".to_owned());
+    (model.rebuild_reports).insert(attempt.generation, RebuildReport::Failed(error));
+    model.run_until(|model| {
+        model
+            .view
+            .find_rebuild_attempt(attempt.generation)
+            .is_none()
+    });
+    let attempt = wait_for_attempt(&mut model, goal);
     assert_eq!(model.view.compute_writer_hash(&attempt), writer_hash);
+}
+
+#[test]
+fn finished_share_of_a_snapshot_outlasts_its_host() {
+    let mut model = Model::start(4, 0, 4);
+    let goal = request_snapshot(&mut model);
+    let attempt = wait_for_attempt(&mut model, goal);
+    let (worker, host) = attempt.iterate_workers().last().unwrap();
+    let share = RebuildReport::Written(InputSnapshot::default());
+    model.worker_reports.insert((host, worker), share.clone());
+    model.run_for_seconds(3);
+    model.stopped_nodes.insert(host);
+    model.run_for_seconds(5);
+    let attempt = wait_for_attempt(&mut model, goal);
+    assert!(!attempt.hosts.contains(&host), "{attempt:?}");
+    for (worker, host) in attempt.iterate_workers().filter(|it| it.0 != worker) {
+        model.worker_reports.insert((host, worker), share.clone());
+    }
+    model.run_until(|model| !model.view.find_rebuild(goal, 0).unwrap().is_pending());
+}
+
+#[test]
+fn snapshot_is_urgent_while_no_input_arrives_or_a_disk_is_short() {
+    let mut model = Model::start(3, 0, 3);
+    let goal = request_snapshot(&mut model);
+    for (event_count, short_nodes, is_urgent) in [
+        (0, &[][..], true),
+        (10, &[], false),
+        (10, &[NodeId(1)], true),
+    ] {
+        model.pending_event_count = event_count;
+        model.short_disk_nodes = short_nodes.iter().copied().collect();
+        model.run_for_seconds(8);
+        assert_eq!(wait_for_attempt(&mut model, goal).is_urgent, is_urgent);
+    }
+}
+
+#[test]
+fn check_passes_only_if_the_shares_of_all_workers_add_up() {
+    let snapshot = InputSnapshot {
+        part_count: 3,
+        ..InputSnapshot::default()
+    };
+    let error = RebuildError::SummaryDiffers(7);
+    for (last_digest, expected_stage) in [
+        (3_u64.wrapping_neg(), RebuildStage::Finished(snapshot)),
+        (0, RebuildStage::Failed(error)),
+    ] {
+        let mut model = Model::start(3, 0, 3);
+        let (goal, after_number) = (RebuildGoal::VerifySnapshot(snapshot), 0);
+        (model.administer(AdminCommand::Rebuild { goal, after_number })).unwrap();
+        let attempt = wait_for_attempt(&mut model, goal);
+        let get_stage = |model: &Model| model.view.find_rebuild(goal, 0).unwrap().stage.clone();
+        for ((worker, host), digest_difference) in
+            attempt.iterate_workers().zip([0, 3, last_digest])
+        {
+            assert_eq!(get_stage(&model), RebuildStage::Running);
+            let report = RebuildReport::Checked(SnapshotCheck {
+                epoch: 7,
+                digest_difference,
+                part_count: 1,
+            });
+            model.worker_reports.insert((host, worker), report);
+            model.run_for_seconds(3);
+        }
+        assert_eq!(get_stage(&model), expected_stage);
+    }
+}
+
+#[test]
+fn rebuild_avoids_a_node_that_has_restarted_without_counting_as_down() {
+    let mut model = Model::start(4, 0, 4);
+    model.incarnations.insert(NodeId(3), 1);
+    model.run_for_seconds(5);
+    request_replica(&mut model, 1);
+    let attempt = wait_for_attempt(&mut model, create_goal(1));
+    assert_eq!(attempt.hosts, [0, 1, 2].map(NodeId));
 }
 
 #[test]
