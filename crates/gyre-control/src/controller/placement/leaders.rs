@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use gyre_protocol::{Instant, NodeId};
 
+use super::primaries::MIN_BUSY_FRACTION;
 use crate::controller::draft::Draft;
 
 /// Both copies do the same work, so a machine that is this many times as busy is much slower.
@@ -18,9 +19,6 @@ const MIN_SLOW_RATIO: f32 = 1.35;
 /// leader makes the former one forward the batches of its clients.
 const MAX_RECOVERED_RATIO: f32 = 1.15;
 const MIN_RELIEF_TIME: Duration = Duration::from_secs(60);
-
-/// Below this mean fraction of the time, the busy times say little about the machines' speeds.
-const MIN_BUSY_FRACTION: f32 = 0.2;
 
 /// The busy time of a pair that one decision covers.
 const SAMPLE_TIME: Duration = Duration::from_secs(4);

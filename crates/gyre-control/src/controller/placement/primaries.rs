@@ -15,7 +15,7 @@ use crate::controller::draft::Draft;
 const MIN_BUSY_RATIO: f32 = 1.2;
 
 /// Below this mean fraction of the time, computation is too small a part of a round to matter.
-const MIN_BUSY_FRACTION: f32 = 0.2;
+pub(super) const MIN_BUSY_FRACTION: f32 = 0.1;
 
 /// The time for which a primary must be slower. A swap doubles its batches for about a second.
 const MIN_SLOW_TIME: Duration = Duration::from_secs(4);

@@ -410,13 +410,13 @@ fn busy_twin_nodes_do_not_keep_some_primaries_each() {
 fn busy_twin_nodes_share_their_partitions_unless_one_is_much_slower() {
     let mut cluster = build_cluster(4, 1, 8);
     (cluster.copy_count, cluster.planned_partition_count) = (2, Some(8));
-    let mut model = start_model(&cluster);
+    let mut model = Model::from_cluster(&cluster, Settings::default());
     let count_led_partitions = |model: &Model| {
         let leaders = model.view.partitions.iter().map(|it| it.preferred_leader);
         [0, 1, 2, 3].map(|node| leaders.clone().filter(|it| it.0 == node).count())
     };
-    assert_eq!(count_led_partitions(&model), [4, 4, 0, 0]);
     for (busy_fractions, seconds, expected_counts) in [
+        ([0.05, 0.05, 0.05, 0.05], 20, [4, 4, 0, 0]),
         ([0.3, 0.3, 0.3, 0.3], 6, [2, 2, 2, 2]),
         // Node 0 becomes the copy, and node 3 is much slower.
         ([0.38, 0.3, 0.3, 0.45], 10, [2, 4, 2, 0]),
