@@ -16,6 +16,10 @@ const RECOVERY_TIME: Duration = Duration::from_secs(2);
 /// handover from a slow leader, which waits for fast followers.
 const RECOVERY_SYNC_COUNT: usize = 4;
 
+/// The log saves syncs instead of bytes for this long after two such syncs within [`RECOVERY_TIME`]. That
+/// outlasts the pauses between checkpoints, whose writes are the usual cause.
+const STALL_MEMORY_TIME: Duration = Duration::from_secs(30);
+
 /// A disk is slow once syncs of at least this duration total [`MIN_STREAK_TIME`] without a fast one.
 const MIN_SLOW_SYNC_TIME: Duration = Duration::from_millis(80);
 const MIN_STREAK_TIME: Duration = Duration::from_millis(750);
@@ -43,6 +47,7 @@ pub(super) struct SyncMonitor {
     /// Whether `fast_from` follows a sync that was the only one to exceed [`MAX_FAST_SYNC_TIME`] for
     /// [`RECOVERY_TIME`].
     is_outlier_isolated: bool,
+    stalls_until: Instant,
     /// The total duration of the current streak of slow syncs.
     streak_time: Duration,
     recent_durations: VecDeque<Duration>,
@@ -66,6 +71,9 @@ impl SyncMonitor {
         }
         if duration > MAX_FAST_SYNC_TIME {
             self.is_outlier_isolated = started_at >= self.fast_from;
+            if !self.is_outlier_isolated {
+                self.stalls_until = ended_at + STALL_MEMORY_TIME;
+            }
             self.fast_from = ended_at + RECOVERY_TIME;
             self.is_recovery_unconfirmed |= self.streak_time >= MIN_STREAK_TIME;
         } else {
@@ -105,6 +113,11 @@ impl SyncMonitor {
             true => interval.min(MAX_CHECKPOINT_INTERVAL),
             false => Duration::ZERO,
         }
+    }
+
+    /// Returns whether syncs have stalled repeatedly within [`STALL_MEMORY_TIME`].
+    pub fn are_syncs_stalling(&self, now: Instant) -> bool {
+        now < self.stalls_until
     }
 
     pub fn get_speed(&self, now: Instant) -> DiskSpeed {
@@ -192,6 +205,20 @@ mod tests {
             let view = build_initial_view(&build_cluster(4, 0, worker_count));
             let interval = monitor.compute_min_checkpoint_interval(&view);
             assert_eq!(interval.as_millis(), expected_millis, "{sync_millis:?}");
+        }
+    }
+
+    #[test]
+    fn only_repeated_stalls_make_the_log_save_syncs() {
+        let (mut monitor, sync_time) = (SyncMonitor::default(), Duration::from_millis(50));
+        let get_time = |seconds| Instant::ZERO + Duration::from_secs(seconds);
+        for (seconds, expected) in [(0, false), (3, false), (4, true), (30, true), (40, false)] {
+            monitor.record_sync(get_time(seconds), get_time(seconds) + sync_time);
+            assert_eq!(
+                monitor.are_syncs_stalling(get_time(seconds + 1)),
+                expected,
+                "at {seconds} s"
+            );
         }
     }
 

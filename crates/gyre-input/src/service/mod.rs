@@ -268,6 +268,8 @@ impl LogService {
         self.next_housekeeping_at = now + HOUSEKEEPING_INTERVAL;
         self.update_disk_space(now)?;
         self.update_read_groups();
+        let are_syncs_stalling = self.health.sync_monitor.are_syncs_stalling(now);
+        (self.partitions.groups_mut()).set_syncs_stalling(are_syncs_stalling);
         self.partitions.sample_pending_times();
 
         let min_interval = (self.health.sync_monitor).compute_min_checkpoint_interval(&self.view);

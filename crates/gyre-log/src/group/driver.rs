@@ -240,6 +240,12 @@ impl<S: StateMachine> Groups<S> {
             tick_count.clamp(2 * HEARTBEAT_TICKS, self.shared.election_ticks);
     }
 
+    /// Makes a commit take one sync while `are_stalling`, unless it is very large. Its entries are then
+    /// written twice.
+    pub fn set_syncs_stalling(&mut self, are_stalling: bool) {
+        self.shared.wal.are_syncs_stalling = are_stalling;
+    }
+
     /// Handles a message that the node `from` drained.
     pub fn handle_message(&mut self, from: NodeId, message: GroupMessage) {
         if !self.admit_message(&message) {

@@ -27,6 +27,8 @@ use crate::GroupId;
 /// The new bytes in complete blocks from which a sync writes those blocks at once. Fewer do not pay for
 /// the second sync, which also updates the file's length.
 const MIN_DIRECT_BYTES: usize = 24 << 10;
+/// The same while syncs stall. One poll would otherwise wait for a sync per replica.
+const MIN_STALLED_DIRECT_BYTES: usize = FLUSH_BYTES;
 /// The bytes that are moved from the write-ahead log to the segments together.
 const FLUSH_BYTES: usize = 512 << 10;
 
@@ -412,8 +414,12 @@ impl ReplicaLog {
             return Ok(());
         };
         let last_index = self.last_index();
+        let min_byte_count = match wal.are_syncs_stalling {
+            true => MIN_STALLED_DIRECT_BYTES,
+            false => MIN_DIRECT_BYTES,
+        };
         if !self.is_repairing()
-            && self.count_tail_bytes(first_index, last_index) >= MIN_DIRECT_BYTES
+            && self.count_tail_bytes(first_index, last_index) >= min_byte_count
             && let Some((_, block_end)) = self.iterate_complete_blocks(last_index).last()
             && let byte_count @ MIN_DIRECT_BYTES.. = self.count_tail_bytes(first_index, block_end)
         {

@@ -206,3 +206,18 @@ fn scrub_returns_to_the_first_segment_of_a_growing_log() {
     network.commit_commands(150, 100_000);
     assert!(network.get_disk(1).read_file(&path).unwrap() == expected_bytes);
 }
+
+#[test]
+fn commit_takes_one_sync_while_syncs_stall() {
+    let mut network = Network::start(&[0, 1, 2]);
+    network.commit_commands(2, 40 << 10);
+    for (are_stalling, expected_count) in [(false, 2), (true, 1)] {
+        network.get_groups(1).set_syncs_stalling(are_stalling);
+        let initial_count = network.get_disk(1).statistics().sync_count;
+        network.commit_commands(1, 40 << 10);
+        let sync_count = network.get_disk(1).statistics().sync_count - initial_count;
+        assert_eq!(sync_count, expected_count, "are_stalling is {are_stalling}");
+    }
+    network.restart_node(1).unwrap();
+    network.wait_until_converged();
+}

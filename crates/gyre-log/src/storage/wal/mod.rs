@@ -57,6 +57,8 @@ pub(crate) struct Wal {
     referenced_bytes: u64,
     /// Whether a replica has changes that it stages just before the sync.
     is_sync_requested: bool,
+    /// See [`Groups::set_syncs_stalling`](crate::Groups::set_syncs_stalling).
+    pub are_syncs_stalling: bool,
     /// The number of rotations that still overwrite their whole file.
     erased_file_count: usize,
     /// The encoded records that the next sync writes.
@@ -174,6 +176,7 @@ impl Wal {
             length: 0,
             referenced_bytes: 0,
             is_sync_requested: false,
+            are_syncs_stalling: false,
             erased_file_count: 0,
             staged: Vec::new(),
             frame_buffer: Vec::new(),
