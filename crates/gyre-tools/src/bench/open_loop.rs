@@ -219,12 +219,15 @@ impl SenderTask {
                 sent_at.elapsed(),
             ),
             None => {
-                measurements
-                    .get_counts(slices[0].scheduled_at)
-                    .refused_events += batch.event_count;
+                let counts = measurements.get_counts(slices[0].scheduled_at);
                 if !self.sender.stream.is_sheddable() {
+                    counts.refused_events += batch.event_count;
                     return Ok(false);
                 }
+                // A late producer would otherwise upload all of its backlog just to have it refused.
+                counts.refused_events += due_count - slots.start;
+                self.next_slot = due_count;
+                return Ok(true);
             }
         }
         self.next_slot = slots.end;

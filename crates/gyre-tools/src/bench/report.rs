@@ -77,7 +77,7 @@ pub(super) struct Histograms {
 #[serde(default)]
 pub(super) struct Counts {
     pub acknowledged_events: u64,
-    /// Events of batches that got 429, once per refusal.
+    /// Events of batches that got 429, once per refusal, and those that were shed with them.
     pub refused_events: u64,
     /// Attempts to send a batch that got 503 `refused`. They are repeated, so their events count as late.
     pub refused_attempts: u64,
