@@ -66,6 +66,7 @@ class Admission:
     carried_factor: float
     completions: deque[tuple[float, float]] = field(default_factory=deque)
     short_input_rate: float = 0.0
+    medium_input_rate: float = 0.0
     long_input_rate: float = 0.0
     completion_rate: float = 0.0
     carried_rate: float = 0.0
@@ -73,14 +74,15 @@ class Admission:
 
     def record_completion(self, now: float, count: float) -> None:
         self.completions.append((now, count))
-        self.completion_rate += count / 10
+        self.completion_rate += count / 3
 
     def admit_events(
         self, now: float, count: float, pending_count: float, oldest_time: float
     ) -> bool:
         self.short_input_rate *= math.exp(-TICK / 0.2)
+        self.medium_input_rate *= math.exp(-TICK / 3)
         self.long_input_rate *= math.exp(-TICK / 10)
-        self.completion_rate *= math.exp(-TICK / 10)
+        self.completion_rate *= math.exp(-TICK / 3)
         self.carried_rate *= math.exp(-TICK / 100)
         while self.completions and self.completions[0][0] < oldest_time:
             self.completions.popleft()
@@ -94,18 +96,22 @@ class Admission:
             if self.is_paced
             else excess_count > 0
         )
-        if not is_limited and now > self.refused_at + 10:
-            self.carried_rate = max(self.carried_rate, self.completion_rate)
-        input_rate = min(self.short_input_rate, self.long_input_rate)
+        if not is_limited and now > self.refused_at + 10 and self.completion_rate >= 0.87 * self.medium_input_rate:
+            self.carried_rate = max(self.carried_rate, min(self.completion_rate, self.medium_input_rate))
+        factor = min(self.carried_factor, 1.0) if now < self.refused_at + 1 else self.carried_factor
+        input_rate = min(self.short_input_rate, self.medium_input_rate)
+        if age < 0.77 * self.max_time:
+            input_rate = min(input_rate, self.long_input_rate)
         if (
             is_limited
             and is_excess
             and input_rate
-            > max(self.carried_factor * self.carried_rate, 0.75 * self.completion_rate)
+            > max(factor * self.carried_rate, 0.75 * self.completion_rate)
         ):
             self.refused_at = now
             return False
         self.short_input_rate += count / 0.2
+        self.medium_input_rate += count / 3
         self.long_input_rate += count / 10
         return True
 
@@ -262,14 +268,14 @@ class Model:
 
 
 def run_case(case: tuple[str, Rule, str]) -> str:
-    """A trial is `pause`, `stall`, a multiple of the standard rate, or two that apply one after the other."""
+    """A trial is `pause`, `stall`, a multiple of the standard rate, or several that start at 0, 30 and 43 s."""
     layout_name, rule, trial = case
     model, fault, duration = Model(LAYOUTS[layout_name], rule, 1), (30.0, 34.0), 70.0
     rates = [1.0] if trial in ("pause", "stall") else [float(rate) for rate in trial.split(">")]
     if trial == "stall":
         model.stall = fault
     refused_count = model.run_load(
-        lambda time: rates[0] if time < 30 else rates[-1],
+        lambda time: rates[0] if time < 30 else rates[1] if time < 43 and len(rates) == 3 else rates[-1],
         fault if trial == "pause" else (0.0, 0.0),
         duration,
     )

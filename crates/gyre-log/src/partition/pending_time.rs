@@ -29,12 +29,17 @@ const CORRECTION_FRACTION: f64 = 1.33;
 const LIMIT_LIFETIME: Duration = Duration::from_secs(1);
 /// The time constants of the moving averages.
 const SHORT_TIME_CONSTANT: Duration = Duration::from_millis(200);
+const MEDIUM_TIME_CONSTANT: Duration = Duration::from_secs(3);
 const LONG_TIME_CONSTANT: Duration = Duration::from_secs(10);
+/// The carried rate does not rise for this time after a refusal.
+const OVERLOAD_LIFETIME: Duration = Duration::from_secs(10);
 /// The time constant with which the carried rate is forgotten, while epochs complete.
 const CARRIED_TIME_CONSTANT: Duration = Duration::from_secs(100);
-/// This multiple of the carried rate is always admitted.
+/// Input counts as carried only while it completes at this fraction of its rate.
+const MIN_CARRIED_FRACTION: f64 = 0.87;
+/// Refusals start only above this multiple of the carried rate. They then leave the rate itself.
 const CARRIED_RATE_FACTOR: f64 = 1.2;
-/// So is this fraction of the rate of completion, at which any backlog shrinks.
+/// This fraction of the rate of completion is always admitted, because any backlog shrinks at it.
 const DRAINING_RATE_FRACTION: f64 = 0.75;
 /// A replica that starts with a backlog knows no carried rate. It limits nothing until the backlog is gone,
 /// or for this time after the first completion.
@@ -66,9 +71,10 @@ pub(super) struct PendingTime {
     completions: VecDeque<(Duration, u64)>,
     completed_at: Duration,
     short_input_rate: ByteRate,
+    medium_input_rate: ByteRate,
     long_input_rate: ByteRate,
     completion_rate: ByteRate,
-    /// The highest recent `completion_rate` without an overload.
+    /// The highest recent rate of both input and completion without an overload.
     carried_rate: ByteRate,
     refused_at: Option<Duration>,
     /// See [`STARTUP_TIME`].
@@ -108,8 +114,9 @@ impl PendingTime {
         (self.first_incomplete_epoch, self.pending_bytes) = (first_incomplete_epoch, pending_bytes);
 
         (self.short_input_rate).record_bytes(input_bytes, elapsed_time, SHORT_TIME_CONSTANT);
+        (self.medium_input_rate).record_bytes(input_bytes, elapsed_time, MEDIUM_TIME_CONSTANT);
         (self.long_input_rate).record_bytes(input_bytes, elapsed_time, LONG_TIME_CONSTANT);
-        (self.completion_rate).record_bytes(completed_bytes, elapsed_time, LONG_TIME_CONSTANT);
+        (self.completion_rate).record_bytes(completed_bytes, elapsed_time, MEDIUM_TIME_CONSTANT);
         let open_epoch = state.open_epoch();
         if input_bytes > 0 && (self.start_times.back()).is_none_or(|last| last.0 < open_epoch) {
             self.start_times.push_back((open_epoch, now));
@@ -129,8 +136,14 @@ impl PendingTime {
         // A stall says nothing about the capacity, so its length does not count.
         let gap = now.saturating_sub(std::mem::replace(&mut self.completed_at, now));
         (self.carried_rate).record_bytes(0, gap.min(self.max_time), CARRIED_TIME_CONSTANT);
-        if !self.has_recent_refusal(LONG_TIME_CONSTANT) && self.find_rate_limit().is_none() {
-            self.carried_rate.0 = self.carried_rate.0.max(self.completion_rate.0);
+        let keeps_up = self.completion_rate.0 >= self.medium_input_rate.0 * MIN_CARRIED_FRACTION;
+        if keeps_up
+            && !self.has_recent_refusal(OVERLOAD_LIFETIME)
+            && self.find_rate_limit().is_none()
+        {
+            // Either rate alone has peaks: that of a burst, and that of the end of a backlog.
+            let rate = self.completion_rate.0.min(self.medium_input_rate.0);
+            self.carried_rate.0 = self.carried_rate.0.max(rate);
         }
         let enforced_from = self.enforced_from.get_or_insert(now + STARTUP_TIME);
         if age < self.max_time {
@@ -145,11 +158,20 @@ impl PendingTime {
 
     /// Returns whether input arrives faster than it can complete in `max_pending_time`.
     pub fn is_overloaded(&self) -> bool {
-        let guaranteed_rate = (self.carried_rate.0 * CARRIED_RATE_FACTOR)
-            .max(self.completion_rate.0 * DRAINING_RATE_FRACTION);
-        // The long average spares the burst after a pause, and the short one the input after that burst.
+        let factor = match self.has_recent_refusal(LIMIT_LIFETIME) {
+            true => 1.0,
+            false => CARRIED_RATE_FACTOR,
+        };
+        let guaranteed_rate =
+            (self.carried_rate.0 * factor).max(self.completion_rate.0 * DRAINING_RATE_FRACTION);
+        // The longer averages spare the burst after a pause, and the short one the input after that burst.
+        let mut input_rate = self.short_input_rate.0.min(self.medium_input_rate.0);
+        // An overload after an idle time resembles that burst, so the longest ceases to count.
+        if self.get_age() < self.max_time.mul_f64(TARGET_FRACTION) {
+            input_rate = input_rate.min(self.long_input_rate.0);
+        }
         self.enforced_from.is_some_and(|time| self.now >= time)
-            && self.long_input_rate.0.min(self.short_input_rate.0) > guaranteed_rate
+            && input_rate > guaranteed_rate
             && (self.find_rate_limit()).is_some_and(|limit| self.short_input_rate.0 > limit)
     }
 
