@@ -105,7 +105,8 @@ impl SealBacklog {
         let usual_latency = USUAL_LATENCY.max(interval * MIN_LATENCY_INTERVALS);
         let (resource_count, packet_time) = match pipeline.has_network {
             true => (2 * pipeline.group_count, usual_latency),
-            false => (pipeline.group_count, Duration::ZERO),
+            // The links between groups count as resources even so.
+            false => (2 * pipeline.group_count - 1, Duration::ZERO),
         };
         let (oldest, newest) = (self.seals.front()?.sealed_at, self.seals.back()?.sealed_at);
         let latency_share = self.last_latency.saturating_sub(packet_time) / (resource_count + 1);
