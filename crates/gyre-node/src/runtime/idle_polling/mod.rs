@@ -3,7 +3,7 @@
 //! A host may take milliseconds to resume a halted virtual core, and a round pays that for each thread
 //! on its path. While a process requests a wake-up latency of zero, Linux polls in its idle loop instead.
 //! A spinning thread would not do: the scheduler moves no waiting thread to its core. See
-//! `journal/fifteen-machines.md`.
+//! `journal/idle-polling.md`.
 
 mod mode;
 
