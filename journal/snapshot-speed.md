@@ -70,6 +70,23 @@ The runs alternated, and include the check. The changes were not timed separatel
 
 Without the proxy, the first snapshot took 15 s before and 11 s now. With a node killed in its shuffle, it took 15 s and 548 MB instead of 538.
 
+## On 15 machines
+
+One run of the first commit, with 2 billion edges under the standard load. Seven machines led four partitions each. The snapshot had 13.8 GB.
+
+| Phase | Seconds | The count for these leaders | Freshness p99 of single seconds; 0.6 s without a snapshot |
+|---|---|---|---|
+| Shuffle | 115 | 130 at half of the rate | 1.3 to 2.4 s |
+| Write | 62 to 83 | 120 at half of the rate, 60 at all of it | 0.6 to 1.0 s |
+| Check | 42, of which 1.8 busy | 41 at the limit on reads | No input came |
+| **All** | **242** | | |
+
+The disks were full by the end, and refused input, so the later phases may have had less load. Every phase ran at its pace. Three changes followed, none of which has been measured there:
+
+- Leaders are spread over all machines, which by the count halves each phase.
+- Local reads have four times the link's share: 96 MiB/s beside input, and 192 without. That halves the reads in the first table.
+- A snapshot slows down beyond 7 incomplete epochs, and no longer beyond a repair's 10. Whether the shuffle hurt freshness through the link, the reads on the log's thread or the runs' writes is not known.
+
 ## What remains
 
 - A worker that starts again repeats its whole share, and paces the parts that the log already has. If every node restarts more often than a share takes, no snapshot finishes, and `snapshot_failure` does not say so.

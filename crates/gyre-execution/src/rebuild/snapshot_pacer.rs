@@ -12,6 +12,12 @@ const MAX_RATE_FRACTION: f64 = 0.5;
 /// The share that remains at any backlog of the live workers, so that the disks are freed in time.
 const MIN_RATE_FRACTION: f64 = 0.3;
 
+/// The incomplete epochs beyond which a snapshot slows down. It yields sooner than a repair.
+const MAX_HARMLESS_BACKLOG: u64 = 7;
+
+/// How many times faster than a link the local disk is read.
+const LOCAL_READ_FACTOR: f64 = 4.0;
+
 pub(super) struct SnapshotPacer {
     node: NodeId,
     /// The latest projection for the snapshot's workers.
@@ -74,12 +80,12 @@ impl SnapshotPacer {
         self.send_limiter.get_deadline(now)
     }
 
-    /// Records a page of `partition`. One that crosses no link has the whole rate.
+    /// Records a page of `partition`.
     pub fn charge_read(&mut self, now: Instant, partition: usize, byte_count: usize) {
-        let node_bytes = byte_count * self.local_worker_count;
+        let node_bytes = (byte_count * self.local_worker_count) as f64;
         let charged_bytes = match self.is_leader(partition) {
-            true => node_bytes,
-            false => self.scale_link_bytes(now, node_bytes as f64),
+            true => self.scale_link_bytes(now, node_bytes / LOCAL_READ_FACTOR),
+            false => self.scale_link_bytes(now, node_bytes),
         };
         self.read_limiter.charge_bytes(now, charged_bytes);
     }
@@ -106,7 +112,10 @@ impl SnapshotPacer {
 
     /// Returns the bytes that take as long at the whole rate as `byte_count` do at the current share.
     fn scale_link_bytes(&self, now: Instant, byte_count: f64) -> usize {
-        let fraction = MAX_RATE_FRACTION * self.copy_budget.get_rate_fraction(now.since_origin());
+        let fraction = MAX_RATE_FRACTION
+            * self
+                .copy_budget
+                .get_rate_fraction(now.since_origin(), MAX_HARMLESS_BACKLOG);
         match self.is_urgent {
             true => byte_count as usize,
             false => (byte_count / fraction.max(MIN_RATE_FRACTION)) as usize,
