@@ -18,7 +18,7 @@ The only senders of iteration 0 are the seeds. Exchange 3 now also carries their
 `Context::skip_exchange` then lets iteration 1 run in the same round. The seeds' workers still run iteration 0 for their masses, and drop its messages.
 
 [An earlier entry](worker-time.md#not-built) expected this to need every seed's edges on every worker. They are sent in each epoch instead, so there is no new state and no change to checkpoints.
-An epoch keeps the 34 exchanges if it changes a seed, has a shadow, or lacks the edges of any seed. A worker sends them only if its graph has changed, and only up to 32,768.
+An epoch keeps the 34 exchanges if it changes a seed, has a shadow, or lacks the edges of any seed. A worker sends them only if its graph has changed, and only up to 32,768. At the full size all seeds together have about 8,400, by a sample of one edge in 97.
 Separate rank groups do not use it.
 
 | 28 workers on a 7×4 grid, 4M edges, 20,000 events per epoch | Rounds | kB per worker and epoch |
