@@ -41,8 +41,6 @@ impl Default for ListSnapshot {
 impl ListSnapshot {
     /// Records `change_count` `changes`, which `lists` already reflects, in ascending order of index.
     /// The first changes of empty lists are never read.
-    ///
-    /// Before `lists` changes again, [`Self::encode_early_block`] must have returned `false`.
     pub fn record_changes(
         &mut self,
         lists: &PackedLists,
@@ -53,20 +51,17 @@ impl ListSnapshot {
             .record_changes(change_count, lists.element_count(), |log| {
                 encode_assignments(changes, log)
             });
-        self.snapshot.schedule_early_blocks(count_blocks(lists));
-    }
-
-    /// Encodes a block of the first checkpoints after a load, and returns whether one was due.
-    pub fn encode_early_block(&mut self, lists: &PackedLists) -> bool {
-        (self.snapshot).encode_early_block(|block, buffer| encode_block(lists, block, buffer))
     }
 
     pub fn write(&mut self, table: &mut TableDelta, lists: &PackedLists) {
-        while self.encode_early_block(lists) {}
-        self.snapshot
-            .write(table, count_blocks(lists), |block, buffer| {
-                encode_block(lists, block, buffer)
-            });
+        let block_count = lists.list_count().div_ceil(BLOCK_LENGTH);
+        self.snapshot.write(table, block_count, |block, buffer| {
+            let indexes = (block * BLOCK_LENGTH..lists.list_count()).take(BLOCK_LENGTH);
+            indexes
+                .clone()
+                .for_each(|index| lists.prefetch_list(index as u32));
+            indexes.for_each(|index| lists.encode_list(index as u32, buffer));
+        });
     }
 
     pub fn restore(
@@ -133,16 +128,6 @@ impl ListSnapshot {
     }
 }
 
-fn count_blocks(lists: &PackedLists) -> usize {
-    lists.list_count().div_ceil(BLOCK_LENGTH)
-}
-
-fn encode_block(lists: &PackedLists, block: usize, buffer: &mut Vec<u8>) {
-    let indexes = (block * BLOCK_LENGTH..lists.list_count()).take(BLOCK_LENGTH);
-    (indexes.clone()).for_each(|index| lists.prefetch_list(index as u32));
-    indexes.for_each(|index| lists.encode_list(index as u32, buffer));
-}
-
 /// Encodes `changes` without what [`derive_degrees`](super::EdgeChanges::derive_degrees) restores.
 pub(super) fn encode_changes(changes: &GraphChanges, buffer: &mut Vec<u8>) {
     for edges in &changes.edges {
@@ -207,93 +192,4 @@ fn decode_assignments(decoder: &mut Decoder) -> Result<Vec<Assignment>, DecodeEr
         .zip(read_column(decoder)?)
         .map(create_assignment)
         .collect())
-}
-
-#[cfg(test)]
-mod tests {
-    use gyre_dataflow::testing::MemoryCheckpoint;
-    use gyre_dataflow::{CheckpointMode, CheckpointReader, Iteration, StateDelta, TableId};
-    use rand::prelude::*;
-
-    use super::*;
-
-    const INITIAL_LIST_COUNT: u32 = 40 * BLOCK_LENGTH as u32;
-
-    fn encode_lists(lists: &PackedLists) -> Vec<u8> {
-        let mut buffer = Vec::new();
-        (0..count_blocks(lists)).for_each(|block| encode_block(lists, block, &mut buffer));
-        buffer
-    }
-
-    #[test]
-    fn blocks_of_a_load_are_encoded_between_the_checkpoints_and_restore_exactly() {
-        let id = TableId {
-            operator: String::new(),
-            iteration: Iteration::ROOT,
-            table: 0,
-        };
-        let mut random = StdRng::seed_from_u64(1);
-        let (mut lists, mut snapshot) = (PackedLists::default(), ListSnapshot::default());
-        let (mut checkpoint, mut complete_count) = (MemoryCheckpoint::default(), 0);
-        for epoch in 0..=9 * 30_u32 {
-            let create_assignment = |index, number: u32, is_present| Assignment {
-                index,
-                element: Vertex(number << 23),
-                is_present,
-            };
-            let assignments =
-                match epoch {
-                    0 => Vec::from_iter((0..INITIAL_LIST_COUNT).flat_map(|index| {
-                        (0..300).map(move |number| create_assignment(index, number, true))
-                    })),
-                    // The same few elements are added and removed repeatedly, and lists are appended.
-                    _ => Vec::from_iter((0..INITIAL_LIST_COUNT + 4 * epoch).step_by(97).map(
-                        |index| {
-                            create_assignment(
-                                index,
-                                random.random_range(0..4),
-                                index >= INITIAL_LIST_COUNT || random.random(),
-                            )
-                        },
-                    )),
-                };
-            while snapshot.encode_early_block(&lists) {}
-            lists.apply_assignments(&assignments, |_, _| {});
-            snapshot.record_changes(&lists, assignments.len(), assignments.into_iter());
-            if epoch % 30 != 0 {
-                continue;
-            }
-            let uncommitted_count = epoch as usize / 30;
-            let mode = CheckpointMode::Gradual { uncommitted_count };
-            let mut table = TableDelta::for_checkpoint(id.clone(), epoch.into(), mode);
-            snapshot.write(&mut table, &lists);
-            let (immediate_bytes, is_complete) = (table.byte_count(), table.is_complete());
-            assert!(
-                epoch == 0 || is_complete || immediate_bytes < 100_000,
-                "checkpoint {epoch} has encoded {immediate_bytes} bytes itself"
-            );
-            table.write_all_deferred();
-            checkpoint.apply(&StateDelta {
-                epoch: epoch.into(),
-                previous_epoch: checkpoint.epoch(),
-                tables: vec![table],
-            });
-            if is_complete {
-                let (mut restored, mut snapshot) =
-                    (PackedLists::default(), ListSnapshot::default());
-                let mut restore_record = |key: &[u8], value: &[u8]| {
-                    snapshot.restore(&mut restored, key, value).unwrap();
-                    Ok(())
-                };
-                checkpoint.read_table(&id, &mut restore_record).unwrap();
-                snapshot.finish_restore(&mut restored);
-                assert!(
-                    encode_lists(&restored) == encode_lists(&lists),
-                    "epoch {epoch}"
-                );
-                complete_count += 1;
-            }
-        }
-        assert_eq!(complete_count, 3);
-    }
 }

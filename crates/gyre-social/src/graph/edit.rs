@@ -199,7 +199,6 @@ impl Edit {
         };
         for (side, direction) in Direction::BOTH.into_iter().enumerate() {
             let (lists, edges) = (&mut graph.lists[side], &mut changes.edges[side]);
-            while self.snapshots[side].encode_early_block(lists) {}
             effects.apply_edge_events(
                 direction,
                 &mut self.edge_events[side],
@@ -266,7 +265,6 @@ impl Operator for Edit {
             return;
         }
         let changes = Rc::new(self.apply_epoch(graph, context.epoch()));
-        context.request_idle_work();
         if !changes.is_empty() {
             graph.record_load_epoch(context.epoch(), &changes);
             graph.history.insert(context.epoch(), changes.clone());
@@ -275,11 +273,8 @@ impl Operator for Edit {
     }
 
     fn do_idle_work(&mut self) -> bool {
-        let shared_graph = self.graph.clone();
-        let graph = shared_graph.borrow();
-        self.pair_events(graph.space())
-            || (self.snapshots.iter_mut().zip(&graph.lists))
-                .any(|(snapshot, lists)| snapshot.encode_early_block(lists))
+        let space = self.graph.borrow().space();
+        self.pair_events(space)
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter) {

@@ -48,7 +48,7 @@ impl<C: Cell> Default for Column<C> {
             values: NarrowArray::default(),
             prepared_count: 0,
             log: Vec::new(),
-            snapshot: RollingSnapshot::new(1),
+            snapshot: RollingSnapshot::new(1).with_short_rewrites(),
             cleared_snapshot: None,
         }
     }
@@ -138,7 +138,6 @@ impl<C: Cell> Columns<C> {
     pub fn fill_column(&mut self, target: Slot, source: &NarrowArray<C>, cells: LargeArray<C>) {
         let (target, length) = (self.get_or_create(target), source.len());
         target.values = source.copy_into(cells);
-        target.snapshot.shorten_rewrites();
         // The next checkpoint then writes the whole column.
         target.snapshot.count_changes(length, length);
     }

@@ -29,10 +29,6 @@ const SHORT_PACE: RewritePace = RewritePace {
     min_bytes_per_checkpoint: 512 << 10,
 };
 
-/// The epochs over which [`RollingSnapshot::schedule_early_blocks`] spreads one checkpoint's blocks. A
-/// checkpoint interval has 30 by default.
-const EARLY_EPOCH_COUNT: usize = 24;
-
 /// The kind of a record of a [`RollingSnapshot`], in the order that a restore encounters them.
 #[derive(Debug)]
 pub enum SnapshotRecord {
@@ -123,10 +119,6 @@ pub struct RollingSnapshot {
     change_count: usize,
     is_log_abandoned: bool,
     pace: RewritePace,
-    /// The blocks from the cursor on that have been encoded for the next checkpoint.
-    early_blocks: Vec<Vec<u8>>,
-    /// The length that `early_blocks` must reach before the array changes.
-    due_early_count: usize,
 }
 
 impl RollingSnapshot {
@@ -141,14 +133,13 @@ impl RollingSnapshot {
             change_count: 0,
             is_log_abandoned: false,
             pace: LOAD_PACE,
-            early_blocks: Vec::new(),
-            due_early_count: 0,
         }
     }
 
     /// Spreads the first write of all blocks over fewer checkpoints, for an array that changes quickly.
-    pub fn shorten_rewrites(&mut self) {
+    pub fn with_short_rewrites(mut self) -> Self {
         self.pace = SHORT_PACE;
+        self
     }
 
     /// Counts `change_count` changes to an array that now has `element_count` elements, and returns
@@ -174,38 +165,6 @@ impl RollingSnapshot {
         if self.count_changes(change_count, element_count) {
             encode(&mut self.log);
         }
-    }
-
-    /// Makes one epoch's share of an unfinished rewrite due for [`Self::encode_early_block`]. The next
-    /// checkpoint then delays no epoch by the encoding of those blocks.
-    ///
-    /// Its log is applied to them although they have some of its changes, so each must assign a value.
-    pub fn schedule_early_blocks(&mut self, block_count: usize) {
-        if self.progress.full_rewrite_epoch.is_some() && !self.is_log_abandoned {
-            let share = block_count.div_ceil(self.pace.checkpoint_count);
-            // The last block can still grow.
-            let remainder = block_count.saturating_sub(self.progress.cursor.next_block + 1);
-            self.due_early_count = (self.due_early_count + share.div_ceil(EARLY_EPOCH_COUNT))
-                .min(share.min(remainder));
-        }
-    }
-
-    /// Encodes a block that [`Self::schedule_early_blocks`] has made due, and returns whether there was one.
-    ///
-    /// None may be left when the array changes or is written. The records then do not depend on timing,
-    /// so two copies of a worker can continue from each other's runs.
-    pub fn encode_early_block(&mut self, encode_block: impl FnOnce(usize, &mut Vec<u8>)) -> bool {
-        let is_due = self.early_blocks.len() < self.due_early_count;
-        if is_due {
-            let mut buffer = Vec::new();
-            encode_block(
-                self.progress.cursor.next_block + self.early_blocks.len(),
-                &mut buffer,
-            );
-            buffer.shrink_to_fit();
-            self.early_blocks.push(buffer);
-        }
-        is_due
     }
 
     /// Writes the recorded changes, and the blocks that are due, to `table`.
@@ -261,18 +220,7 @@ impl RollingSnapshot {
         let progress = &mut self.progress;
         let pace = self.pace;
         let mut may_spread = table.may_spread(pace.checkpoint_count);
-        let starts_cycle = std::mem::take(&mut self.is_log_abandoned) || is_rewrite;
-        let mut early_blocks = std::mem::take(&mut self.early_blocks);
-        early_blocks.retain(|_| !starts_cycle);
-        let (early_count, mut early_bytes) = (early_blocks.len(), 0);
-        self.due_early_count = 0;
-        for block in early_blocks {
-            let key = encode_key(BLOCK, progress.cursor.next_block as u64);
-            progress.cursor.next_block += 1;
-            early_bytes += block.len() as i64;
-            table.defer(move |table| table.put(&key, &block));
-        }
-        if starts_cycle {
+        if std::mem::take(&mut self.is_log_abandoned) || is_rewrite {
             // An array that abandons every log would otherwise never be complete.
             may_spread &= is_rewrite || progress.cursor.cycle == 0;
             progress.cursor.start_cycle();
@@ -292,9 +240,8 @@ impl RollingSnapshot {
         let mut min_end_block = 0;
         if progress.full_rewrite_epoch.is_some() {
             let checkpoint_count = if may_spread { pace.checkpoint_count } else { 1 };
-            min_end_block =
-                cursor.next_block - early_count + block_count.div_ceil(checkpoint_count);
-            *credit = pace.min_bytes_per_checkpoint - early_bytes;
+            min_end_block = cursor.next_block + block_count.div_ceil(checkpoint_count);
+            *credit = pace.min_bytes_per_checkpoint;
         }
         while (*credit > 0 || cursor.next_block < min_end_block) && cursor.next_block < block_count
         {
@@ -397,8 +344,7 @@ mod tests {
             Ok(())
         };
         checkpoint.read_table(id, &mut restore_record).unwrap();
-        snapshot.shorten_rewrites();
-        (snapshot, counters)
+        (snapshot.with_short_rewrites(), counters)
     }
 
     proptest! {
