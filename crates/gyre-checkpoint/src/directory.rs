@@ -1,7 +1,6 @@
 //! The location of runs on disk: `checkpoints/<generation>/<worker>/<parent>_<checkpoint>.run`.
 
 use std::io;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -30,14 +29,6 @@ impl File for ReopenedFile {
 
     fn get_length(&self) -> io::Result<u64> {
         self.file_system.open_file(&self.path)?.get_length()
-    }
-
-    fn prefetch_pages(&self, range: Range<u64>) {
-        _ = (self.file_system.open_file(&self.path)).map(|file| file.prefetch_pages(range));
-    }
-
-    fn evict_cached_pages(&self, range: Range<u64>) {
-        _ = (self.file_system.open_file(&self.path)).map(|file| file.evict_cached_pages(range));
     }
 
     fn write_all_at(&self, _: &[u8], _: u64) -> io::Result<()> {

@@ -89,9 +89,6 @@ pub trait File: Debug + Send + Sync {
     /// [`io::ErrorKind::StorageFull`], which marks a write that can be retried.
     fn sync(&self) -> io::Result<()>;
 
-    /// Advises the system to start reading `range`, so that a later read does not wait for the device.
-    fn prefetch_pages(&self, _range: Range<u64>) {}
-
     /// Advises the system to start writing the dirty pages in `range`, and to free the clean ones.
     ///
     /// A long transfer that evicts what it has passed reuses a few pages. On a virtual machine, that

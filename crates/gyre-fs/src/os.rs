@@ -165,14 +165,6 @@ impl File for OsFile {
     }
 
     #[cfg(target_os = "linux")]
-    fn prefetch_pages(&self, range: std::ops::Range<u64>) {
-        if let Some(length) = std::num::NonZero::new(range.end.saturating_sub(range.start)) {
-            let advice = rustix::fs::Advice::WillNeed;
-            _ = rustix::fs::fadvise(&self.file, range.start, Some(length), advice);
-        }
-    }
-
-    #[cfg(target_os = "linux")]
     fn evict_cached_pages(&self, range: std::ops::Range<u64>) {
         let length = std::num::NonZero::new(range.end - range.start);
         _ = rustix::fs::fadvise(

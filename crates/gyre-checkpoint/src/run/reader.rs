@@ -2,7 +2,6 @@
 
 use std::cmp::Ordering;
 use std::io;
-use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,9 +12,6 @@ use gyre_protocol::checkpoint::RunId;
 
 use super::record::{BLOCK_PADDING, RecordLocation};
 use super::{Directory, Expiry, Extent, RunOwner, RunRecord, TRAILER_LENGTH};
-
-/// A cursor prefetches as many bytes as it has read, within these bounds.
-const PREFETCH_LENGTHS: RangeInclusive<u64> = 256 << 10..=2 << 20;
 
 /// The failure of an operation on runs.
 #[derive(Debug, thiserror::Error)]
@@ -101,20 +97,12 @@ impl RunReader {
     pub(super) fn open_table(self: &Arc<Self>, table: &TableId) -> Option<TableCursor> {
         let tables = &self.directory.tables;
         let index = tables.binary_search_by(|(id, _)| id.cmp(table)).ok()?;
-        let unread = tables[index].1;
-        let mut cursor = TableCursor {
+        Some(TableCursor {
             run: self.clone(),
-            unread,
-            table_offset: unread.start_offset,
-            cached: Extent {
-                end_offset: unread.start_offset,
-                ..unread
-            },
+            unread: tables[index].1,
             block: vec![0; BLOCK_PADDING],
             location: RecordLocation::default(),
-        };
-        cursor.move_cached_pages();
-        Some(cursor)
+        })
     }
 
     /// Returns the first block of `extent`, and removes it from `extent`.
@@ -141,7 +129,10 @@ impl RunReader {
             extent.end_offset,
         )
         .map_err(|error| RunError::new(self.directory.id, error))?;
-        extent.start_offset += (HEADER_LENGTH + payload.len()) as u64;
+        let end_offset = extent.start_offset + (HEADER_LENGTH + payload.len()) as u64;
+        self.file
+            .evict_passed_pages(extent.start_offset..end_offset);
+        extent.start_offset = end_offset;
         Ok(payload)
     }
 }
@@ -188,10 +179,6 @@ pub(super) struct TableCursor {
     run: Arc<RunReader>,
     /// The blocks after `block`.
     unread: Extent,
-    /// The start of the table's first block.
-    table_offset: u64,
-    /// The bytes that have been prefetched and not evicted.
-    cached: Extent,
     /// The current block, followed by [`BLOCK_PADDING`] bytes.
     block: Vec<u8>,
     location: RecordLocation,
@@ -230,33 +217,10 @@ impl TableCursor {
             return Ok(false);
         }
         self.block = self.run.read_block(&mut self.unread)?;
-        self.move_cached_pages();
         self.block.reserve_exact(BLOCK_PADDING);
         self.block.extend([0; BLOCK_PADDING]);
         self.location = RecordLocation::default();
         Ok(true)
-    }
-
-    /// Prefetches the next blocks and evicts the passed ones, once half of the prefetched bytes are read.
-    ///
-    /// A merger reads one table of hundreds of runs in turns. The system's own readahead would wait for
-    /// the device at each turn, and read the other tables long before they are needed.
-    fn move_cached_pages(&mut self) {
-        let (file, unread, cached) = (&self.run.file, self.unread, &mut self.cached);
-        let length = (unread.start_offset - self.table_offset)
-            .clamp(*PREFETCH_LENGTHS.start(), *PREFETCH_LENGTHS.end());
-        let get_offset =
-            |length| (unread.start_offset.saturating_add(length)).min(unread.end_offset);
-        if get_offset(length / 2) > cached.end_offset {
-            file.prefetch_pages(cached.end_offset.max(unread.start_offset)..get_offset(length));
-            cached.end_offset = get_offset(length);
-        } else if unread.start_offset < unread.end_offset {
-            return;
-        }
-        if cached.start_offset < unread.start_offset {
-            file.evict_cached_pages(cached.start_offset..unread.start_offset);
-            cached.start_offset = unread.start_offset;
-        }
     }
 
     #[cold]
@@ -298,102 +262,10 @@ impl RunVerifier {
         while verified_byte_count < byte_count
             && let Some(extent) = self.extents.last_mut()
         {
-            let start_offset = extent.start_offset;
             verified_byte_count += self.run.read_next_frame(extent)?.len();
-            (self.run.file).evict_passed_pages(start_offset..extent.start_offset);
             self.extents
                 .pop_if(|extent| extent.start_offset == extent.end_offset);
         }
         Ok(self.extents.is_empty())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::ops::Range;
-    use std::sync::Mutex;
-
-    use gyre_fs::SimulatedFileSystem;
-
-    use super::*;
-    use crate::SLICE_LENGTH;
-    use crate::testing::{build_delta, create_directory, save_delta};
-
-    /// Tracks which bytes of `file` are cached, and which were read while they were not.
-    #[derive(Debug)]
-    struct CachedFile {
-        file: Arc<dyn File>,
-        cached_flags: Mutex<Vec<bool>>,
-        missed_ranges: Mutex<Vec<Range<usize>>>,
-    }
-
-    impl CachedFile {
-        fn set_cached(&self, range: Range<u64>, is_cached: bool) {
-            self.cached_flags.lock().unwrap()[range.start as usize..range.end as usize]
-                .fill(is_cached);
-        }
-    }
-
-    impl File for CachedFile {
-        fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-            let range = offset as usize..offset as usize + buffer.len();
-            if self.cached_flags.lock().unwrap()[range.clone()].contains(&false) {
-                self.missed_ranges.lock().unwrap().push(range);
-            }
-            self.file.read_exact_at(buffer, offset)
-        }
-
-        fn prefetch_pages(&self, range: Range<u64>) {
-            self.set_cached(range, true);
-        }
-
-        fn evict_cached_pages(&self, range: Range<u64>) {
-            self.set_cached(range, false);
-        }
-
-        fn get_length(&self) -> io::Result<u64> {
-            self.file.get_length()
-        }
-
-        fn write_all_at(&self, _: &[u8], _: u64) -> io::Result<()> {
-            unreachable!("a run is immutable")
-        }
-
-        fn set_length(&self, _: u64) -> io::Result<()> {
-            unreachable!("a run is immutable")
-        }
-
-        fn sync(&self) -> io::Result<()> {
-            unreachable!("a run is immutable")
-        }
-    }
-
-    #[test]
-    fn cursor_prefetches_every_block_and_leaves_none_cached() {
-        let (directory, mut runs) = (create_directory(SimulatedFileSystem::new(0)), Vec::new());
-        let changes = (0..=u8::MAX).map(|key| (key / 250, vec![key], Some(vec![key; 20_000])));
-        save_delta(
-            &directory,
-            &mut runs,
-            &build_delta(0, changes),
-            SLICE_LENGTH,
-        );
-        let run = directory.open_run(runs[0].id).unwrap();
-        let file = Arc::new(CachedFile {
-            file: run.file.clone(),
-            cached_flags: Mutex::new(vec![false; runs[0].byte_count as usize]),
-            missed_ranges: Mutex::default(),
-        });
-        let run = Arc::new(RunReader {
-            file: file.clone(),
-            path: run.path.clone(),
-            directory: run.directory.clone(),
-        });
-        for (table, _) in run.directory.iterate_table_lengths() {
-            let mut cursor = run.open_table(table).unwrap();
-            while cursor.advance().unwrap() {}
-            assert!(!file.cached_flags.lock().unwrap().contains(&true));
-        }
-        assert_eq!(*file.missed_ranges.lock().unwrap(), []);
     }
 }
