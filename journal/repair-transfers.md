@@ -1,0 +1,48 @@
+# Copying a checkpoint faster than its deltas accrue
+
+## Problem
+
+`redundancy` was `full` 270 s after a machine's loss at the full load; 180 s is required. The twin is the only source. It stores 5.3 GB of checkpoints, and saves another 20 MB/s
+(both measured on 15 machines). A transfer at the rate R therefore takes 5.3 GB / (R - 20 MB/s). These causes were found in the code, and their rates are counts:
+
+| Cause | Rate per machine | Change |
+|---|---|---|
+| 6 ms of the rate were outstanding, or 96 KiB per worker. A round trip between loaded machines takes about 20 ms. | 19 MB/s, so it gained nothing until the doubling after 180 s | 40 ms are outstanding (1de1c67c) |
+| Each of some hundred runs ended with a round trip, a verification and two syncs | About a fifth less | Reads continue into the next runs (1de1c67c) |
+| Logs took half of the [budget](copy-budget.md) | 34 MB/s | Checkpoints get all of it, and logs a quarter besides (cd5a6747) |
+| The rate fell from a backlog of 6 epochs, which a healthy cluster has | Down to a quarter | It falls from 10 (cd5a6747) |
+| Three quarters of a delta are masses and rank history, which expire within two minutes | | Expired tables are omitted (92bff03d) |
+
+## Omitting expired tables
+
+| Option | Verdict |
+|---|---|
+| Copy one checkpoint, and replay the rest from batches | By a count, the replay of 140 s at 2.5 times the input's rate takes longer than the deltas |
+| Let the source merge its runs meanwhile | It writes and reads every byte once more, on the machine that each epoch waits for |
+| Trim for the newest checkpoint | It would save another 15 s of deltas on average, but the copy is useless if that checkpoint is never committed |
+| **The source serves each run as a merge would trim it for the committed checkpoint** | Chosen. Tables are contiguous, so it skips ranges of the file and appends a new directory. |
+
+The receiver stores ordinary trimmed runs. It replaces the unread end of its transfer with each later offer, so a table that expires during the transfer is omitted too.
+After an interruption it keeps a run that is trimmed for any checkpoint of the offered path.
+
+## Measured
+
+| Case | Before | After |
+|---|---|---|
+| The pacer alone: 500 MB at 16 MB/s, in virtual time | 50 s with a round trip of 10 ms | 31 s with 25 ms |
+| Two stores in virtual time, at 125% of the deltas' rate | 200 s, counted | 11 s; 13 s with two interruptions |
+| Five processes, 8 MiB/s: the window, the pipelining and the budget | 52 s | 58 s |
+| The same at 5 MB/s: omitting tables, with [half as many rewrites](rewriting-masses.md) and rank's smaller lists | 118 s | 67 s |
+
+The last two rows are the time from freezing a node until `full`, with 36 million edges, 54,000 events/s and data in tmpfs. Each is one pair of simultaneous runs, and was not verified against the reference.
+Loopback has no round trip to hide, so there those changes only delay the logs.
+
+## What remains
+
+By a count, the full load needs 30 s of repair delay, 100 s at 64 MB/s or 145 s at 45, 10 s for the restore and about 15 s to catch up. The twin's link carries 100 MB/s in both directions together, of which the job uses
+half. So 180 s is marginal, and 60 s needs a second source. **None of this was timed at full size.**
+
+## Replicas that left slow machines
+
+With 10% to 38% of their time stolen, three machines lost their log replicas, and the copies slowed further disks. One streak of slow syncs started the timer, and a sync above 40 ms every two seconds kept it running.
+A replica now leaves only while its disk is slow and the job has no backlog (ccab6c2e). Only the controller's model has tested that.
