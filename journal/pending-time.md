@@ -14,7 +14,7 @@ The figures are from `experiments/seal-pacing/model.py`, at three times the rate
 | A window: at most the bytes that complete in 2.3 s | 2.11 / 2.65; 2.95 | 3.24 / 3.76; 1.63 |
 | A rate: the throughput, corrected toward that backlog within 1 s | 2.01 / 2.52; 2.91 | 2.39 / 2.83; 2.11 |
 | The same within 2 s | 2.05 / 2.65; 2.92 | 2.26 / 2.67; 2.57 |
-| **The same within 4 s** | 2.05 / 2.52; 2.98 | 2.24 / 2.66; 3.05 |
+| **The same within 4 s** | 2.09 / 2.73; 3.05 | 2.31 / 3.02; 3.02 |
 
 The rows between the first and the last were variants of the model that I did not keep; `is_paced=False` is the nearest to the second.
 
@@ -28,18 +28,31 @@ geometric mean exceeds 2.3 s, and never below an age of 1.2 s. With 2.55 s, a lo
 ## What is never refused
 
 A failover, one slow epoch and a pause of the producers all look like an overload for some seconds, but need no refusal. What differs is the input's rate. So each replica remembers the highest rate that it has carried without an overload,
-and admits 1.2 times that, up to `max_pending_bytes`. It forgets 1% per second, but only while epochs complete. Followers measure it too, because a new leader starts in a stall.
+and starts to refuse only above 1.2 times that, or at `max_pending_bytes`. It forgets 1% per second, but only while epochs complete. Followers measure it too, because a new leader starts in a stall.
 
 | In the model, million events refused | A stall of 4 s on 15 machines | On 8 groups | A pause of 4 s on 8 groups |
 |---|---|---|---|
-| Without the carried rate | 3.5 | 3.6 | 2.1 |
-| 1.1 times that rate | 0 | 0 | 0.1 |
-| **1.2 times** | 0 | 0 | 0 |
+| Without the carried rate | 4.7 | 4.8 | 2.6 |
+| **With it** | 0 | 0 | 0 |
 
 Less than 1 MiB per partition is never limited, because the latency of a slow job would otherwise take its throughput to zero.
+
+An age of 0.9 s instead of 1.2 as the least for a refusal gave the throttled worker below 4.2 and 4.8 s, against 4.5 s beside them. It made the model's 8 groups refuse in every stall, so I dropped it.
+
+## The first version on 15 machines
+
+`aa14549e`, 2 billion edges, one run each.
+
+| Load | Result | Cause | Change |
+|---|---|---|---|
+| Twice the rate for 117 s | 1.16 / 1.83 s at one of four clients; 0.4% refused, all in seconds 5 and 6 | A short stall before the rate counted as carried | It is averaged over 3 s instead of 10 |
+| Three times for 40 s, 13 s later | No refusal until second 9, at a median of 4.4 s | The idle time passed for a pause of the producers | The average over 10 s counts only below an age of 2.3 s |
+| The same | The median took until second 25 to fall to 3 s | 1.2 times the carried rate was nearly the capacity | During refusals only the carried rate itself is guaranteed |
+| The same | p99 of 7 to 14 s | A few of the benchmark's producers were behind their schedule, by 3 s before the first refusal | They shed all overdue events at a 429 |
+| The same | 2.6 million events/s accepted, although 3.0 had been carried | Not measured. The workers were as busy as before, and a refused batch crosses the network too. | None |
 
 ## Costs
 
 - **Peak throughput falls,** because large epochs cost less per event. One throttled worker with 5 million edges accepted about 47,000 events/s instead of about 100,000, in one run each at a load average of 90. A backfill should raise `max_pending_time`.
-- **The start of a steep overload exceeds the bound.** At five times the capacity, the first events waited for 5 s, against 12.7 s throughout before. A load just below the capacity that then rises keeps its carried rate for some seconds, with a p99 of up to 3.5 s in the model.
+- **The start of a steep overload exceeds the bound.** At five times the capacity, an event waited for up to 4.5 to 5.7 s, against 12.7 s throughout before. A load just below the capacity that then rises keeps its carried rate for some seconds, with a p99 of up to 3.5 s in the model.
 - One epoch that is slow by itself, such as a change of the seed scale, still delays all input behind it.

@@ -50,8 +50,13 @@ Cells are the model's freshness p50 / p99 in seconds, and the time between seals
 | `(L - 350 ms) / (2G + 1)` | **0.62 / 0.85; 104** | **1.74 / 2.26; 383** | **1.46 / 1.70; 100** | 0.59 / 0.84; 105 | 1.61 / 2.03; 345 |
 | `(L - 350 ms) / (3G + 1)` | 0.63 / 0.85; 101 | 2.03 / 2.43; 355 | 1.46 / 1.70; 100 | 0.71 / 0.94; 103 | 1.94 / 2.41; 333 |
 
-The bold cells are one rule: an epoch for each resource and one that waits, after the time that packets spend in flight. One machine has no network, so it has half the resources and no such time.
+The bold cells are one rule: an epoch for each resource and one that waits, after the time that packets spend in flight. One machine has no such time, and no network within a group.
 After a pause or a stall of 4 s, all three layouts are back within 3 to 6 s.
+
+On 15 machines, twice the rate then had 1.16 / 1.83 s at one of four clients, with other improvements since 0.4.0. Sealing the omitted epochs, below, made no difference there.
+
+**Wrong guess:** that the links between groups on one machine need no epochs of their own. Thirteen throttled groups ran with `G + 1` and 2`G` epochs side by side, once. Five seconds after a pause, the median freshness was 6.9 and 4.9 s, and
+45 s later 1.7 and 0.8 s, from 0.5 s before. Both then rose to 12 and 8 s, while the load average rose from 49 to 77 and the last group was about 80% busy. So that reproduction failed with both.
 
 **Cost.** If the epochs of several machines cannot overlap at all, three are queued instead of two. With a fixed cost of 400 ms per epoch, the latency is then about 1.6 s instead of 0.8 s, and it oscillates by a third or more,
 because the timer learns of each epoch three epochs late. The sealer cannot tell that case from waiting for the network; the workers' busy time could, but misses every other bottleneck. I did not build that.
