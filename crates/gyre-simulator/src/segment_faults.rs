@@ -24,6 +24,9 @@ const PADDING_BYTES: usize = 50 << 10;
 /// The time after which a write-ahead log that has grown refers to no earlier block.
 const GENERATION_DURATION: Duration = Duration::from_secs(11);
 
+/// The time in which the packets of a crashed process arrive once its links have healed.
+const DELIVERY_DURATION: Duration = Duration::from_millis(500);
+
 /// A sequence of faults of the leader of one partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SegmentFault {
@@ -116,6 +119,19 @@ impl<'a> BlockProducer<'a> {
         join(join_all(requests), crash).await;
         self.save_batches(2).await?;
         set_blocked(handle, &pairs, false);
+        // If `machine` was not the leader, its kernel still delivers the requests that it has forwarded.
+        // It is down, so nothing that is saved by now comes from its segments.
+        handle.sleep(DELIVERY_DURATION).await;
+        self.next_sequence = wait_until(handle, "the producer's status", async || {
+            let name = PRODUCER_NAME.to_owned();
+            let request = LogRequest::GetProducer { name };
+            match handle.request_log(handle.draw_machine(), request).await {
+                Ok(LogResponse::Producer(status)) => Ok(Some(status.next_sequence)),
+                _ => Ok(None),
+            }
+        })
+        .await?
+        .max(self.next_sequence);
         Ok(())
     }
 
