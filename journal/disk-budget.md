@@ -37,6 +37,10 @@ Each node reports its free bytes, reserves and replica sizes in one message, so 
 - A disk is *filling* once its replicas take more than is left. One replica at a time then moves to a node that would last 25% longer with it. Optional moves never make a disk filling, so nothing moves back.
 - Balancing always would spread the log better, but moves data on clusters whose disks are nearly empty, and leaves no spare idle.
 - Pressure must last five failure timeouts, since spilled batches come and go.
+- **While epoch 0 is open,** replicas go from any node to one with two fewer, within the zone rule, and never from a host or checkpoint holder of their reader. On 15 machines the initial view gives
+  the spare none and its zone's other nodes 7 each. Four replicas of 700 MB moved there 20 s after a load of 2 billion edges, during the first checkpoints, and freshness was seconds for a minute.
+  The rule is that of `nominal_replica_count` with a count of 0, since `build_initial_view` is a disk format. It does not wait for stable nodes, because the load itself activates the cluster.
+  Dedicated roles are exempt: they keep nodes empty on purpose.
 
 ## Planning
 
@@ -47,4 +51,5 @@ The checkpoints' 13 bytes per edge and 50 per event of the window are fitted to 
 
 - Nodes that share a disk do not add up their reserves, and the initial load has none for its snapshot.
 - The warning before a loss counts replicas, but not the lost node's checkpoints.
+- A cluster without `--await-load` seals epoch 0 at once, so it may get few or none of the initial moves. A spare has no checkpoints, so it still gets further replicas once its zone's disks are filling.
 - None of this has run at full size.

@@ -144,6 +144,13 @@ impl<'a> Draft<'a> {
         self.layout.has_dedicated_roles && self.settings.move_stragglers
     }
 
+    /// Returns whether epoch 0 is still open.
+    pub fn is_awaiting_first_seal(&self) -> bool {
+        let reports = self.observations.list_reports(self.state.now);
+        self.state.complete_epoch.is_none()
+            && reports.filter_map(|report| report.open_epoch).max() == Some(0)
+    }
+
     /// Returns whether every worker runs twice, and not only during a move.
     pub fn has_permanent_copies(&self) -> bool {
         self.layout.copy_count > 1

@@ -229,6 +229,7 @@ impl Controller {
             pressured_nodes: (self.disk_pressure).confirm_nodes(state.now, &space, &self.settings),
             space,
             health: &self.health,
+            is_initial_balancing: !layout.has_dedicated_roles && draft.is_awaiting_first_seal(),
             nominal_replica_count: *self
                 .nominal_replica_count
                 .get_or_insert_with(count_replicas),

@@ -9,6 +9,9 @@
 //!
 //! A partition's replica is placed only where it [fits](DiskSpace::can_fit). It leaves a disk that
 //! refuses input or that fills up sooner than the others, and a copy that runs out of space is cancelled.
+//!
+//! The initial view may leave a spare without replicas. While epoch 0 is open, a move copies little and
+//! delays no epoch, so the replica counts are evened out then.
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
@@ -43,8 +46,8 @@ struct Group<'a, GetCost> {
     replicas: &'a [NodeId],
     report: &'a PartitionReport,
     is_partition: bool,
-    /// The node that keeps its replica as long as it is healthy, because its worker reads the log.
-    reader_node: Option<NodeId>,
+    /// The nodes that keep their replicas as long as they are healthy, because a worker reads the log there.
+    reader_nodes: &'a [NodeId],
     /// Orders the nodes with equal defects and storage costs.
     get_cost: GetCost,
 }
@@ -53,6 +56,8 @@ pub(crate) struct ReplicaPlanner<'a> {
     pub health: &'a HealthTracker,
     /// A node with more log replicas passes them to nodes that have at least two fewer.
     pub nominal_replica_count: usize,
+    /// Whether every node does so, as if `nominal_replica_count` were 0, without waiting for the workers.
+    pub is_initial_balancing: bool,
     pub space: DiskSpace<'a>,
     /// See [`super::disk_space::PressureTracker::confirm_nodes`].
     pub pressured_nodes: BTreeSet<NodeId>,
@@ -84,7 +89,7 @@ impl ReplicaPlanner<'_> {
             replicas: &draft.view.metadata_replicas,
             report: &draft.state.metadata_health,
             is_partition: false,
-            reader_node: None,
+            reader_nodes: &[],
             get_cost: |node| {
                 let load = draft.get_load(node);
                 (load.instance_count(), load.replica_count)
@@ -103,12 +108,17 @@ impl ReplicaPlanner<'_> {
         let worker = &draft.view.workers[reader];
         let neighbor_nodes = LazyCell::new(|| draft.list_neighbor_nodes(reader));
         let replica_limit = (REPLICA_COUNT + 1) * draft.layout.nominal_worker_count;
+        let reader_node = find_reader_replica(draft, reader, replicas)
+            .filter(|_| !draft.layout.has_dedicated_roles);
         let group = Group {
             replicas,
             report,
             is_partition: true,
-            reader_node: find_reader_replica(draft, reader, replicas)
-                .filter(|_| !draft.layout.has_dedicated_roles),
+            reader_nodes: match self.is_initial_balancing {
+                // These run the worker, or would take it over.
+                true => &worker.checkpoint_holders,
+                false => reader_node.as_slice(),
+            },
             get_cost: |node| {
                 let replica_count = draft.get_load(node).replica_count;
                 let is_convenient = neighbor_nodes.contains(&node) && replica_count < replica_limit;
@@ -270,6 +280,7 @@ impl ReplicaPlanner<'_> {
             zone_peer_count: draft.zones.count_zone_peers(node, others),
             is_compute_only: draft.is_compute_only(node),
             excess_replica_count: match group.is_partition {
+                true if self.is_initial_balancing => replica_count,
                 true => replica_count.saturating_sub(self.nominal_replica_count),
                 false => 0,
             },
@@ -289,7 +300,9 @@ impl ReplicaPlanner<'_> {
         }
         let is_spread = draft.zones.is_spread(replicas);
         let get_defects = |node| self.get_defects(draft, group, node, replicas);
-        let mut candidates = replace_replica(replicas, group.reader_node, None);
+        let is_immediate = self.is_initial_balancing && group.is_partition;
+        let mut candidates = replicas.to_vec();
+        candidates.retain(|node| !group.reader_nodes.contains(node));
         candidates.retain(|&node| {
             let defects = get_defects(node);
             defects.is_compute_only
@@ -300,7 +313,7 @@ impl ReplicaPlanner<'_> {
         candidates.into_iter().rev().find_map(|leaving| {
             let defects = get_defects(leaving);
             let others = replace_replica(replicas, Some(leaving), None);
-            let is_recovering = is_recovering(draft, leaving);
+            let is_recovering = !is_immediate && is_recovering(draft, leaving);
             if is_recovering && is_spread {
                 return None;
             }
@@ -321,7 +334,7 @@ impl ReplicaPlanner<'_> {
             };
             // Waiting for the best node keeps the first one of a returning zone from taking every replica.
             let joining = (self.choose_replica(draft, group, Some(leaving), is_improvement))
-                .filter(|&node| self.health.is_stable(node))?;
+                .filter(|&node| is_immediate || self.health.is_stable(node))?;
             Some(replace_replica(replicas, Some(leaving), Some(joining)))
         })
     }
@@ -348,7 +361,7 @@ impl ReplicaPlanner<'_> {
             if !is_urgent
                 && (!space.is_filling(leaving)
                     || space.has_moving_replica(leaving)
-                    || group.reader_node == Some(leaving)
+                    || group.reader_nodes.contains(&leaving)
                     || is_recovering(draft, leaving))
             {
                 return None;

@@ -16,7 +16,7 @@ const MIN_TIME_RATIO: f32 = 1.1;
 
 /// Gives the workers to the fastest nodes, and the most critical workers to the fastest of those.
 pub(crate) fn choose_compute_nodes(draft: &mut Draft) {
-    if !draft.may_choose_compute_nodes() || !is_awaiting_first_seal(draft) {
+    if !draft.may_choose_compute_nodes() || !draft.is_awaiting_first_seal() {
         return;
     }
     // A spare with a worker stops relaying, and its children would all attach to its parent.
@@ -29,12 +29,6 @@ pub(crate) fn choose_compute_nodes(draft: &mut Draft) {
     let critical_nodes = list_hosts(draft, |worker| worker == 0 || worker >= base_worker_count);
     let other_nodes = &list_hosts(draft, |_| true) - &critical_nodes;
     swap_slow_nodes(draft, &critical_nodes, &other_nodes);
-}
-
-fn is_awaiting_first_seal(draft: &Draft) -> bool {
-    let reports = draft.observations.list_reports(draft.state.now);
-    draft.state.complete_epoch.is_none()
-        && reports.filter_map(|report| report.open_epoch).max() == Some(0)
 }
 
 /// Returns the nodes that run a worker for which `is_selected` returns `true`.

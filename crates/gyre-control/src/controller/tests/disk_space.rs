@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use gyre_protocol::NodeId;
 use gyre_protocol::control::{AdminCommand, ErasureCommand, Redundancy};
+use gyre_protocol::testing::build_cluster;
+use gyre_protocol::{NodeId, Settings};
 
 use super::model::Model;
 
@@ -95,6 +96,46 @@ fn filling_disks_share_their_replicas_with_a_spare_and_then_keep_them() {
     let partitions = model.view.partitions.clone();
     model.run_for_seconds(120);
     assert_eq!(model.view.partitions, partitions);
+}
+
+#[test]
+fn new_cluster_shares_its_replicas_with_a_spare_before_the_load() {
+    let mut cluster = build_cluster(14, 1, 28);
+    (cluster.copy_count, cluster.planned_partition_count) = (2, Some(28));
+    for member in &mut cluster.initial_members {
+        member.zone = (member.id.0 % 3).to_string().parse().ok();
+    }
+    let mut model = Model::from_cluster(&cluster, Settings::default());
+    model.awaits_load = true;
+    assert_eq!(count_replicas(&model)[14], 0);
+    model.run_for_seconds(1);
+
+    let replica_counts = count_replicas(&model);
+    assert!(
+        replica_counts.iter().all(|count| (5..=6).contains(count)),
+        "{replica_counts:?}"
+    );
+    let partitions = model.view.partitions.clone();
+    for (partition, worker) in partitions.iter().zip(&model.view.workers) {
+        let mut zones = Vec::from_iter(partition.replicas.iter().map(|node| node.0 % 3));
+        zones.sort_unstable();
+        assert_eq!(zones, [0, 1, 2], "{partition:?}");
+        assert!(
+            (worker.instances()).all(|node| partition.replicas.contains(&node)),
+            "{worker:?} does not read {partition:?} locally"
+        );
+    }
+
+    // No replica moves during the load, nor afterwards although all disks are filling.
+    model.replica_bytes = REPLICA_BYTES;
+    set_capacities(&mut model, 0..15, 8);
+    for step_index in 0..900 {
+        model.awaits_load = step_index < 300;
+        model.run_step();
+        for (placement, expected) in model.view.partitions.iter().zip(&partitions) {
+            assert_eq!(placement.replicas, expected.replicas, "step {step_index}");
+        }
+    }
 }
 
 #[test]
