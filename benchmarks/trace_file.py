@@ -130,8 +130,8 @@ def estimate_offsets(trace: Trace) -> dict[int, int]:
     for times in trace.completion_times.values():
         if len(times) == node_count:
             for node, time in times.items():
-                differences[node].append(time - statistics.fmean(times.values()))
-    offsets = {node: statistics.median(values) for node, values in differences.items()}
+                differences[node].append(time - statistics.median(times.values()))
+    offsets = {node: sorted(values)[len(values) // 4] for node, values in differences.items()}
     for _ in range(CLOCK_ITERATION_COUNT):
         for (sender, receiver), delay in min_delays.items():
             if (receiver, sender) in min_delays and {sender, receiver} <= offsets.keys():
