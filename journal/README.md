@@ -21,6 +21,7 @@ Bugs have [their own index](bugs/README.md).
 - [A stateless generator of distinct edges](workload-generator.md)
 - [A sparse load that stays the same while it turns over](graph-shapes.md)
 - [A reference for 20 billion edges](reference-memory.md)
+- [Where the time goes at full size](time-table-0.5.0.md)
 
 ## Dataflow runtime
 
@@ -35,6 +36,7 @@ Bugs have [their own index](bugs/README.md).
 - [The transport and the node's threads](transport.md)
 - [Bursts and overload](bursts.md)
 - [Readers and epochs share a worker](query-scheduling.md)
+- [When an idle core polls, and who writes a round](idle-polling.md)
 
 ## Graph and rank
 
@@ -51,6 +53,9 @@ Bugs have [their own index](bugs/README.md).
 - [The choice between a dense and a sparse rank iteration cannot change a batch](rank-iteration-choice.md)
 - [Preparing a rescale in the background](background-rescale.md)
 - [The proportional scale of rank](proportional-scale.md)
+- [Rank's instructions and cache misses per message](rank-instructions.md)
+- [Rank sums and provisional results outside the critical path](rank-sums-in-slices.md)
+- [The rounds outside rank's iterations](first-iteration.md)
 
 ## Communities and trending
 
@@ -88,6 +93,8 @@ Bugs have [their own index](bugs/README.md).
 - [Backups](backups.md)
 - [Spacing the seals in front of a pipeline](seal-pacing.md)
 - [Repairing a segment into a new file](segment-repair.md)
+- [The path before and after the rounds](commit-path.md)
+- [Bounding the backlog in time](pending-time.md)
 
 ## Checkpoints and recovery
 
@@ -105,6 +112,8 @@ Bugs have [their own index](bugs/README.md).
 - [The handover from a leader with a slow disk](handover-from-a-slow-disk.md)
 - [The end of checkpoint skipping](end-of-checkpoint-skipping.md)
 - [Full checkpoints](full-checkpoints.md)
+- [Copying a checkpoint faster than its deltas accrue](repair-transfers.md)
+- [What checkpoints cost without skipping](rewriting-masses.md)
 
 ## Control plane
 
@@ -135,6 +144,7 @@ Bugs have [their own index](bugs/README.md).
 - [Epochs of a replaced extension](replaced-extensions.md)
 - [Erasing archived records without overwriting](archive-replacements.md)
 - [An erasure without a second state](erasure-without-deployment.md)
+- [The speed of a snapshot](snapshot-speed.md)
 
 ## Memory and limits
 

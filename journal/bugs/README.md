@@ -9,6 +9,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [The same-origin check ignored the scheme](origin-check-ignores-scheme.md)
 - [A removed origin kept its access](removed-origin-keeps-access.md)
 - [A revoked token took effect](revoked-token-takes-effect.md)
+- [A revoked token of the bundle activates a wiped node](revoked-token-activates-wiped-node.md)
 
 ## Archive and backups
 
@@ -68,6 +69,14 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [Files loaded wrong edges with exit status 0](files-load-wrongly.md)
 - [Users' text ran in terminals and spreadsheets, and exports leaked](output-injection.md)
 - [A restored node refused the job file of a deployed version](restored-node-refuses-deployed-job-file.md)
+- [`direction=incoming` loaded from the source to the target](reverse-direction-loads-as-relation.md)
+- [Unused Parquet text took 2 GB, and valid tables were refused](unused-parquet-text-fills-memory.md)
+- [A file of deletions loaded as follows](removal-loads-as-follow.md)
+- [The remedy for a reverse direction reversed the other rows](mixed-direction-remedy.md)
+- [A link to a part file lost the part's partition directories](file-link-drops-partition.md)
+- [Parquet text under the name of a type column filled the memory](parquet-event-column-memory.md)
+- [`webhook-sink` exited with 410 on an idle cluster](webhook-stops-on-idle-cluster.md)
+- [`gyre init` checked the retention for an empty graph](init-retention-ignores-edges.md)
 
 ## Deployments and builds
 
@@ -95,6 +104,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [A changed build continued on the former state](unidentified-builds.md)
 - [A deployment ignored a parameter's unserialized field](unserialized-parameter-is-not-deployed.md)
 - [`up --upgrade` canceled any deployment](up-upgrade-cancels-deployment.md)
+- [A candidate committed its first checkpoint on one node](candidate-commits-on-one-node.md)
 
 ## Disks, checkpoints and recovery
 
@@ -131,6 +141,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [A former generation was resumed from a checkpoint that nobody had compared](uncompared-checkpoint-is-resumed.md)
 - [Slow copies held a healthy one back, and the healthy node was blamed](waiting-copy-is-blamed.md)
 - [Placement misjudged nearly full disks](placement-misjudges-nearly-full-disks.md)
+- [A removed learner created and deleted its replica 45 times](removed-learner-is-recreated.md)
 
 ## History, snapshots and pruning
 
@@ -163,6 +174,9 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [Input was deleted for a snapshot that did not replace it](wrong-snapshot.md)
 - [An erasure reported success while the account remained, or never ended](erasure-reports-false-success.md)
 - [A restored cluster pruned by a job file that the original had ignored](job-file-shortens-restored-max-age.md)
+- [A node that kept restarting prevented every snapshot](restarts-prevent-snapshots.md)
+- [A snapshot made the erasure count as overdue](deletion-scan-overtaken-by-snapshot.md)
+- [A pause or a restart made a replica forget the confirmed time](pause-forgets-confirmed-time.md)
 
 ## Input and sealing
 
@@ -174,6 +188,8 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [One burst left a backlog that never drained](burst-leaves-lasting-backlog.md)
 - [The loss of a whole partition goes unnoticed in epoch 0](lost-partition-in-epoch-0.md)
 - [A replica serves entries that Raft has discarded](replica-serves-discarded-entries.md)
+- [Accepted input waited for many seconds](overload-queues-input.md)
+- [A backlog stretched the trending window](backlog-stretches-window.md)
 
 ## Kafka
 
