@@ -8,15 +8,9 @@ use gyre_protocol::input::{LogError, LogRequest};
 use crate::cluster::Cluster;
 use crate::workload::create_batch;
 
-#[test]
-fn slow_epochs_become_longer_instead_of_queueing() {
-    // These epochs never overlap. On several machines the timer still leaves room for the network.
-    let cases = [
-        (1, [(150, 900), (400, 900), (1000, 2100)]),
-        (3, [(150, 1200), (400, 1700), (1000, 3500)]),
-    ];
-    let cases = (cases.into_iter()).flat_map(|(count, limits)| limits.map(|limit| (count, limit)));
-    for (node_count, (epoch_millis, max_latency_millis)) in cases {
+/// Checks the latency of epochs that never overlap. Each of `limits` is an epoch's time and the greatest latency.
+fn assert_serial_latencies(node_count: usize, limits: [(u64, u64); 3]) {
+    for (epoch_millis, max_latency_millis) in limits {
         let mut cluster = Cluster::start(1, node_count, node_count, Settings::default());
         for epoch in 1..=60 {
             cluster.max_complete_epoch = epoch - 1;
@@ -31,6 +25,21 @@ fn slow_epochs_become_longer_instead_of_queueing() {
             "{latency:?} with epochs of {epoch_millis} ms on {node_count} nodes"
         );
     }
+}
+
+const SERIAL_LATENCY_LIMITS: [(u64, u64); 3] = [(150, 900), (400, 900), (1000, 2100)];
+
+#[test]
+fn slow_epochs_become_longer_instead_of_queueing() {
+    assert_serial_latencies(1, SERIAL_LATENCY_LIMITS);
+    assert_serial_latencies(3, [(150, 1200), (400, 1700), (1000, 3500)]);
+}
+
+/// A known issue: on several machines, the timer assumes that epochs overlap.
+#[test]
+#[should_panic(expected = "ms on 3 nodes")]
+fn slow_epochs_queue_no_more_on_several_machines_than_on_one() {
+    assert_serial_latencies(3, SERIAL_LATENCY_LIMITS);
 }
 
 #[test]

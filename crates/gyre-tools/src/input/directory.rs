@@ -1,11 +1,12 @@
 //! Finding the part files of a table, and what the directories around them say about it.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 
+use super::edge_type::has_types;
 use super::source::{can_read_twice, is_directory};
 
 /// The entries of a directory that mark a table whose files are not all current, and its format.
@@ -38,6 +39,8 @@ pub(super) struct PartitionColumn {
     pub value: String,
     /// Whether it lies above the table's root, beyond a directory without a key, as in `run=7/input`.
     pub is_location: bool,
+    /// Whether the values of `key` in all parts make it a type column under any name.
+    pub has_types: bool,
 }
 
 /// A file of a table.
@@ -97,7 +100,23 @@ impl Listing {
                 });
             }
         }
+        listing.mark_type_columns();
         Ok(listing)
+    }
+
+    fn mark_type_columns(&mut self) {
+        let mut columns_by_key = HashMap::<String, Vec<&mut PartitionColumn>>::new();
+        for column in (self.parts.iter_mut()).flat_map(|part| &mut part.partition_columns) {
+            if !column.key.is_empty() {
+                (columns_by_key.entry(column.key.clone()).or_default()).push(column);
+            }
+        }
+        for columns in columns_by_key.into_values() {
+            let is_type_column = has_types(columns.iter().map(|column| column.value.as_bytes()));
+            for column in columns {
+                column.has_types = is_type_column;
+            }
+        }
     }
 
     fn append_parts(&mut self, directory: &Path, columns: &[PartitionColumn]) -> Result<()> {
@@ -263,6 +282,7 @@ fn parse_partition(directory: &Path) -> Option<PartitionColumn> {
         key: key.to_owned(),
         value: value.to_owned(),
         is_location: false,
+        has_types: false,
     })
 }
 

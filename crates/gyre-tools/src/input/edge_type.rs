@@ -28,7 +28,8 @@ const RELATION_WORDS: &str = "follow follows following knows friend friends frie
 const ADDITION_WORDS: &str = "add added insert inserted create created";
 
 /// The additions that are known only under the name of an event, such as the codes of Debezium.
-const EVENT_WORDS: &str = "c r i followed addseed";
+/// Its `r`, for a row of a snapshot, could also mean a removal.
+const EVENT_WORDS: &str = "c i followed addseed";
 
 /// The words that make a type column of any column with at most [`MAX_TYPE_COUNT`] first values.
 const TYPE_EVIDENCE_WORDS: &str = "follow follows add insert out outgoing outbound";
@@ -81,7 +82,7 @@ fn is_removal(field: &[u8]) -> bool {
 }
 
 /// Returns whether the first values of a column, `sample`, are the types of their rows.
-fn has_types<'a>(sample: impl Iterator<Item = &'a [u8]>) -> bool {
+pub(super) fn has_types<'a>(sample: impl Iterator<Item = &'a [u8]>) -> bool {
     let values = BTreeSet::from_iter(sample);
     // A removal is refused in any column, with a more exact cause.
     let is_evidence = |field: &&[u8]| {

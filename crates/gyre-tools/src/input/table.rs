@@ -239,7 +239,10 @@ fn apply_partition_type<const N: usize>(
 ) -> Result<(), String> {
     let value = column.value.as_bytes();
     let mut type_columns = TypeColumns::<N>::new(args);
-    let name = normalize_name(column.key.as_bytes());
+    let mut name = normalize_name(column.key.as_bytes());
+    if column.has_types && type_columns.reads_directions && !is_type_name(&name) {
+        name = "type".to_owned();
+    }
     if is_type_name(&name) {
         type_columns.add_column(0, &name, std::iter::once(value));
         args.partition_direction = type_columns.read_direction(&[value])?;

@@ -96,6 +96,15 @@ fn partition_of_types_is_read_as_a_type_column() {
         read_types("op=add", "op=remove"),
         &["\"remove\" in column 1"],
     );
+    assert_refused(read_types("x=out", "x=in"), &["\"in\" in column 1"]);
+    assert_refused(
+        read_types("status=follow", "status=user_unfollowed"),
+        &["\"user_unfollowed\" in column 1"],
+    );
+    assert_eq!(
+        read_types("country=de", "country=in"),
+        Ok(vec![(1, 2), (3, 4)])
+    );
 }
 
 #[test]

@@ -31,6 +31,7 @@ fn unknown_word_is_refused_until_an_option_declares_all_rows_to_be_edges() {
         ("type", "UNFOLLOWS"),
         ("type", "-follow"),
         ("type", "r"),
+        ("action", "r"),
         ("type", "BOTHERS"),
         ("kind", "muted"),
         ("relationship_type", "BLOCKS"),
