@@ -213,3 +213,4 @@ Bugs have [their own index](bugs/README.md).
 - [Independent tests of the fixes after 0.3.0](audit-after-0.3.0.md)
 - [Review of the changed tests](review-of-changed-tests.md)
 - [Conflicts between the manual, the contract and the code](manual-conflicts.md)
+- [Review of the tests that changed after 0.4.0](review-of-speed-tests.md)

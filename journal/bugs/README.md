@@ -77,6 +77,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [Parquet text under the name of a type column filled the memory](parquet-event-column-memory.md)
 - [`webhook-sink` exited with 410 on an idle cluster](webhook-stops-on-idle-cluster.md)
 - [`gyre init` checked the retention for an empty graph](init-retention-ignores-edges.md)
+- [Partition directories `x=out` and `x=in` both loaded as follows](partition-values-are-not-types.md)
 
 ## Deployments and builds
 
