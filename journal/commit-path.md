@@ -43,7 +43,7 @@ A leader takes 4 MB/s of JSON per partition and sends 2 MB/s of appends. All lea
 | Beside the other copies | At full size, a slow machine gave its twin the input after 130 to 200 ms instead of 30, and acknowledgements had a p99 of 400 to 600 ms |
 | **Half on each, and none on a machine that is 35% busier than its twin** | Chosen. It also spreads the work of a snapshot. |
 
-**Wrong guess:** that the second would win by 10%. Both copies wait for the leader, so the slow machines cannot hide there. The third has a test of its decisions, and no measurement by itself.
+**Wrong guess:** that the second would win by 10%. Both copies wait for the leader, so the slow machines cannot hide there. The third has a test of its decisions, and no measurement by itself; it may have made [overload worse](time-table-0.5.0.md#against-040).
 A client stays on its node when a leader moves, and its batches are then forwarded.
 
 ## Syncs per commit

@@ -81,7 +81,7 @@ One run of the first commit, with 2 billion edges under the standard load. Seven
 | Check | 42, of which 1.8 busy | 41 at the limit on reads | No input came |
 | **All** | **242** | | |
 
-The disks were full by the end, and refused input, so the later phases may have had less load. Every phase ran at its pace. Three changes followed, none of which has been measured there:
+The disks were full by the end, and refused input, so the later phases may have had less load. Every phase ran at its pace. Three changes followed, after which a snapshot under an unbroken load took [392 and 470 s](time-table-0.5.0.md#snapshots-restarts-and-repairs):
 
 - Leaders are spread over all machines, which by the count halves each phase.
 - Local reads have four times the link's share: 96 MiB/s beside input, and 192 without. That halves the reads in the first table.

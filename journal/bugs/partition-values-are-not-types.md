@@ -9,3 +9,6 @@
 **Fix.** The listing applies the rule for values to each key, over all parts. `r` is an unknown word, so Debezium's snapshots need `--directed`.
 
 **Tests.** `partition_of_types_is_read_as_a_type_column` and `unknown_word_is_refused_until_an_option_declares_all_rows_to_be_edges`.
+
+**Afterwards,** a model tester found two needless refusals, which are fixed: a directory above the table, such as `job=unfollow_cleanup/`, and the partition of missing values, `__HIVE_DEFAULT_PARTITION__`.
+It also found that a file's column is judged per part, so a part with only `verb=block` loads beside one with `verb=follow`. That is open: `type_column_of_one_part_is_one_in_all` is expected to fail.

@@ -123,14 +123,9 @@ async fn subscribe(
         return Err(ApiError::new(ErrorCode::Conflict, message));
     }
     let resumed_epoch = received_epoch.map(|epoch| epoch.saturating_add(1));
-    // The changes of an epoch need its predecessor.
-    let has_pruned_predecessor =
-        |epoch: Epoch| epoch > 0 && server.epochs.check_retained(epoch - 1).is_err();
-    let default_epoch = latest_epoch
-        .map(|epoch| epoch + u64::from(parameters.changes && has_pruned_predecessor(epoch)));
     let next_epoch = resumed_epoch
         .or(parameters.from_epoch)
-        .or(default_epoch)
+        .or(latest_epoch)
         .unwrap_or(0);
     server.epochs.check_retained(next_epoch)?;
     let subscriber = Subscriber {

@@ -107,7 +107,7 @@ impl Listing {
     fn mark_type_columns(&mut self) {
         let mut columns_by_key = HashMap::<String, Vec<&mut PartitionColumn>>::new();
         for column in (self.parts.iter_mut()).flat_map(|part| &mut part.partition_columns) {
-            if !column.key.is_empty() {
+            if !column.key.is_empty() && !column.is_location {
                 (columns_by_key.entry(column.key.clone()).or_default()).push(column);
             }
         }

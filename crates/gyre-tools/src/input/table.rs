@@ -35,6 +35,9 @@ pub(crate) struct Table<const N: usize> {
     accepts_round_ids: bool,
 }
 
+/// How Hive, Spark and pandas name the partition of the rows without a value.
+const NULL_PARTITION_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
+
 /// The events of one block of a table.
 pub(crate) struct ParsedBlock<const N: usize> {
     pub index: u64,
@@ -237,7 +240,10 @@ fn apply_partition_type<const N: usize>(
     args: &mut EdgeListArgs,
     relations: &mut Vec<Vec<u8>>,
 ) -> Result<(), String> {
-    let value = column.value.as_bytes();
+    let value = match column.value.as_str() {
+        NULL_PARTITION_VALUE => &[],
+        value => value.as_bytes(),
+    };
     let mut type_columns = TypeColumns::<N>::new(args);
     let mut name = normalize_name(column.key.as_bytes());
     if column.has_types && type_columns.reads_directions && !is_type_name(&name) {

@@ -375,7 +375,7 @@ fn webhook_sink_saves_the_position_after_epochs_without_changes() {
 }
 
 #[test]
-fn new_readers_of_changes_start_after_a_latest_epoch_whose_predecessor_is_pruned() {
+fn new_sink_starts_after_a_latest_epoch_whose_predecessor_is_pruned() {
     let (cluster, receiver) = (Cluster::start(JOB), WebhookReceiver::start(0));
     let (api, address) = (cluster.get_api(0), cluster.ports.get_address(0));
     api.send_epoch(&[] as &[Event]);
@@ -391,7 +391,8 @@ fn new_readers_of_changes_start_after_a_latest_epoch_whose_predecessor_is_pruned
         .map(Result::unwrap);
     api.send_epoch(generate_events(1));
     let first_line = lines.find(|line| line.starts_with("id:") || line.contains("not retained"));
-    assert_eq!(first_line, Some(format!("id: {}", epoch + 1)));
+    // A subscriber could not tell which epoch the node had chosen, and would skip it after a reconnection.
+    assert!(first_line.unwrap().contains("not retained"));
     wait_until("the next epoch", || !receiver.list_requests().is_empty());
     assert_eq!(receiver.list_requests()[0].body["epoch"], epoch + 1);
     assert!(sink.stop(libc::SIGTERM).success());

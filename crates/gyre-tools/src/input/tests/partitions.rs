@@ -101,10 +101,30 @@ fn partition_of_types_is_read_as_a_type_column() {
         read_types("status=follow", "status=user_unfollowed"),
         &["\"user_unfollowed\" in column 1"],
     );
-    assert_eq!(
-        read_types("country=de", "country=in"),
-        Ok(vec![(1, 2), (3, 4)])
-    );
+    for (first, second) in [
+        ("country=de", "country=in"),
+        ("type=__HIVE_DEFAULT_PARTITION__", "type=follow"),
+    ] {
+        assert_eq!(read_types(first, second), Ok(vec![(1, 2), (3, 4)]));
+    }
+}
+
+#[test]
+fn location_of_a_table_has_no_type_by_its_value() {
+    let path = "job=unfollow_cleanup/data/part";
+    assert_eq!(read_table(&[(path, b"1,2\n")], &[path]), Ok(vec![(1, 2)]));
+}
+
+/// A known issue: a column's first values make it a type column only within their own part.
+#[test]
+#[should_panic(expected = "the blocks were loaded")]
+fn type_column_of_one_part_is_one_in_all() {
+    let files = [
+        ("a", &b"source,target,verb\n10,11,follow\n"[..]),
+        ("b", b"source,target,verb\n12,13,block\n"),
+    ];
+    let result = read_table(&files, &["."]);
+    assert!(result.is_err(), "the blocks were loaded: {result:?}");
 }
 
 #[test]
