@@ -23,7 +23,7 @@ The worker then waited for memory that only later epochs would free, so the job 
 - The arena's commit callback calls `fallocate`, so a full disk fails an allocation instead of raising `SIGBUS`. A purge punches a hole. The worker waits as before if the disk is full too.
 - A `LargeArray` that may not grow its mapping moves to that heap, and back at a later resize. So does any block that is reallocated. Other blocks stay in the file until they are freed.
 - The overflow counts as used memory, so input stays refused, and the rebalancer moves the worker if a larger node exists.
-- The kernel reclaims the file's pages by itself under a real limit. For `memory_limit_bytes`, which it does not know, a thread unmaps them at 94%. It polls, so that bound is not strict.
+- The kernel reclaims the file's pages by itself under a real limit. For `memory_limit_bytes`, which it does not know, a thread unmaps them at 92%. It polls, so that bound is not strict: at 94% and niceness -20, one test on a busy machine exceeded the limit by 0.5%. The thread now also has real-time priority from its start, where that is permitted.
 
 The reserve for views and the charge for deletions are deleted. The arbiter of large batches stays: it limits the input's rate, and predicts nothing.
 

@@ -102,7 +102,7 @@ Release 0.4.0 stayed at 11 to 18 s in both cases, on other machines. On the crit
 |---|---|---|---|
 | 15 machines, `aa14549e` | 115; 83; 42 | 242 | The disks filled, and no input came in the last third |
 | 21 machines, `7f1396a1` | 181; 151; 59 | 392 | Over 20 log replicas and four workers moved. Nothing was refused in the sampled seconds. |
-| 21 machines, `fee04bed` | 174; 173; 123 | 470 | Nothing was refused in 930 s. Freshness was 1.13 / 2.29 s, against 0.60 / 1.82 before. |
+| 21 machines, `fee04bed` | 174; 173; 123 | 470 | Nothing was refused in 930 s. Freshness was 1.13 / 2.29 s, against 0.60 / 1.82 before. The last epoch equals the reference. |
 
 **The 300 s are missed,** although 0.4.0 took 1,070. A shard computed for under half of the shuffle and the write. The rest is its pacing, which slows down beyond 7 incomplete epochs, and the snapshot itself causes that many. In the last run, seven machines ran all shards, and one slow machine took 80 s longer to check than any other.
 The seven spares ran none.

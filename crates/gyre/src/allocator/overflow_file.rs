@@ -10,10 +10,12 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::thread::JoinHandleExt;
 use std::path::Path;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use gyre_protocol::memory::{Overflow, set_overflow};
@@ -25,7 +27,10 @@ use super::thread_cache::round_layout;
 const ARENA_LIMIT_COUNT: u64 = 64;
 
 /// The percentage of the limit from which the file's pages are unmapped.
-const UNMAP_PERCENT: u64 = 94;
+const UNMAP_PERCENT: u64 = 92;
+
+/// The real-time priority of the thread that unmaps them, which must exceed that of the workers.
+const UNMAP_PRIORITY: i32 = 2;
 
 /// The time between two checks of that level, while the file's pages could reach it and otherwise.
 const UNMAP_INTERVAL: Duration = Duration::from_micros(500);
@@ -79,6 +84,15 @@ pub(super) fn release_free_pages() {
         // SAFETY: The heap is never deleted.
         unsafe { sys::mi_heap_collect(arena.heap_address as *mut _, true) };
     }
+}
+
+/// Lets `thread` preempt the workers from its start, if the process has that privilege.
+fn request_realtime_priority(thread: &JoinHandle<()>) {
+    let parameters = libc::sched_param {
+        sched_priority: UNMAP_PRIORITY,
+    };
+    // SAFETY: The handle keeps the thread's id valid, and `parameters` is valid for a read.
+    unsafe { libc::pthread_setschedparam(thread.as_pthread_t(), libc::SCHED_FIFO, &parameters) };
 }
 
 fn get_file_system(file: &File) -> io::Result<libc::statfs> {
@@ -250,6 +264,7 @@ unsafe impl Overflow for OverflowFile {
             tracing::warn!("the memory limit of {limit_bytes} bytes is reached; using the disk");
             (std::thread::Builder::new().name("overflow".to_owned()))
                 .spawn(|| OVERFLOW_FILE.wait().unmap_pages_at_limit())
+                .inspect(request_realtime_priority)
                 .and_then(|_| self.create_arena(limit_bytes))
                 .inspect_err(|error| tracing::error!("cannot use the disk as memory: {error}"))
                 .ok()
