@@ -54,7 +54,7 @@ pub(super) async fn compute_rank(
             .map_err(|error| {
                 convert_error(
                     error,
-                    "lower units_per_seed or iterations, or pass fewer seeds",
+                    "lower units_per_seed, iterations or limit, pass fewer seeds, or set one direction",
                 )
             })
     });

@@ -7,6 +7,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use gyre_dataflow::{QueryError, QueryTransport};
+use gyre_model::AccountId;
 use gyre_model::api::{RankOrder, RankReply, RankRequest, RankedAccount};
 use hashbrown::HashMap;
 
@@ -30,6 +31,9 @@ struct Account {
     /// Its range of [`RankState::neighbors`], which is empty until its list is read.
     list: Range<u32>,
 }
+
+/// The id and the position of an account that can be in the reply.
+type Candidate = (AccountId, u32);
 
 #[derive(Default)]
 struct RankState {
@@ -94,17 +98,23 @@ pub(crate) async fn compute_rank(
     }
     rows.extend(state.list_candidates(traversal, request).await?);
 
+    keep_first_rows(request, &mut rows);
+    rows.sort_unstable_by(|left, right| compare_rows(request, left, right));
+    Ok(RankReply { accounts: rows })
+}
+
+fn compare_rows(request: &RankRequest, left: &RankedAccount, right: &RankedAccount) -> Ordering {
     let get_score = |row: &RankedAccount| Score::new(request.order_by, row.rank_units, row.degree);
-    let compare_rows = |left: &RankedAccount, right: &RankedAccount| {
-        (get_score(right).compare(get_score(left))).then(left.account.cmp(&right.account))
-    };
+    (get_score(right).compare(get_score(left))).then(left.account.cmp(&right.account))
+}
+
+/// Keeps the first `request.limit` of `rows`. If there are as many, the last of them is at the end.
+fn keep_first_rows(request: &RankRequest, rows: &mut Vec<RankedAccount>) {
     let limit = request.limit as usize;
-    if rows.len() > limit {
-        rows.select_nth_unstable_by(limit, compare_rows);
+    if rows.len() >= limit {
+        rows.select_nth_unstable_by(limit - 1, |left, right| compare_rows(request, left, right));
         rows.truncate(limit);
     }
-    rows.sort_unstable_by(compare_rows);
-    Ok(RankReply { accounts: rows })
 }
 
 impl RankState {
@@ -233,7 +243,10 @@ impl RankState {
         self.positions = (self.accounts.iter().map(|account| account.vertex).zip(0..)).collect();
     }
 
-    /// Returns the rows of all accounts that can be among the first `request.limit`.
+    /// Returns the first `request.limit` rows, in any order.
+    ///
+    /// An exact degree can cost as much as its list, so the candidates get theirs in the order of their
+    /// best possible rows, until no other can be among the first.
     async fn list_candidates(
         mut self,
         traversal: &Traversal<'_, impl QueryTransport>,
@@ -246,8 +259,47 @@ impl RankState {
         self.read_accounts(traversal, request, selections).await?;
         self.drop_outranked_accounts(request);
 
+        let vertices = Vec::from_iter(self.accounts.iter().map(|account| account.vertex));
+        let mut candidates =
+            Vec::from_iter(traversal.get_ids(&vertices).await?.into_iter().zip(0..));
+        let (mut rows, mut batch_length) = (Vec::new(), request.limit as usize);
+        while !candidates.is_empty() {
+            if candidates.len() > batch_length {
+                candidates.select_nth_unstable_by(batch_length, |&left, &right| {
+                    compare_rows(request, &self.get_best_row(left), &self.get_best_row(right))
+                });
+            }
+            let batch = Vec::from_iter(candidates.drain(..batch_length.min(candidates.len())));
+            self.resolve_degrees(traversal, &batch).await?;
+            rows.extend(batch.into_iter().map(|it| self.get_best_row(it)));
+            keep_first_rows(request, &mut rows);
+            let last_row = rows.last().expect("the batch is not empty");
+            candidates
+                .retain(|&it| compare_rows(request, &self.get_best_row(it), last_row).is_lt());
+            batch_length *= 2;
+        }
+        Ok(rows)
+    }
+
+    /// Returns the row of `candidate` with the least degree that it may have.
+    fn get_best_row(&self, (id, position): Candidate) -> RankedAccount {
+        let account = &self.accounts[position as usize];
+        RankedAccount {
+            account: id,
+            rank_units: account.rank_units,
+            degree: account.degree_bounds.0.into(),
+        }
+    }
+
+    /// Makes the degree bounds of `candidates` equal, by counting their mutual follows.
+    async fn resolve_degrees(
+        &mut self,
+        traversal: &Traversal<'_, impl QueryTransport>,
+        candidates: &[Candidate],
+    ) -> Result<(), TraversalError> {
         let (mut selections, mut edge_count) = (Vec::new(), 0);
-        for account in &self.accounts {
+        for &(_, position) in candidates {
+            let account = &self.accounts[position as usize];
             let (min_degree, max_degree) = account.degree_bounds;
             if min_degree < max_degree {
                 selections.push((account.vertex, 0));
@@ -255,26 +307,14 @@ impl RankState {
             }
         }
         traversal.count_edges(edge_count)?;
-        let vertices = Vec::from_iter(self.accounts.iter().map(|account| account.vertex));
-        let get_ids = async { Ok(traversal.get_ids(&vertices).await?) };
-        let (mutual_counts, ids) = futures::try_join!(
-            traversal.read_lists(ListRead::MutualCount, selections),
-            get_ids
-        )?;
+        let mutual_counts = traversal
+            .read_lists(ListRead::MutualCount, selections)
+            .await?;
         for (vertex, _, mutual_count) in mutual_counts.iterate_rows() {
-            self.accounts[self.positions[&vertex] as usize]
-                .degree_bounds
-                .1 -= mutual_count;
+            let bounds = &mut self.accounts[self.positions[&vertex] as usize].degree_bounds;
+            let degree = bounds.1 - mutual_count;
+            *bounds = (degree, degree);
         }
-        let rows = self
-            .accounts
-            .iter()
-            .zip(ids)
-            .map(|(account, id)| RankedAccount {
-                account: id,
-                rank_units: account.rank_units,
-                degree: account.degree_bounds.1.into(),
-            });
-        Ok(rows.collect())
+        Ok(())
     }
 }

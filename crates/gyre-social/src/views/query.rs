@@ -6,12 +6,12 @@ use gyre_model::api::{
     Change, GroupMemberPage, GroupMembership, GroupPage, GroupRow, MembershipPage,
 };
 use gyre_model::{AccountId, ViewDefinition, ViewSummary};
-use hashbrown::HashMap;
+use itertools::Itertools;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::groups::Label;
-use super::store::{Key, SharedStore, Value};
+use super::store::{Key, SharedStore, Value, ViewStore};
 use super::{ViewId, get_view_id};
 use crate::accounts::Chunk;
 use crate::job::{Part, PartTransport};
@@ -19,9 +19,6 @@ use crate::remote::query_worker;
 
 /// The most entries in one reply.
 const MAX_PAGE_LENGTH: usize = 2048;
-
-/// Bounds the product of a reply's entries and the epochs that each must undo.
-const MAX_LOOKUP_COUNT: usize = 1 << 13;
 
 type Entry = (Key, Value);
 
@@ -58,19 +55,18 @@ impl QueryHandler for ViewHandler {
         let epoch = epoch
             .ok_or_else(|| QueryError::Invalid("views have no provisional results".to_owned()))?;
         let ((view, request), store) = (codec::decode::<(ViewId, _)>(request)?, self.0.borrow());
-        let max_length = MAX_LOOKUP_COUNT / (1 + store.count_epochs_after(epoch));
-        let max_length = max_length.clamp(1, MAX_PAGE_LENGTH);
         let get_value = |key| store.get(epoch, (view, key));
         let get_account = |key| get_value(key)?.get_account();
         let get_row = |name| get_value(Key::Group(name))?.get_row();
         let list_page = |epoch, start: Key, limit: usize| {
             let (start, last) = ((view, start), (view, start.get_last()));
-            let (entries, next) = store.list_page(epoch, start, last, limit.clamp(1, max_length));
+            let (entries, next) =
+                store.list_page(epoch, start, last, limit.clamp(1, MAX_PAGE_LENGTH));
             let entries = entries.into_iter().map(|((_, key), value)| (key, value));
             (entries, next.map(|(_, key)| key))
         };
         let list_groups = |epoch, start| {
-            let (entries, next) = list_page(epoch, Key::Group(start), max_length);
+            let (entries, next) = list_page(epoch, Key::Group(start), MAX_PAGE_LENGTH);
             let rows = Vec::from_iter(entries.filter_map(|(_, value)| value.get_row()));
             codec::encode(&(rows, next.map(Key::get_account)))
         };
@@ -82,30 +78,59 @@ impl QueryHandler for ViewHandler {
             }
             Request::List(start, limit) => {
                 let (entries, next) = list_page(epoch, start, limit);
-                let mut names = HashMap::new();
-                let resolve_label = |(key, value)| match (key, value) {
-                    (Key::Label(_), Value::Account(label)) => {
-                        let name =
-                            (names.entry(label)).or_insert_with(|| get_value(Key::Name(label)));
-                        Some((key, name.clone()?))
-                    }
-                    entry => Some(entry),
+                let entries = Vec::from_iter(entries);
+                let get_name_key = |entry: &Entry| match entry {
+                    (Key::Label(_), Value::Account(label)) => Some(Key::Name(*label)),
+                    _ => None,
                 };
-                codec::encode(&(Vec::from_iter(entries.filter_map(resolve_label)), next))
+                let name_keys = Vec::from_iter(entries.iter().map_while(get_name_key));
+                if name_keys.is_empty() {
+                    return Ok(codec::encode(&(entries, next)));
+                }
+                let names = find_first_values(&store, epoch, view, &name_keys);
+                let next = entries.get(names.len()).map(|entry| entry.0).or(next);
+                let entries =
+                    (entries.iter().zip(names)).filter_map(|(entry, name)| Some((entry.0, name?)));
+                codec::encode(&(Vec::from_iter(entries), next))
             }
             Request::ListPreviousGroups(start) => list_groups(epoch.saturating_sub(1), start),
             Request::ListGroups(start) => list_groups(epoch, start),
             Request::ListChangedGroups(start) => {
                 let changes = store.iterate_changed_keys(epoch, (view, Key::Group(start)));
-                let mut names = changes.map_while(|key| match key {
-                    (changed_view, Key::Group(name)) if changed_view == view => Some(name),
+                let keys = changes.map_while(|key| match key {
+                    (changed_view, key @ Key::Group(_)) if changed_view == view => Some(key),
                     _ => None,
                 });
-                let describe_group = |name| get_row(name).unwrap_or_else(|| create_deletion(name));
-                let rows = Vec::from_iter(names.by_ref().take(max_length).map(describe_group));
-                codec::encode(&(rows, names.next()))
+                let keys = Vec::from_iter(keys.take(MAX_PAGE_LENGTH + 1));
+                let page_keys = &keys[..keys.len().min(MAX_PAGE_LENGTH)];
+                let values = find_first_values(&store, epoch, view, page_keys);
+                let describe_group = |(key, value): (&Key, Option<Value>)| {
+                    let row = value.and_then(|value| value.get_row());
+                    row.unwrap_or_else(|| create_deletion(key.get_account()))
+                };
+                let next = keys.get(values.len()).map(|key| key.get_account());
+                let rows = Vec::from_iter(keys.iter().zip(values).map(describe_group));
+                codec::encode(&(rows, next))
             }
         })
+    }
+}
+
+/// Returns the values at `epoch` of as many leading `keys` as one request may look up, and at least one.
+fn find_first_values(
+    store: &ViewStore,
+    epoch: Epoch,
+    view: ViewId,
+    mut keys: &[Key],
+) -> Vec<Option<Value>> {
+    loop {
+        let sorted_keys = Vec::from_iter(keys.iter().map(|&key| (view, key)).sorted().dedup());
+        if sorted_keys.len() <= 1 || store.is_lookup_short(epoch, &sorted_keys) {
+            let values = store.find_values(epoch, &sorted_keys);
+            let get_value = |key| values[sorted_keys.partition_point(|it| it.1 < key)].clone();
+            return keys.iter().copied().map(get_value).collect();
+        }
+        keys = &keys[..keys.len() / 2];
     }
 }
 

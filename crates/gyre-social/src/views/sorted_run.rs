@@ -41,6 +41,24 @@ impl<K: Record + Ord + Copy, V: Record> SortedRun<K, V> {
             .skip_while(move |entry| entry.0 < start)
     }
 
+    /// Iterates over the pages that can hold any of the ascending `keys`.
+    pub fn iterate_key_pages<'a>(
+        &'a self,
+        mut keys: &'a [K],
+    ) -> impl Iterator<Item = &'a Page<K, V>> {
+        std::iter::from_fn(move || {
+            loop {
+                let key = *keys.first()?;
+                let end_index = self.pages.partition_point(|page| page.0 <= key);
+                let next_page = self.pages.get(end_index);
+                keys = &keys[keys.partition_point(|&key| next_page.is_none_or(|it| key < it.0))..];
+                if end_index > 0 {
+                    return Some(&self.pages[end_index - 1].1);
+                }
+            }
+        })
+    }
+
     /// Iterates over the entries, and frees each page that it has read.
     pub fn into_entries(self) -> impl Iterator<Item = (K, V)> {
         (self.pages.into_iter()).flat_map(|(_, page)| page.iterate_entries())

@@ -87,7 +87,9 @@ pub(super) type Assignments = AssignmentBuffer<(ViewId, Key), Value>;
 /// A part of one epoch's [`Assignments`].
 pub(super) type AssignmentRun = ChangeRun<(ViewId, Key), Value>;
 
-pub(super) type SharedStore = Rc<RefCell<VersionedMap<(ViewId, Key), Value>>>;
+pub(super) type ViewStore = VersionedMap<(ViewId, Key), Value>;
+
+pub(super) type SharedStore = Rc<RefCell<ViewStore>>;
 
 /// Builds the store. It runs in every epoch, so that its history expires. Its pointstamp follows that of
 /// `last_records`, the last that an epoch without views exchanges, and thus adds no bytes to a round.

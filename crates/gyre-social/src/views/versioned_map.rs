@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::Peekable;
 
 use gyre_dataflow::{DecodeError, Epoch, EpochMap, Record, StateWriter, codec};
-use itertools::{EitherOrBoth, Itertools};
+use itertools::{Either, EitherOrBoth, Itertools};
 
 use super::sorted_run::{Page, RunBuilder, SortedRun};
 use crate::accounts::Chunk;
@@ -14,6 +14,12 @@ const HISTORY_TABLE: u8 = 1;
 
 /// The most assignments that an [`AssignmentBuffer`] holds uncompressed.
 const MAX_PENDING_COUNT: usize = if cfg!(test) { 50 } else { 1 << 16 };
+
+/// The number of current and replaced entries after which a listing ends its page.
+const MAX_EXAMINED_COUNT: usize = if cfg!(test) { 60 } else { 1 << 13 };
+
+/// The pages that one call of [`VersionedMap::find_values`] may decode, besides two per later epoch.
+const MAX_DECODED_PAGE_COUNT: usize = if cfg!(test) { 4 } else { 1 << 10 };
 
 /// The new or previous values of some keys. `None` stands for no entry.
 pub(super) type ChangeRun<K, V> = SortedRun<K, Option<V>>;
@@ -152,17 +158,51 @@ impl<K: Record + Ord + Copy, V: Record + PartialEq> VersionedMap<K, V> {
             .map(|(key, value)| (key, Some(value)))
     }
 
-    /// Returns the number of epochs that a lookup at `epoch` searches.
-    pub fn count_epochs_after(&self, epoch: Epoch) -> usize {
-        self.history.iterate_after(epoch).count()
+    pub fn get(&self, epoch: Epoch, key: K) -> Option<V> {
+        self.find_values(epoch, &[key]).pop()?
     }
 
-    pub fn get(&self, epoch: Epoch, key: K) -> Option<V> {
-        let has_key = |entry: &(K, Option<V>)| entry.0 == key;
-        (self.history.iterate_after(epoch))
-            .find_map(|changes| changes.iterate_from(key).next().filter(has_key))
-            .or_else(|| self.iterate_newest(key).next().filter(has_key))?
-            .1
+    /// Returns whether the history that [`Self::find_values`] decodes for `keys` is short enough for one
+    /// request.
+    pub fn is_lookup_short(&self, epoch: Epoch, keys: &[K]) -> bool {
+        let page_counts = (self.history.iterate_after(epoch))
+            .map(|changes| changes.iterate_key_pages(keys).skip(2).count());
+        let mut totals = page_counts.scan(0, |total, page_count| {
+            *total += page_count;
+            Some(*total)
+        });
+        totals.all(|total| total <= MAX_DECODED_PAGE_COUNT)
+    }
+
+    /// Returns the value at `epoch` of each of the strictly ascending `keys`. It decodes each page once.
+    pub fn find_values(&self, epoch: Epoch, keys: &[K]) -> Vec<Option<V>> {
+        // An element is `None` until a source has supplied its key.
+        let mut values = Vec::from_iter(keys.iter().map(|_| None));
+        let mut missing_count = keys.len();
+        let runs = self.history.iterate_after(epoch);
+        for page in runs.flat_map(|changes| changes.iterate_key_pages(keys)) {
+            for (key, value) in page.iterate_entries() {
+                if let Ok(index) = keys.binary_search(&key)
+                    && values[index].is_none()
+                {
+                    values[index] = Some(value);
+                    missing_count -= 1;
+                }
+            }
+            if missing_count == 0 {
+                break;
+            }
+        }
+        let missing_keys = (keys.iter().zip(&values)).filter(|(_, value)| value.is_none());
+        let page_keys = missing_keys.filter_map(|(&key, _)| self.find_page(key));
+        for page_key in Vec::from_iter(page_keys.dedup()) {
+            for (key, value) in self.pages[&page_key].iterate_entries() {
+                if let Ok(index) = keys.binary_search(&key) {
+                    values[index].get_or_insert(Some(value));
+                }
+            }
+        }
+        values.into_iter().map(Option::flatten).collect()
     }
 
     /// Iterates over the keys from `start` on that `epoch` has changed.
@@ -173,26 +213,29 @@ impl<K: Record + Ord + Copy, V: Record + PartialEq> VersionedMap<K, V> {
     }
 
     /// Returns at most `limit` entries at `epoch` from `start` through `last`, and the `start` of the
-    /// next page. A page can be empty before the end.
+    /// next page. A page ends early, and can be empty, once [`MAX_EXAMINED_COUNT`] entries have been read.
     pub fn list_page(&self, epoch: Epoch, start: K, last: K, limit: usize) -> Chunk<(K, V), K> {
-        let (mut page, mut end) = (BTreeMap::new(), None::<K>);
-        // The page ends where the first source has supplied `limit` keys.
-        let mut read_source = |source: &mut dyn Iterator<Item = (K, Option<V>)>| {
-            let is_in_page = |key: K| end.map_or(key <= last, |end| key < end);
-            let mut entries = source.take_while(|entry| is_in_page(entry.0)).fuse();
-            page.extend(entries.by_ref().take(limit));
-            end = entries.next().map(|entry| entry.0).or(end);
-        };
-        read_source(&mut self.iterate_newest(start));
-        for changes in self.history.iterate_after(epoch).rev() {
-            read_source(&mut changes.iterate_from(start));
+        let changes = (self.history.iterate_after(epoch))
+            .map(|changes| Either::Left(changes.iterate_from(start)));
+        let sources = changes.chain([Either::Right(self.iterate_newest(start))]);
+        // The oldest source that has a key holds its value at `epoch`.
+        let entries = (sources.enumerate())
+            .map(|(index, source)| {
+                (source.take_while(move |entry| entry.0 <= last))
+                    .map(move |(key, value)| (key, index, value))
+            })
+            .kmerge_by(|left, right| (left.0, left.1) < (right.0, right.1));
+        let (mut page, mut previous_key) = (Vec::new(), None);
+        for (examined_count, (key, _, value)) in entries.enumerate() {
+            if previous_key.replace(key) == Some(key) {
+                continue;
+            }
+            if page.len() == limit || examined_count >= MAX_EXAMINED_COUNT {
+                return (page, Some(key));
+            }
+            page.extend(value.map(|value| (key, value)));
         }
-        let mut entries = (page.into_iter())
-            .take_while(|entry| end.is_none_or(|end| entry.0 < end))
-            .filter_map(|(key, value)| Some((key, value?)))
-            .fuse();
-        let page = Vec::from_iter(entries.by_ref().take(limit));
-        (page, entries.next().map(|entry| entry.0).or(end))
+        (page, None)
     }
 
     pub fn checkpoint(&mut self, writer: &mut StateWriter) {
@@ -247,6 +290,13 @@ mod tests {
             }
             for (epoch, expected) in (0..).zip(&copies) {
                 assert!((0..600).all(|key| map.get(epoch, key) == expected.get(&key).copied()));
+                let keys = Vec::from_iter((0..600).filter(|_| random.random_bool(0.2)));
+                let expected_values = keys.iter().map(|key| expected.get(key).copied());
+                assert_eq!(
+                    map.find_values(epoch, &keys),
+                    Vec::from_iter(expected_values)
+                );
+                assert!(map.is_lookup_short(epoch, &keys[..1]));
                 let (mut entries, mut start) = (Vec::new(), Some(50));
                 while let Some(key) = start {
                     let page;

@@ -280,3 +280,24 @@ fn work_beyond_a_limit_fails_and_long_lists_are_read_only_if_needed() {
         Some(QueryError::Overloaded.into())
     );
 }
+
+#[test]
+fn rank_in_a_clique_counts_the_mutual_follows_only_of_the_accounts_in_its_reply() {
+    let edges = itertools::iproduct!(0..100, 0..100).map(|(source, target)| follow(source, target));
+    let fixture = create_fixture(&[2], [edges.collect()]);
+    let limits = TraversalLimits {
+        max_edge_count: 1000,
+        ..TraversalLimits::default()
+    };
+    for order_by in [RankOrder::RankUnitsPerDegree, RankOrder::RankUnits] {
+        let request = RankRequest {
+            order_by,
+            limit: 5,
+            units_per_seed: 5000,
+            ..RankRequest::new(vec![7])
+        };
+        let reply = block_on(fixture.reader().compute_rank(0, &request, 85, limits));
+        let expected = fixture.expected_results[&0].compute_rank(&request, 85);
+        assert_eq!(reply, Ok(expected));
+    }
+}

@@ -15,6 +15,7 @@ use gyre_social::views::ViewReader;
 use rand::prelude::*;
 
 use crate::fixture::{Fixture, add_seed, collect_pages, follow, post, unfollow};
+use crate::query_costs::RecordingTransport;
 
 const ACCOUNT_COUNT: AccountId = 60;
 
@@ -103,6 +104,11 @@ impl ViewFixture {
                 self.assert_group(epoch, expected, member);
             }
         }
+        self.assert_changes(epoch);
+    }
+
+    fn assert_changes(&self, epoch: Epoch) {
+        let (cluster, expected_results) = (&self.fixture.cluster, &self.fixture.expected_results);
         let Some(previous_epoch) = epoch.checked_sub(1) else {
             return;
         };
@@ -329,4 +335,76 @@ fn deleted_view_costs_no_round_and_leaves_no_account_in_the_checkpoints() {
             }
         }
     }
+}
+
+/// Returns the result of `read` for the view `a` at epoch 0, and the number of its requests.
+fn count_requests<T>(
+    views: &ViewFixture,
+    read: impl AsyncFnOnce(ViewReader<RecordingTransport>) -> T,
+) -> (T, usize) {
+    let transport = RecordingTransport(&views.fixture.cluster, Default::default());
+    let result = block_on(read(ViewReader::new(&transport, "a", 0)));
+    (result, transport.1.take().len())
+}
+
+#[test]
+fn pages_of_an_old_epoch_have_their_full_length_if_later_epochs_change_other_keys() {
+    let mut views = ViewFixture::new(Grid::new(&[1]).into(), 0, 0);
+    views.replace_rule("a", Some(ViewRule::new("1 = 1")));
+    let edges = (1..4000).map(|id| follow(id, if id < 2000 { 0 } else { id ^ 1 }));
+    views.push_epoch(&Vec::from_iter(edges));
+    for id in (10_000..).step_by(2).take(250) {
+        views.fixture.push_unchecked_epoch(&[follow(id, id + 1)]);
+    }
+    views.fixture.cluster.run_until_complete();
+    let (page, request_count) = count_requests(&views, async |reader| {
+        reader.list_members(1, None, usize::MAX).await
+    });
+    assert_eq!(page.unwrap().unwrap().members, Vec::from_iter(0..2000));
+    assert_eq!(request_count, 2);
+    let (page, request_count) = count_requests(&views, async |reader| {
+        reader.list_accounts(None, 5000).await
+    });
+    let memberships = (0..4000).map(|account| GroupMembership {
+        account,
+        group: if account < 2000 { 0 } else { account & !1 },
+    });
+    assert_eq!(page.unwrap().accounts, Vec::from_iter(memberships));
+    assert_eq!(request_count, 2);
+}
+
+#[test]
+fn short_page_skips_the_accounts_of_later_epochs_in_few_requests() {
+    let mut views = ViewFixture::new(Grid::new(&[1]).into(), 0, 0);
+    views.replace_rule("a", Some(ViewRule::new("1 = 1")));
+    views.push_epoch(&[follow(1, 2)]);
+    (views.fixture).push_unchecked_epoch(&Vec::from_iter((11..10_000).map(|id| follow(id, 10))));
+    views.fixture.cluster.run_until_complete();
+    let (page, request_count) =
+        count_requests(&views, async |reader| reader.list_accounts(None, 2).await);
+    let page = page.unwrap();
+    assert_eq!((page.accounts.len(), page.next_after), (2, None));
+    assert!(request_count <= 3, "request_count is {request_count}");
+}
+
+#[test]
+fn names_and_rows_that_many_later_epochs_have_changed_are_looked_up_in_several_requests() {
+    let mut views = ViewFixture::new(Grid::new(&[1]).into(), 0, 0);
+    views.replace_rule("a", Some(ViewRule::new("1 = 1")));
+    for epoch in 0..24 {
+        let edit_edge = [follow, unfollow][epoch % 2];
+        let edits = (0..4000).step_by(4).map(|id| edit_edge(id, id + 1));
+        let other_edges = (2..4000).step_by(8).map(|id| follow(id, id - 1));
+        views.push_epoch(&Vec::from_iter(edits.chain(other_edges)));
+    }
+    views.fixture.cluster.run_until_complete();
+    let (page, request_count) = count_requests(&views, async |reader| {
+        reader.list_accounts(None, 5000).await
+    });
+    let results = &views.fixture.expected_results;
+    let memberships = (results[&0].views()[0].memberships.iter())
+        .map(|(&account, &group)| GroupMembership { group, account });
+    assert_eq!(page.unwrap().accounts, Vec::from_iter(memberships));
+    assert!(request_count > 2, "request_count is {request_count}");
+    views.assert_changes(1);
 }
