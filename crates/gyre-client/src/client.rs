@@ -159,6 +159,17 @@ impl Client {
         }
     }
 
+    /// Returns a client that starts at `address` (`host:port`) and fails over independently of this one,
+    /// if that is one of its nodes.
+    pub(crate) fn with_first_address(&self, address: &str) -> Option<Self> {
+        let has_address =
+            |url: &String| (url.split_once("://")).is_some_and(|(_, rest)| rest == address);
+        Some(Self {
+            node_index: Arc::new(self.urls.iter().position(has_address)?.into()),
+            ..self.clone()
+        })
+    }
+
     /// Returns a client with other timeouts; see [`ClientConfig`].
     pub fn with_timeouts(&self, attempt_timeout: Duration, retry_timeout: Duration) -> Self {
         Self {

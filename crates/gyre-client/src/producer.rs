@@ -2,23 +2,28 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::num::NonZeroU32;
+use std::time::Duration;
 
 use bytes::Bytes;
 use gyre_model::api::{
-    ErrorCode, FenceReply, InvalidLine, NamedProducer, ProducerList, ProducerReply, Receipt,
-    ValidationReply,
+    ErrorCode, FenceReply, InvalidLine, LEADER_HEADER, NamedProducer, ProducerList, ProducerReply,
+    Receipt, ValidationReply,
 };
 use gyre_model::{
     BATCH_CONTENT_TYPE, BatchWriter, Epoch, Event, JSON_LINES_CONTENT_TYPE, TopicError,
 };
 use reqwest::header::CONTENT_TYPE;
-use reqwest::{Method, RequestBuilder};
+use reqwest::{Method, RequestBuilder, Response};
+use tokio::time::Instant;
 
 use crate::client::OverloadPolicy;
 use crate::http::{encode_path, read_json};
 use crate::{Client, ClientError};
 
 const PRODUCERS_PATH: &str = "/v1/producers";
+
+/// The least time between two moves to the partition's leader, which this client may be unable to reach.
+const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Events that are saved atomically, in one epoch.
 #[derive(Clone, Debug)]
@@ -83,11 +88,24 @@ impl From<BatchWriter> for EventBatch {
 /// If another `Producer` of this name has taken a batch's sequence, the code is `sequence_conflict`,
 /// even if its events are equal. If the producer has been deleted, it is `producer_expired`. Open the
 /// producer again in both cases.
+///
+/// It sends to its partition's leader, if the client has that URL.
 pub struct Producer {
     client: Client,
     name: String,
     position: ProducerReply,
     writer_id: Option<NonZeroU32>,
+    /// When it last moved to the leader.
+    moved_at: Option<Instant>,
+}
+
+/// Returns the receipt in `response`, and the address of the leader if that is another node.
+async fn read_receipt(
+    response: Response,
+) -> reqwest::Result<Result<(Receipt, Option<String>), ClientError>> {
+    let header = response.headers().get(LEADER_HEADER);
+    let leader_address = header.and_then(|value| Some(value.to_str().ok()?.to_owned()));
+    Ok((read_json(response).await?).map(|receipt| (receipt, leader_address)))
 }
 
 fn draw_writer_id() -> NonZeroU32 {
@@ -126,6 +144,7 @@ impl Client {
             name: name.to_owned(),
             position: self.request(method, &path).await?,
             writer_id: Some(draw_writer_id()),
+            moved_at: None,
         })
     }
 
@@ -147,6 +166,7 @@ impl Client {
             name,
             position,
             writer_id: Some(draw_writer_id()),
+            moved_at: None,
         })
     }
 
@@ -264,7 +284,8 @@ impl Producer {
         let sequence =
             (self.next_sequence().checked_sub(1)).expect("next_sequence must be positive");
         // The batch may be from any writer.
-        (self.create_request(batch, sequence, None, None, OverloadPolicy::Wait)).await
+        let request = self.create_request(batch, sequence, None, None, OverloadPolicy::Wait);
+        Ok(request.await?.0)
     }
 
     /// Saves `batch`, or returns `None` if the cluster is overloaded and certainly did not save it.
@@ -309,7 +330,7 @@ impl Producer {
             OverloadPolicy::Wait,
         );
         self.advance_position(batch);
-        request
+        async move { Ok(request.await?.0) }
     }
 
     async fn post_batch(
@@ -317,11 +338,23 @@ impl Producer {
         batch: &EventBatch,
         policy: OverloadPolicy,
     ) -> Result<Receipt, ClientError> {
-        let receipt = self
+        let (receipt, leader_address) = self
             .create_request(batch, self.next_sequence(), self.writer_id, None, policy)
             .await?;
         self.advance_position(batch);
+        if let Some(address) = leader_address {
+            self.move_to_leader(&address);
+        }
         Ok(receipt)
+    }
+
+    /// Leaders leave slow machines, which would otherwise still receive and parse their input.
+    fn move_to_leader(&mut self, address: &str) {
+        if (self.moved_at).is_none_or(|time| time.elapsed() >= MIN_MOVE_INTERVAL)
+            && let Some(client) = self.client.with_first_address(address)
+        {
+            (self.client, self.moved_at) = (client, Some(Instant::now()));
+        }
     }
 
     fn advance_position(&mut self, batch: &EventBatch) {
@@ -339,7 +372,7 @@ impl Producer {
         writer_id: Option<NonZeroU32>,
         seal_epoch: Option<Epoch>,
         policy: OverloadPolicy,
-    ) -> impl Future<Output = Result<Receipt, ClientError>> + Send + use<> {
+    ) -> impl Future<Output = Result<(Receipt, Option<String>), ClientError>> + Send + use<> {
         let (client, name, batch) = (self.client.clone(), self.name.clone(), batch.clone());
         let generation = self.position.generation;
         let complete_request = move |request: RequestBuilder| {
@@ -359,7 +392,7 @@ impl Producer {
                 "/v1/events",
                 policy,
                 complete_request,
-                read_json,
+                read_receipt,
             ))
             .await
         }

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, HeaderValue, header};
 use axum::{Extension, Json};
 use bytes::Bytes;
-use gyre_model::api::{ErrorCode, ErrorReply, LogEpochs, Receipt, SealReply};
+use gyre_model::api::{ErrorCode, ErrorReply, LEADER_HEADER, LogEpochs, Receipt, SealReply};
 use gyre_model::{Epoch, MAX_BATCH_BYTES};
 use gyre_protocol::input::{AppendRequest, BatchKind, LogError, ProducerSequence};
 use serde::Deserialize;
@@ -91,7 +91,9 @@ impl AppendParameters {
         content((String = "application/x-ndjson"), ("application/vnd.gyre.batch")),
     ),
     responses(
-        (status = 200, description = "The batch is saved.", body = Receipt),
+        (status = 200, description = "The batch is saved.", body = Receipt, headers(
+            ("Gyre-Leader" = String, description = "The `host:port` of the partition's leader, if that is another node."),
+        )),
         (status = 400, description = "A line or parameter is invalid. Nothing was saved.", body = ErrorReply),
         (status = 409, description = "The sequence is skipped, expired or reused, the `generation` is deleted, or `seal_epoch` is sealed. Nothing was saved.", body = ErrorReply),
         (status = 413, description = "The body is too long. Nothing was saved.", body = ErrorReply),
@@ -107,7 +109,7 @@ pub(super) async fn append_events(
     Query(parameters): Query<AppendParameters>,
     headers: HeaderMap,
     body: Body,
-) -> Result<Json<Receipt>, ApiError> {
+) -> Result<(HeaderMap, Json<Receipt>), ApiError> {
     let (is_initial, seal_epoch) = (parameters.initial, parameters.seal_epoch);
     if is_initial {
         scope.require(TokenScope::Admin, "the initial load")?;
@@ -170,12 +172,25 @@ pub(super) async fn append_events(
         server.node.record_load_keys(keys);
     }
 
-    Ok(Json(Receipt {
+    let mut headers = HeaderMap::new();
+    if let Some(address) = find_remote_leader(&server, receipt.partition) {
+        headers.insert(LEADER_HEADER, address);
+    }
+    let receipt = Receipt {
         epoch: receipt.epoch,
         partition: receipt.partition as u32,
         offset: receipt.offset,
         event_count: receipt.event_count,
-    }))
+    };
+    Ok((headers, Json(receipt)))
+}
+
+/// Returns the HTTP address of the node that should lead `partition`, unless that is this one.
+fn find_remote_leader(server: &Server, partition: usize) -> Option<HeaderValue> {
+    let view = server.node.get_view()?;
+    let leader = view.partitions.get(partition)?.preferred_leader;
+    let node = (view.nodes.get(&leader)).filter(|_| leader != server.node.node_id())?;
+    HeaderValue::try_from(&node.http_address).ok()
 }
 
 /// Returns whether the producer of `batch` has saved a batch with its sequence.

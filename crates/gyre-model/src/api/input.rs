@@ -8,6 +8,9 @@ use crate::{Epoch, Event};
 /// Ends an export of edges with `end_line=true`. In an edge list, it is a comment.
 pub const EDGE_LIST_END_LINE: &[u8] = b"# end\n";
 
+/// The header of a receipt that has the `host:port` of the partition's leader, if that is another node.
+pub const LEADER_HEADER: &str = "gyre-leader";
+
 /// The reply to `POST /v1/events`: where a batch was saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Receipt {

@@ -11,8 +11,9 @@ use gyre_workload::{ProducerStream, Shape, Workload};
 use crate::connection::ClusterClients;
 use crate::receipts::StreamReceipts;
 
-/// About 1.5 MB of JSON, and a few milliseconds of generation.
-pub(super) const MAX_BATCH_EVENTS: u64 = 20_000;
+/// About 6 MB of JSON. Only a late producer reaches it, and with one batch in flight, it catches up
+/// only if a receipt takes less time than the batch's events span.
+pub(super) const MAX_BATCH_EVENTS: u64 = 80_000;
 
 /// Sends a stream's events in order, without gaps. The producer's cursor holds the next index, so
 /// a later run continues the standard stream; a scenario starts again.

@@ -50,6 +50,34 @@ fn full_partition_refuses_a_named_load_before_it_saves_anything() {
     assert_eq!(api.complete_epoch()["event_count"], 200_000);
 }
 
+#[tokio::main]
+async fn send_empty_batches(urls: Vec<String>, first_node: usize, batch_count: usize) {
+    let client = Client::new(ClientConfig::new(urls)).unwrap();
+    let client = client.with_first_node(first_node);
+    let mut producer = client.open_producer("source@0").await.unwrap();
+    for _ in 0..batch_count {
+        let batch = EventBatch::from_json_lines("");
+        producer.send(&batch).await.unwrap();
+    }
+}
+
+#[test]
+fn producer_moves_to_the_leader_of_its_partition() {
+    let cluster = Cluster::start_with_files(3, &[], "");
+    let count_batches = |node_index| -> u64 {
+        let series = (cluster.get_api(node_index)).get_metric("gyre_http_requests_total");
+        let series = (series.iter()).filter(|(labels, _)| labels.contains("POST /v1/events\""));
+        series.map(|(_, count)| count).sum()
+    };
+    let urls = Vec::from_iter((0..3).map(|index| cluster.ports.get_address(index)));
+    for first_node in 0..3 {
+        send_empty_batches(urls.clone(), first_node, 20);
+    }
+    // Each producer would otherwise leave 20 batches on its first node.
+    let counts = [0, 1, 2].map(count_batches);
+    assert!(counts.iter().any(|&count| count >= 39), "{counts:?}");
+}
+
 const FIRST_BATCH_PATH: &str = "/v1/events?producer=source&sequence=0";
 
 /// Sends a request to node 0 without its last byte, which holds it back as a slow network would.
