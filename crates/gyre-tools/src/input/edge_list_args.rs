@@ -1,6 +1,9 @@
 //! The options for reading edge lists and seeds files.
 
+use std::collections::BTreeSet;
+
 use super::columns::ColumnSelector;
+use super::edge_type::ColumnKey;
 
 /// How to read an edge list and a seeds file.
 #[derive(Clone, Default, clap::Args)]
@@ -36,4 +39,7 @@ pub struct EdgeListArgs {
     /// Whether the rows are undirected, if a partition directory declares their direction.
     #[arg(skip)]
     pub(crate) partition_direction: Option<bool>,
+    /// The columns whose values in some part of the table are types.
+    #[arg(skip)]
+    pub(crate) inferred_type_columns: BTreeSet<ColumnKey>,
 }

@@ -8,13 +8,15 @@ use std::sync::OnceLock;
 use super::EdgeListArgs;
 use super::columns::normalize_name;
 use super::quote_excerpt;
+use super::row_marks::{MARKED_ROW_REMEDY, RowMark};
 
 /// A type column's name is one of these, optionally after a qualifier and before a suffix, as in
 /// `follow_direction` and `cdc_op_code`. `source_type` describes something else.
 const DIRECTION_NAMES: &str = "direction dir";
 const RELATION_NAMES: &str = "type kind rel relation relationship";
-const EVENT_NAMES: &str = "event action op operation change";
-const NAME_QUALIFIERS: &str = "edge link follow interaction row record cdc";
+const EVENT_NAMES: &str = "event action op operation change verb";
+const NAME_QUALIFIERS: &str =
+    "edge link follow interaction row record cdc metadata hoodie syschange";
 const NAME_SUFFIXES: &str = "type kind name code";
 
 /// The directions that mean from the source to the target.
@@ -32,7 +34,8 @@ const ADDITION_WORDS: &str = "add added insert inserted create created";
 const EVENT_WORDS: &str = "c i followed addseed";
 
 /// The words that make a type column of any column with at most [`MAX_TYPE_COUNT`] first values.
-const TYPE_EVIDENCE_WORDS: &str = "follow follows add insert out outgoing outbound";
+const TYPE_EVIDENCE_WORDS: &str = "follow follows add insert out outgoing outbound delete deleted \
+    remove removed block blocks blocked mute mutes muted";
 const MAX_TYPE_COUNT: usize = 8;
 
 /// No longer field is a known word.
@@ -70,7 +73,7 @@ fn is_listed(field: &[u8], words: &str) -> bool {
 }
 
 pub(super) fn is_type_name(name: &str) -> bool {
-    ColumnKind::from_name(name).is_some()
+    ColumnKind::from_name(name).is_some() || RowMark::from_name(name).is_some()
 }
 
 fn is_direction(field: &[u8]) -> bool {
@@ -141,12 +144,22 @@ impl ColumnKind {
     }
 }
 
+/// Identifies a column in all parts of a table.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum ColumnKey {
+    Name(String),
+    Index(usize),
+}
+
 /// The type columns of a table with `N` ids per row.
 pub(super) struct TypeColumns<const N: usize> {
     pub indexes: Vec<usize>,
     /// The only relation of each column, once a row has shown it.
     relations: Vec<OnceLock<Vec<u8>>>,
     kinds: Vec<ColumnKind>,
+    marks: Vec<(usize, RowMark)>,
+    /// The columns that are type columns by their values, in this part or in another.
+    pub inferred_columns: BTreeSet<ColumnKey>,
     /// See [`EdgeListArgs::partition_direction`].
     partition_direction: Option<bool>,
     /// Whether the rows are edges whose direction no option overrides.
@@ -159,6 +172,8 @@ impl<const N: usize> TypeColumns<N> {
             indexes: Vec::new(),
             relations: Vec::new(),
             kinds: Vec::new(),
+            marks: Vec::new(),
+            inferred_columns: args.inferred_type_columns.clone(),
             partition_direction: args.partition_direction,
             reads_directions: N > 1 && !args.undirected && !args.directed,
         }
@@ -172,8 +187,20 @@ impl<const N: usize> TypeColumns<N> {
         name: &str,
         mut sample: impl Iterator<Item = &'a [u8]> + Clone,
     ) -> bool {
-        let infer_kind =
-            || (self.reads_directions && has_types(sample.clone())).then_some(ColumnKind::Relation);
+        if let Some(mark) = RowMark::from_name(name) {
+            self.marks.push((index, mark));
+            return true;
+        }
+        let infer_kind = || {
+            let key = match name {
+                "" => ColumnKey::Index(index),
+                name => ColumnKey::Name(name.to_owned()),
+            };
+            if N > 1 && has_types(sample.clone()) {
+                self.inferred_columns.insert(key.clone());
+            }
+            (self.inferred_columns.contains(&key)).then_some(ColumnKind::Relation)
+        };
         let Some(kind) = ColumnKind::from_name(name).or_else(infer_kind) else {
             return false;
         };
@@ -208,6 +235,12 @@ impl<const N: usize> TypeColumns<N> {
             let (value, number) = (quote_excerpt(fields[index]), index + 1);
             Err(format!("{value} in column {number} {cause}"))
         };
+        for &(index, mark) in &self.marks {
+            if fields.get(index).is_some_and(|field| !mark.is_live(field)) {
+                let cause = "may mark the row as deleted";
+                return refuse(index, &format!("{cause}; {MARKED_ROW_REMEDY}"));
+            }
+        }
         let mut direction = None;
         for ((&index, &kind), relation) in self.indexes.iter().zip(&self.kinds).zip(&self.relations)
         {

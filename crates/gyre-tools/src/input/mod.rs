@@ -15,6 +15,7 @@ mod parquet;
 mod parts;
 mod position;
 mod rounding;
+mod row_marks;
 mod source;
 mod summary_rows;
 mod table;

@@ -1,5 +1,6 @@
 //! A table that consists of several files, each with its own format and header.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{Read, Seek};
@@ -151,6 +152,7 @@ impl<const N: usize> PartList<N> {
         // The parts with neither rows nor a header.
         let mut blank_names = Vec::new();
         let (mut unknown_lines, mut has_headers) = (Vec::new(), false);
+        let mut inferred_columns = BTreeSet::new();
         for location in listing.parts {
             let part = Part::new(location, open_table, args)?;
             match part.open() {
@@ -160,12 +162,20 @@ impl<const N: usize> PartList<N> {
                         blank_names.push(table.name.clone());
                     }
                     list.add_layout(&table)?;
+                    inferred_columns.extend(table.type_columns().inferred_columns.clone());
                     list.parts.push(part);
                 }
                 Err(error) => match part.read_only_line() {
                     Some(line) => unknown_lines.push((line, error)),
                     None => return Err(error),
                 },
+            }
+        }
+        if !inferred_columns.is_empty() && list.parts.len() > 1 {
+            list.relations.clear();
+            for part in &mut list.parts {
+                (part.args.inferred_type_columns).clone_from(&inferred_columns);
+                check_relations(&part.open()?, &mut list.relations)?;
             }
         }
         // A single line of unknown names is an empty part if another part has it as its header.
@@ -204,18 +214,7 @@ impl<const N: usize> PartList<N> {
         let Some((schema, indexes)) = table.get_selection() else {
             return Ok(());
         };
-        if self.relations.is_empty() {
-            self.relations.clone_from(&table.relations);
-        }
-        for (found, expected) in table.relations.iter().zip(&self.relations) {
-            let describe = || describe_second_relation(found, expected);
-            ensure!(
-                found.eq_ignore_ascii_case(expected),
-                "{}: {}",
-                table.name,
-                describe()
-            );
-        }
+        check_relations(table, &mut self.relations)?;
         let warnings = table.list_warnings();
         let layout = PartLayout {
             names: schema.names.clone(),
@@ -266,6 +265,22 @@ impl<const N: usize> PartList<N> {
     pub fn print_warnings(&self) {
         print_warnings(&self.warnings);
     }
+}
+
+/// Fails unless `table` has the `relations` of the earlier parts, which it sets if they have none.
+fn check_relations<const N: usize>(table: &Table<N>, relations: &mut Vec<Vec<u8>>) -> Result<()> {
+    if relations.is_empty() {
+        relations.clone_from(&table.relations);
+    }
+    for (found, expected) in table.relations.iter().zip(relations) {
+        ensure!(
+            found.eq_ignore_ascii_case(expected),
+            "{}: {}",
+            table.name,
+            describe_second_relation(found, expected)
+        );
+    }
+    Ok(())
 }
 
 fn name_first_of(first_name: impl Display, count: usize) -> String {

@@ -24,6 +24,15 @@ enum TableFile<const N: usize> {
     Parquet(Box<ParquetFile<N>>),
 }
 
+impl<const N: usize> TableFile<N> {
+    fn type_columns(&self) -> &TypeColumns<N> {
+        match self {
+            Self::Delimited(file) => file.type_columns(),
+            Self::Parquet(file) => file.type_columns(),
+        }
+    }
+}
+
 /// An open file with `N` account ids per row.
 pub(crate) struct Table<const N: usize> {
     pub(super) name: String,
@@ -96,14 +105,7 @@ impl<const N: usize> Table<N> {
         let table = file.map(|file| Self {
             name: name.clone(),
             columns: columns.clone(),
-            relations: [
-                relations,
-                match &file {
-                    TableFile::Delimited(file) => file.list_relations(),
-                    TableFile::Parquet(file) => file.list_relations(),
-                },
-            ]
-            .concat(),
+            relations: [relations, file.type_columns().list_relations()].concat(),
             file,
             append_events,
             accepts_round_ids: args.accept_round_ids,
@@ -129,6 +131,10 @@ impl<const N: usize> Table<N> {
             (Err(error), Some(reason)) => Err(anyhow!("{error:#}; {reason}")),
             (table, _) => table,
         }
+    }
+
+    pub(super) fn type_columns(&self) -> &TypeColumns<N> {
+        self.file.type_columns()
     }
 
     /// Returns whether the file names its columns, as it would even without rows.
@@ -246,7 +252,7 @@ fn apply_partition_type<const N: usize>(
     };
     let mut type_columns = TypeColumns::<N>::new(args);
     let mut name = normalize_name(column.key.as_bytes());
-    if column.has_types && type_columns.reads_directions && !is_type_name(&name) {
+    if column.has_types && N > 1 && !is_type_name(&name) {
         name = "type".to_owned();
     }
     if is_type_name(&name) {

@@ -17,6 +17,7 @@ use self::layout::Layout;
 use self::preamble::Preamble;
 use super::blocks::{Block, BlockReader, Framing};
 use super::columns::{Columns, IdRow, Schema};
+use super::edge_type::TypeColumns;
 use super::summary_rows::CountLine;
 use super::{EdgeListArgs, InputSource, quote_excerpt};
 use crate::parallel::map_in_parallel;
@@ -91,8 +92,8 @@ impl<const N: usize> DelimitedFile<N> {
         self.layout.has_header
     }
 
-    pub fn list_relations(&self) -> Vec<Vec<u8>> {
-        self.layout.type_columns.list_relations()
+    pub fn type_columns(&self) -> &TypeColumns<N> {
+        &self.layout.type_columns
     }
 
     /// Calls `map` in parallel with the index and the rows of each block that `is_selected`.

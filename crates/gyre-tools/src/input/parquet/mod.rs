@@ -10,6 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, ensure};
 use parquet::basic::LogicalType;
 use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::file::statistics::Statistics;
 use parquet::schema::types::ColumnDescPtr;
 use serde_json::Value as JsonValue;
 
@@ -18,6 +19,7 @@ use self::footer::{PandasIndex, list_pandas_indexes, open_reader};
 use self::values::{ColumnValues, Value, ValueType, describe_type};
 use super::columns::{Columns, IdRow, SAMPLE_ROW_COUNT, Schema, could_be_ids, normalize_name};
 use super::edge_type::{TypeColumns, is_type_name};
+use super::row_marks::{MARKED_ROW_REMEDY, RowMark};
 use super::{EdgeListArgs, InputSource, quote_excerpt};
 use crate::parallel::map_in_parallel;
 
@@ -164,6 +166,12 @@ impl<const N: usize> ParquetFile<N> {
             let descriptor = &self.get_descriptors()[index];
             let Some(value_type) = ValueType::from_column(descriptor) else {
                 ensure!(
+                    RowMark::from_name(name).is_none_or(|mark| self.are_rows_live(index, mark)),
+                    "{}: {} may mark rows as deleted; {MARKED_ROW_REMEDY}",
+                    self.name,
+                    self.schema.describe_column(index),
+                );
+                ensure!(
                     !self.type_columns.requires_known_words(name)
                         || descriptor.logical_type_ref() == Some(&LogicalType::Unknown),
                     "{}: {} may say what a row means, but its type {} holds no words; if every row \
@@ -174,9 +182,8 @@ impl<const N: usize> ParquetFile<N> {
                 );
                 continue;
             };
-            let is_searched_text = value_type == ValueType::Text
-                && self.type_columns.reads_directions
-                && !self.indexes.contains(&index);
+            let is_searched_text =
+                value_type == ValueType::Text && N > 1 && !self.indexes.contains(&index);
             if !is_type_name(name) && !is_searched_text {
                 continue;
             }
@@ -185,13 +192,33 @@ impl<const N: usize> ParquetFile<N> {
                 keeps_all_values: true,
             };
             let mut cursor = RowCursor::new(Vec::new(), vec![column]);
-            let batches = self.read_rows(&mut cursor, SAMPLE_ROW_COUNT)?;
+            let is_required = self.type_columns.reads_directions || is_type_name(name);
+            let batches = match self.read_rows(&mut cursor, SAMPLE_ROW_COUNT) {
+                Err(_) if !is_required => continue,
+                batches => batches?,
+            };
             let sample =
                 (batches.iter().flat_map(|batch| &batch.type_values)).map(|it| &it.text[..]);
             column.keeps_all_values = self.type_columns.add_column(index, name, sample);
-            self.searched_columns.push(column);
+            if is_required || column.keeps_all_values {
+                self.searched_columns.push(column);
+            }
         }
         Ok(())
+    }
+
+    /// Returns whether the statistics of the column at `index` prove that its `mark` deletes no row.
+    fn are_rows_live(&self, index: usize, mark: RowMark) -> bool {
+        let is_null_type =
+            self.get_descriptors()[index].logical_type_ref() == Some(&LogicalType::Unknown);
+        is_null_type
+            || self.reader.metadata().row_groups().iter().all(|group| {
+                let statistics = group.column(index).statistics();
+                let null_count = statistics.and_then(Statistics::null_count_opt);
+                null_count.unwrap_or(0) == group.num_rows() as u64
+                    || matches!(statistics, Some(Statistics::Boolean(values))
+                    if [values.min_opt(), values.max_opt()] == [Some(&mark.live_value); 2])
+            })
     }
 
     /// Returns the first values of the column at `index`, or none if its type cannot hold ids.
@@ -224,8 +251,8 @@ impl<const N: usize> ParquetFile<N> {
         self.has_rows().then_some((&self.schema, self.indexes))
     }
 
-    pub fn list_relations(&self) -> Vec<Vec<u8>> {
-        self.type_columns.list_relations()
+    pub fn type_columns(&self) -> &TypeColumns<N> {
+        &self.type_columns
     }
 
     pub fn describe_columns(&self) -> String {

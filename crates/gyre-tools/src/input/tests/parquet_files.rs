@@ -68,6 +68,7 @@ fn encode_with_properties(
                 FixedLenByteArrayColumnWriter(writer) => write_column(writer, texts, |text| {
                     text.parse::<i128>().unwrap().to_be_bytes().to_vec().into()
                 }),
+                BoolColumnWriter(writer) => write_column(writer, texts, |text| text == "true"),
                 _ => panic!("unsupported type in {fields}"),
             }
             column.close().unwrap();

@@ -115,16 +115,21 @@ fn location_of_a_table_has_no_type_by_its_value() {
     assert_eq!(read_table(&[(path, b"1,2\n")], &[path]), Ok(vec![(1, 2)]));
 }
 
-/// A known issue: a column's first values make it a type column only within their own part.
 #[test]
-#[should_panic(expected = "the blocks were loaded")]
 fn type_column_of_one_part_is_one_in_all() {
-    let files = [
-        ("a", &b"source,target,verb\n10,11,follow\n"[..]),
-        ("b", b"source,target,verb\n12,13,block\n"),
-    ];
-    let result = read_table(&files, &["."]);
-    assert!(result.is_err(), "the blocks were loaded: {result:?}");
+    for header in ["source,target,what\n", ""] {
+        for (word, expected_cause) in [
+            ("block", "\"block\" in column 3"),
+            ("poke", "\"poke\" in column 3"),
+            ("like", "cannot both be known as follows"),
+        ] {
+            let [first, second] = ["follow", word].map(|word| format!("{header}10,11,{word}\n"));
+            for [a, b] in [[&first, &second], [&second, &first]] {
+                let files = [("a", a.as_bytes()), ("b", b.as_bytes())];
+                assert_refused(read_table(&files, &["."]), &[expected_cause]);
+            }
+        }
+    }
 }
 
 #[test]

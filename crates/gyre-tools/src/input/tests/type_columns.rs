@@ -38,6 +38,9 @@ fn unknown_word_is_refused_until_an_option_declares_all_rows_to_be_edges() {
         ("dir", "in"),
         ("follow_direction", "in"),
         ("what", "user_unfollowed"),
+        ("what", "DELETE"),
+        ("metadata_action", "UPDATE"),
+        ("_hoodie_operation", "-D"),
     ] {
         for content in encode_tables(name, [value; 2]) {
             let result = read_bytes(&content, &EdgeListArgs::default());
@@ -47,6 +50,50 @@ fn unknown_word_is_refused_until_an_option_declares_all_rows_to_be_edges() {
                 Ok(vec![(1, 2), (3, 4)])
             );
         }
+    }
+}
+
+#[test]
+fn deleted_row_is_refused_with_any_option() {
+    for (name, values) in [
+        ("what", ["follow", "unfollow"]),
+        ("verb", ["unfollow", "unfollow"]),
+        ("is_deleted", ["false", "true"]),
+        ("_fivetran_deleted", ["0", "1"]),
+        ("deleted_at", ["NULL", "2026-01-01"]),
+        ("is_active", ["t", "f"]),
+    ] {
+        for (content, directed) in
+            (encode_tables(name, values).iter()).flat_map(|it| [(it, false), (it, true)])
+        {
+            let args = EdgeListArgs {
+                directed,
+                ..EdgeListArgs::default()
+            };
+            assert_refused(
+                read_bytes(content, &args),
+                &[&format!("{:?} in column 3", values[1])],
+            );
+        }
+    }
+}
+
+#[test]
+fn parquet_marks_are_read_from_their_statistics() {
+    for (field, live_value, deleted_value) in [
+        ("boolean is_deleted", "false", "true"),
+        ("boolean is_active", "true", "false"),
+        ("int64 deleted_at (TIMESTAMP(MILLIS,true))", "null", "5"),
+        ("int32 removed", "0", "1"),
+    ] {
+        let fields = format!("required int64 source; required int64 target; optional {field};");
+        let read_rows = |last_value: &str| {
+            let groups = [format!("1,2,{live_value}"), format!("3,4,{last_value}")];
+            let content = encode_parquet(&fields, &[&groups[0], &groups[1]]);
+            read_bytes(&content, &EdgeListArgs::default())
+        };
+        assert_eq!(read_rows(live_value), Ok(vec![(1, 2), (3, 4)]), "{field}");
+        assert_refused(read_rows(deleted_value), &["delete the marked rows"]);
     }
 }
 
@@ -70,6 +117,8 @@ fn additions_and_other_columns_need_no_option() {
         ("relation", ["friends_with", "friends_with"]),
         ("dir", ["out", "outgoing"]),
         ("source_type", ["user", "page"]),
+        ("is_deleted", ["False", "False"]),
+        ("deleted_post_count", ["none", "many"]),
         ("dataset", ["twitter_followers", "twitter_followers"]),
     ] {
         for content in encode_tables(name, values) {
