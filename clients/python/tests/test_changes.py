@@ -1,5 +1,10 @@
 """The change feed."""
 
+from pathlib import Path
+
+import httpx
+from support import run_cluster
+
 import gyre
 
 
@@ -23,3 +28,12 @@ def test_subscription_has_small_and_large_changes(client: gyre.Client) -> None:
     assert len(set(next(feed).changes)) == 120_000
     topics = [gyre.Topic("a", 1)]
     assert client.get_changes(1, results="trending") == [gyre.TrendingChange(1, topics)]
+
+
+def test_subscription_starts_after_the_only_retained_epoch(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, interval_ms=0) as urls, gyre.Client(urls) as client:
+        epoch = client.wait_for_epoch(client.seal_epoch()).epoch
+        url = f"{urls[0]}/v1/prune?before_epoch={epoch}"
+        httpx.post(url, timeout=60, trust_env=False).raise_for_status()
+        feed = client.subscribe_changes()
+        assert client.seal_epoch() == next(feed).epoch == epoch + 1

@@ -1,6 +1,7 @@
 //! Server-sent events that resume after a failure.
 
 use std::convert::Infallible;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,13 +9,13 @@ use eventsource_stream::{Event, Eventsource};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
 use gyre_model::api::{
-    ChangeSelection, CompleteEvent, EpochLabel, ErrorReply, Provisional, ProvisionalResult,
+    ChangeSelection, CompleteEvent, EpochLabel, ErrorCode, ErrorReply, Provisional, ProvisionalResult,
 };
 use gyre_model::{AccountId, Epoch};
-use reqwest::Response;
+use reqwest::{Method, Response};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::changes::list_parameters;
 use crate::http::{encode_path, parse_json};
@@ -25,7 +26,7 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(10);
 /// What a subscription delivers.
 #[derive(Clone, Debug, Default)]
 pub struct SubscriptionOptions {
-    /// The first epoch. By default the node chooses, starting at the present.
+    /// The first epoch. The default is that of [`Client::find_first_epoch`] at the first read.
     pub from_epoch: Option<Epoch>,
     /// Whether to deliver provisional results too.
     pub is_provisional: bool,
@@ -37,6 +38,9 @@ pub struct SubscriptionOptions {
     pub keys: Vec<String>,
     /// The changes that each complete event includes, however many there are.
     pub changes: Option<ChangeSelection>,
+    /// Whether an event may lack `changes` above 4 MiB, for a caller that reads those in bounded memory
+    /// with [`Client::open_changes`].
+    pub omits_large_changes: bool,
 }
 
 /// One event of a subscription.
@@ -60,6 +64,8 @@ pub struct Subscription {
     /// The node that sends `events`.
     node_index: usize,
     events: Option<BoxStream<'static, Option<Event>>>,
+    /// The time of the first failure since the last complete event or heartbeat.
+    failing_since: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Client {
@@ -70,7 +76,28 @@ impl Client {
             options,
             node_index: 0,
             events: None,
+            failing_since: Arc::default(),
         }
+    }
+
+    /// Returns the first epoch of a reader that starts now: the latest complete one, or 0 before that.
+    /// If the reader `needs_changes`, and those of the latest epoch need a pruned one, it is the next.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Self::request`] does.
+    pub async fn find_first_epoch(&self, needs_changes: bool) -> Result<Epoch, ClientError> {
+        let EpochLabel { epoch } = match self.request(Method::GET, "/v1/epochs/latest").await {
+            Err(error) if error.code() == Some(ErrorCode::EpochNotComplete) => return Ok(0),
+            result => result?,
+        };
+        if !needs_changes {
+            return Ok(epoch);
+        }
+        Ok(match self.get_status().await?.oldest_epoch {
+            0 => epoch,
+            oldest_epoch => epoch.max(oldest_epoch + 1),
+        })
     }
 }
 
@@ -79,7 +106,7 @@ impl Subscription {
     ///
     /// # Errors
     ///
-    /// Returns [`ClientError`] if no node accepts the subscription within `retry_timeout`, or if a
+    /// Returns [`ClientError`] if no node serves the subscription within `retry_timeout`, or if a
     /// node reports a permanent error, skips or repeats an epoch, or belongs to another history.
     pub async fn read_next(&mut self) -> Result<SubscriptionEvent, ClientError> {
         self.read_next_as().await
@@ -90,21 +117,24 @@ impl Subscription {
     pub async fn read_next_as<C: DeserializeOwned, P: DeserializeOwned>(
         &mut self,
     ) -> Result<SubscriptionEvent<C, P>, ClientError> {
+        // A node that chose the first epoch would choose a later one after a reconnection.
+        if self.options.from_epoch.is_none() {
+            let needs_changes = self.options.changes.is_some();
+            self.options.from_epoch = Some(self.client.find_first_epoch(needs_changes).await?);
+        }
         loop {
             let Some(events) = &mut self.events else {
                 let response = self.client.open_stream(&self.format_path()).await?;
                 self.node_index = self.client.find_node_index(&response);
-                self.events = Some(stream_events(
-                    self.client.clone(),
-                    self.node_index,
-                    response,
-                ));
+                self.events = Some(self.stream_events(response));
                 continue;
             };
             let Some(Some(event)) = events.next().await else {
-                self.events = None;
-                self.client.leave_node(self.node_index);
-                sleep(RECONNECT_DELAY).await;
+                self.leave_node(ClientError::Interrupted {
+                    url: self.client.urls()[self.node_index].clone(),
+                    reason: "the subscription has ended or is silent".to_owned(),
+                })
+                .await?;
                 continue;
             };
             match event.event.as_str() {
@@ -118,7 +148,6 @@ impl Subscription {
                 "provisional" => {
                     return parse_json(event.data.as_bytes()).map(SubscriptionEvent::Provisional);
                 }
-                // The node closes the stream next, so a transient error leads to the next node.
                 "error" => {
                     let ErrorReply { error } = parse_json(event.data.as_bytes())?;
                     let error = ClientError::Api {
@@ -126,13 +155,44 @@ impl Subscription {
                         code: error.code,
                         message: error.message,
                     };
-                    if !error.is_transient() {
-                        return Err(error);
-                    }
+                    self.leave_node(error).await?;
                 }
                 _ => {}
             }
         }
+    }
+
+    /// Closes the stream after `error`, and returns that if it is permanent or has lasted for `retry_timeout`.
+    async fn leave_node(&mut self, error: ClientError) -> Result<(), ClientError> {
+        self.events = None;
+        self.client.leave_node(self.node_index);
+        let failure_time = *lock_time(&self.failing_since).get_or_insert_with(Instant::now);
+        if !error.is_transient() || failure_time.elapsed() >= self.client.retry_timeout() {
+            *lock_time(&self.failing_since) = None;
+            return Err(error);
+        }
+        sleep(RECONNECT_DELAY).await;
+        Ok(())
+    }
+
+    /// Parses the body of `response` until it ends or fails, or the client gives up on the node.
+    ///
+    /// The timeout applies to bytes, because heartbeats are comments, which the parser discards.
+    fn stream_events(&self, response: Response) -> BoxStream<'static, Option<Event>> {
+        let (node_index, failing_since) = (self.node_index, Arc::clone(&self.failing_since));
+        let read_chunk = move |(client, mut response): (Client, Response)| async move {
+            let chunk =
+                client.wait_for_reply(node_index, 0, client.attempt_timeout(), response.chunk());
+            let chunk = chunk.await.ok()?.ok()??;
+            Some((chunk, (client, response)))
+        };
+        let record_heartbeat = move |chunk: &Bytes| {
+            if chunk.starts_with(b":") {
+                *lock_time(&failing_since) = None;
+            }
+        };
+        let chunks = stream::unfold((self.client.clone(), response), read_chunk);
+        parse_events(chunks.inspect(record_heartbeat))
     }
 
     /// Returns the complete event `json` with its changes, if the node has omitted them for their size.
@@ -148,7 +208,7 @@ impl Subscription {
             return Ok(None);
         };
         let header: Header = parse_json(json.as_bytes())?;
-        if !header.changes_omitted {
+        if !header.changes_omitted || self.options.omits_large_changes {
             return Ok(None);
         }
         // If the download fails or is cancelled, the next call reconnects and gets this event again.
@@ -172,6 +232,7 @@ impl Subscription {
             )));
         }
         self.options.from_epoch = Some(epoch + 1);
+        *lock_time(&self.failing_since) = None;
         Ok(())
     }
 
@@ -197,24 +258,8 @@ impl Subscription {
     }
 }
 
-/// Parses the body of `response` until it ends or fails, or the client gives up on `node_index`.
-///
-/// The timeout applies to bytes, because heartbeats are comments, which the parser discards.
-fn stream_events(
-    client: Client,
-    node_index: usize,
-    response: Response,
-) -> BoxStream<'static, Option<Event>> {
-    let chunks = stream::unfold(
-        (client, response),
-        move |(client, mut response)| async move {
-            let chunk =
-                client.wait_for_reply(node_index, 0, client.attempt_timeout(), response.chunk());
-            let chunk = chunk.await.ok()?.ok()??;
-            Some((chunk, (client, response)))
-        },
-    );
-    parse_events(chunks)
+fn lock_time(time: &Mutex<Option<Instant>>) -> MutexGuard<'_, Option<Instant>> {
+    time.lock().expect("no holder of the lock panics")
 }
 
 /// Parses `chunks`, which may start with a byte order mark.

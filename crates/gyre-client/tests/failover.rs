@@ -86,6 +86,17 @@ fn format_summary(epoch: u64) -> String {
     serde_json::to_string(&Summary::new(epoch, Default::default())).unwrap()
 }
 
+fn start_at(epoch: u64) -> SubscriptionOptions {
+    SubscriptionOptions {
+        from_epoch: Some(epoch),
+        ..SubscriptionOptions::default()
+    }
+}
+
+fn format_error_event(code: &str) -> String {
+    format!("event: error\ndata: {{\"error\":{{\"code\":\"{code}\",\"message\":\"\"}}}}\n\n")
+}
+
 fn format_announcements(epochs: &[u64]) -> String {
     epochs
         .iter()
@@ -151,7 +162,7 @@ async fn requests_and_subscriptions_leave_a_frozen_node_without_a_timeout() {
     let requests = async {
         client.with_first_node(0).open_producer("name").await?;
         client
-            .subscribe(SubscriptionOptions::default())
+            .subscribe(start_at(0))
             .read_next()
             .await
     };
@@ -237,7 +248,7 @@ async fn subscription_resumes_after_its_last_epoch_and_rejects_gaps() {
         succeed(format_announcements(&[6, 8])),
     ])
     .await;
-    let mut subscription = client.subscribe(SubscriptionOptions::default());
+    let mut subscription = client.subscribe(start_at(4));
     for expected_epoch in 4..=6 {
         let event = subscription.read_next().await.unwrap();
         assert!(
@@ -270,25 +281,48 @@ async fn subscription_leaves_a_silent_node_and_stays_on_one_with_heartbeats() {
         succeed(format_announcements(&[0])),
     ])
     .await;
-    let mut subscription = client.subscribe(SubscriptionOptions::default());
+    let mut subscription = client.subscribe(start_at(0));
     subscription.read_next().await.unwrap();
     assert_eq!(log.lock().unwrap().len(), 2);
 }
 
 #[tokio::test]
 async fn subscription_retries_only_after_a_transient_error_event() {
-    let format_event = |code| {
-        format!("event: error\ndata: {{\"error\":{{\"code\":\"{code}\",\"message\":\"\"}}}}\n\n")
-    };
     let (client, _) = start_nodes([
-        succeed(format_event("unavailable")),
-        succeed(format_event("invalid_request")),
+        succeed(format_error_event("unavailable")),
+        succeed(format_error_event("invalid_request")),
         succeed(format_announcements(&[0])),
     ])
     .await;
-    let mut subscription = client.subscribe(SubscriptionOptions::default());
+    let mut subscription = client.subscribe(start_at(0));
     let error = subscription.read_next().await.unwrap_err();
     assert_eq!(error.code(), Some(ErrorCode::InvalidRequest));
+}
+
+#[tokio::test]
+async fn subscription_keeps_its_default_start_if_it_reconnects_before_an_event() {
+    for (latest_reply, epoch) in [(succeed(format_summary(7)), 7), (fail(404, "epoch_not_complete"), 0)] {
+        let script = [latest_reply, succeed(": heartbeat\n\n"), succeed(format_announcements(&[epoch]))];
+        let (client, log) = start_nodes(script).await;
+        let mut subscription = client.subscribe(SubscriptionOptions::default());
+        subscription.read_next().await.unwrap();
+        let path = format!("/v1/subscribe?provisional=false&from_epoch={epoch}");
+        assert_eq!(log.lock().unwrap()[1..], [0, 1].map(|node| format!("{node} {path}")));
+    }
+}
+
+#[tokio::test]
+async fn subscription_reports_an_error_event_that_recurs_without_a_heartbeat() {
+    for (heartbeat, expected_code) in [("", Some(ErrorCode::Unavailable)), (": rebuilding\n\n", None)] {
+        let body = heartbeat.to_owned() + &format_error_event("unavailable");
+        // The delays before the reconnections exceed the retry timeout.
+        let mut script = Vec::from_iter((0..30).map(|_| succeed(body.clone())));
+        script.push(succeed(format_announcements(&[0])));
+        let (client, _) = start_nodes(script).await;
+        let client = client.with_timeouts(Duration::from_secs(60), Duration::from_millis(200));
+        let result = client.subscribe(start_at(0)).read_next().await;
+        assert_eq!(result.err().map(|error| error.code()), expected_code.map(Some));
+    }
 }
 
 #[tokio::test]

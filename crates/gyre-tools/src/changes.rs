@@ -1,20 +1,8 @@
 //! What the commands that read the change feed share.
 
-use gyre_client::{Client, ClientError, EpochSelector};
-use gyre_model::Epoch;
 use gyre_model::api::{Change, ChangeSelection, ChangedRow};
 
 use crate::output::{escape_json, escape_text, format_topics};
-
-/// Returns the first epoch of a new sink: the latest complete one, or the next if the changes of the
-/// latest need a pruned epoch.
-pub(crate) async fn find_default_first_epoch(client: &Client) -> Result<Epoch, ClientError> {
-    let latest_epoch = (client.wait_for_job_summary(EpochSelector::Latest).await?).epoch;
-    Ok(match client.get_status().await?.oldest_epoch {
-        0 => latest_epoch,
-        oldest_epoch => latest_epoch.max(oldest_epoch + 1),
-    })
-}
 
 /// The options that select changes.
 #[derive(clap::Args)]

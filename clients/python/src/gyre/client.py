@@ -237,15 +237,18 @@ class Client:
         """Yields every epoch's changes once and in order, across node failures, for any job.
 
         Args:
-            from_epoch: The first epoch. Defaults to the latest complete one at this call.
+            from_epoch: The first epoch. Defaults to the latest complete one at this call, or to
+                the next if all earlier ones are pruned.
             results: `communities`, `rank`, `trending` or named results. Defaults to all.
             min_rank_change: Include the ranks that change by at least this many units in an epoch.
         """
         transport = self._transport.pin_history()
-        first_epoch = (
-            (self._find_latest_epoch(transport) or 0) if from_epoch is None else from_epoch
-        )
-        return stream_changes(transport, first_epoch, _select_changes(results, min_rank_change))
+        if from_epoch is None:
+            from_epoch = self._find_latest_epoch(transport) or 0
+            # The changes of an epoch need its predecessor.
+            if oldest_epoch := transport.request("status", Status).oldest_epoch:
+                from_epoch = max(from_epoch, oldest_epoch + 1)
+        return stream_changes(transport, from_epoch, _select_changes(results, min_rank_change))
 
     def get_changes(
         self, epoch: int, *, results: str | Iterable[str] = (), min_rank_change: int | None = None

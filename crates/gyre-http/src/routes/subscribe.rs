@@ -188,18 +188,22 @@ fn create_error_event(error: ApiError) -> Event {
         .expect("an error is serializable")
 }
 
-/// Waits for one heartbeat interval, and then until it is certain that `epoch` is incomplete.
+/// Reads the latest complete epoch after each `interval`, and returns it once a quorum has confirmed it.
 ///
-/// A node that is cut off therefore sends no heartbeat, and its subscribers can fail over.
-async fn confirm_incomplete(epochs: &EpochTracker, epoch: Epoch, allow_stale: bool) {
+/// It precedes every comment. A node that is cut off is therefore silent, and its subscribers can fail over.
+async fn confirm_quorum(epochs: &EpochTracker, interval: Duration, allow_stale: bool) -> Option<Epoch> {
     loop {
-        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        tokio::time::sleep(interval).await;
         match epochs.get_latest(allow_stale).await {
-            Ok(latest) if latest.epoch >= epoch => {}
             Err(error) if error.is_transient() => {}
-            _ => return,
+            result => return result.ok().map(|latest| latest.epoch),
         }
     }
+}
+
+/// Waits for one heartbeat interval, and then until it is certain that `epoch` is incomplete.
+async fn confirm_incomplete(epochs: &EpochTracker, epoch: Epoch, allow_stale: bool) {
+    while confirm_quorum(epochs, HEARTBEAT_INTERVAL, allow_stale).await >= Some(epoch) {}
 }
 
 struct Subscriber {
@@ -239,7 +243,7 @@ impl Subscriber {
         for _ in 1..MAX_ATTEMPTS {
             match self.create_complete_event().await {
                 Err(error) if error.is_rebuilding() => {
-                    tokio::time::sleep(RETRY_DELAY).await;
+                    confirm_quorum(&self.epochs, RETRY_DELAY, self.allow_stale).await;
                     return Ok(Event::default().comment("rebuilding"));
                 }
                 Err(error) if error.is_transient() => tokio::time::sleep(RETRY_DELAY).await,

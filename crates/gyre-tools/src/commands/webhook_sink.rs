@@ -18,7 +18,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::changes::{SelectionArgs, find_default_first_epoch};
+use crate::changes::SelectionArgs;
 use crate::connection::ConnectionArgs;
 use crate::output::print_diagnostic;
 use crate::replacement::Replacement;
@@ -185,7 +185,7 @@ impl WebhookSinkArgs {
 
     /// Returns the saved position, or else the first one, and its file.
     async fn find_position(&self, client: &Client) -> Result<PositionFile> {
-        let default_epoch = find_default_first_epoch(client).await?;
+        let default_epoch = client.find_first_epoch(true).await?;
         let feed = (client.get_history_id(), self.selection.to_selection());
         let feed = format!("{:016x}", xxh3_64(&serde_json::to_vec(&feed)?));
         let path = self.position_file.clone().unwrap_or_else(|| {

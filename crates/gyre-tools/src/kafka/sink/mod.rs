@@ -22,7 +22,7 @@ use self::position::{EpochMarker, SinkPosition};
 use self::writer::TransactionWriter;
 use super::messages::{print_message, print_warning};
 use super::{RETRY_DELAY, properties};
-use crate::changes::{SelectionArgs, find_default_first_epoch};
+use crate::changes::SelectionArgs;
 use crate::connection::ConnectionArgs;
 
 /// A sink that is behind adds epochs to one transaction for this long, because a commit is slow.
@@ -112,7 +112,7 @@ impl KafkaSinkArgs {
         let client = self.connection.discover_cluster().await?.client;
         let first_epoch = match self.from_epoch {
             Some(epoch) => epoch,
-            None => find_default_first_epoch(&client).await?,
+            None => client.find_first_epoch(true).await?,
         };
         let mut session = Session {
             args: self,
