@@ -63,8 +63,9 @@ impl ClientConfig {
 #[derive(Clone)]
 pub struct Client {
     http: reqwest::Client,
+    /// The first nodes in the list of `monitor`.
     urls: Arc<[String]>,
-    monitor: Arc<NodeMonitor>,
+    pub(crate) monitor: Arc<NodeMonitor>,
     node_index: Arc<AtomicUsize>,
     /// The replies with 503 `refused` since [`Self::with_first_node`].
     pub(crate) refusal_count: Arc<AtomicU64>,
@@ -108,7 +109,7 @@ impl Client {
         }
         let http = build_http_client(&config, &urls).map_err(ClientError::InvalidConfig)?;
         Ok(Self {
-            monitor: NodeMonitor::new(http.clone(), Arc::clone(&urls)),
+            monitor: NodeMonitor::new(http.clone(), &urls),
             http,
             urls,
             node_index: Arc::default(),
@@ -123,7 +124,7 @@ impl Client {
         })
     }
 
-    /// Returns the base URLs of the nodes, in failover order.
+    /// Returns the base URLs of the nodes with which the client was created, in failover order.
     pub fn urls(&self) -> &[String] {
         &self.urls
     }
@@ -134,26 +135,35 @@ impl Client {
     ///
     /// Panics if `addresses` is empty.
     pub fn with_addresses<'a>(&self, addresses: impl IntoIterator<Item = &'a str>) -> Self {
+        self.with_urls(addresses.into_iter().map(|it| self.format_url(it)).collect())
+    }
+
+    pub(crate) fn with_urls(&self, urls: Vec<String>) -> Self {
+        assert!(!urls.is_empty(), "urls must not be empty");
+        Self {
+            monitor: NodeMonitor::new(self.http.clone(), &urls),
+            urls: urls.into(),
+            ..self.with_first_node(0)
+        }
+    }
+
+    /// Returns the base URL of the node at `address` (`host:port`).
+    pub(crate) fn format_url(&self, address: &str) -> String {
         let (scheme, _) = self.urls[0]
             .split_once("://")
             .expect("normalized URLs have a scheme");
-        let urls: Arc<[_]> = addresses
-            .into_iter()
-            .map(|address| format!("{scheme}://{address}"))
-            .collect();
-        assert!(!urls.is_empty(), "addresses must not be empty");
-        Self {
-            monitor: NodeMonitor::new(self.http.clone(), Arc::clone(&urls)),
-            urls,
-            ..self.with_first_node(0)
-        }
+        format!("{scheme}://{address}")
+    }
+
+    pub(crate) fn get_node_url(&self, node_index: usize) -> String {
+        self.monitor.nodes.get_node(node_index).url.clone()
     }
 
     /// Returns a client that starts at `node_index`, modulo the node count, and fails over
     /// independently of this one.
     pub fn with_first_node(&self, node_index: usize) -> Self {
         Self {
-            node_index: Arc::new(node_index.into()),
+            node_index: Arc::new((node_index % self.urls.len()).into()),
             refusal_count: Arc::default(),
             ..self.clone()
         }
@@ -254,9 +264,17 @@ impl Client {
     }
 
     /// Returns a client that is [pinned](Self::pin_history) to the history of `other`, if that is pinned.
-    pub fn with_history_pin_of(&self, other: &Self) -> Self {
+    pub(crate) fn with_history_pin_of(&self, other: &Self) -> Self {
         Self {
             history_pin: other.history_pin.clone(),
+            ..self.clone()
+        }
+    }
+
+    /// Returns a client that is pinned to the history of its own first reply.
+    pub(crate) fn with_new_history_pin(&self) -> Self {
+        Self {
+            history_pin: Some(HistoryPin::default()),
             ..self.clone()
         }
     }
@@ -327,8 +345,8 @@ impl Client {
     /// Returns the index of the node that sent `response`.
     pub(crate) fn find_node_index(&self, response: &Response) -> usize {
         let is_sender =
-            |url: &String| Url::parse(url).is_ok_and(|url| url.origin() == response.url().origin());
-        self.urls.iter().position(is_sender).unwrap_or(0)
+            |url: &str| Url::parse(url).is_ok_and(|url| url.origin() == response.url().origin());
+        self.monitor.nodes.find_index(is_sender).unwrap_or(0)
     }
 
     /// Moves on to the next node, unless a concurrent request has already left `node_index`.
@@ -339,7 +357,7 @@ impl Client {
     /// Moves to `replacement_index`, unless a concurrent request has already left `node_index`.
     fn replace_node(&self, node_index: usize, replacement_index: usize) {
         let current_index = self.node_index.load(Relaxed);
-        if current_index % self.urls.len() == node_index {
+        if self.monitor.nodes.find_active_index(current_index) == node_index {
             _ = (self.node_index).compare_exchange(
                 current_index,
                 replacement_index,
@@ -362,8 +380,8 @@ impl Client {
         self.get_node_index()
     }
 
-    fn get_node_index(&self) -> usize {
-        self.node_index.load(Relaxed) % self.urls.len()
+    pub(crate) fn get_node_index(&self) -> usize {
+        (self.monitor.nodes).find_active_index(self.node_index.load(Relaxed))
     }
 
     pub(crate) fn attempt_timeout(&self) -> Duration {
@@ -415,7 +433,7 @@ impl Client {
         let mut suspect_indexes = BTreeSet::from([self.get_node_index()]);
         loop {
             let node_index = self.select_node(&mut suspect_indexes);
-            let url = &self.urls[node_index];
+            let url = &self.get_node_url(node_index);
             let request = complete_request(
                 self.http
                     .request(method.clone(), format!("{url}{path}{suffix}")),

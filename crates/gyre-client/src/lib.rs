@@ -25,6 +25,8 @@ mod error;
 mod history_pin;
 mod http;
 mod liveness;
+mod membership;
+mod node_list;
 mod producer;
 mod queries;
 mod results;

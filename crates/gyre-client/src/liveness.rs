@@ -8,15 +8,16 @@
 use std::hash::{BuildHasher, RandomState};
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
 use reqwest::StatusCode;
-use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
+
+use crate::node_list::NodeList;
 
 const PROBE_PATH: &str = "/healthz?quorum=true";
 
@@ -48,38 +49,25 @@ pub(crate) const MIN_UPLOAD_BYTES_PER_SECOND: usize = 1 << 20;
 /// Probes the nodes of a client and of its clones.
 pub(crate) struct NodeMonitor {
     http: reqwest::Client,
-    urls: Arc<[String]>,
-    nodes: Vec<NodeHealth>,
-}
-
-/// The result of a node's last comparison with the others, which concurrent requests share.
-struct NodeHealth {
-    /// The index of a healthy node if this one has failed, and otherwise its own.
-    replacement_index: AtomicUsize,
-    /// Locked during a comparison.
-    compared_at: Mutex<Option<Instant>>,
+    pub nodes: NodeList,
 }
 
 impl NodeMonitor {
-    pub fn new(http: reqwest::Client, urls: Arc<[String]>) -> Arc<Self> {
-        let create_health = |node_index: usize| NodeHealth {
-            replacement_index: node_index.into(),
-            compared_at: Mutex::default(),
-        };
-        let nodes = (0..urls.len()).map(create_health).collect();
-        Arc::new(Self { http, urls, nodes })
+    pub fn new(http: reqwest::Client, urls: &[String]) -> Arc<Self> {
+        let nodes = NodeList::new(urls);
+        Arc::new(Self { http, nodes })
     }
 
     /// Returns the index of a healthy node if `node_index` is known to have failed.
     pub fn get_replacement(&self, node_index: usize) -> Option<usize> {
-        let replacement_index = self.nodes[node_index].replacement_index.load(Relaxed);
+        let replacement_index = self.nodes.get_node(node_index).replacement_index.load(Relaxed);
         (replacement_index != node_index).then_some(replacement_index)
     }
 
     /// Updates the replacement of `node_index` in the background.
     pub fn start_comparison(self: &Arc<Self>, node_index: usize) {
-        let compared_at = self.nodes[node_index].compared_at.try_lock();
-        if self.urls.len() > 1 && compared_at.is_ok_and(|time| is_comparison_due(*time)) {
+        let node = self.nodes.get_node(node_index);
+        if (node.compared_at.try_lock()).is_ok_and(|time| is_comparison_due(*time)) {
             tokio::spawn(Arc::clone(self).update_comparison(node_index));
         }
     }
@@ -87,9 +75,6 @@ impl NodeMonitor {
     /// Waits until `node_index`, to which `body_bytes` are being sent, has failed while another node
     /// works. Returns the index of that node.
     pub async fn wait_for_failure(self: &Arc<Self>, node_index: usize, body_bytes: usize) -> usize {
-        if self.urls.len() == 1 {
-            return std::future::pending().await;
-        }
         let upload_seconds = body_bytes as f64 / MIN_UPLOAD_BYTES_PER_SECOND as f64;
         sleep(Duration::from_secs_f64(upload_seconds)).await;
         loop {
@@ -108,9 +93,7 @@ impl NodeMonitor {
     /// The next URL is probed first. The others follow in random order, so that the clients of a failed
     /// zone spread over the remaining nodes.
     async fn find_healthy_node(&self, failed_index: usize) -> Option<(usize, Duration)> {
-        let node_count = self.urls.len();
-        let mut node_indexes =
-            Vec::from_iter((1..node_count).map(|offset| (failed_index + offset) % node_count));
+        let mut node_indexes = self.nodes.list_other_indexes(failed_index);
         let hasher = RandomState::new();
         (node_indexes.get_mut(1..)?).sort_by_key(|node_index| hasher.hash_one(node_index));
         let probe_candidate = |(position, node_index): (u32, usize)| async move {
@@ -125,7 +108,10 @@ impl NodeMonitor {
 
     /// Returns the replacement of `node_index` if that has failed, by a recent or a new comparison.
     async fn update_comparison(self: Arc<Self>, node_index: usize) -> Option<usize> {
-        let node = &self.nodes[node_index];
+        if self.nodes.find_active_index(node_index + 1) == node_index {
+            return None;
+        }
+        let node = self.nodes.get_node(node_index);
         let mut compared_at = node.compared_at.lock().await;
         if is_comparison_due(*compared_at) {
             let result = timeout(COMPARISON_TIMEOUT, self.compare_node(node_index)).await;
@@ -154,11 +140,11 @@ impl NodeMonitor {
         while !self.probe_node(node_index).await {
             sleep(PROBE_RETRY_DELAY).await;
         }
-        (self.nodes[node_index].replacement_index).store(node_index, Relaxed);
+        (self.nodes.get_node(node_index).replacement_index).store(node_index, Relaxed);
     }
 
     async fn probe_node(&self, node_index: usize) -> bool {
-        let url = format!("{}{PROBE_PATH}", self.urls[node_index]);
+        let url = format!("{}{PROBE_PATH}", self.nodes.get_node(node_index).url);
         let Ok(response) = self.http.get(url).send().await else {
             return false;
         };

@@ -131,7 +131,7 @@ impl Subscription {
             };
             let Some(Some(event)) = events.next().await else {
                 self.leave_node(ClientError::Interrupted {
-                    url: self.client.urls()[self.node_index].clone(),
+                    url: self.client.get_node_url(self.node_index),
                     reason: "the subscription has ended or is silent".to_owned(),
                 })
                 .await?;

@@ -8,7 +8,7 @@ use crate::output::print_diagnostic;
 use crate::{Activator, FoundingProof};
 use anyhow::{Context, Result};
 use gyre_client::{Client, ClientConfig, ClientError, Producer};
-use gyre_model::api::{NodeStatus, RebuildPhase, RebuildProgress};
+use gyre_model::api::{RebuildPhase, RebuildProgress};
 
 /// The options that select a cluster and authenticate to it.
 #[derive(Clone, clap::Args)]
@@ -108,7 +108,7 @@ impl ConnectionArgs {
     }
 
     /// Like [`Self::discover_cluster`], but asks the nodes of `client` instead of the given URLs.
-    pub(crate) async fn discover_cluster_through(&self, client: Client) -> Result<ClusterClients> {
+    async fn discover_cluster_through(&self, client: Client) -> Result<ClusterClients> {
         ClusterClients::discover(client, !self.no_discovery).await
     }
 }
@@ -130,9 +130,9 @@ fn print_rebuild_progress(progress: RebuildProgress) {
 /// Clients for a cluster's nodes, and where each log partition is.
 #[derive(Clone)]
 pub(crate) struct ClusterClients {
-    /// A client for the nodes that should serve requests.
+    /// A client for the nodes that should serve requests. It follows the membership.
     pub client: Client,
-    /// A client for all nodes.
+    /// A client for all nodes at the time of the discovery.
     pub monitoring_client: Client,
     /// For each partition, the index in `client.urls()` of the node that leads it.
     partition_nodes: Vec<usize>,
@@ -152,21 +152,14 @@ impl ClusterClients {
     async fn discover(client: Client, uses_reported_addresses: bool) -> Result<Self> {
         let mut status = client.get_status().await?;
         status.nodes.retain(|node| node.state != "removed");
-        let create_client = |nodes: &[NodeStatus]| {
-            if !uses_reported_addresses || nodes.is_empty() {
-                return client.clone();
+        let (mut monitoring_client, mut client) = (client.clone(), client);
+        if uses_reported_addresses {
+            if !status.nodes.is_empty() {
+                let addresses = status.nodes.iter().map(|node| node.http_address.as_str());
+                monitoring_client = client.with_addresses(addresses);
             }
-            let addresses = nodes.iter().map(|node| node.http_address.as_str());
-            let first_url = &client.urls()[0];
-            let first_node = (addresses.clone()).position(|address| first_url.ends_with(address));
-            client
-                .with_addresses(addresses)
-                .with_first_node(first_node.unwrap_or(0))
-        };
-        let monitoring_client = create_client(&status.nodes);
-        // Every round waits for the slowest compute node, so those get no requests.
-        status.nodes.retain(|node| node.role != "compute");
-        let client = create_client(&status.nodes);
+            client = client.follow_members(&status);
+        }
         let find_node = |partition: u32| {
             let host = status
                 .nodes

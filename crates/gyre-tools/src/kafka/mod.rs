@@ -24,7 +24,6 @@ mod partition;
 mod partitioner;
 mod progress;
 mod properties;
-mod rediscovery;
 mod scheduler;
 pub(crate) mod sink;
 mod topic;
@@ -37,7 +36,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use gyre_client::ClientError;
+use gyre_client::{Client, ClientError};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
@@ -49,12 +48,12 @@ use self::messages::print_message;
 use self::monitor::TopicMonitor;
 use self::partition::Destination;
 use self::progress::Progress;
-use self::rediscovery::wait_for_replacement_nodes;
 use crate::connection::ConnectionArgs;
 use crate::output::print_report;
 use crate::shard::Shard;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const HISTORY_POLL_INTERVAL: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A broker may not know a new topic or partition yet. After this many such replies, the topic
 /// counts as deleted.
@@ -201,7 +200,12 @@ impl KafkaArgs {
         });
 
         let monitor = &destination.monitor;
-        let copy = self.copy_with_rediscovery(consumer, Arc::clone(&destination));
+        let copy = async {
+            tokio::select! {
+                result = self.copy_partitions(consumer, &destination) => result,
+                error = wait_for_history_change(&destination.cluster.client) => Err(error.into()),
+            }
+        };
         if self.skip_deleted {
             return copy.await;
         }
@@ -210,24 +214,6 @@ impl KafkaArgs {
             Err(error) = compaction::watch_cleanup_policy(monitor, topic) => return Err(error),
         }
         compaction::check_cleanup_policy(monitor, topic).await
-    }
-
-    /// Runs [`Self::copy_partitions`], and restarts it whenever its nodes have been replaced.
-    async fn copy_with_rediscovery(
-        &self,
-        consumer: TopicConsumer,
-        mut destination: Arc<Destination>,
-    ) -> Result<()> {
-        loop {
-            let client = &destination.cluster.client;
-            let cluster = tokio::select! {
-                result = self.copy_partitions(consumer, &destination) => return result,
-                cluster = wait_for_replacement_nodes(&self.connection, client) => cluster?,
-            };
-            let urls = cluster.client.urls().join(", ");
-            print_message(format_args!("continuing with the nodes {urls}"));
-            Arc::make_mut(&mut destination).cluster = cluster;
-        }
     }
 
     async fn copy_partitions(
@@ -248,6 +234,19 @@ impl KafkaArgs {
             {
                 copied_partition_count = partition_count;
             }
+        }
+    }
+}
+
+/// Waits until `client` reaches another history than the one that it is pinned to. An idle bridge sends
+/// no other requests.
+async fn wait_for_history_change(client: &Client) -> ClientError {
+    // A probe that fails must not make other requests fail over.
+    let client = client.with_first_node(0);
+    loop {
+        tokio::time::sleep(HISTORY_POLL_INTERVAL).await;
+        if let Err(error @ ClientError::HistoryChanged { .. }) = client.get_log_epochs().await {
+            return error;
         }
     }
 }

@@ -42,7 +42,6 @@ impl RecordChunk {
 }
 
 /// Where the records of a topic go.
-#[derive(Clone)]
 pub(super) struct Destination {
     pub cluster: ClusterClients,
     /// The interval at the bridge's start, or `None` if epochs were sealed only on request.
