@@ -43,8 +43,26 @@ impl Client {
         epoch: Epoch,
         selection: &ChangeSelection,
     ) -> Result<ChangeReader, ClientError> {
-        let path = format!("/v1/epochs/{epoch}/changes");
-        let path = encode_path(&path, &[], list_parameters(selection));
+        self.open_reader(epoch, list_parameters(selection)).await
+    }
+
+    /// Like [`Self::open_changes`], for a reset and all rows of `epoch`. It needs no earlier epoch.
+    pub async fn open_changes_from_empty(
+        &self,
+        epoch: Epoch,
+        selection: &ChangeSelection,
+    ) -> Result<ChangeReader, ClientError> {
+        let mut parameters = list_parameters(selection);
+        parameters.push(("from_empty", true.to_string()));
+        self.open_reader(epoch, parameters).await
+    }
+
+    async fn open_reader(
+        &self,
+        epoch: Epoch,
+        parameters: Vec<(&str, String)>,
+    ) -> Result<ChangeReader, ClientError> {
+        let path = encode_path(&format!("/v1/epochs/{epoch}/changes"), &[], parameters);
         Ok(ChangeReader {
             client: self.clone(),
             response: Some(self.open_stream(&path).await?),

@@ -135,7 +135,12 @@ impl Client {
     ///
     /// Panics if `addresses` is empty.
     pub fn with_addresses<'a>(&self, addresses: impl IntoIterator<Item = &'a str>) -> Self {
-        self.with_urls(addresses.into_iter().map(|it| self.format_url(it)).collect())
+        self.with_urls(
+            addresses
+                .into_iter()
+                .map(|it| self.format_url(it))
+                .collect(),
+        )
     }
 
     pub(crate) fn with_urls(&self, urls: Vec<String>) -> Self {

@@ -60,7 +60,11 @@ impl NodeMonitor {
 
     /// Returns the index of a healthy node if `node_index` is known to have failed.
     pub fn get_replacement(&self, node_index: usize) -> Option<usize> {
-        let replacement_index = self.nodes.get_node(node_index).replacement_index.load(Relaxed);
+        let replacement_index = self
+            .nodes
+            .get_node(node_index)
+            .replacement_index
+            .load(Relaxed);
         (replacement_index != node_index).then_some(replacement_index)
     }
 

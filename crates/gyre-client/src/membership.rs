@@ -32,7 +32,8 @@ impl Client {
             (self.with_urls(urls)).with_first_node(first_index.unwrap_or(0))
         };
         let prepare_source = |client: Self| {
-            (client.with_new_history_pin()).with_timeouts(self.attempt_timeout(), POLL_RETRY_TIMEOUT)
+            (client.with_new_history_pin())
+                .with_timeouts(self.attempt_timeout(), POLL_RETRY_TIMEOUT)
         };
         let client = create_client(false);
         let follower = MemberFollower {

@@ -9,7 +9,8 @@ use eventsource_stream::{Event, Eventsource};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
 use gyre_model::api::{
-    ChangeSelection, CompleteEvent, EpochLabel, ErrorCode, ErrorReply, Provisional, ProvisionalResult,
+    ChangeSelection, CompleteEvent, EpochLabel, ErrorCode, ErrorReply, Provisional,
+    ProvisionalResult,
 };
 use gyre_model::{AccountId, Epoch};
 use reqwest::{Method, Response};

@@ -161,10 +161,7 @@ async fn requests_and_subscriptions_leave_a_frozen_node_without_a_timeout() {
     let client = Client::new(config).unwrap();
     let requests = async {
         client.with_first_node(0).open_producer("name").await?;
-        client
-            .subscribe(start_at(0))
-            .read_next()
-            .await
+        client.subscribe(start_at(0)).read_next().await
     };
     let result = tokio::time::timeout(Duration::from_secs(60), requests).await;
     assert!(
@@ -301,19 +298,32 @@ async fn subscription_retries_only_after_a_transient_error_event() {
 
 #[tokio::test]
 async fn subscription_keeps_its_default_start_if_it_reconnects_before_an_event() {
-    for (latest_reply, epoch) in [(succeed(format_summary(7)), 7), (fail(404, "epoch_not_complete"), 0)] {
-        let script = [latest_reply, succeed(": heartbeat\n\n"), succeed(format_announcements(&[epoch]))];
+    for (latest_reply, epoch) in [
+        (succeed(format_summary(7)), 7),
+        (fail(404, "epoch_not_complete"), 0),
+    ] {
+        let script = [
+            latest_reply,
+            succeed(": heartbeat\n\n"),
+            succeed(format_announcements(&[epoch])),
+        ];
         let (client, log) = start_nodes(script).await;
         let mut subscription = client.subscribe(SubscriptionOptions::default());
         subscription.read_next().await.unwrap();
         let path = format!("/v1/subscribe?provisional=false&from_epoch={epoch}");
-        assert_eq!(log.lock().unwrap()[1..], [0, 1].map(|node| format!("{node} {path}")));
+        assert_eq!(
+            log.lock().unwrap()[1..],
+            [0, 1].map(|node| format!("{node} {path}"))
+        );
     }
 }
 
 #[tokio::test]
 async fn subscription_reports_an_error_event_that_recurs_without_a_heartbeat() {
-    for (heartbeat, expected_code) in [("", Some(ErrorCode::Unavailable)), (": rebuilding\n\n", None)] {
+    for (heartbeat, expected_code) in [
+        ("", Some(ErrorCode::Unavailable)),
+        (": rebuilding\n\n", None),
+    ] {
         let body = heartbeat.to_owned() + &format_error_event("unavailable");
         // The delays before the reconnections exceed the retry timeout.
         let mut script = Vec::from_iter((0..30).map(|_| succeed(body.clone())));
@@ -321,7 +331,10 @@ async fn subscription_reports_an_error_event_that_recurs_without_a_heartbeat() {
         let (client, _) = start_nodes(script).await;
         let client = client.with_timeouts(Duration::from_secs(60), Duration::from_millis(200));
         let result = client.subscribe(start_at(0)).read_next().await;
-        assert_eq!(result.err().map(|error| error.code()), expected_code.map(Some));
+        assert_eq!(
+            result.err().map(|error| error.code()),
+            expected_code.map(Some)
+        );
     }
 }
 

@@ -104,7 +104,10 @@ async fn queries_uploads_and_subscriptions_leave_a_failed_zone() {
         let result = timeout(FAILOVER_TIMEOUT, upload).await;
         assert!(matches!(result, Ok(Ok(_))), "upload, {fault:?}: {result:?}");
 
-        let mut subscription = create_client().subscribe(SubscriptionOptions { from_epoch: Some(0), ..SubscriptionOptions::default() });
+        let mut subscription = create_client().subscribe(SubscriptionOptions {
+            from_epoch: Some(0),
+            ..SubscriptionOptions::default()
+        });
         let result = timeout(
             FAILOVER_TIMEOUT,
             subscription.read_next_as::<Value, Value>(),

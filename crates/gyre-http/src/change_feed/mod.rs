@@ -118,7 +118,8 @@ impl ChangeFeed {
         Err(ApiError::invalid_request(message))
     }
 
-    /// Streams the `selection` of the changes of the epoch of `summary`.
+    /// Streams the `selection` of the changes of the epoch of `summary`. If it `is_from_empty`, they
+    /// start with a reset.
     ///
     /// # Errors
     ///
@@ -128,11 +129,13 @@ impl ChangeFeed {
         &self,
         summary: &EncodedSummary,
         selection: ChangeSelection,
+        is_from_empty: bool,
         policy: ReplayPolicy,
         memory: DownloadMemory,
     ) -> Result<Lines, ApiError> {
         let (epoch, is_social) = (summary.epoch, self.is_social());
         let previous_epoch = self.context.history.find_previous_epoch(epoch).await?;
+        let previous_epoch = previous_epoch.filter(|_| !is_from_empty);
         let previous_summary = match previous_epoch {
             Some(previous_epoch) => Some(self.context.epochs.get_summary(previous_epoch).await?),
             None => None,

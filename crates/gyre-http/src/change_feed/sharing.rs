@@ -220,7 +220,7 @@ impl ChangeFeed {
         let summary = self.context.epochs.get_summary(request.epoch).await?;
         let memory = self.collection_memory.clone();
         let mut chunks = self
-            .open_lines(&summary, request.selection, policy, memory)
+            .open_lines(&summary, request.selection, false, policy, memory)
             .await?;
         let _permit = self.collection_limit.acquire().await;
         let mut lines = Vec::new();

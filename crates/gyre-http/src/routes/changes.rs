@@ -8,7 +8,9 @@ use axum::response::IntoResponse;
 use futures::{StreamExt, stream};
 use gyre_model::JSON_LINES_CONTENT_TYPE;
 use gyre_model::api::{Change, END_OF_CHANGES};
+use serde::Deserialize;
 use tokio::time::timeout;
+use utoipa::IntoParams;
 
 use super::Server;
 use crate::change_feed::SelectionParameters;
@@ -21,12 +23,20 @@ use crate::{ApiError, CompleteEpoch, ReplyBudget};
 /// The time after which the changes are streamed instead, so that a long search delays no header.
 const SHARING_TIMEOUT: Duration = Duration::from_secs(2);
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct BaselineParameters {
+    /// List a reset and all rows of the epoch, which need no earlier epoch.
+    #[serde(default)]
+    from_empty: bool,
+}
+
 /// List the changes of an epoch.
 ///
 /// The lines turn the previous epoch's rows into this one's. The last is `{"end":true}`.
 #[utoipa::path(
     get, path = "/v1/epochs/{epoch}/changes", tag = "results",
-    params(EpochPath, SelectionParameters, WaitParameters),
+    params(EpochPath, SelectionParameters, BaselineParameters, WaitParameters),
     responses((
         status = 200, description = "Any reset, the renames, and then the other rows.",
         headers(("Gyre-Epoch" = u64, description = "The epoch.")),
@@ -36,21 +46,25 @@ const SHARING_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) async fn list_changes(
     State(server): State<Arc<Server>>,
     Query(parameters): Query<SelectionParameters>,
+    Query(BaselineParameters { from_empty }): Query<BaselineParameters>,
     CompleteEpoch(summary): CompleteEpoch,
     budget: ReplyBudget,
 ) -> Result<impl IntoResponse, ApiError> {
     let feed = &server.change_feed;
     let selection = feed.parse_selection(parameters)?;
     let permit = reserve_download(&feed.download_limit, 0)?;
-    let shared_lines = feed.get_shared_lines(summary.epoch, &selection);
-    let lines = match timeout(SHARING_TIMEOUT, shared_lines)
-        .await
-        .unwrap_or(Ok(None))?
-    {
+    let shared_lines = match from_empty {
+        true => None,
+        false => {
+            let shared_lines = feed.get_shared_lines(summary.epoch, &selection);
+            (timeout(SHARING_TIMEOUT, shared_lines).await).unwrap_or(Ok(None))?
+        }
+    };
+    let lines = match shared_lines {
         Some(lines) => stream::iter([Ok(lines.into())]).boxed(),
         None => {
             let memory = budget.get_download_memory();
-            (feed.open_lines(&summary, selection, ReplayPolicy::Start, memory)).await?
+            (feed.open_lines(&summary, selection, from_empty, ReplayPolicy::Start, memory)).await?
         }
     };
     let lines = lines.chain(stream::iter([Ok(format!("{END_OF_CHANGES}\n").into())]));

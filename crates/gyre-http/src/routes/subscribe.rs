@@ -191,7 +191,11 @@ fn create_error_event(error: ApiError) -> Event {
 /// Reads the latest complete epoch after each `interval`, and returns it once a quorum has confirmed it.
 ///
 /// It precedes every comment. A node that is cut off is therefore silent, and its subscribers can fail over.
-async fn confirm_quorum(epochs: &EpochTracker, interval: Duration, allow_stale: bool) -> Option<Epoch> {
+async fn confirm_quorum(
+    epochs: &EpochTracker,
+    interval: Duration,
+    allow_stale: bool,
+) -> Option<Epoch> {
     loop {
         tokio::time::sleep(interval).await;
         match epochs.get_latest(allow_stale).await {

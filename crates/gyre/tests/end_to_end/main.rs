@@ -2,6 +2,7 @@
 
 mod access;
 mod activation;
+mod alerts;
 mod archive;
 mod automatic_erasure;
 mod backups;
