@@ -1,3 +1,5 @@
+import os
+import signal
 import socket
 import threading
 import time
@@ -5,9 +7,14 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import httpx
+import msgspec
 import pytest
+from support import wait_until
 
 import gyre
+from gyre._liveness import NodeProber
+from gyre._membership import NodeList
 from gyre._transport import Transport
 
 
@@ -72,3 +79,35 @@ def test_long_poll_stays_on_its_node(probe_delay: float, caplog: pytest.LogCaptu
         stack.callback(transport.close)
         assert transport.request("status", dict[str, int]) == {}
     assert "retrying" not in caplog.text
+
+
+def test_subscription_continues_on_a_member_that_was_not_given(timed_urls: list[str]) -> None:
+    with gyre.Client(timed_urls[0], retry_timeout=30) as client:
+        pid, summaries, epochs = client.get_status().nodes[0].pid, client.subscribe(0), []
+        assert pid is not None
+
+        def has_other_nodes() -> bool:
+            epochs.append(next(summaries).epoch)
+            return len(client._transport.nodes.urls) == len(timed_urls)
+
+        wait_until(has_other_nodes)
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            with gyre.Client(timed_urls[1]) as other_client:
+                last_epoch = other_client.get_snapshot().epoch + 10
+            while epochs[-1] < last_epoch:
+                epochs.append(next(summaries).epoch)
+        finally:
+            os.kill(pid, signal.SIGCONT)
+        assert epochs == list(range(last_epoch + 1))
+
+
+def test_reported_address_of_another_cluster_is_not_used(urls: list[str]) -> None:
+    member = {"http_address": urls[0].removeprefix("http://"), "state": "up", "role": "mixed"}
+    status_json = msgspec.json.encode({"has_quorum": True, "nodes": [member]})
+    with httpx.Client(trust_env=False) as http, run_failed_node("killed") as given_url:
+        actual_id = http.get(f"{urls[0]}/healthz").headers["Gyre-History-Id"]
+        prober = NodeProber(http, NodeList([given_url]))
+        for history_id, timeout, expected_index in [("other", 0.5, None), (actual_id, 60, 1)]:
+            prober.nodes.update_members(status_json, history_id)
+            assert prober.find_healthy_node(0, timeout) == expected_index

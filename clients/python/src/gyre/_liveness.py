@@ -9,13 +9,16 @@ import random
 import socket
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from typing import Any
 from weakref import WeakSet
 
 import httpx
 
+from gyre._membership import NodeList
+
+HISTORY_ID_HEADER = "Gyre-History-Id"
 PROBE_PATH = "/healthz?quorum=true"
 # The seconds of silence after which a node is probed.
 PROBE_INTERVAL = 0.25
@@ -29,18 +32,21 @@ FAILURE_STATUSES = (502, 503, 504)
 
 
 class NodeProber:
-    """Checks whether the nodes at `urls` answer and reach a quorum."""
+    """Checks whether the `nodes` answer and reach a quorum."""
 
-    def __init__(self, http: httpx.Client, urls: Sequence[str]) -> None:
+    def __init__(self, http: httpx.Client, nodes: NodeList) -> None:
         self.http = http
-        self.urls = urls
+        self.nodes = nodes
 
     def probe_node(self, node_index: int, timeout: float) -> bool:
         try:
-            response = self.http.get(self.urls[node_index] + PROBE_PATH, timeout=timeout)
+            response = self.http.get(self.nodes.urls[node_index] + PROBE_PATH, timeout=timeout)
         except (httpx.TransportError, RuntimeError):  # The latter if the client has been closed.
             return False
-        return response.status_code not in FAILURE_STATUSES
+        return response.status_code not in FAILURE_STATUSES and (
+            node_index < self.nodes.given_count
+            or response.headers.get(HISTORY_ID_HEADER) == self.nodes.member_history_id
+        )
 
     def find_healthy_node(self, failed_index: int, timeout: float) -> int | None:
         """Returns the first node other than `failed_index` that passes a probe within `timeout`.
@@ -48,7 +54,7 @@ class NodeProber:
         The next URL is probed first. The others follow in random order, so that the clients of a
         failed zone spread over the remaining nodes.
         """
-        node_indexes = [*range(failed_index + 1, len(self.urls)), *range(failed_index)]
+        node_indexes = self.nodes.list_other_indexes(failed_index)
         if not node_indexes:
             return None
         node_indexes[1:] = random.sample(node_indexes[1:], len(node_indexes) - 1)
@@ -67,7 +73,7 @@ class NodeProber:
 
         try:
             for probe_count, node_index in enumerate(node_indexes, 1):
-                if not get_remaining_time() or not _start_thread(wait_until_healthy, node_index):
+                if not get_remaining_time() or not start_thread(wait_until_healthy, node_index):
                     return None
                 if probe_count.bit_count() == 1:
                     with suppress(queue.Empty):
@@ -79,7 +85,7 @@ class NodeProber:
             is_finished.set()
 
 
-def _start_thread(target: Callable[..., None], *arguments: object) -> bool:
+def start_thread(target: Callable[..., None], *arguments: object) -> bool:
     """Returns whether the thread has started. Python 3.12.0 to 3.12.2 start none at exit."""
     try:
         threading.Thread(target=target, args=arguments, name="gyre-probe", daemon=True).start()
@@ -105,13 +111,18 @@ class NodeMonitor:
         """Makes the enclosed `request` raise `httpx.TransportError` if the node fails."""
         with self._lock:
             self._progress_times[request] = time.monotonic()
-            if not self._is_running and len(self._prober.urls) > 1:
-                self._is_running = _start_thread(self._run_probes)
+        self.start_probes()
         try:
             yield
         finally:
             # The garbage collector can close a stream on a thread that holds the lock.
             del self._progress_times[request]
+
+    def start_probes(self) -> None:
+        """Starts the thread unless it runs, or there is no other node."""
+        with self._lock:
+            if not self._is_running and len(self._prober.nodes.urls) > 1:
+                self._is_running = start_thread(self._run_probes)
 
     def record_progress(self, request: object) -> None:
         if request in self._progress_times:

@@ -8,7 +8,7 @@ import random
 import ssl
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any, TypeVar
 from urllib.parse import quote
@@ -16,7 +16,15 @@ from urllib.parse import quote
 import httpx
 import msgspec
 
-from gyre._liveness import PROBE_INTERVAL, SEARCH_TIMEOUT, NodeMonitor, NodeProber
+from gyre._liveness import (
+    HISTORY_ID_HEADER,
+    PROBE_INTERVAL,
+    SEARCH_TIMEOUT,
+    NodeMonitor,
+    NodeProber,
+    start_thread,
+)
+from gyre._membership import NodeList
 from gyre.errors import ApiError, GyreError, HistoryChangedError, UnavailableError
 
 T = TypeVar("T")
@@ -112,18 +120,32 @@ def _create_tls_context(ca_file: str | os.PathLike[str]) -> ssl.SSLContext:
 class _Connections:
     """The connection pools of one process."""
 
-    def __init__(self, urls: Sequence[str], token: str | None, tls_context: ssl.SSLContext) -> None:
+    def __init__(self, nodes: NodeList, token: str | None, tls_context: ssl.SSLContext) -> None:
         limits = httpx.Limits(max_connections=None)
+        self._headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
         self.http = httpx.Client(
-            headers={"Authorization": f"Bearer {token.strip()}"} if token else {},
-            verify=tls_context,
-            limits=limits,
-            trust_env=False,
+            headers=self._headers, verify=tls_context, limits=limits, trust_env=False
         )
         # A request must not reuse the connection of a probe, which no monitor can interrupt.
         probe_http = httpx.Client(verify=tls_context, limits=limits, trust_env=False)
-        self.prober = NodeProber(probe_http, urls)
-        self.monitors = [NodeMonitor(self.prober, index) for index in range(len(urls))]
+        self.prober = NodeProber(probe_http, nodes)
+        self._monitors: dict[int, NodeMonitor] = {}
+
+    def get_monitor(self, node_index: int) -> NodeMonitor:
+        return self._monitors.get(node_index) or self._monitors.setdefault(
+            node_index, NodeMonitor(self.prober, node_index)
+        )
+
+    def refresh_members(self, node_index: int) -> None:
+        """Requests the members from `node_index`. After a failure, the known ones remain."""
+        nodes = self.prober.nodes
+        # A closed pool raises `RuntimeError`.
+        with suppress(httpx.HTTPError, msgspec.DecodeError, RuntimeError):
+            url = f"{nodes.urls[node_index]}/v1/status"
+            response = self.prober.http.get(url, headers=self._headers).raise_for_status()
+            nodes.update_members(response.content, response.headers.get(HISTORY_ID_HEADER))
+            # An open subscription may have had no other node so far.
+            self.get_monitor(node_index).start_probes()
 
 
 @dataclass
@@ -137,12 +159,15 @@ class _HistoryPin:
     def __init__(self) -> None:
         self._expected_id: str | None = None
 
+    def has_id(self) -> bool:
+        return self._expected_id is not None
+
     def check_response(self, response: httpx.Response, is_required: bool) -> None:
         """Raises if `response` has another id and the first one `is_required`.
 
         Errors of proxies and starting nodes have no id.
         """
-        actual_id = response.headers.get("Gyre-History-Id")
+        actual_id = response.headers.get(HISTORY_ID_HEADER)
         self._expected_id = self._expected_id or actual_id
         if is_required and actual_id not in (None, self._expected_id):
             raise HistoryChangedError(
@@ -167,7 +192,7 @@ class Transport:
         urls = [url if "://" in url else f"{scheme}://{url}" for url in urls]
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError(f"urls must be one or more http:// or https:// URLs, got {urls!r}")
-        self.urls = [url.rstrip("/") for url in urls]
+        self.nodes = NodeList([url.rstrip("/") for url in urls])
         self.node_selection = _NodeSelection()
         # Copies share the pin, so that a producer's receipts are of the history of later reads.
         self.history_pin = _HistoryPin()
@@ -184,7 +209,7 @@ class Transport:
         """Returns this process's pools. On an inherited socket it could read another's reply."""
         pid = os.getpid()
         return self._connections.get(pid) or self._connections.setdefault(
-            pid, _Connections(self.urls, self._token, self._tls_context)
+            pid, _Connections(self.nodes, self._token, self._tls_context)
         )
 
     def create_copy(self) -> "Transport":
@@ -275,10 +300,16 @@ class Attempts:
     def record_progress(self) -> None:
         """Restarts `retry_timeout` at the next failure."""
         self._failure_count = 0
-        self._transport.get_connections().monitors[self._node_index].record_progress(self)
+        self._transport.get_connections().get_monitor(self._node_index).record_progress(self)
+        self._follow_members()
+
+    def _follow_members(self) -> None:
+        """Starts a refresh if one is due. An idle client has no thread, so it can be forked."""
+        if self._transport.history_pin.has_id() and self._transport.nodes.claim_refresh():
+            start_thread(self._transport.get_connections().refresh_members, self._node_index)
 
     def _get_connect_timeout(self) -> float:
-        if len(self._transport.urls) == 1:
+        if len(self._transport.nodes.urls) == 1:
             return MAX_CONNECT_TIMEOUT
         return min(MIN_CONNECT_TIMEOUT * 2.0 ** min(self._failure_count, 10), MAX_CONNECT_TIMEOUT)
 
@@ -294,14 +325,14 @@ class Attempts:
         timeout: float | None = None,
     ) -> Iterator[httpx.Response]:
         """Yields the current node's successful reply, after any rebuild of an old epoch."""
-        monitor = self._transport.get_connections().monitors[self._node_index]
+        monitor = self._transport.get_connections().get_monitor(self._node_index)
         while True:
             self._attempt_start_time = time.monotonic()
             with (
                 monitor.watch_request(self),
                 self._transport.get_connections().http.stream(
                     method or ("GET" if body is None else "POST"),
-                    f"{self._transport.urls[self._node_index]}/v1/{path}",
+                    f"{self._transport.nodes.urls[self._node_index]}/v1/{path}",
                     params={
                         key: value for key, value in (parameters or {}).items() if value is not None
                     },
@@ -318,6 +349,7 @@ class Attempts:
                     response, self._transport.requires_history
                 )
                 if response.status_code == httpx.codes.OK:
+                    self._follow_members()
                     yield response
                     return
                 content, retry_after = response.read(), _get_retry_after(response)
@@ -333,8 +365,8 @@ class Attempts:
         try:
             yield
         except (TransientError, httpx.TransportError) as error:
-            urls = self._transport.urls
-            description = f"{urls[self._node_index]}: {str(error) or type(error).__name__}"
+            nodes = self._transport.nodes
+            description = f"{nodes.urls[self._node_index]}: {str(error) or type(error).__name__}"
             if _is_certificate_error(error):
                 raise GyreError(f"{description}; set ca_file to the cluster's ca.pem") from error
             now = time.monotonic()
@@ -342,7 +374,8 @@ class Attempts:
                 self._first_failure_time = now
             self._failure_count += 1
             failed_index = self._node_index
-            self._select_node((failed_index + 1) % len(urls))
+            # Only a probe selects a reported member.
+            self._select_node((failed_index + 1) % nodes.given_count)
             retry_deadline = self._first_failure_time + self._transport.retry_timeout
             remaining_time = min(self._deadline, retry_deadline) - now
             if remaining_time <= 0:

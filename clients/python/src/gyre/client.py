@@ -48,6 +48,7 @@ class Client:
 
     Args:
         urls: The nodes, as a list or comma-separated. Defaults to `GYRE_URL`, then to `gyre up`.
+            While it is in use, the client also learns the cluster's other members.
         token: The bearer token. Defaults to `GYRE_TOKEN`.
         ca_file: The cluster's `ca.pem`. Defaults to `GYRE_CA`.
         request_timeout: The seconds of silence after which a request counts as failed.
