@@ -44,7 +44,6 @@ use self::assumptions::Assumption;
 use self::consumer::TopicConsumer;
 use self::copier::{Copier, CopyOutcome};
 use self::dead_letters::DeadLetterFile;
-use self::messages::print_message;
 use self::monitor::TopicMonitor;
 use self::partition::Destination;
 use self::progress::Progress;

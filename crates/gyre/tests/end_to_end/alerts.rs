@@ -63,7 +63,7 @@ fn commands_continue_after_all_their_nodes_are_replaced() {
     let mut command = create_command(env!("CARGO_BIN_EXE_gyre"));
     command.args(["send", "-"]).args(url_option.split(' '));
     let mut sender = command.stdin(Stdio::piped()).spawn().unwrap();
-    let mut send_follow = |source: u64| {
+    let send_follow = |source: u64| {
         let event = json!({"type": "follow", "source": source, "target": 9});
         writeln!(sender.stdin.as_ref().unwrap(), "{event}").unwrap();
     };
