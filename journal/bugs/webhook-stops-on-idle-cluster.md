@@ -8,7 +8,7 @@
 
 **Fix.** In that case the default is the next epoch, also for `kafka-sink`. The position is saved by a timer and at every exit.
 
-**Undone.** `/v1/subscribe?changes=true` got the same default at first. Another model tester showed that `watch --changes` then skipped epochs if it reconnected before its first event, because it did not know the chosen epoch. That route reports the pruned epoch again; pass `from_epoch`.
+**Undone.** `/v1/subscribe?changes=true` got the same default at first. Another model tester showed that `watch --changes` then skipped epochs if it reconnected before its first event, because it did not know the chosen epoch. That route reports the pruned epoch again; pass `from_epoch`, [as the clients now do](alerts-stop-silently.md).
 
 **Tests:** `new_sink_starts_after_a_latest_epoch_whose_predecessor_is_pruned` and `webhook_sink_saves_the_position_after_epochs_without_changes`. No test covers the Kafka sink's call or the save at an exit.
 
