@@ -177,10 +177,10 @@ impl Client {
     /// Returns a client that starts at `address` (`host:port`) and fails over independently of this one,
     /// if that is one of its nodes.
     pub(crate) fn with_first_address(&self, address: &str) -> Option<Self> {
-        let has_address =
-            |url: &String| (url.split_once("://")).is_some_and(|(_, rest)| rest == address);
-        Some(Self {
-            node_index: Arc::new(self.urls.iter().position(has_address)?.into()),
+        let (nodes, address_url) = (&self.monitor.nodes, self.format_url(address));
+        let node_index = nodes.find_index(|url| url == address_url)?;
+        (nodes.find_active_index(node_index) == node_index).then(|| Self {
+            node_index: Arc::new(node_index.into()),
             ..self.clone()
         })
     }
