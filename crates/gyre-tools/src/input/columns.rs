@@ -243,8 +243,34 @@ impl<const N: usize> Columns<N> {
             return Err("the header contradicts the format's order of columns".into());
         } else if !is_named && !schema.has_declared_columns {
             self.check_default_indexes(schema, indexes)?;
+        } else if is_named {
+            self.check_named_indexes(schema, indexes)?;
         }
         Ok(indexes)
+    }
+
+    /// Refuses `indexes` if bare names have selected what may be attributes, as in `user_id,friend_id,from,to`.
+    fn check_named_indexes(&self, schema: &Schema, indexes: [usize; N]) -> Result<(), String> {
+        let names = &schema.names;
+        let is_bare = |&(column, index): &(&Column, usize)| {
+            !column.has_selector()
+                && column.known_names.contains(&names[index].as_str())
+                && !names[index].ends_with("id")
+        };
+        let bare_count = self.0.iter().zip(indexes).filter(is_bare).count();
+        let candidates = Vec::from_iter((names.iter().enumerate()).filter(|&(index, name)| {
+            schema.could_hold_ids.get(index) == Some(&true)
+                && !indexes.contains(&index)
+                && is_account_name(name)
+                && name.strip_suffix("id").is_some_and(|noun| !noun.is_empty())
+        }));
+        match (1..=candidates.len()).contains(&bare_count) {
+            true => Err(format!(
+                "{} could hold the ids too, because the header names the others without an id suffix",
+                schema.describe_column(candidates[0].0)
+            )),
+            false => Ok(()),
+        }
     }
 
     /// Refuses `indexes`, which nothing has selected, if the table has a second reading.

@@ -6,6 +6,7 @@ use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 
+use super::commit_markers::{check_commit_markers, has_files, is_hive_transaction};
 use super::edge_type::has_types;
 use super::source::{can_read_twice, is_directory};
 
@@ -55,7 +56,8 @@ pub(super) struct Listing {
     pub parts: Vec<PartPath>,
     /// The hidden entries that may hold rows.
     pub skipped_paths: Vec<PathBuf>,
-    checked_directories: HashSet<PathBuf>,
+    /// The directories that have been checked, with whether that was as part of the table.
+    checked_directories: HashSet<(PathBuf, bool)>,
 }
 
 impl Listing {
@@ -129,7 +131,7 @@ impl Listing {
             // Spark partitions by a column without a name into directories such as `_c0=1`.
             let is_partition = name.contains('=') && path.is_dir();
             if name.starts_with('.') || name.starts_with('_') && !is_partition {
-                self.skip_entry(path, &name)?;
+                self.skip_entry(path, &name);
                 continue;
             }
             let metadata = fs::metadata(&path).with_context(|| describe_failure(&path))?;
@@ -158,28 +160,22 @@ impl Listing {
         Ok(())
     }
 
-    fn skip_entry(&mut self, path: PathBuf, name: &str) -> Result<()> {
-        ensure!(
-            name != "_temporary" || !has_files(&path),
-            "{}: the job that writes this table has not committed these files; wait for it, or \
-             delete the directory if the table is complete",
-            path.display()
-        );
+    fn skip_entry(&mut self, path: PathBuf, name: &str) {
         let is_metadata = name.ends_with(".crc")
             || (METADATA_PREFIXES.iter()).any(|prefix| name.starts_with(prefix));
         if !is_metadata && has_files(&path) {
             self.skipped_paths.push(path);
         }
-        Ok(())
     }
 
-    /// Refuses `path` if it, or its target, lies in a table whose log decides which files are current.
+    /// Refuses `path` if it, or its target, lies in a table whose files are not all current.
     fn check_ancestors(&mut self, path: &Path) -> Result<()> {
         // The target of a descriptor's path may have been deleted.
         let resolved_path = path.canonicalize().unwrap_or_default();
+        let mut is_in_table = true;
         for directory in resolved_path.ancestors().skip(usize::from(!path.is_dir())) {
             if directory.as_os_str().is_empty()
-                || !self.checked_directories.insert(directory.to_owned())
+                || !(self.checked_directories).insert((directory.to_owned(), is_in_table))
             {
                 break;
             } else if let Some(format) = find_table_format(directory) {
@@ -189,7 +185,11 @@ impl Listing {
                     path.display(),
                     directory.display()
                 );
+            } else if is_in_table {
+                check_commit_markers(directory)?;
             }
+            let name = directory.file_name().unwrap_or_default().to_string_lossy();
+            is_in_table = is_in_table && name.contains('=') || name == "_temporary";
         }
         Ok(())
     }
@@ -302,13 +302,7 @@ fn find_table_format(directory: &Path) -> Option<&'static str> {
     let is_iceberg = (names.iter())
         .any(|name| name.contains(".metadata.json") && (has_manifests || has_version(name)));
     let marker = (TABLE_MARKERS.iter()).find(|(name, _)| directory.join(name).exists());
-    (marker.map(|&(_, format)| format)).or(is_iceberg.then_some("Iceberg"))
-}
-
-/// Returns whether `path` is, or may contain, anything but empty directories.
-fn has_files(path: &Path) -> bool {
-    path.is_symlink()
-        || fs::read_dir(path).map_or(true, |mut entries| {
-            entries.any(|entry| entry.map_or(true, |entry| has_files(&entry.path())))
-        })
+    (marker.map(|&(_, format)| format))
+        .or(is_iceberg.then_some("Iceberg"))
+        .or(is_hive_transaction(directory).then_some("Hive"))
 }

@@ -5,6 +5,7 @@
 
 mod blocks;
 mod columns;
+mod commit_markers;
 mod configuration;
 mod delimited;
 mod directory;

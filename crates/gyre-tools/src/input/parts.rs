@@ -62,16 +62,32 @@ impl<const N: usize> Part<N> {
         (self.open_table)(self.open_source()?, &self.args)
     }
 
+    /// Fails if what has been read so far may differ from what an earlier pass has read.
+    pub fn check_unchanged(&self) -> Result<()> {
+        let path = &self.location.path;
+        match self.content {
+            Content::File(..) => self.check_metadata(
+                &fs::metadata(path).with_context(|| format!("cannot read {}", path.display()))?,
+            ),
+            Content::Copy { .. } => Ok(()),
+        }
+    }
+
+    fn check_metadata(&self, metadata: &fs::Metadata) -> Result<()> {
+        ensure!(
+            matches!(self.content, Content::File(length, time)
+                if (length, time) == (metadata.len(), metadata.modified()?)),
+            "{}: the file has changed since this command started",
+            self.location.path.display()
+        );
+        Ok(())
+    }
+
     fn open_source(&self) -> Result<InputSource> {
         match &self.content {
-            Content::File(length, modification_time) => {
+            Content::File(..) => {
                 let mut source = InputSource::open(&self.location.path)?;
-                let metadata = source.read_metadata()?;
-                ensure!(
-                    (metadata.len(), metadata.modified()?) == (*length, *modification_time),
-                    "{}: the file has changed since this command started",
-                    source.name
-                );
+                self.check_metadata(&source.read_metadata()?)?;
                 source
                     .partition_columns
                     .clone_from(&self.location.partition_columns);
@@ -313,5 +329,5 @@ pub(crate) fn visit_parts<const N: usize>(
     }
     let list = PartList::open(paths, open_table, args)?;
     list.print_warnings();
-    list.parts.iter().try_for_each(|part| visit(part.open()?))
+    (list.parts.iter()).try_for_each(|part| visit(part.open()?).and(part.check_unchanged()))
 }

@@ -82,7 +82,29 @@ impl<const N: usize> LoadPlan<N> {
                 Ok(table) => table.read_selected_blocks(move |index| is_selected(start + index)),
                 Err(error) => Box::new(std::iter::once(Err(error))),
             };
-            blocks.map(move |block| block.map(|block| (start + block.index, block.events)))
+            // A truncated file ends early, so the end is checked too.
+            (blocks.map(Some).chain([None]))
+                .filter_map(move |block| part.check_unchanged().and(block.transpose()).transpose())
+                .map(move |block| block.map(|block| (start + block.index, block.events)))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::input::{EdgeListArgs, PartList, Table};
+
+    #[test]
+    fn file_that_is_truncated_during_the_upload_is_an_error() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "1000000 2000000\n".repeat(300_000)).unwrap();
+        let paths = [file.path().to_owned()];
+        let list = PartList::open(&paths, Table::open_edges, &EdgeListArgs::default()).unwrap();
+        let mut batches = LoadPlan::new(list.parts).unwrap().read_batches(|_| true);
+        batches.next().unwrap().unwrap();
+        file.as_file().set_len(0).unwrap();
+        let error = batches.next().unwrap().unwrap_err();
+        assert!(error.to_string().contains("has changed"), "{error}");
     }
 }

@@ -19,6 +19,22 @@ pub(super) fn assert_refused<T: std::fmt::Debug>(
 }
 
 #[test]
+fn known_name_of_an_attribute_selects_no_column() {
+    let read_rows = |text| super::read_edges(text, &EdgeListArgs::default());
+    for text in [
+        "user_id,followed_id,source\n105,107,3\n",
+        "user_id,friend_id,from,to\n205,207,1546300800,1577836800\n",
+        "follower_id,user_id,following\n305,307,1\n",
+    ] {
+        assert_refused(read_rows(text), &["could hold the ids too"]);
+    }
+    assert_eq!(
+        read_rows("id,source,target,user_id\n9,1,2,7\n"),
+        Ok(vec![(1, 2)])
+    );
+}
+
+#[test]
 fn certain_columns_are_read_without_options() {
     for text in [
         "id,to_account_id,from_account_id\n1,80,70\n2,60,90\n",

@@ -148,6 +148,40 @@ fn table_with_a_log_is_refused_at_every_depth() {
 }
 
 #[test]
+fn uncommitted_table_is_refused_at_every_depth() {
+    for (marker, content, expected_cause) in [
+        ("table/_temporary/0/part", "3,4\n", "not committed"),
+        ("table/day=x/_started_1", "", "not committed"),
+        (
+            "table/day=x/_committed_2",
+            r#"{"removed":["part"]}"#,
+            "superseded",
+        ),
+    ] {
+        let files = [(marker, content.as_bytes()), ("table/day=x/part", b"1,2\n")];
+        for argument in [".", "table", "table/day=x", "table/day=x/part"] {
+            assert_refused(read_table(&files, &[argument]), &[expected_cause]);
+        }
+    }
+    for (path, expected_cause) in [
+        ("_temporary/0/task/part", "not committed"),
+        ("base_0000001/part", "Hive"),
+    ] {
+        assert_refused(read_table(&[(path, b"1,2\n")], &[path]), &[expected_cause]);
+    }
+    let files = [
+        ("_temporary/other", &b"3,4\n"[..]),
+        ("table/_started_1", b""),
+        (
+            "table/_committed_1",
+            br#"{"added":["part"],"removed":["old"]}"#,
+        ),
+        ("table/part", b"1,2\n"),
+    ];
+    assert_eq!(read_table(&files, &["table"]), Ok(vec![(1, 2)]));
+}
+
+#[test]
 fn unfinished_or_truncated_part_is_refused() {
     for (name, content, expected_cause) in [
         ("_temporary/0/part", &b"3,4\n"[..], "not committed"),
