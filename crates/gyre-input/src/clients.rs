@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_log::partition::{
-    PRODUCER_PAGE_LENGTH, PartitionRequest, PartitionResponse, ProducerSelection, RecordRange,
-    SavedRecord, validate_producer_name,
+    PRODUCER_PAGE_LENGTH, PartitionRequest, PartitionResponse, ProducerSelection, RecordPage,
+    RecordRange, SavedRecord, validate_producer_name,
 };
 use gyre_protocol::control::ClusterView;
 use gyre_protocol::input::{
@@ -208,14 +208,7 @@ impl Clients {
                 selection,
             } => (partition, PartitionRequest::CountParts(selection)),
             LogRequest::Read(read) | LogRequest::ReadCommands(read) => {
-                let range = RecordRange {
-                    from_epoch: read.from_epoch,
-                    to_epoch: read.to_epoch,
-                    cursor: read.cursor,
-                    is_blocking: false,
-                    is_raw: matches!(request, LogRequest::ReadCommands(_)),
-                    omits_batches: false,
-                };
+                let range = convert_read(read, matches!(request, LogRequest::ReadCommands(_)));
                 (read.partition, PartitionRequest::Read(range))
             }
             LogRequest::Seal { .. } | LogRequest::CountSealedEpochs | LogRequest::GetOpenEpoch => {
@@ -257,14 +250,7 @@ impl Clients {
                 Action::Reply(Ok(LogResponse::Commands(page)))
             }
             Ok(PartitionResponse::Records(page)) => {
-                let batches = page.records.into_iter().filter_map(|record| match record {
-                    SavedRecord::Batch(batch) => Some(batch),
-                    SavedRecord::Seal(_) => None,
-                });
-                Action::Reply(Ok(LogResponse::Page(ReadPage {
-                    batches: batches.collect(),
-                    next_cursor: page.cursor.filter(|_| !page.is_last),
-                })))
+                Action::Reply(Ok(LogResponse::Page(convert_page(page))))
             }
             Ok(PartitionResponse::Deleted) => Action::Reply(Ok(LogResponse::Deleted)),
             Ok(PartitionResponse::Producers(_) | PartitionResponse::Generation(_)) => {
@@ -379,6 +365,30 @@ impl PendingClient {
             }
             _ => error,
         }
+    }
+}
+
+/// Returns the range of `read`, which yields undecoded commands if it `is_raw`.
+pub(super) fn convert_read(read: ReadRequest, is_raw: bool) -> RecordRange {
+    RecordRange {
+        from_epoch: read.from_epoch,
+        to_epoch: read.to_epoch,
+        cursor: read.cursor,
+        is_blocking: false,
+        is_raw,
+        omits_batches: false,
+    }
+}
+
+/// Returns the batches of `page`.
+pub(super) fn convert_page(page: RecordPage) -> ReadPage {
+    let batches = page.records.into_iter().filter_map(|record| match record {
+        SavedRecord::Batch(batch) => Some(batch),
+        SavedRecord::Seal(_) => None,
+    });
+    ReadPage {
+        batches: batches.collect(),
+        next_cursor: page.cursor.filter(|_| !page.is_last),
     }
 }
 

@@ -64,10 +64,10 @@ struct BudgetState {
 }
 
 impl BudgetState {
-    fn get_rate_fraction(&self, now: Duration, max_harmless_backlog: u64) -> f64 {
+    fn get_rate_fraction(&self, now: Duration) -> f64 {
         let (epoch_count, expiry) = self.backlog;
-        match now < expiry && epoch_count > max_harmless_backlog {
-            true => (max_harmless_backlog as f64 / epoch_count as f64).powi(2),
+        match now < expiry && epoch_count > MAX_HARMLESS_BACKLOG {
+            true => (MAX_HARMLESS_BACKLOG as f64 / epoch_count as f64).powi(2),
             false => 1.0,
         }
     }
@@ -104,16 +104,9 @@ impl CopyBudget {
             true => CONCURRENT_LOG_DIVISOR,
             false => 1,
         };
-        let fraction = state.get_rate_fraction(now, MAX_HARMLESS_BACKLOG);
+        let fraction = state.get_rate_fraction(now);
         let rate = self.bytes_per_second as f64 * fraction.max(MIN_RATE_FRACTION);
         ((rate / (divisor * same_kind_count) as f64) as u64).max(1)
-    }
-
-    /// Returns the share of its rate that a background transfer should have at the recorded backlog.
-    /// It has all of it up to `max_harmless_backlog` epochs.
-    pub fn get_rate_fraction(&self, now: Duration, max_harmless_backlog: u64) -> f64 {
-        self.lock_state()
-            .get_rate_fraction(now, max_harmless_backlog)
     }
 
     /// Records that a worker of this node has the input of `epoch_count` incomplete epochs. The rate

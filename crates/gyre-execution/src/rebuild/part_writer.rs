@@ -59,7 +59,7 @@ impl PartWriter {
             node: context.node_id,
             worker_index: worker.index,
             partition_count,
-            // With a worker per partition, all parts of a worker go to the partition that its host leads.
+            // With a worker per partition, all parts of a worker go to the partition of which its host is a replica.
             index_step: match view.workers.len() == partition_count {
                 true => partition_count as u32,
                 false => 1,

@@ -127,7 +127,7 @@ impl RebuildWorker {
             replay: Replay::new(&job, node, context.random_seed),
             job,
             job_end_epoch: projection.get_job_epochs().end,
-            pacer: SnapshotPacer::new(&context, Arc::clone(&projection)),
+            pacer: SnapshotPacer::new(&context, view, &projection),
             view: projection,
             plan,
             target_epoch,
@@ -247,7 +247,7 @@ impl RebuildWorker {
                 self.job_end_epoch = next_job.map_or(Epoch::MAX, |it| it.first_epoch);
                 let projection = view.project(self.id.generation);
                 if let Some(projection) = &projection {
-                    self.pacer.adopt_view(Arc::clone(projection));
+                    self.pacer.adopt_view(&view, projection);
                 }
                 match (projection, &mut self.merge) {
                     (Some(projection), Some(merge)) => merge.adopt_view(now, projection),

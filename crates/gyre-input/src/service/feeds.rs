@@ -5,10 +5,11 @@ use std::time::Duration;
 use gyre_log::partition::PartitionResponse;
 use gyre_protocol::control::ClusterView;
 use gyre_protocol::execution::WorkerMessage;
-use gyre_protocol::input::{LogError, LogMessage, REQUEST_TIMEOUT};
+use gyre_protocol::input::{LogError, LogMessage, REQUEST_TIMEOUT, ReadPage, ReadRequest};
 use gyre_protocol::{Address, Instant, Outbox, ServiceId};
 
 use super::{LogService, Owner};
+use crate::clients::{convert_page, convert_read};
 use crate::feed::{PartitionFeed, count_payload_bytes};
 use crate::router::PartitionResult;
 
@@ -88,6 +89,16 @@ impl LogService {
         for (key, page) in pages {
             self.deliver_input(now, key, Ok(PartitionResponse::Records(page)), outbox);
         }
+    }
+
+    /// Returns the page of a merge's `read` if a local follower has applied all of its epochs.
+    ///
+    /// Only a leader can tell that a log has lost input, so the first page comes from the leader.
+    pub(super) fn read_follower_page(&self, read: ReadRequest) -> Option<ReadPage> {
+        let open_epoch = (self.partitions.groups().get_state(read.partition))?.open_epoch();
+        (read.cursor.is_some() && read.to_epoch < open_epoch)
+            .then(|| (self.partitions).read_sealed_page(read.partition, convert_read(read, false)))?
+            .map(convert_page)
     }
 
     pub(super) fn start_feed_reads(&mut self, now: Instant) {

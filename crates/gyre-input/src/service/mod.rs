@@ -336,6 +336,11 @@ impl Service for LogService {
                             false => Vec::new(),
                         },
                     })))
+                } else if let (LogRequest::Read(read), ServiceId::Worker(_)) =
+                    (&request, from.service)
+                    && let Some(page) = self.read_follower_page(*read)
+                {
+                    Action::Reply(Ok(LogResponse::Page(page)))
                 } else if matches!(&request, LogRequest::Append(batch) if batch.is_sequence_used) {
                     self.clients.start_request(now, (from, request_id), request)
                 } else if is_append && self.partitions.groups().is_out_of_space() {

@@ -228,6 +228,11 @@ impl Cluster {
     }
 
     pub fn send_request(&mut self, node: usize, request: LogRequest) -> RequestId {
+        self.send_request_from(Address::gateway(NodeId(node as u32)), request)
+    }
+
+    /// Sends `request` from `sender` to the Log service of its node.
+    pub fn send_request_from(&mut self, sender: Address, request: LogRequest) -> RequestId {
         self.next_id += 1;
         let request_id = RequestId(self.next_id);
         let message = LogMessage::Request {
@@ -235,8 +240,8 @@ impl Cluster {
             request,
         };
         self.deliver(
-            node,
-            Delivery::Message(Address::gateway(NodeId(node as u32)), message.into()),
+            sender.node.0 as usize,
+            Delivery::Message(sender, message.into()),
         );
         request_id
     }
@@ -415,7 +420,7 @@ impl Cluster {
                     request_id,
                     reply: Reply::Log(reply),
                 },
-                ServiceId::Gateway,
+                ServiceId::Gateway | ServiceId::Worker(_),
             ) => {
                 assert!(self.replies.insert(request_id, reply).is_none());
             }

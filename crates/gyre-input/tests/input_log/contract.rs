@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_protocol::Settings;
 use gyre_protocol::control::{InputSnapshot, RebuildGoal, RebuildStage};
 use gyre_protocol::input::BatchKind;
 use gyre_protocol::input::*;
+use gyre_protocol::{Address, NodeId, Settings};
 
 use crate::cluster::Cluster;
 use crate::workload::create_batch;
@@ -621,6 +621,36 @@ fn only_the_active_generation_reads_its_backlog_without_a_rate_limit() {
     };
     assert!(measure_replay(0) < Duration::from_secs(1));
     assert!(measure_replay(1) > Duration::from_secs(3));
+}
+
+#[test]
+fn merge_reads_later_pages_of_sealed_epochs_from_the_local_follower() {
+    let mut cluster = Cluster::start(1, 3, 1, create_manual_settings());
+    fill_epochs(&mut cluster, 6);
+    cluster.run_for(500);
+    let follower = (cluster.find_leader(0).unwrap() as u32 + 1) % 3;
+    let worker = Address::worker(NodeId(follower), 0, 0);
+    // The follower cannot know whether the leader has sealed epoch 7.
+    for (to_epoch, is_local) in [(5, true), (7, false)] {
+        let mut read = create_read(1, to_epoch);
+        let expected_batches = read_batches(&mut cluster, read).unwrap();
+        let mut batches = Vec::new();
+        while batches.is_empty() || read.cursor.is_some() {
+            let request_id = cluster.send_request_from(worker, LogRequest::Read(read));
+            // A round trip takes at least two steps.
+            cluster.step();
+            let local_reply = cluster.take_reply(request_id);
+            assert_eq!(local_reply.is_some(), is_local && read.cursor.is_some());
+            cluster.run_for(20);
+            let Some(Ok(LogResponse::Page(page))) = local_reply.or(cluster.take_reply(request_id))
+            else {
+                panic!("{read:?} has returned no page");
+            };
+            batches.extend(page.batches);
+            read.cursor = page.next_cursor;
+        }
+        assert_eq!(batches, expected_batches);
+    }
 }
 
 #[test]

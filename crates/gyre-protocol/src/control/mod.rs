@@ -55,7 +55,7 @@ pub use protocol::{
 pub use query_routes::{QueryRoute, QueryRoutes};
 pub use reasons::{AbortCause, AbortReason, RefusalReason};
 pub use rebuild::{
-    AdvanceRequest, MAX_PENDING_REBUILDS, MemoryRemedy, REBUILD_GENERATION_FLAG,
+    AdvanceRequest, MAX_PENDING_REBUILDS, MemoryRemedy, MergePace, REBUILD_GENERATION_FLAG,
     RECENT_EPOCH_COUNT, Rebuild, RebuildAttempt, RebuildError, RebuildGoal, RebuildReport,
     RebuildStage, SnapshotCheck, UncommittedSnapshot,
 };

@@ -115,12 +115,24 @@ pub struct RebuildAttempt {
     /// The last epoch that `base` covers, if its parts are compared with the summary of that epoch.
     #[serde(default)]
     pub covered_epoch: Option<Epoch>,
-    /// Whether a merge takes its whole rate, because the cluster has no input or will soon refuse it.
+    /// How much of its rate a merge takes on the nodes that run workers.
     #[serde(default)]
-    pub is_urgent: bool,
+    pub pace: MergePace,
     /// The last report of each worker of a merge that has finished, by index.
     #[serde(default)]
     pub finished_shares: BTreeMap<usize, RebuildReport>,
+}
+
+/// The share of `rebuild_bytes_per_second` that a merge takes beside the workers of a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MergePace {
+    /// Half.
+    #[default]
+    Normal,
+    /// All of it, because the cluster has no input or will soon refuse it.
+    Urgent,
+    /// 30%, because the backlog is unusually long or a worker's checkpoints are being copied.
+    Reduced,
 }
 
 /// The comparison of a snapshot with a committed digest, or some workers' share of it.

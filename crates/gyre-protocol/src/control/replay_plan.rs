@@ -200,7 +200,7 @@ mod tests {
             job_version: 0,
             is_base_only: false,
             covered_epoch: None,
-            is_urgent: false,
+            pace: Default::default(),
             finished_shares: Default::default(),
         };
         (view, attempt)

@@ -117,7 +117,7 @@ fn check_and_merge_reject_a_snapshot_with_fewer_parts_than_its_part_count() {
 fn merge_finishes_while_all_hosts_restart_in_turn() {
     let slow_down_further = |scenario: &mut Scenario| {
         slow_down_merges(scenario);
-        scenario.settings.rebuild_bytes_per_second = 100;
+        scenario.settings.rebuild_bytes_per_second = 20;
     };
     run_adjusted_script(0, slow_down_further, async |handle| {
         prune_complete_epochs(handle).await.unwrap();

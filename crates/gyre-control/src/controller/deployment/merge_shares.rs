@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gyre_protocol::control::{Rebuild, RebuildAttempt, RebuildReport, RebuildStage};
+use gyre_protocol::control::{MergePace, Rebuild, RebuildAttempt, RebuildReport, RebuildStage};
 use gyre_protocol::{Instant, NodeId};
 
 use super::rebuilds::find_host_error;
@@ -13,8 +13,14 @@ use crate::controller::placement::rebuild_hosts::is_merge;
 /// A worker starts again on a host that has restarted. It leaves one that has done so twice in this time.
 const RESTART_WINDOW: Duration = Duration::from_secs(600);
 
-/// The time for which the urgency of a merge must have changed before a view says so.
-const URGENCY_DELAY: Duration = Duration::from_secs(2);
+/// The time for which the pace of a merge must have changed before a view says so.
+const PACE_DELAY: Duration = Duration::from_secs(2);
+
+/// The time constant of the usual backlog.
+const BACKLOG_SMOOTHING_TIME: Duration = Duration::from_secs(20);
+
+/// A merge slows down once the backlog exceeds twice the usual one by this many epochs.
+const BACKLOG_MARGIN_EPOCHS: f64 = 3.0;
 
 /// A merge is urgent once a disk has less space for input than its share of a snapshot divided by this.
 const URGENT_SPACE_DIVISOR: u64 = 4;
@@ -22,8 +28,10 @@ const URGENT_SPACE_DIVISOR: u64 = 4;
 /// What this leader has seen of the running merges.
 #[derive(Default)]
 pub(super) struct MergeShares {
-    /// Since when `is_urgent` of the running merge has been out of date.
-    urgency_change_time: Option<Instant>,
+    /// Since when the `pace` of the running merge has been out of date.
+    pace_change_time: Option<Instant>,
+    /// The mean backlog in epochs while no rebuild has run, and the time of the last planning step.
+    usual_backlog: Option<(f64, Instant)>,
 }
 
 /// Returns whether no event waits for its results, or a disk will soon refuse input.
@@ -40,7 +48,42 @@ fn is_merge_urgent(draft: &Draft) -> bool {
         })
 }
 
+/// Returns whether a worker has lost one of its two copies, and another node fetches its checkpoints.
+fn is_repairing_worker(draft: &Draft) -> bool {
+    draft.has_permanent_copies()
+        && draft.view.workers.iter().any(|worker| {
+            let is_fetching = |&node: &NodeId| node != worker.primary && draft.view.is_up(node);
+            worker.copy.is_none() && worker.checkpoint_holders.iter().any(is_fetching)
+        })
+}
+
 impl MergeShares {
+    /// Updates the usual backlog. It must be called in every planning step.
+    pub fn record_backlog(&mut self, draft: &Draft) {
+        let (now, epoch_count) = (draft.state.now, draft.backlog_epoch_count as f64);
+        let (mean, time) = self.usual_backlog.get_or_insert((epoch_count, now));
+        let elapsed_time = now - std::mem::replace(time, now);
+        if !(draft.view.rebuilds.values()).any(|it| it.stage == RebuildStage::Running) {
+            let weight = elapsed_time.div_duration_f64(BACKLOG_SMOOTHING_TIME);
+            *mean += (epoch_count - *mean) * weight.min(1.0);
+        }
+    }
+
+    fn choose_pace(&self, draft: &Draft) -> MergePace {
+        // A longer backlog is an overload, however long it has lasted.
+        let max_usual_count = draft.settings.max_epochs_in_flight as f64 / 2.0;
+        let usual_count = (self.usual_backlog).map_or(0.0, |(mean, _)| mean.min(max_usual_count));
+        if is_merge_urgent(draft) {
+            MergePace::Urgent
+        } else if draft.backlog_epoch_count as f64 > 2.0 * usual_count + BACKLOG_MARGIN_EPOCHS
+            || is_repairing_worker(draft)
+        {
+            MergePace::Reduced
+        } else {
+            MergePace::Normal
+        }
+    }
+
     /// If the rebuild `number` is a running merge, records its finished shares and moves the workers of
     /// failed hosts. Returns its entry in the draft.
     pub fn update_attempt(
@@ -63,15 +106,16 @@ impl MergeShares {
             {
                 (attempt.finished_shares.entry(worker.index)).or_insert_with(|| report.clone());
             }
-            if let Some(next_host) = find_next_host(draft, &attempt, host) {
+            if let Some(next_host) = find_next_host(draft, &attempt, worker.index) {
                 tracing::info!(shard = worker.index, %host, %next_host, "moving a share of a snapshot");
                 attempt.hosts[worker.index] = next_host;
             }
         }
-        if is_merge_urgent(draft) == attempt.is_urgent {
-            self.urgency_change_time = None;
-        } else if now - *self.urgency_change_time.get_or_insert(now) >= URGENCY_DELAY {
-            (attempt.is_urgent, self.urgency_change_time) = (!attempt.is_urgent, None);
+        let pace = self.choose_pace(draft);
+        if pace == attempt.pace {
+            self.pace_change_time = None;
+        } else if now - *self.pace_change_time.get_or_insert(now) >= PACE_DELAY {
+            (attempt.pace, self.pace_change_time) = (pace, None);
         }
         if rebuild.attempt.as_ref() == Some(&attempt) {
             return Arc::clone(rebuild);
@@ -85,9 +129,10 @@ impl MergeShares {
     }
 }
 
-/// Returns the node that takes a worker of `attempt` over from `host`, if that has failed or keeps
+/// Returns the node that takes the worker of `attempt` with `index` over, if its host has failed or keeps
 /// restarting.
-fn find_next_host(draft: &Draft, attempt: &RebuildAttempt, host: NodeId) -> Option<NodeId> {
+fn find_next_host(draft: &Draft, attempt: &RebuildAttempt, index: usize) -> Option<NodeId> {
+    let (host, partition) = (attempt.hosts[index], draft.view.partitions.get(index));
     let is_unstable = |node| {
         let [_, restart_time] = draft.observations.get_restart_times(node);
         restart_time.is_some_and(|time| draft.state.now - time < RESTART_WINDOW)
@@ -105,6 +150,12 @@ fn find_next_host(draft: &Draft, attempt: &RebuildAttempt, host: NodeId) -> Opti
         })
         .min_by_key(|&node| {
             let instance_count = draft.get_load(node).instance_count();
-            (count_workers(node), is_unstable(node), instance_count)
+            let is_remote = partition.is_none_or(|it| !it.replicas.contains(&node));
+            (
+                count_workers(node),
+                is_unstable(node),
+                is_remote,
+                instance_count,
+            )
         })
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_protocol::control::{
-    AbortCause, ClusterView, MemoryRemedy, REBUILD_GENERATION_FLAG, Rebuild, RebuildAttempt,
-    RebuildError, RebuildGoal, RebuildReport, RebuildStage,
+    AbortCause, ClusterView, MemoryRemedy, MergePace, REBUILD_GENERATION_FLAG, Rebuild,
+    RebuildAttempt, RebuildError, RebuildGoal, RebuildReport, RebuildStage,
 };
 use gyre_protocol::{Epoch, Instant, NodeId, WorkerId};
 
@@ -66,6 +66,7 @@ impl RebuildPlanner {
         // The idle time and the number of each ready replica that covers no pin.
         let mut unpinned = Vec::new();
         let mut stalled_numbers = Vec::new();
+        self.merge_shares.record_backlog(draft);
         for (&number, rebuild) in rebuilds {
             self.stages
                 .entry(number)
@@ -353,7 +354,7 @@ impl RebuildPlanner {
                     job_version,
                     is_base_only: draft.view.is_rebuilt_base_only(job_version),
                     covered_epoch,
-                    is_urgent: false,
+                    pace: MergePace::Normal,
                     finished_shares: BTreeMap::new(),
                 });
             }

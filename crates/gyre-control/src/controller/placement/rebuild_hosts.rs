@@ -79,22 +79,34 @@ pub(crate) fn place_workers(
             omit_recent_failures(&mut candidates, draft, health);
         }
     }
-    let leaders = ignores_memory
-        .then(|| place_on_leaders(view, &choose_hosts(candidates.clone(), false)))
+    let replicas = ignores_memory
+        .then(|| place_on_replicas(draft, &choose_hosts(candidates.clone(), false)))
         .flatten();
-    let mut hosts = leaders.unwrap_or_else(|| choose_hosts(candidates, avoids_critical));
+    let mut hosts = replicas.unwrap_or_else(|| choose_hosts(candidates, avoids_critical));
     if let Some(worker_count) = rebuild.worker_count {
         hosts = hosts.into_iter().cycle().take(worker_count).collect();
     }
     Some(hosts)
 }
 
-/// Returns a host among `nodes` for each partition: its leader if possible, and otherwise a replica.
-/// Neither the partition's pages nor its parts then cross a link on their way to or from the leader, and
-/// the next merge finds each shard's parts at its own host.
+/// Returns a replica among `nodes` for each partition, so that its pages are read locally and the next
+/// merge finds each shard's parts at its own host. That is a node with idle cores and with space for the
+/// runs if possible, and otherwise the leader, whose parts take one hop less.
 ///
 /// Returns `None` if that saves nothing or overloads a host.
-fn place_on_leaders(view: &ClusterView, nodes: &[NodeId]) -> Option<Vec<NodeId>> {
+fn place_on_replicas(draft: &Draft, nodes: &[NodeId]) -> Option<Vec<NodeId>> {
+    let view = &draft.view;
+    let count_instances = |node| draft.get_load(node).instance_count();
+    let max_instance_count = nodes.iter().copied().map(count_instances).max()?;
+    let has_idle_capacity = |node, worker_count: usize| {
+        let usage =
+            (draft.observations.get_last_report(node)).and_then(|it| it.disk_usage.as_ref());
+        2 * count_instances(node) < max_instance_count
+            && usage.is_some_and(|usage| {
+                let run_bytes = usage.snapshot_bytes_per_replica * (worker_count as u64 + 1);
+                usage.available_bytes > usage.input_reserve_bytes.saturating_add(run_bytes)
+            })
+    };
     let mut worker_counts = BTreeMap::from_iter(nodes.iter().map(|&node| (node, 0)));
     let choose_host = |placement: &PartitionPlacement| {
         let host = *(placement.replicas.iter())
@@ -103,7 +115,11 @@ fn place_on_leaders(view: &ClusterView, nodes: &[NodeId]) -> Option<Vec<NodeId>>
                     .get(node)
                     .is_some_and(|&it| it < MAX_WORKERS_PER_HOST)
             })
-            .min_by_key(|&&node| (node != placement.preferred_leader, worker_counts[&node]))?;
+            .min_by_key(|&&node| {
+                let count = worker_counts[&node];
+                let is_follower = node != placement.preferred_leader;
+                (!has_idle_capacity(node, count), is_follower, count)
+            })?;
         *worker_counts.get_mut(&host)? += 1;
         Some(host)
     };

@@ -3,10 +3,11 @@ use std::time::Duration;
 
 use gyre_dataflow::Grid;
 use gyre_protocol::control::{
-    AdminCommand, ClusterSettings, DeploymentRequest, InputSnapshot, RebuildAttempt, RebuildError,
-    RebuildGoal, RebuildReport, RebuildStage, Rollout, RolloutPhase, SnapshotCheck,
+    AdminCommand, ClusterSettings, DeploymentRequest, InputSnapshot, MergePace, RebuildAttempt,
+    RebuildError, RebuildGoal, RebuildReport, RebuildStage, Rollout, RolloutPhase, SnapshotCheck,
 };
-use gyre_protocol::{Epoch, NodeId};
+use gyre_protocol::testing::build_cluster;
+use gyre_protocol::{ClusterConfig, Epoch, NodeId, Settings};
 
 use super::model::Model;
 
@@ -417,16 +418,72 @@ fn finished_share_of_a_snapshot_outlasts_its_host() {
 fn snapshot_is_urgent_while_no_input_arrives_or_a_disk_is_short() {
     let mut model = Model::start(3, 0, 3);
     let goal = request_snapshot(&mut model);
-    for (event_count, short_nodes, is_urgent) in [
-        (0, &[][..], true),
-        (10, &[], false),
-        (10, &[NodeId(1)], true),
+    for (event_count, short_nodes, pace) in [
+        (0, &[][..], MergePace::Urgent),
+        (10, &[], MergePace::Normal),
+        (10, &[NodeId(1)], MergePace::Urgent),
     ] {
         model.pending_event_count = event_count;
         model.short_disk_nodes = short_nodes.iter().copied().collect();
         model.run_for_seconds(8);
-        assert_eq!(wait_for_attempt(&mut model, goal).is_urgent, is_urgent);
+        assert_eq!(wait_for_attempt(&mut model, goal).pace, pace);
     }
+}
+
+#[test]
+fn snapshot_slows_down_only_beyond_the_backlog_that_was_usual_before_it() {
+    for (usual_count, pace) in [(1, MergePace::Reduced), (7, MergePace::Normal)] {
+        let mut model = Model::start(3, 0, 3);
+        (model.pending_event_count, model.backlog_epoch_count) = (10, usual_count);
+        model.run_for_seconds(60);
+        let goal = request_snapshot(&mut model);
+        wait_for_attempt(&mut model, goal);
+        model.backlog_epoch_count = 12;
+        model.run_for_seconds(60);
+        assert_eq!(wait_for_attempt(&mut model, goal).pace, pace);
+    }
+}
+
+/// Starts six nodes with two copies of twelve workers, and three spares with the third log replicas.
+fn start_with_spares() -> Model {
+    let cluster = ClusterConfig {
+        copy_count: 2,
+        ..build_cluster(6, 3, 12)
+    };
+    let mut model = Model::from_cluster(&cluster, Settings::default());
+    model.run_until_healed();
+    for (index, placement) in model.view.partitions.iter_mut().enumerate() {
+        let hosts = model.view.workers[index].instances();
+        placement.replicas = hosts.chain([NodeId(6 + index as u32 % 3)]).collect();
+    }
+    model
+}
+
+#[test]
+fn snapshot_runs_on_the_replicas_without_workers_that_have_disk_space() {
+    let mut model = start_with_spares();
+    model.short_disk_nodes.insert(NodeId(8));
+    model.run_for_seconds(1);
+    let goal = request_snapshot(&mut model);
+    let hosts = wait_for_attempt(&mut model, goal).hosts;
+    let expected_hosts = (model.view.partitions.iter()).map(|it| match it.replicas[2] {
+        NodeId(8) => it.preferred_leader,
+        spare => spare,
+    });
+    assert_eq!(hosts, Vec::from_iter(expected_hosts));
+    assert!(hosts.contains(&NodeId(6)) && hosts.contains(&NodeId(7)));
+}
+
+#[test]
+fn snapshot_slows_down_while_a_lost_copy_is_replaced() {
+    let mut model = start_with_spares();
+    (model.pending_event_count, model.transfer_time) = (10, Duration::from_secs(20));
+    let goal = request_snapshot(&mut model);
+    model.stopped_nodes.insert(NodeId(5));
+    model.run_for_seconds(15);
+    assert_eq!(wait_for_attempt(&mut model, goal).pace, MergePace::Reduced);
+    model.run_for_seconds(30);
+    assert_eq!(wait_for_attempt(&mut model, goal).pace, MergePace::Normal);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! One worker's share of the merge of a snapshot with the log. It runs no dataflow.
 //!
 //! ```text
-//! log ─► sender, on the partition's leader ─► receiver of the shard ─► sorted runs on disk ─► payloads
+//! log ─► sender, on a replica ─► receiver of the shard ─► sorted runs on disk ─► payloads
 //! ```
 //!
 //! A worker depends on no state of the others, so one that starts again repeats only its own share.

@@ -34,16 +34,21 @@ pub(super) struct ShardReceiver {
     pub totals: BTreeMap<usize, PartitionTotals>,
 }
 
-/// Returns the worker of `view` that reads `partition` at the least cost, which is that on its leader.
+/// Returns the worker of `view` that reads `partition` at the least cost, which is one on a replica.
 fn choose_sender(view: &ClusterView, partition: usize) -> Address {
     let (placement, workers) = (&view.partitions[partition], &view.workers);
-    let index = (std::iter::once(&placement.preferred_leader).chain(&placement.replicas))
-        .filter(|&&node| view.is_live(node))
-        .find_map(|&node| {
-            view.hosted_workers(node)
-                .min_by_key(|&index| index != partition)
-        })
-        .unwrap_or(partition % workers.len());
+    let own_host = (workers.get(partition).map(|worker| &worker.primary))
+        .filter(|host| placement.replicas.contains(host));
+    let index = (own_host
+        .into_iter()
+        .chain([&placement.preferred_leader])
+        .chain(&placement.replicas))
+    .filter(|&&node| view.is_live(node))
+    .find_map(|&node| {
+        view.hosted_workers(node)
+            .min_by_key(|&index| index != partition)
+    })
+    .unwrap_or(partition % workers.len());
     Address::worker(workers[index].primary, view.generation, index)
 }
 

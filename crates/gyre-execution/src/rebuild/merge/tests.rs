@@ -79,7 +79,7 @@ fn start_worker(index: usize, now: Instant) -> TestWorker {
     TestWorker {
         sender: ShardSender::new(&context, Arc::new(plan), 16 << 20),
         receiver: ShardReceiver::new(&view, 0..PARTITION_COUNT, Some(index), now),
-        pacer: SnapshotPacer::new(&context, Arc::new(view)),
+        pacer: SnapshotPacer::new(&context, &view, &view),
         positions: Vec::new(),
     }
 }
