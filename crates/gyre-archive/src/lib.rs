@@ -183,6 +183,14 @@ impl Archive {
         self
     }
 
+    /// Records that the cluster has confirmed the move `move_id` of this node from `former_address` to
+    /// `address`. The marker of the former is then deleted in the background.
+    pub fn record_move(&self, former_address: &str, address: &str, move_id: u64) {
+        if let Some(markers) = &self.markers {
+            markers.record_move(former_address, address, move_id);
+        }
+    }
+
     /// Returns the id of an archive in memory. All nodes share that value, so no id is stored in it.
     pub fn get_fixed_id(&self) -> Option<ArchiveId> {
         self.markers.is_none().then_some(ArchiveId(0))

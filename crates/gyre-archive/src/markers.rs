@@ -9,7 +9,8 @@
 //! second read keep a corrupt request from having that effect.
 //!
 //! A cloned disk usually has another address. So has a member that has moved, and the markers of both cases are
-//! equal. No node deletes a marker, because it may be the only protection of a stopped original's objects.
+//! equal. The former marker may be the only protection of a stopped original's objects, so a node deletes it only
+//! if its cluster has seen the move beside members that have stayed.
 //!
 //! With its marker, a node stores a vote for this store. A move copies both, so votes count only for
 //! the generation of the URL in which they were stored. A vote is named by the node's id, which outlasts a wiped disk.
@@ -77,6 +78,13 @@ impl DirectoryMarker {
         )
     }
 
+    /// Returns whether some process of this instance has written `contents`.
+    fn is_same_machine(&self, contents: &[u8]) -> bool {
+        // Release 0.2.0 stored only the first line.
+        contents == self.format_instance().as_bytes()
+            || contents.starts_with(self.format_machine_text().as_bytes())
+    }
+
     fn format_contents(&self) -> String {
         let text = format!(
             "{}process {:016x}\n",
@@ -111,6 +119,8 @@ pub(crate) struct Markers {
     generation: u64,
     /// When this process last stored `own_marker`.
     stored_at: Mutex<Option<Instant>>,
+    /// The last arguments of [`Self::record_move`].
+    last_move: std::sync::Mutex<Option<(String, u64)>>,
 }
 
 impl Markers {
@@ -126,16 +136,60 @@ impl Markers {
             own_marker,
             generation,
             stored_at: Mutex::default(),
+            last_move: std::sync::Mutex::default(),
+        }
+    }
+
+    /// See [`crate::Archive::record_move`].
+    pub fn record_move(&self, former_address: &str, address: &str, move_id: u64) {
+        if (self.own_marker.as_ref()).is_some_and(|marker| marker.peer_address == address) {
+            *self.last_move.lock().unwrap() = Some((former_address.to_owned(), move_id));
         }
     }
 
     /// Keeps this node's marker in the store. It never returns.
     pub async fn publish_own_marker(self: Arc<Self>) {
+        let mut finished_move = None;
         loop {
+            let last_move = self.last_move.lock().unwrap().clone();
             // A deletion repeats the call, and reports its error.
-            _ = self.refresh_own_marker().await;
+            if self.refresh_own_marker().await.is_ok()
+                && last_move != finished_move
+                && let Some((address, move_id)) = &last_move
+                && self.delete_former_marker(address, *move_id).await.is_ok()
+            {
+                finished_move = last_move;
+            }
             sleep(REFRESH_INTERVAL).await;
         }
+    }
+
+    /// Deletes the marker that this instance has stored at `former_address`. This happens once for each
+    /// `move_id`, because a later marker of that name is a copy's.
+    async fn delete_former_marker(
+        &self,
+        former_address: &str,
+        move_id: u64,
+    ) -> Result<(), ArchiveError> {
+        let marker = DirectoryMarker {
+            peer_address: former_address.to_owned(),
+            ..self.get_own_marker()?.clone()
+        };
+        let name = marker.format_name(marker.format_instance().as_bytes());
+        let record_path = (self.root.clone().join("moves")).join(format!("{name}-{move_id}"));
+        if read_object(&*self.store, &record_path).await?.is_some() {
+            return Ok(());
+        }
+        let path = self.build_prefix().join(name);
+        let stored = self.read_marker(&path, "").await?;
+        if stored.is_some_and(|stored| marker.is_same_machine(&stored)) {
+            self.store.delete(&path).await?;
+        }
+        (self
+            .store
+            .put(&record_path, marker.format_instance().into()))
+        .await?;
+        Ok(())
     }
 
     /// Fails if two copies of any data directory have used the archive.
@@ -209,11 +263,7 @@ impl Markers {
         let is_foreign = |stored: &Bytes| {
             let is_own = match *stored_at {
                 Some(_) => *stored == contents,
-                // Release 0.2.0 stored only `instance`.
-                None => {
-                    *stored == instance
-                        || stored.starts_with(marker.format_machine_text().as_bytes())
-                }
+                None => marker.is_same_machine(stored),
             };
             !is_own && !is_corrupt_marker(stored)
         };

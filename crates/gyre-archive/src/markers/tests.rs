@@ -66,6 +66,35 @@ async fn exact_clone_of_a_running_node_is_detected() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn confirmed_move_deletes_the_former_marker_once_and_only_on_the_same_machine() {
+    for machine_id in [1, 2] {
+        let store = Arc::default();
+        assert!(may_delete(&open_markers(&store, create_marker(1))).await);
+        let start_moved_node = async |process_nonce, is_confirmed| {
+            let marker = DirectoryMarker {
+                peer_address: "host:2".to_owned(),
+                machine_id,
+                ..create_marker(process_nonce)
+            };
+            let markers = open_markers(&store, marker);
+            if is_confirmed {
+                markers.record_move("host:1", "host:2", 7);
+            }
+            let task = tokio::spawn(Arc::clone(&markers).publish_own_marker());
+            sleep(REFRESH_INTERVAL / 2).await;
+            task.abort();
+            markers
+        };
+        assert!(!may_delete(&*start_moved_node(2, false).await).await);
+        let markers = start_moved_node(3, true).await;
+        assert_eq!(may_delete(&markers).await, machine_id == 1);
+        // An image of the disk starts at the former address.
+        assert!(!may_delete(&open_markers(&store, create_marker(4))).await);
+        assert!(!may_delete(&*start_moved_node(5, true).await).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn restart_counts_as_a_copy_only_on_another_machine() {
     let (store, marker) = (Arc::default(), create_marker(1));
     let markers = open_markers(&store, marker.clone());

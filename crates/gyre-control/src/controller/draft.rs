@@ -121,13 +121,21 @@ impl<'a> Draft<'a> {
 
     /// Copies the builds and the changed addresses from the nodes' reports into the view.
     pub fn update_member_details(&mut self) {
+        let reports = self.observations.list_reports(self.state.now);
+        let unmoved_count = reports.filter(|it| it.changed_descriptor.is_none()).count();
+        let is_move_witnessed = 2 * unmoved_count >= self.view.nodes.len();
         for (&node, info) in &mut self.view.nodes {
             let Some(report) = self.observations.get_last_report(node) else {
                 continue;
             };
             info.job_build.clone_from(&report.job_build);
             if let Some(descriptor) = &report.changed_descriptor {
-                info.peer_address.clone_from(&descriptor.peer_address);
+                let address =
+                    std::mem::replace(&mut info.peer_address, descriptor.peer_address.clone());
+                if address != info.peer_address {
+                    info.former_address =
+                        is_move_witnessed.then_some((address, self.view.version + 1));
+                }
                 info.http_address.clone_from(&descriptor.http_address);
                 info.has_changed_address = true;
             }

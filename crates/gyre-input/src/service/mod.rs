@@ -170,6 +170,12 @@ impl LogService {
         if let Some(settings) = &view.settings {
             self.adopt_settings(settings);
         }
+        if let Some(archive) = &self.context.archive
+            && let Some(info) = view.nodes.get(&self.context.node_id)
+            && let Some((former_address, version)) = &info.former_address
+        {
+            archive.record_move(former_address, &info.peer_address, *version);
+        }
         let groups = self.partitions.groups_mut();
         for (partition, placement) in view.partitions.iter().enumerate() {
             groups.set_placement(partition, convert_placement(placement));

@@ -374,6 +374,7 @@ impl NodeInfo {
             join_token: None,
             drained_incarnation: None,
             has_changed_address: false,
+            former_address: None,
             job_build: None,
         }
     }

@@ -120,6 +120,10 @@ pub struct NodeInfo {
     /// Whether the node has returned at other addresses than those with which it became a member.
     #[serde(default)]
     pub has_changed_address: bool,
+    /// The previous `peer_address`, and the version of the view that has replaced it. It is set only if half
+    /// of the members ran at their known addresses then, which the first nodes of a copied cluster do not.
+    #[serde(default)]
+    pub former_address: Option<(String, u64)>,
     /// Whether the node may be given work.
     pub state: NodeState,
     /// Whether the node is kept free of workers until another node fails.

@@ -212,3 +212,26 @@ fn drained_node_takes_replicas_back_if_only_three_members_remain() {
     model.administer(AdminCommand::Remove(NodeId(2))).unwrap();
     model.run_until_healed();
 }
+
+#[test]
+fn new_address_is_a_move_only_beside_members_that_have_stayed() {
+    for (moved_count, is_move) in [(1, true), (2, false)] {
+        let mut model = Model::start(3, 0, 3);
+        let former_address = model.view.nodes[&NodeId(0)].peer_address.clone();
+        for id in (0..moved_count).map(NodeId) {
+            let descriptor = gyre_protocol::NodeDescriptor {
+                id,
+                peer_address: format!("moved-{id}:7500"),
+                http_address: String::new(),
+                is_spare: false,
+                zone: None,
+            };
+            model.descriptors.insert(id, descriptor);
+        }
+        model.run_for_seconds(2);
+        let info = &model.view.nodes[&NodeId(0)];
+        assert_eq!(info.peer_address, "moved-0:7500");
+        let address = info.former_address.clone().map(|(address, _)| address);
+        assert_eq!(address, is_move.then_some(former_address));
+    }
+}

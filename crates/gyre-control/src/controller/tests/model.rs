@@ -100,6 +100,8 @@ pub struct Model {
     /// What single workers report on a node instead.
     pub worker_reports: BTreeMap<(NodeId, gyre_protocol::WorkerId), RebuildReport>,
     pub job_builds: BTreeMap<NodeId, String>,
+    /// Those of the nodes that have started at another address.
+    pub descriptors: BTreeMap<NodeId, gyre_protocol::NodeDescriptor>,
     pub incarnations: BTreeMap<NodeId, u64>,
     pub disk_speeds: BTreeMap<NodeId, DiskSpeed>,
     pub reference_times: BTreeMap<NodeId, Duration>,
@@ -206,6 +208,7 @@ impl Model {
             unspilled_batch_bytes: 0,
             rebuild_reports: BTreeMap::new(),
             worker_reports: BTreeMap::new(),
+            descriptors: BTreeMap::new(),
             job_builds: BTreeMap::new(),
             incarnations: BTreeMap::new(),
             disk_speeds: BTreeMap::new(),
@@ -625,7 +628,9 @@ impl Model {
             incarnation: self.get_incarnation(node),
             sequence: self.sequence,
             drained_incarnation: view.nodes.get(&node).and_then(|it| it.drained_incarnation),
-            changed_descriptor: None,
+            changed_descriptor: (self.descriptors.get(&node))
+                .filter(|it| view.nodes[&node].peer_address != it.peer_address)
+                .map(|it| Box::new(it.clone())),
             process_id: 1,
             software_version: String::new(),
             job_build: self.job_builds.get(&node).cloned(),
