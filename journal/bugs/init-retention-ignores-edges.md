@@ -12,3 +12,6 @@ Without zones it accepted two minutes on 15 hosts of 24 GB at the standard load.
 **Test:** `init_checks_the_retention_for_the_planned_load_and_the_whole_reserve`.
 
 **Cost.** A small graph on many hosts with `--host-disk` and a `max_age` needs `--expected-edges`, because the default is the largest graph that fits. The estimate remains rough.
+
+**Small clusters** were still unchecked, because fewer hosts than a layout with groups needs have no plan without an expected load. With `--host-disk` the check now uses the largest graph that fits there too.
+The default partition count still ignores that plan.

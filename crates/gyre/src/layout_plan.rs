@@ -113,14 +113,17 @@ impl LayoutPlanner<'_> {
 
     /// Returns the events per second that are expected or that the plan allows, and otherwise 0.
     pub fn estimate_event_rate(&self) -> u64 {
-        self.get_event_rate(self.estimate_edge_count())
+        self.estimate_load(false).1
     }
 
-    /// Returns the number of edges that is expected or that the plan allows, and otherwise 0.
-    pub fn estimate_edge_count(&self) -> u64 {
-        let is_planned = self.has_many_nodes() || self.options.expected_rate.is_some();
+    /// Returns the edges and the events per second that are expected or that the plan allows. A few nodes
+    /// without an expected load have a plan only if it `is_required`, and otherwise both are 0.
+    pub fn estimate_load(&self, is_required: bool) -> (u64, u64) {
+        let is_planned =
+            is_required || self.has_many_nodes() || self.options.expected_rate.is_some();
         let find_edge_count = || Some(is_planned.then(|| self.find_plan())??.edge_count);
-        (self.options.expected_edges.or_else(find_edge_count)).unwrap_or(0)
+        let edge_count = (self.options.expected_edges.or_else(find_edge_count)).unwrap_or(0);
+        (edge_count, self.get_event_rate(edge_count))
     }
 
     fn get_event_rate(&self, edge_count: u64) -> u64 {

@@ -186,7 +186,7 @@ impl InitCommand {
         let event_bytes = disk::estimate_event_bytes(application.event_format());
         let disk_gigabytes = self.sizing.host_disk.map(NonZero::get);
         let max_age = job.settings().retention.max_age;
-        let events_per_second = planner.estimate_event_rate();
+        let (edge_count, events_per_second) = planner.estimate_load(disk_gigabytes.is_some());
         // Without snapshots, no retention frees input.
         let rule = job
             .get_snapshot_rule()
@@ -195,7 +195,7 @@ impl InitCommand {
         if let Some(rule) = rule.filter(|_| events_per_second > 0) {
             let interval_millis = job.settings().epochs.interval_ms;
             let load = ExpectedLoad {
-                edge_count: planner.estimate_edge_count(),
+                edge_count,
                 events_per_second,
                 event_bytes,
                 window: Duration::from_millis(rule.window_epochs.saturating_mul(interval_millis)),

@@ -458,13 +458,14 @@ fn init_refuses_a_retention_that_does_not_fit() {
 #[test]
 fn init_checks_the_retention_for_the_planned_load_and_the_whole_reserve() {
     let directory = tempfile::tempdir().unwrap();
-    let hosts = (1..=15).map(|index| format!("127.0.0.{index}\n"));
-    fs::write(directory.path().join("hosts"), String::from_iter(hosts)).unwrap();
-    for (max_age, load_options) in [
-        ("30m", ""),
-        ("30m", " --expected-rate 1500K"),
-        ("2m", " --expected-rate 1500K --expected-edges 2B"),
+    for (host_count, max_age, load_options) in [
+        (3, "30d", ""),
+        (15, "30m", ""),
+        (15, "30m", " --expected-rate 1500K"),
+        (15, "2m", " --expected-rate 1500K --expected-edges 2B"),
     ] {
+        let hosts = (1..=host_count).map(|index| format!("127.0.0.{index}\n"));
+        fs::write(directory.path().join("hosts"), String::from_iter(hosts)).unwrap();
         let job = format!("retention.max_age = \"{max_age}\"");
         fs::write(directory.path().join("job.toml"), job).unwrap();
         let arguments = format!(
