@@ -172,7 +172,9 @@ impl RebuildWorker {
                     }
                     (Reply::Log(reply), _) if let Some(merge) = &mut self.merge => {
                         let start_time = self.context.clock.now();
-                        merge.handle_reply(now, request_id, reply, &mut self.pacer)?;
+                        merge
+                            .sender
+                            .handle_reply(now, request_id, reply, &mut self.pacer)?;
                         self.phase_log.busy_duration += self.context.clock.now() - start_time;
                     }
                     (Reply::Control(result), _) => {

@@ -24,10 +24,9 @@ use gyre_protocol::control::{
     ClusterView, DeletionEpochs, InputSnapshot, RebuildReport, SnapshotCheck,
 };
 use gyre_protocol::execution::MergeMessage;
-use gyre_protocol::input::LogReply;
 use gyre_protocol::memory::MemoryLimit;
 use gyre_protocol::{
-    Address, Epoch, Instant, NodeId, Outbox, RequestId, ServiceContext, WorkerId, WriteClass,
+    Address, Epoch, Instant, NodeId, Outbox, ServiceContext, WorkerId, WriteClass,
 };
 
 use self::receiver::ShardReceiver;
@@ -86,7 +85,7 @@ pub(super) struct SnapshotMerge {
     worker_index: usize,
     /// The latest projection.
     view: Arc<ClusterView>,
-    sender: ShardSender,
+    pub sender: ShardSender,
     receiver: ShardReceiver,
     pass: usize,
     buffer_bytes: usize,
@@ -157,16 +156,6 @@ impl SnapshotMerge {
             self.receiver.replace_senders(&view, &workers, now);
         }
         self.view = view;
-    }
-
-    pub fn handle_reply(
-        &mut self,
-        now: Instant,
-        request_id: RequestId,
-        reply: LogReply,
-        pacer: &mut SnapshotPacer,
-    ) -> Result<(), Failure> {
-        self.sender.handle_reply(now, request_id, reply, pacer)
     }
 
     pub fn handle_message(

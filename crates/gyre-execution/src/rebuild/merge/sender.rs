@@ -39,7 +39,7 @@ struct Sweep {
     totals: PartitionTotals,
 }
 
-pub(super) struct ShardSender {
+pub(in crate::rebuild) struct ShardSender {
     plan: Arc<MergePlan>,
     node: NodeId,
     /// The bytes of the queued sections at which no page is read. A receiver holds about as many.
