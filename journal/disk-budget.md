@@ -50,6 +50,5 @@ The checkpoints' 13 bytes per edge and 50 per event of the window are fitted to 
 ## What remains
 
 - Nodes that share a disk do not add up their reserves, and the initial load has none for its snapshot.
-- The warning before a loss counts replicas, but not the lost node's checkpoints.
 - A cluster without `--await-load` seals epoch 0 at once, so it may get few or none of the initial moves. A spare has no checkpoints, so it still gets further replicas once its zone's disks are filling.
 - None of this has run at full size.

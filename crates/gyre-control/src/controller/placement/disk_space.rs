@@ -73,11 +73,31 @@ impl NodeDisk<'_> {
     }
 }
 
+/// What another disk must take after the loss of a node.
+#[derive(Clone, Copy)]
+enum StoredItem {
+    /// A replica of this partition.
+    Replica(usize),
+    /// The checkpoints of this worker.
+    Checkpoints(usize),
+}
+
+impl StoredItem {
+    fn list_holders(self, view: &ClusterView) -> &[NodeId] {
+        match self {
+            Self::Replica(partition) => &view.partitions[partition].replicas,
+            Self::Checkpoints(worker) => &view.workers[worker].checkpoint_holders,
+        }
+    }
+}
+
 /// The disks of the live nodes that have reported theirs. Nothing fits on any other.
 pub(crate) struct DiskSpace<'a> {
     disks: BTreeMap<NodeId, NodeDisk<'a>>,
     /// The size of each partition's largest replica.
     partition_bytes: Vec<u64>,
+    /// The most checkpoint bytes that a holder stores of each worker.
+    checkpoint_bytes: Vec<u64>,
     /// By how much the reserve of [`WriteClass::Copy`] exceeds that of [`WriteClass::Input`].
     copy_margin_bytes: i128,
 }
@@ -93,6 +113,7 @@ impl<'a> DiskSpace<'a> {
         let mut space = Self {
             disks: BTreeMap::new(),
             partition_bytes: vec![0; view.partitions.len()],
+            checkpoint_bytes: Vec::new(),
             copy_margin_bytes: get_reserve(WriteClass::Copy) - get_reserve(WriteClass::Input),
         };
         for report in (observations.list_reports(now)).filter(|it| view.is_live(it.node)) {
@@ -124,6 +145,7 @@ impl<'a> DiskSpace<'a> {
             };
             let holders = placement.checkpoint_holders.iter();
             let byte_count = holders.clone().map(get_stored_bytes).max().unwrap_or(0);
+            space.checkpoint_bytes.push(byte_count);
             for holder in holders.filter(|holder| get_stored_bytes(holder) == 0) {
                 (space.disks.entry(*holder))
                     .and_modify(|disk| disk.incoming_bytes += i128::from(byte_count));
@@ -255,10 +277,11 @@ impl<'a> DiskSpace<'a> {
 
     /// Names the nodes that refuse input, and those whose loss no other disks could make up for.
     pub fn list_capacity_issues(&self, view: &ClusterView) -> Vec<String> {
-        let mut partitions = BTreeMap::<NodeId, Vec<usize>>::new();
-        for (partition, placement) in view.partitions.iter().enumerate() {
-            for &node in (placement.replicas.iter()).filter(|it| self.disks.contains_key(it)) {
-                partitions.entry(node).or_default().push(partition);
+        let replicas = (0..view.partitions.len()).map(StoredItem::Replica);
+        let mut items = BTreeMap::<NodeId, Vec<StoredItem>>::new();
+        for item in replicas.chain((0..view.workers.len()).map(StoredItem::Checkpoints)) {
+            for &node in (item.list_holders(view).iter()).filter(|it| self.disks.contains_key(it)) {
+                items.entry(node).or_default().push(item);
             }
         }
         let count_free_bytes =
@@ -269,47 +292,64 @@ impl<'a> DiskSpace<'a> {
 
         let mut issues = Vec::new();
         let mut irreparable_losses = Vec::new();
-        for (&node, partitions) in &partitions {
-            if self.is_short(node) {
+        for (node, items) in items {
+            if self.is_short(node)
+                && let partitions = Vec::from_iter(view.hosted_partitions(node))
+                && !partitions.is_empty()
+            {
                 issues.push(format!(
                     "node {node} has too little free disk space, so partitions {partitions:?} refuse input; prune, free space, or add a node to its zone"
                 ));
             }
-            let partition = self.find_irreparable_partition(view, partitions, &targets);
-            irreparable_losses.extend(partition.map(|partition| (node, partition)));
+            let item = self.find_irreparable_item(view, items, &targets);
+            irreparable_losses.extend(item.map(|item| (node, item)));
         }
-        if let Some(&(node, partition)) = irreparable_losses.first() {
+        if let Some(&(node, item)) = irreparable_losses.first() {
             let other_nodes = match irreparable_losses.len() - 1 {
                 0 => String::new(),
                 other_count => format!(", or of any of {other_count} other nodes,"),
             };
+            let description = match item {
+                StoredItem::Replica(partition) => format!("partition {partition}"),
+                StoredItem::Checkpoints(worker) => format!("checkpoints of worker {worker}"),
+            };
             issues.push(format!(
-                "the loss of node {node}{other_nodes} could not be repaired: no other disk has space for the {} MiB of partition {partition}; prune, or add a node",
-                self.partition_bytes[partition].div_ceil(1 << 20)
+                "the loss of node {node}{other_nodes} could not be repaired: no other disk has space for the {} MiB of {description}; prune, or add a node",
+                self.get_item_bytes(item).div_ceil(1 << 20)
             ));
         }
         issues
     }
 
-    /// Places further replicas of `partitions` on `targets`, which are nodes by descending free bytes.
-    /// Returns a partition that fits on none, although one lacks it.
-    fn find_irreparable_partition(
+    fn get_item_bytes(&self, item: StoredItem) -> u64 {
+        match item {
+            StoredItem::Replica(partition) => self.partition_bytes[partition],
+            StoredItem::Checkpoints(worker) => self.checkpoint_bytes[worker],
+        }
+    }
+
+    /// Places further copies of `items` on `targets`, which are nodes by descending free bytes.
+    /// Returns an item that fits on none, although one lacks it.
+    fn find_irreparable_item(
         &self,
         view: &ClusterView,
-        partitions: &[usize],
+        mut items: Vec<StoredItem>,
         targets: &[(i128, NodeId)],
-    ) -> Option<usize> {
-        let list_replicas = |partition: usize| &view.partitions[partition].replicas;
-        let max_count = partitions.iter().map(|&it| list_replicas(it).len()).max()?;
-        let mut targets = targets[..targets.len().min(partitions.len() + max_count)].to_vec();
-        let mut partitions = partitions.to_vec();
-        partitions.sort_by_key(|&partition| Reverse(self.partition_bytes[partition]));
-        partitions.into_iter().find(|&partition| {
+    ) -> Option<StoredItem> {
+        let max_count = items.iter().map(|it| it.list_holders(view).len()).max()?;
+        let mut targets = targets[..targets.len().min(items.len() + max_count)].to_vec();
+        items.sort_by_key(|&item| Reverse(self.get_item_bytes(item)));
+        items.into_iter().find(|&item| {
             let candidates = targets.iter_mut();
-            (candidates.filter(|(_, node)| !list_replicas(partition).contains(node)))
+            (candidates.filter(|(_, node)| !item.list_holders(view).contains(node)))
                 .max()
                 .is_some_and(|(free_bytes, node)| {
-                    *free_bytes -= self.project_replica_bytes(&self.disks[node], partition);
+                    *free_bytes -= match item {
+                        StoredItem::Replica(partition) => {
+                            self.project_replica_bytes(&self.disks[node], partition)
+                        }
+                        StoredItem::Checkpoints(_) => self.get_item_bytes(item).into(),
+                    };
                     *free_bytes < 0
                 })
         })

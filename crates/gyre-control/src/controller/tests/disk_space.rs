@@ -53,6 +53,17 @@ fn loss_that_fits_on_no_disk_is_announced_and_not_repaired() {
 }
 
 #[test]
+fn loss_is_announced_if_its_replicas_fit_but_its_checkpoints_do_not() {
+    let mut model = start_model(4, 0);
+    set_capacities(&mut model, 0..4, 4);
+    model.checkpoint_bytes = REPLICA_BYTES * 3 / 4;
+    model.run_for_seconds(10);
+    let issues = model.get_status().capacity_issues.concat();
+    let expected = "has space for the 7680 MiB of checkpoints of worker";
+    assert!(issues.contains(expected), "{issues}");
+}
+
+#[test]
 fn simultaneous_copies_do_not_count_on_the_same_space() {
     for is_drain in [false, true] {
         let mut model = start_model(3, 1);
