@@ -212,6 +212,30 @@ fn input_leaves_space_for_the_snapshot_that_replaces_it() {
 }
 
 #[test]
+fn reserve_covers_a_larger_graph_of_earlier_epochs_until_a_snapshot_replaces_them() {
+    let job = "[trending]\nwindow_epochs = 2\n[rank]\niterations = 1\n";
+    let mut cluster = Cluster::start_with_files(1, &[("job.toml", job)], "--job job.toml");
+    let api = cluster.get_api(0);
+    let send_events = |events: Vec<Value>| {
+        let epoch = api.send_events("/v1/events", events)["epoch"]
+            .as_u64()
+            .unwrap();
+        api.wait_for_summary(epoch + 2);
+        epoch + 2
+    };
+    let get_reserve = |cluster: &Cluster| cluster.sum_metric(1, "gyre_snapshot_reserve_bytes");
+    let create_follow = |target| json!({"type": "follow", "source": 0, "target": target});
+    send_events(Vec::from_iter((1..=10_000).map(create_follow)));
+    wait_until("the reserve", || get_reserve(&cluster) > 80_000);
+    let epoch = send_events(vec![json!({"type": "delete_account", "source": 0})]);
+    cluster.stop();
+    cluster.restart();
+    wait_until("the former reserve", || get_reserve(&cluster) > 80_000);
+    cluster.run_client(0, &format!("prune --before-epoch {epoch}"));
+    wait_until("the end of the reserve", || get_reserve(&cluster) == 0);
+}
+
+#[test]
 fn small_prune_does_not_consume_the_snapshot_reserve() {
     let job = "[trending]\nwindow_epochs = 2\n[rank]\niterations = 1\n";
     let Some(cluster) = SmallCluster::start_with_reserve(1, 256 << 20, 128 << 20, job, "") else {
