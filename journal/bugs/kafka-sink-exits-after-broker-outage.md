@@ -10,7 +10,7 @@ A second tester found that this default overrode the alias `delivery.timeout.ms`
 
 **Cost.** A sink whose broker never returns keeps waiting, as the bridge does.
 
-**Open.** A broker that aborts an open transaction after 15 minutes fences the sink, which can look like a takeover. An explicit `message.timeout.ms` stops it too, before Kafka 2.5.
+**Left open then, and [fixed since](kafka-sink-stops-after-expiry.md).** A broker that aborts an open transaction after 15 minutes fences the sink, which can look like a takeover. An explicit `message.timeout.ms` stops it too, before Kafka 2.5.
 Nothing is lost. A second producer would recover, but could fence a successor.
-The expected failures are `sink_continues_after_its_transaction_has_expired` and `sink_continues_after_a_message_timeout_before_kafka_2_5`.
+The expected failures were `sink_continues_after_its_transaction_has_expired` and `sink_continues_after_a_message_timeout_before_kafka_2_5`.
 For the latter, the fake broker refuses a batch after a sequence gap; it had acknowledged and dropped one.

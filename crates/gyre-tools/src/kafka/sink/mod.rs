@@ -121,11 +121,15 @@ impl KafkaSinkArgs {
             last_marker: None,
             next_epoch: None,
         };
-        // Opening a second writer would fence a sink that has replaced this one.
-        let (mut writer, mut attempt_count) = (None, 0);
+        // A second writer would fence a sink that has replaced this one, so only an expiry opens one.
+        let (mut writer, mut attempt_count) = (None::<TransactionWriter>, 0);
         loop {
             attempt_count += 1;
             let attempt = async {
+                if writer.as_ref().is_some_and(TransactionWriter::has_expired) {
+                    session.check_no_successor(&config).await?;
+                    (writer, session.next_epoch) = (None, None);
+                }
                 let writer = match &mut writer {
                     Some(writer) => writer,
                     None => {
@@ -136,11 +140,13 @@ impl KafkaSinkArgs {
                 (session.write_epochs(&config, writer, || attempt_count = 0)).await
             };
             let Err(error) = attempt.await;
-            if let Some(writer) = &writer {
+            let has_expired = writer.as_ref().is_some_and(TransactionWriter::has_expired);
+            if let Some(writer) = writer.as_ref().filter(|_| !has_expired) {
                 writer.check_fatal_error()?;
             }
+            let is_retried = is_transient(&error) || has_expired && error.is::<KafkaError>();
             let error = error.context(format!("cannot write the changes to {}", self.destination));
-            if !is_transient(&error) || attempt_count == MAX_ATTEMPT_COUNT {
+            if !is_retried || attempt_count == MAX_ATTEMPT_COUNT {
                 return Err(error);
             }
             print_warning(format_args!("{error:#}; retrying"));
@@ -215,10 +221,24 @@ impl Session<'_> {
         }
     }
 
+    /// Fails if another sink has committed an epoch. It would have, because this one has left an
+    /// epoch unwritten for a whole timeout.
+    async fn check_no_successor(&self, config: &ClientConfig) -> Result<()> {
+        match position::read_position(config, &self.args.destination, false).await? {
+            SinkPosition::After(marker) if Some(marker) != self.last_marker => {
+                bail!(
+                    "another sink has taken over, and has written epoch {}",
+                    marker.epoch
+                )
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the epoch that follows the committed ones.
     async fn find_next_epoch(&mut self, config: &ClientConfig) -> Result<Epoch> {
         Ok(
-            match position::read_position(config, &self.args.destination).await? {
+            match position::read_position(config, &self.args.destination, true).await? {
                 SinkPosition::Empty => match self.last_marker {
                     Some(EpochMarker { epoch, .. }) => bail!(
                         "it has no committed record, although epoch {epoch} was committed; the topic was recreated or truncated"

@@ -50,16 +50,20 @@ pub(super) enum SinkPosition {
     After(EpochMarker),
 }
 
-/// Reads the position in `destination`, whose earlier writers must have been fenced.
+/// Reads the position in `destination`. It is final only if the earlier writers `are_fenced`.
 pub(super) async fn read_position(
     config: &ClientConfig,
     destination: &SinkDestination,
+    are_fenced: bool,
 ) -> Result<SinkPosition> {
     let (mut config, destination) = (config.clone(), destination.clone());
     add_consumer_properties(&mut config, "sink");
     config.set("fetch.wait.max.ms", "10");
     run_blocking(move || {
         let reader = PartitionReader::new(&mut config, &destination, "read_committed")?;
+        if !are_fenced {
+            return reader.search_backward(reader.fetch_offsets()?);
+        }
         let end_offset = PartitionReader::new(&mut config, &destination, "read_uncommitted")?
             .fetch_offsets()?
             .end;

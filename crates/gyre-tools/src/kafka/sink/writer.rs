@@ -1,7 +1,8 @@
 //! A transactional producer for one partition.
 
 use std::sync::OnceLock;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use rdkafka::config::RDKafkaLogLevel;
@@ -45,6 +46,8 @@ fn add_default_properties(config: &mut ClientConfig) {
 struct DeliveryMonitor {
     /// The length of the first value that a broker has refused as too large.
     refused_length: OnceLock<usize>,
+    /// Whether a record has exceeded `message.timeout.ms` since the last commit.
+    has_expired_record: AtomicBool,
 }
 
 impl ClientContext for DeliveryMonitor {
@@ -62,8 +65,14 @@ impl ProducerContext for DeliveryMonitor {
 
     /// A failed delivery fails its transaction's commit.
     fn delivery(&self, result: &DeliveryResult<'_>, (): ()) {
-        if let Err((KafkaError::MessageProduction(Code::MessageSizeTooLarge), record)) = result {
-            _ = (self.refused_length).set(record.payload().map_or(0, <[u8]>::len));
+        match result {
+            Err((KafkaError::MessageProduction(Code::MessageSizeTooLarge), record)) => {
+                _ = (self.refused_length).set(record.payload().map_or(0, <[u8]>::len));
+            }
+            Err((KafkaError::MessageProduction(Code::MessageTimedOut), _)) => {
+                self.has_expired_record.store(true, Relaxed);
+            }
+            _ => {}
         }
     }
 }
@@ -80,6 +89,9 @@ pub(super) struct TransactionWriter {
     producer: ThreadedProducer<DeliveryMonitor>,
     destination: SinkDestination,
     state: TransactionState,
+    transaction_timeout: Duration,
+    /// When the last transaction began.
+    began_at: Instant,
 }
 
 impl TransactionWriter {
@@ -90,7 +102,14 @@ impl TransactionWriter {
         config
             .set("transactional.id", format!("gyre-sink:{topic}:{partition}"))
             .set("allow.auto.create.topics", "false");
+        let timeout_ms = config
+            .create_native_config()?
+            .get("transaction.timeout.ms")?;
         let writer = Self {
+            transaction_timeout: timeout_ms
+                .parse()
+                .map_or(Duration::MAX, Duration::from_millis),
+            began_at: Instant::now(),
             producer: config.create_with_context(DeliveryMonitor::default())?,
             state: TransactionState::Closed,
             destination: destination.clone(),
@@ -125,7 +144,7 @@ impl TransactionWriter {
 
     pub fn begin_transaction(&mut self) -> KafkaResult<()> {
         self.producer.begin_transaction()?;
-        self.state = TransactionState::Open;
+        (self.state, self.began_at) = (TransactionState::Open, Instant::now());
         Ok(())
     }
 
@@ -158,13 +177,28 @@ impl TransactionWriter {
         let result =
             run_blocking(move || producer.commit_transaction(TRANSACTION_REQUEST_TIMEOUT)).await;
         self.state = match &result {
-            Ok(()) => TransactionState::Closed,
+            Ok(()) => {
+                (self.producer.context().has_expired_record).store(false, Relaxed);
+                TransactionState::Closed
+            }
             Err(KafkaError::Transaction(error)) if error.txn_requires_abort() => {
                 TransactionState::Open
             }
             Err(_) => TransactionState::Committing,
         };
         result
+    }
+
+    /// Returns whether the producer is unusable, and a timeout of its transaction explains that.
+    pub fn has_expired(&self) -> bool {
+        match self.producer.client().fatal_error() {
+            Some((Code::Fenced, _)) => {
+                self.state != TransactionState::Closed
+                    && self.began_at.elapsed() >= self.transaction_timeout
+            }
+            Some(_) => self.producer.context().has_expired_record.load(Relaxed),
+            None => false,
+        }
     }
 
     /// Fails if another attempt would be futile.
@@ -176,10 +210,7 @@ impl TransactionWriter {
             );
         }
         match self.producer.client().fatal_error() {
-            Some((Code::Fenced, _)) => bail!(
-                "another sink has taken over {destination}, or a transaction has exceeded \
-                 transaction.timeout.ms"
-            ),
+            Some((Code::Fenced, _)) => bail!("another sink has taken over {destination}"),
             Some((_, reason)) => bail!("cannot write to {destination}: {reason}"),
             None => Ok(()),
         }

@@ -170,35 +170,48 @@ fn sink_waits_for_a_broker_beyond_the_transaction_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "the sink cannot get a new producer epoch")]
 fn sink_continues_after_a_message_timeout_before_kafka_2_5() {
     let (cluster, broker, mut sink) = start_sink("-X message.timeout.ms=10000");
     broker.lock_state().is_down = true;
     cluster.get_api(0).complete_epochs(1);
     sink.wait_for_output("retrying");
     broker.lock_state().is_down = false;
-    wait_until("epoch 1", || {
-        let has_failed = sink.get_output().contains("KIP-360");
-        assert!(!has_failed, "the sink cannot get a new producer epoch");
-        list_epochs(&broker) == [0, 1]
-    });
+    wait_for_epoch(&broker, 1);
+    commit_next_epoch(&cluster, &broker);
+    assert_eq!(list_epochs(&broker), [0, 1, 2]);
 }
 
-/// A known issue: the sink cannot tell the expiry from a takeover.
-#[test]
-#[should_panic(expected = "the expired transaction has stopped the sink")]
-fn sink_continues_after_its_transaction_has_expired() {
-    let (cluster, broker, sink) = start_sink("");
+/// Returns a sink that is paused in a transaction for epoch 1, which the broker has aborted for its age.
+fn expire_transaction() -> (Cluster, FakeBroker, Process) {
+    let (cluster, broker, sink) = start_sink("-X transaction.timeout.ms=5000");
     broker.lock_state().transactions.drops_commit_requests = true;
     cluster.get_api(0).complete_epochs(1);
     wait_until("an open transaction", || {
         broker.lock_state().partitions[0].count_pending_records() > Some(0)
     });
+    pause_process(sink.pid());
+    std::thread::sleep(std::time::Duration::from_secs(5));
     broker.lock_state().fence_producer();
     broker.lock_state().transactions.drops_commit_requests = false;
-    wait_until("epoch 1", || {
-        let has_failed = sink.get_output().contains("transaction.timeout.ms");
-        assert!(!has_failed, "the expired transaction has stopped the sink");
-        list_epochs(&broker) == [0, 1]
-    });
+    (cluster, broker, sink)
+}
+
+#[test]
+fn sink_continues_after_its_transaction_has_expired() {
+    let (cluster, broker, sink) = expire_transaction();
+    send_signal(sink.pid(), libc::SIGCONT);
+    wait_for_epoch(&broker, 1);
+    commit_next_epoch(&cluster, &broker);
+    assert_eq!(list_epochs(&broker), [0, 1, 2]);
+}
+
+#[test]
+fn sink_with_an_expired_transaction_does_not_fence_its_successor() {
+    let (cluster, broker, replaced_sink) = expire_transaction();
+    let _sink = spawn_sink(&cluster, &broker, "");
+    wait_for_epoch(&broker, 1);
+    send_signal(replaced_sink.pid(), libc::SIGCONT);
+    expect_failure(replaced_sink, "another sink has taken over");
+    commit_next_epoch(&cluster, &broker);
+    assert_eq!(list_epochs(&broker), [0, 1, 2]);
 }
