@@ -138,7 +138,6 @@ def test_queue_is_saved_if_no_thread_can_start(client: gyre.Client, urls: list[s
     assert (result.returncode, count_saved_events(client)) == (0, 1000), result.stderr
 
 
-@pytest.mark.xfail(reason="a producer needs a thread", raises=AssertionError, strict=True)
 def test_producer_is_created_if_no_thread_can_start(client: gyre.Client, urls: list[str]) -> None:
     """Python 3.12.0 to 3.12.2 refuse threads in an exit handler."""
     program = """

@@ -42,6 +42,16 @@ def test_each_attempt_to_change_a_view_has_a_new_fence(proxy: FaultProxy) -> Non
         proxy.faults.append(stale_fence_reply)
         client.apply_view("fenced", "in_degree > 0")
         assert "fenced" in [view.name for view in client.list_views()]
-        proxy.faults.append(stale_fence_reply)
+        proxy.faults += ["none", stale_fence_reply]
         client.drop_view("fenced")
         assert "fenced" not in [view.name for view in client.list_views()]
+
+
+def test_deletion_succeeds_if_its_first_reply_is_lost(proxy: FaultProxy) -> None:
+    with gyre.Client([proxy.url]) as client:
+        epoch = client.apply_view("lost", "in_degree > 0")
+        # The list of views and the fence precede the deletion.
+        proxy.faults += ["none", "none", "truncate"]
+        assert client.drop_view("lost") == epoch
+        with pytest.raises(gyre.ApiError, match="not defined"):
+            client.drop_view("lost")

@@ -26,37 +26,68 @@ impl Client {
     ///
     /// Panics outside a Tokio runtime.
     pub fn follow_members(&self, status: &Status) -> Self {
-        let create_client = |includes_compute_nodes| {
-            let urls = self.list_member_urls(status, includes_compute_nodes);
-            let first_index = urls.iter().position(|url| *url == self.urls()[0]);
-            (self.with_urls(urls)).with_first_node(first_index.unwrap_or(0))
-        };
-        let prepare_source = |client: Self| {
-            (client.with_new_history_pin())
-                .with_timeouts(self.attempt_timeout(), POLL_RETRY_TIMEOUT)
-        };
-        let client = create_client(false);
-        let follower = MemberFollower {
-            member_client: prepare_source(create_client(true)),
-            initial_client: prepare_source(self.with_first_node(0)),
-            followed_monitor: Arc::downgrade(&client.monitor),
-        };
-        tokio::spawn(follower.poll_members(status.nodes.len()));
+        let urls = self.list_member_urls(status, NodeSelection::ServingMembers);
+        let first_index = urls.iter().position(|url| *url == self.urls()[0]);
+        let client = self
+            .with_urls(urls)
+            .with_first_node(first_index.unwrap_or(0));
+        self.spawn_follower(&client, NodeSelection::ServingMembers, Some(status));
         client
     }
 
-    /// Returns the URLs of the members in `status`, or those of this client if there are none.
-    fn list_member_urls(&self, status: &Status, includes_compute_nodes: bool) -> Vec<String> {
-        // Every round waits for the slowest compute node.
-        let nodes = (status.nodes.iter()).filter(|node| {
-            node.state != "removed" && (includes_compute_nodes || node.role != "compute")
-        });
-        let urls = Vec::from_iter(nodes.map(|node| self.format_url(&node.http_address)));
-        match urls.is_empty() {
-            true => self.urls().to_vec(),
-            false => urls,
+    /// Like [`Self::follow_members`], but the client keeps the URLs of this one and starts with them.
+    /// Without a `status`, it learns the members only if it still exists after a few seconds.
+    ///
+    /// # Panics
+    ///
+    /// Panics outside a Tokio runtime.
+    pub fn add_members(&self, status: Option<&Status>) -> Self {
+        let selection = NodeSelection::InitialUrlsAndServingMembers;
+        let client = (self.with_urls(self.urls().to_vec())).with_first_node(self.get_node_index());
+        if let Some(status) = status {
+            (client.monitor.nodes).set_active_urls(&self.list_member_urls(status, selection));
         }
+        self.spawn_follower(&client, selection, status);
+        client
     }
+
+    fn spawn_follower(&self, client: &Self, selection: NodeSelection, status: Option<&Status>) {
+        let prepare_source = |urls| {
+            let source = self.with_urls(urls).with_new_history_pin();
+            source.with_timeouts(self.attempt_timeout(), POLL_RETRY_TIMEOUT)
+        };
+        let member_urls = status.map(|it| self.list_member_urls(it, NodeSelection::AllMembers));
+        let member_client = prepare_source(member_urls.unwrap_or_else(|| self.urls().to_vec()));
+        let first_index = (member_client.urls().iter()).position(|url| *url == self.urls()[0]);
+        let follower = MemberFollower {
+            member_client: member_client.with_first_node(first_index.unwrap_or(0)),
+            initial_client: prepare_source(self.urls().to_vec()),
+            followed_monitor: Arc::downgrade(&client.monitor),
+            selection,
+        };
+        tokio::spawn(follower.poll_members(status.map_or(0, |it| it.nodes.len())));
+    }
+
+    /// Returns the URLs of the `selection` in `status`, or those of this client if there are none.
+    fn list_member_urls(&self, status: &Status, selection: NodeSelection) -> Vec<String> {
+        let nodes = (status.nodes.iter()).filter(|node| {
+            node.state != "removed"
+                && (selection == NodeSelection::AllMembers || node.role != "compute")
+        });
+        let mut urls = Vec::from_iter(nodes.map(|node| self.format_url(&node.http_address)));
+        if urls.is_empty() || selection == NodeSelection::InitialUrlsAndServingMembers {
+            urls.extend_from_slice(self.urls());
+        }
+        urls
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum NodeSelection {
+    AllMembers,
+    /// All but the compute nodes, because every round waits for the slowest of those.
+    ServingMembers,
+    InitialUrlsAndServingMembers,
 }
 
 /// Its requests fail over by themselves, so that they do not move those of the followed client.
@@ -66,6 +97,7 @@ struct MemberFollower {
     /// A client for the URLs that the user gave, such as that of a load balancer.
     initial_client: Client,
     followed_monitor: Weak<NodeMonitor>,
+    selection: NodeSelection,
 }
 
 impl MemberFollower {
@@ -77,10 +109,12 @@ impl MemberFollower {
                 continue;
             };
             node_count = status.nodes.len();
-            for (monitor, includes_compute_nodes) in
-                [(&monitor, false), (&self.member_client.monitor, true)]
-            {
-                let urls = (self.initial_client).list_member_urls(&status, includes_compute_nodes);
+            let member_monitor = &self.member_client.monitor;
+            for (monitor, selection) in [
+                (&monitor, self.selection),
+                (member_monitor, NodeSelection::AllMembers),
+            ] {
+                let urls = self.initial_client.list_member_urls(&status, selection);
                 monitor.nodes.set_active_urls(&urls);
             }
         }

@@ -1,8 +1,8 @@
 //! Requests for the definitions and the results of views.
 
 use gyre_model::api::{
-    Complete, GroupDetails, GroupMemberPage, GroupPage, MembershipPage, ViewList, ViewReceipt,
-    ViewState,
+    Complete, ErrorCode, GroupDetails, GroupMemberPage, GroupPage, MembershipPage, ViewList,
+    ViewReceipt, ViewState,
 };
 use gyre_model::{AccountId, ViewRule};
 use reqwest::Method;
@@ -33,12 +33,22 @@ impl Client {
         .await
     }
 
-    /// Deletes the view `name`.
+    /// Deletes the view `name`. If a reply is lost, the receipt may have a later epoch than the deletion.
     pub async fn drop_view(&self, name: &str) -> Result<ViewReceipt, ClientError> {
-        (self
+        let definitions = self.list_view_definitions().await?;
+        let was_defined = definitions.views.iter().any(|view| view.name == name);
+        let path = encode_path("/v1/views", &[name], None);
+        match self
             .with_fences(FENCE_PATH)
-            .request(Method::DELETE, &encode_path("/v1/views", &[name], None)))
-        .await
+            .request(Method::DELETE, &path)
+            .await
+        {
+            Err(error) if was_defined && error.code() == Some(ErrorCode::NotFound) => {
+                let epoch = self.get_log_epochs().await?.open_epoch;
+                Ok(ViewReceipt { epoch })
+            }
+            result => result,
+        }
     }
 
     /// Returns the definitions after every acknowledged change.

@@ -8,7 +8,7 @@ use crate::output::print_diagnostic;
 use crate::{Activator, FoundingProof};
 use anyhow::{Context, Result};
 use gyre_client::{Client, ClientConfig, ClientError, Producer};
-use gyre_model::api::{RebuildPhase, RebuildProgress};
+use gyre_model::api::{RebuildPhase, RebuildProgress, Status};
 
 /// The options that select a cluster and authenticate to it.
 #[derive(Clone, clap::Args)]
@@ -38,12 +38,37 @@ pub struct ConnectionArgs {
 }
 
 impl ConnectionArgs {
-    /// Returns a client for the given URLs, [pinned](Client::pin_history) to one history.
+    /// Returns a client for the given URLs, [pinned](Client::pin_history) to one history. If the command
+    /// runs for more than a few seconds, it also fails over to the members.
     ///
     /// # Errors
     ///
     /// Returns an error if the certificate is unreadable or an option is invalid.
     pub fn connect(&self) -> Result<Client> {
+        Ok(self.add_members(self.create_pinned_client()?, None))
+    }
+
+    /// Like [`Self::connect`], for a command that must know the members at once. Also returns the status.
+    ///
+    /// # Errors
+    ///
+    /// Also returns the error of the request for the status.
+    pub async fn connect_with_status(&self) -> Result<(Client, Status)> {
+        let client = self.create_pinned_client()?;
+        let status = client.get_status().await?;
+        // Without a quorum, the operator has selected the node that should act.
+        let client = self.add_members(client, Some(&status).filter(|it| it.has_quorum));
+        Ok((client, status))
+    }
+
+    fn add_members(&self, client: Client, status: Option<&Status>) -> Client {
+        match self.no_discovery {
+            true => client,
+            false => client.add_members(status),
+        }
+    }
+
+    fn create_pinned_client(&self) -> Result<Client> {
         Ok(Client::new(self.build_config()?)?.pin_history())
     }
 
@@ -88,7 +113,8 @@ impl ConnectionArgs {
     /// Like [`Self::discover_cluster`], with clients that are pinned to one history. A command that
     /// writes needs them, because a restored cluster can lack batches that it has receipts for.
     pub(crate) async fn discover_pinned_cluster(&self) -> Result<ClusterClients> {
-        self.discover_cluster_through(self.connect()?).await
+        self.discover_cluster_through(self.create_pinned_client()?)
+            .await
     }
 
     /// Like [`Self::discover_pinned_cluster`], but waits up to `--retry-timeout` for a node to start.

@@ -1,5 +1,6 @@
 //! `gyre deploy`.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::io::{IsTerminal, stdin};
 use std::path::PathBuf;
@@ -15,6 +16,7 @@ use gyre_model::api::{
     DeploymentLayout, DeploymentPhase, Deployments, ErrorCode, NewDeployment, Status,
 };
 use gyre_tools::{ConnectionArgs, print_diagnostic, print_outcome, read_job_settings};
+use serde_json::Value;
 
 use crate::group_options::GroupOptions;
 use crate::job_build::JobBuild;
@@ -23,6 +25,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The time between two lines of progress within one phase.
 const PRINT_INTERVAL: Duration = Duration::from_secs(5);
+
+const MAX_SHOWN_VALUE_BYTES: usize = 100;
 
 /// Change the workers, the job's settings or the job's binary of a running cluster
 #[derive(clap::Args)]
@@ -51,7 +55,7 @@ pub struct DeployCommand {
     /// Return a region to the base group
     #[arg(long, value_name = "NAME")]
     ungroup: Vec<String>,
-    /// The job file whose settings apply from the takeover on. Earlier epochs keep their results
+    /// The job file whose settings apply from the takeover on. Omitted keys get their defaults. Earlier epochs keep their results
     #[arg(long, value_name = "FILE")]
     job: Option<PathBuf>,
     /// Make this binary's job the active one, or that of the build which `status` shows for some nodes
@@ -109,7 +113,11 @@ impl DeployCommand {
         };
         let job_build = job_build.filter(|it| !deployments.job_builds.contains(it));
         if let Some(job) = &job {
-            report_cluster_settings(job, &client.get_job_settings().await?);
+            let current_job = client.get_job_settings().await?;
+            report_cluster_settings(job, &current_job);
+            describe_job_changes(job, &current_job)?
+                .iter()
+                .for_each(print_diagnostic);
         } else if layout == deployments.layout && job_build.is_none() {
             if let Some(progress) =
                 (deployments.latest).filter(|it| it.first_epoch.is_none() && it.reason.is_none())
@@ -243,6 +251,47 @@ fn report_cluster_settings(given: &JobSettings, current: &JobSettings) {
             current_values[key]
         ));
     }
+}
+
+/// Returns a line for each key that a deployment of `given` changes. A user may have omitted it unawares.
+fn describe_job_changes(given: &JobSettings, current: &JobSettings) -> Result<Vec<String>> {
+    let list_values = |job: &JobSettings| -> Result<BTreeMap<String, Value>> {
+        let tables: BTreeMap<String, BTreeMap<String, Value>> =
+            serde_json::from_value(serde_json::to_value(job)?)?;
+        let entries = tables.into_iter().flat_map(|(table, values)| {
+            (values.into_iter()).map(move |(key, value)| (format!("{table}.{key}"), value))
+        });
+        Ok(entries.filter(|(_, value)| !value.is_null()).collect())
+    };
+    // The cluster keeps these if they are omitted.
+    let mut job = given.clone().with_default_scale(current.rank.get_scale());
+    (job.epochs, job.retention) = (current.epochs, current.retention);
+    job.rank.scale_epoch = current.rank.scale_epoch;
+    let (values, current_values) = (list_values(&job)?, list_values(current)?);
+    let default_values = list_values(&JobSettings::default())?;
+    let format_value = |value: Option<&Value>| match value.map(Value::to_string) {
+        None => "unset".to_owned(),
+        Some(text) if text.len() > MAX_SHOWN_VALUE_BYTES => {
+            format!("a value of {} bytes", text.len())
+        }
+        Some(text) => text,
+    };
+    let describe_key = |key: &String| {
+        let (value, current_value) = (values.get(key), current_values.get(key));
+        let suffix = match value == default_values.get(key) {
+            true => ", the default for a job file without that key",
+            false => "",
+        };
+        let [from, to] = [current_value, value].map(format_value);
+        (value != current_value).then(|| {
+            format!(
+                "{} changes from {from} to {to}{suffix}.",
+                key.escape_debug()
+            )
+        })
+    };
+    let keys = BTreeSet::from_iter(values.keys().chain(current_values.keys()));
+    Ok(keys.into_iter().filter_map(describe_key).collect())
 }
 
 /// Prints the progress of deployment `number` until it is active, and fails if it is aborted.

@@ -29,8 +29,8 @@ pub struct DrainCommand {
 
 impl DrainCommand {
     pub async fn run(self) -> Result<()> {
-        let client = self.connection.connect()?;
-        let id = find_node(&client.get_status().await?, &self.node)?.id;
+        let (client, status) = self.connection.connect_with_status().await?;
+        let id = find_node(&status, &self.node)?.id;
         let method = if self.cancel {
             Method::DELETE
         } else {
@@ -100,8 +100,9 @@ pub struct RemoveCommand {
 
 impl RemoveCommand {
     pub async fn run(self) -> Result<()> {
-        let client = self.connection.connect()?.with_membership_fences();
-        let status = client.get_status().await?;
+        // A removed node can exit before it has replied, so the retry needs another.
+        let (client, status) = self.connection.connect_with_status().await?;
+        let client = client.with_membership_fences();
         let id = resolve_node_id(&status, &self.node)?;
         let path = format!("/v1/nodes/{id}?accept_data_loss={}", self.accept_data_loss);
         let _: MembershipReply = client.request(Method::DELETE, &path).await?;

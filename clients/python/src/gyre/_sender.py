@@ -53,7 +53,15 @@ class Sender:
         self._error: Exception | None = None
         self._is_closed = False
         self._is_stopped = False
-        threading.Thread(target=self._run_thread, name="gyre-producer", daemon=True).start()
+        # Without a thread, each waiting caller saves the queue while it holds this lock.
+        self._caller_lock: threading.RLock | None = None
+        try:
+            threading.Thread(target=self._save_queue, name="gyre-producer", daemon=True).start()
+        except RuntimeError as error:
+            # Python 3.12.0 to 3.12.2 start no thread in an exit handler.
+            if "interpreter shutdown" not in str(error):
+                raise
+            self._caller_lock = threading.RLock()
         _open_senders.setdefault(self._pid, set()).add(self)
 
     def enqueue(self, lines: bytes, cursor: str | None) -> None:
@@ -92,14 +100,19 @@ class Sender:
     def _wait_for(self, barrier: _Barrier) -> None:
         self._check_state()
         self._queue.put(barrier)
+        if self._caller_lock is not None:
+            with self._caller_lock:
+                if not self._is_stopped:
+                    self._save_queue()
         if not self._is_stopped:
             barrier.wakeups.get()
         self._check_state()
 
-    def _run_thread(self) -> None:
+    def _save_queue(self) -> None:
         barriers: list[_Barrier] = []
         try:
-            self._send_batches(barriers)
+            if not self._send_batches(barriers):
+                return
         except Exception as error:
             self._error = error
         self._is_stopped = True
@@ -116,12 +129,17 @@ class Sender:
         except Empty:
             return None
 
-    def _send_batches(self, barriers: list[_Barrier]) -> None:
-        """Returns after the last batch. `barriers` holds those that wait for the current one."""
+    def _send_batches(self, barriers: list[_Barrier]) -> bool:
+        """Returns `True` after the last batch, or `False` if a caller has emptied the queue.
+
+        `barriers` holds those that wait for the current batch.
+        """
         entry: _Entry | None = None
         while True:
             body, cursor, has_entries = bytearray(), None, False
-            entry = entry or self._queue.get()
+            entry = entry or (self._poll_entry() if self._caller_lock else self._queue.get())
+            if entry is None:
+                return False
             while entry is not None:
                 if isinstance(entry, tuple):
                     if body and len(body) + len(entry[0]) > self._batch_bytes:
@@ -139,7 +157,7 @@ class Sender:
             if has_entries:
                 self._save_batch(bytes(body), cursor)
             if any(barrier.is_last for barrier in barriers):
-                return
+                return True
             while barriers:
                 barriers.pop().wakeups.put(None)
 

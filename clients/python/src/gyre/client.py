@@ -108,8 +108,17 @@ class Client:
         return self._change_view("PUT", path, body)
 
     def drop_view(self, name: str) -> int:
-        """Deletes the view `name`, and returns the first epoch without it."""
-        return self._change_view("DELETE", format_view_path(name))
+        """Deletes the view `name`, and returns the first epoch without it.
+
+        If a reply is lost, the result may be a later epoch.
+        """
+        was_defined = any(view.name == name for view in self.list_views())
+        try:
+            return self._change_view("DELETE", format_view_path(name))
+        except ApiError as error:
+            if error.code != "not_found" or not was_defined:
+                raise
+            return self._transport.request("log", _LogEpochs).open_epoch
 
     def _change_view(self, method: str, path: str, body: bytes | None = None) -> int:
         return self._transport.request_with_fence(

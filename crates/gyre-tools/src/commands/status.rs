@@ -82,6 +82,9 @@ fn format_status(status: &Status) -> String {
         status.oldest_epoch,
         format!("{:?}", status.redundancy).to_lowercase(),
     )];
+    sections[0].extend(
+        (status.redundancy_issues.iter()).map(|issue| format!("\n  {}", escape_text(issue))),
+    );
     sections.extend(status.deployment.iter().map(ToString::to_string));
     sections[0].extend(format_disk_forecast(status));
     sections.extend(
@@ -118,11 +121,21 @@ fn format_status(status: &Status) -> String {
                     .map_or_else(String::new, |it| format!("+{}", escape_text(it))),
             format_ids(&node.workers),
             format_ids(&node.worker_copies),
+            node.zone.as_deref().map_or_else(String::new, escape_text),
         ]
     });
+    let has_zones = status.nodes.iter().any(|node| node.zone.is_some());
     sections.push(format_table(
         [
-            "NODE", "ADDRESS", "STATE", "ROLE", "PID", "VERSION", "WORKERS", "COPIES",
+            "NODE",
+            "ADDRESS",
+            "STATE",
+            "ROLE",
+            "PID",
+            "VERSION",
+            "WORKERS",
+            "COPIES",
+            if has_zones { "ZONE" } else { "" },
         ],
         nodes,
     ));
@@ -163,4 +176,32 @@ fn format_status(status: &Status) -> String {
         sections.push(format_table(header, causes));
     }
     sections.join("\n\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn text_has_every_warning_and_zone() {
+        let status = json!({
+            "node": 0, "has_quorum": true, "open_epoch": 1, "oldest_epoch": 0, "redundancy": "degraded",
+            "are_logs_replicated": false, "worker_count": 1, "worker_groups": [], "partition_count": 1,
+            "redundancy_issues": ["text-0", "text-1"], "capacity_issues": ["text-2"],
+            "recommendations": ["text-3"], "snapshot_failure": "text-4", "erasure_issue": "text-5",
+            "blocked_on": [],
+            "nodes": [{
+                "id": 0, "http_address": "a:1", "zone": "text-6", "state": "up", "role": "mixed",
+                "workers": [], "worker_copies": [], "partitions": [], "led_partitions": [],
+                "is_metadata_replica": true, "restored_bytes": 0,
+            }],
+        });
+        let text = format_status(&serde_json::from_value(status).unwrap());
+        assert!(
+            (0..7).all(|index| text.contains(&format!("text-{index}"))),
+            "{text}"
+        );
+    }
 }

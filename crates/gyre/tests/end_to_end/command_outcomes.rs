@@ -92,3 +92,41 @@ fn deploy_does_not_report_another_or_an_aborted_deployment_as_success() {
     assert!(output.contains("scripted"), "{output}");
     run_gyre(cluster.path(), &format!("{command} --copies 1")).unwrap();
 }
+
+#[test]
+fn deploy_names_the_keys_that_it_changes_or_resets() {
+    let job = "rank.iterations = 4\ntrending.top_k = 3";
+    let files = [("job.toml", job), ("new.toml", "trending.top_k = 5")];
+    let cluster = Cluster::start_with_files(1, &files, "--job job.toml");
+    let output = cluster.run_client(0, "deploy --job new.toml");
+    assert_eq!(
+        Vec::from_iter(
+            output
+                .lines()
+                .filter(|line| line.contains(" changes from "))
+        ),
+        [
+            "rank.iterations changes from 4 to 30, the default for a job file without that key.",
+            "trending.top_k changes from 3 to 5.",
+        ]
+    );
+}
+
+/// A mock node has the status of a real one, and fails all other requests as a removed node does.
+#[test]
+fn removal_continues_on_another_member_than_the_given_one() {
+    let cluster = Cluster::start_with_files(4, &[], "");
+    let api = cluster.get_api(1);
+    api.wait_until_healthy(4);
+    cluster.run_client(1, "drain 0");
+    let status = api.get_with_retries("/v1/status").expect_json();
+    let router = Router::new().route("/v1/status", get(Json(status)));
+    let router = router.fallback(axum::http::StatusCode::BAD_GATEWAY);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = runtime
+        .block_on(tokio::net::TcpListener::bind("127.0.0.1:0"))
+        .unwrap();
+    let command = format!("remove 0 --url {}", listener.local_addr().unwrap());
+    runtime.spawn(axum::serve(listener, router).into_future());
+    run_gyre(cluster.path(), &command).unwrap();
+}

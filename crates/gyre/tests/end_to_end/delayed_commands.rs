@@ -19,6 +19,11 @@ fn start_single_node() -> Cluster {
 /// Runs a command through a proxy that withholds its first write and closes that connection. Returns
 /// the method and the target of that request.
 fn run_with_withheld_attempt(cluster: &Cluster, arguments: &str) -> String {
+    run_with_failed_attempt(cluster, arguments, false)
+}
+
+/// Like [`run_with_withheld_attempt`]. If the write `is_delivered`, only its reply is lost.
+fn run_with_failed_attempt(cluster: &Cluster, arguments: &str, is_delivered: bool) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (proxy_address, node_address) =
         (listener.local_addr().unwrap(), cluster.ports.get_address(0));
@@ -31,12 +36,18 @@ fn run_with_withheld_attempt(cluster: &Cluster, arguments: &str) -> String {
             let Some((request_line, _)) = lines.first().and_then(|it| it.rsplit_once(' ')) else {
                 continue;
             };
-            if let Some(sender) = sender.take_if(|_| !request_line.starts_with("GET")) {
+            let failure_sender = sender.take_if(|_| !request_line.starts_with("GET"));
+            let mut node = TcpStream::connect(&node_address).unwrap();
+            if failure_sender.is_none() || is_delivered {
+                write!(node, "{}\r\nConnection: close\r\n\r\n", lines.join("\r\n")).unwrap();
+            }
+            if let Some(sender) = failure_sender {
+                if is_delivered {
+                    std::io::copy(&mut node, &mut std::io::sink()).unwrap();
+                }
                 sender.send(request_line.to_owned()).unwrap();
                 continue;
             }
-            let mut node = TcpStream::connect(&node_address).unwrap();
-            write!(node, "{}\r\nConnection: close\r\n\r\n", lines.join("\r\n")).unwrap();
             std::thread::spawn(move || std::io::copy(&mut node, &mut stream));
         }
     });
@@ -65,6 +76,19 @@ fn late_attempt_of_a_shipped_command_does_not_undo_its_reversal() {
         assert!(reply.contains("stale_fence"), "{command}: {reply}");
         assert_eq!(cluster.run_client(0, "settings"), expected_settings);
     }
+}
+
+#[test]
+fn deletion_succeeds_if_its_first_reply_is_lost() {
+    let cluster = start_single_node();
+    cluster.run_client(0, "view apply rings --where in_degree>0");
+    cluster.run_client(0, "settings set retention.max_age 1h");
+    for command in ["view drop rings", "settings unset retention.max_age"] {
+        run_with_failed_attempt(&cluster, command, true);
+    }
+    let arguments = format!("view drop rings --url {}", cluster.ports.get_address(0));
+    let output = run_gyre(cluster.path(), &arguments).unwrap_err();
+    assert!(output.contains("is not defined"), "{output}");
 }
 
 #[test]
