@@ -14,6 +14,23 @@ the cluster has fewer regular members than the deployment has started with.
 
 **Tests.** `spare_gives_all_workers_back_to_the_node_that_it_has_replaced` and `spare_that_replaces_a_removed_member_becomes_a_regular_one`.
 
-**Open.** Two nodes that share their workers can start with some primaries each, and keep them while they are under 20% busy. The script failed once in two runs for that, with the spare free.
+**Cost.** One more move per returning node. A node with one worker does not get it back; it is then the free one.
 
-**Cost.** One more move per returning node. If the metadata leader changes during the moves, the last worker stays on the spare. A node with one worker does not get it back.
+## The second fix
+
+The script still failed, with the spare free but with nodes in both sets of copies. New tests of the controller showed more cases of the kind:
+
+| Case | Cause |
+|---|---|
+| Two nodes keep some primaries each | They joined them only while over 10% busy. A swap moves no state, so that condition is gone. |
+| Without a spare, or after a second outage, a node that returns gets arbitrary workers | Rebalancing knew only the first node of a primary, not that of a copy, and took from the fuller instance |
+| The last worker stays on the spare after a change of the metadata leader | Only the leader's memory told an empty node from one that had lost a worker for its memory |
+
+`placement/load_rebalancer.rs` now returns each instance to the node on which its deployment first placed it. A node that was not empty takes it only if its measured memory leaves room, which avoids the wrong guess above.
+Leveling takes no instance from its home node unless that is overloaded, so the two rules cannot undo each other. Both are off once the cluster has more regular members than the deployment has started with.
+
+**Tests.** `tests/home_nodes.rs` and `twin_nodes_do_not_keep_some_primaries_each`; all six fail without the change.
+
+**Changed test.** `returning_node_of_a_small_cluster_gets_its_share_of_the_copies` expected three moves, which leveled the counts and left the pairs broken. It now expects four, and also the initial hosts and holders.
+
+**Cost.** One transfer for each instance that leveling has displaced during the outage. A replacement with a new id is no home node, and gets workers as before.

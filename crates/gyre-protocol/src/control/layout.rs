@@ -97,6 +97,11 @@ impl InitialPlacement {
         self.home_nodes[worker]
     }
 
+    /// Iterates over the nodes on which `worker` and its permanent copy were first placed.
+    pub fn iterate_home_nodes(&self, worker: usize) -> impl Iterator<Item = NodeId> + use<> {
+        std::iter::once(self.home_node(worker)).chain(self.get_copy_node(worker))
+    }
+
     /// Returns the node on which the permanent copy of `worker` was first placed.
     fn get_copy_node(&self, worker: usize) -> Option<NodeId> {
         self.home_nodes

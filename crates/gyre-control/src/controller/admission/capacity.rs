@@ -207,6 +207,17 @@ pub(crate) fn can_fit_workers_of(
     })
 }
 
+/// Returns whether `target`, by its own usage, stays well below the threshold for refusing input with one
+/// more worker of the size of those on `source`.
+pub(crate) fn has_headroom_for_worker_of(draft: &Draft, source: NodeId, target: NodeId) -> bool {
+    let get_usage = |node| draft.get_report(node)?.memory;
+    (get_usage(source).zip(get_usage(target))).is_some_and(|(source_usage, target_usage)| {
+        let source_count = draft.get_load(source).instance_count() as u64;
+        target_usage.projected_bytes() + source_usage.resident_bytes / source_count
+            < target_usage.threshold_bytes() / 100 * WARNING_PERCENT
+    })
+}
+
 impl Controller {
     /// Describes each group of `layout` that has a node near the memory at which input is refused.
     pub(crate) fn list_capacity_issues(

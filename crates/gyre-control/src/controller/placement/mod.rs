@@ -4,6 +4,7 @@ pub(super) mod copies;
 pub(super) mod departures;
 pub(super) mod disk_space;
 pub(super) mod leaders;
+pub(super) mod load_rebalancer;
 pub(super) mod memory_rebalancer;
 mod primaries;
 pub(super) mod rebuild_hosts;

@@ -30,19 +30,16 @@ struct SharedWorkers {
 }
 
 impl SharedWorkers {
-    fn is_busy(&self) -> bool {
-        self.primary_busy_fraction >= MIN_BUSY_FRACTION * self.workers.len() as f32
-    }
-
     fn is_primary_slower(&self) -> bool {
-        self.is_busy() && self.primary_busy_fraction >= MIN_BUSY_RATIO * self.copy_busy_fraction
+        self.primary_busy_fraction >= MIN_BUSY_FRACTION * self.workers.len() as f32
+            && self.primary_busy_fraction >= MIN_BUSY_RATIO * self.copy_busy_fraction
     }
 
     /// Returns whether these workers should take the roles of `reversed`, which the same two nodes run
     /// in the opposite roles. Both sets wait for a node that has some of each.
     fn should_join(&self, reversed: &Self) -> bool {
         let get_size = |shared: &Self| (shared.workers.len(), shared.workers[0]);
-        self.is_busy() && !reversed.is_primary_slower() && get_size(self) < get_size(reversed)
+        !reversed.is_primary_slower() && get_size(self) < get_size(reversed)
     }
 }
 

@@ -1,4 +1,4 @@
-//! Places worker instances: failover, moves and rebalancing.
+//! Places worker instances: failover and moves.
 //!
 //! A move starts a copy, waits until it has caught up, and then makes it the primary. A worker
 //! with two permanent copies moves as [`copies`](super::copies) describes.
@@ -11,6 +11,7 @@ use gyre_protocol::control::NodeState;
 use gyre_protocol::{Instant, NodeId};
 
 use super::copies::CopyPlanner;
+use super::load_rebalancer::{LoadRebalancer, count_regular_members};
 use super::primaries::PrimaryPlanner;
 use super::returns::ReturnPlanner;
 use super::roles::plan_role_moves;
@@ -58,8 +59,7 @@ pub(crate) struct WorkerPlanner {
     abandoned_move_counts: BTreeMap<usize, u32>,
     /// The moves of permanent copies whose targets are fetching the checkpoint.
     copy_moves: Vec<WorkerMove>,
-    /// The targets of the last moves that were empty when those began, and still lack workers.
-    refilled_nodes: BTreeSet<NodeId>,
+    rebalancer: LoadRebalancer,
     copies: CopyPlanner,
     primaries: PrimaryPlanner,
     returns: ReturnPlanner,
@@ -73,7 +73,7 @@ impl WorkerPlanner {
             next_move_at: now,
             abandoned_move_counts: BTreeMap::new(),
             copy_moves: Vec::new(),
-            refilled_nodes: BTreeSet::new(),
+            rebalancer: LoadRebalancer::default(),
             copies: CopyPlanner::default(),
             primaries: PrimaryPlanner::default(),
             returns: ReturnPlanner::default(),
@@ -124,17 +124,7 @@ impl WorkerPlanner {
             let targets = list_move_targets(draft, health);
             let mut moves = plan_role_moves(draft, &targets);
             if moves.is_empty() {
-                moves = plan_load_moves(draft, &targets, &self.refilled_nodes);
-                let is_refilled = |node: &NodeId| match draft.get_load(*node).instance_count() {
-                    0 => true,
-                    count => {
-                        count + 1 < draft.layout.nominal_worker_count
-                            && self.refilled_nodes.contains(node)
-                    }
-                };
-                self.refilled_nodes = (moves.iter().map(|worker_move| worker_move.target))
-                    .filter(is_refilled)
-                    .collect();
+                moves = self.rebalancer.plan_moves(draft, &targets);
             }
             for worker_move in moves {
                 self.start_move(draft, worker_move);
@@ -325,11 +315,10 @@ fn list_move_targets(draft: &Draft, health: &HealthTracker) -> BTreeSet<NodeId> 
 /// Makes spares that run workers regular members, in place of those that have been removed.
 pub(crate) fn promote_spares(draft: &mut Draft) {
     let members = (draft.view.nodes.iter()).filter(|(_, info)| info.state != NodeState::Removed);
-    let regular_count = members.clone().filter(|(_, info)| !info.is_spare).count();
     let missing_count = draft
         .layout
         .count_home_nodes()
-        .saturating_sub(regular_count);
+        .saturating_sub(count_regular_members(draft));
     let count_instances = |node| draft.view.hosted_workers(node).count();
     let spares = members
         .filter(|&(&node, info)| missing_count > 0 && info.is_spare && count_instances(node) > 0);
@@ -343,96 +332,4 @@ pub(crate) fn promote_spares(draft: &mut Draft) {
             .entry(node)
             .and_modify(|info| info.is_spare = false);
     }
-}
-
-/// Returns one move to each of `targets` that runs clearly fewer workers than another node, or is one
-/// of `refilled_nodes` and can take a worker from a spare. Any other node with a few workers less may
-/// have lost those for its memory.
-fn plan_load_moves(
-    draft: &Draft,
-    targets: &BTreeSet<NodeId>,
-    refilled_nodes: &BTreeSet<NodeId>,
-) -> Vec<WorkerMove> {
-    let nominal_count = draft.layout.nominal_worker_count;
-    let mut counts: BTreeMap<NodeId, usize> = (draft.view.nodes.keys())
-        .filter(|&&node| draft.view.is_up(node) && draft.view.can_run_workers(node))
-        .map(|&node| (node, draft.get_load(node).instance_count()))
-        .collect();
-    let max_count = counts.values().copied().max().unwrap_or(0);
-    let is_reserve = |node: NodeId| draft.view.nodes[&node].is_spare;
-    let can_relieve_spare = |node, count| !draft.is_spare(node) && count < nominal_count;
-    let mut targets: Vec<_> = (targets.iter().copied())
-        .filter(|&node| counts[&node] + 2 <= max_count || refilled_nodes.contains(&node))
-        .filter(|&node| !draft.is_spare(node) || max_count > nominal_count)
-        .collect();
-    targets.sort_by_key(|&node| {
-        (
-            counts[&node],
-            draft.is_spare(node),
-            draft.view.metadata_replicas.contains(&node),
-        )
-    });
-
-    let mut is_moving = vec![false; draft.view.workers.len()];
-    let mut moves = Vec::new();
-    for target in targets {
-        let get_count = |node| counts.get(&node).copied().unwrap_or(0);
-        let frees_spare = |worker: usize, source| {
-            is_reserve(source)
-                && can_relieve_spare(target, get_count(target))
-                && (draft.has_permanent_copies() || draft.layout.home_node(worker) == target)
-        };
-        let get_source = |worker: usize| {
-            let nodes = draft.view.workers[worker].instances();
-            nodes
-                .max_by_key(|&node| (frees_spare(worker, node), get_count(node)))
-                .expect("a worker has a primary")
-        };
-        // Two nodes that share all of their workers delay only one set of copies each.
-        let twin_nodes = BTreeSet::from_iter(
-            (draft.view.hosted_workers(target))
-                .filter_map(|worker| draft.view.workers[worker].find_twin(target)),
-        );
-        let is_worth_moving = |worker: usize| {
-            let source = get_source(worker);
-            let candidate = WorkerMove {
-                worker,
-                source,
-                target,
-            };
-            let may_use_target = !draft.is_spare(target) || get_count(source) > nominal_count;
-            (frees_spare(worker, source)
-                || (may_use_target && get_count(source) >= get_count(target) + 2))
-                && candidate.is_possible(draft, get_count(target) + 1)
-        };
-        // Workers that have never been restored are the last to be disturbed.
-        let get_priority = |worker: usize| {
-            let (source, home) = (get_source(worker), draft.layout.home_node(worker));
-            (
-                frees_spare(worker, source),
-                frees_spare(worker, source)
-                    && (draft.view.workers[worker].find_twin(source))
-                        .is_some_and(|twin| twin_nodes.contains(&twin)),
-                home == target,
-                get_count(source),
-                home != source,
-                Reverse(worker),
-            )
-        };
-        let candidates =
-            (0..is_moving.len()).filter(|&worker| !is_moving[worker] && is_worth_moving(worker));
-        let Some(worker) = candidates.max_by_key(|&worker| get_priority(worker)) else {
-            continue;
-        };
-        let source = get_source(worker);
-        is_moving[worker] = true;
-        counts.entry(source).and_modify(|count| *count -= 1);
-        counts.entry(target).and_modify(|count| *count += 1);
-        moves.push(WorkerMove {
-            worker,
-            source,
-            target,
-        });
-    }
-    moves
 }

@@ -187,6 +187,7 @@ fn returning_node_of_a_small_cluster_gets_its_share_of_the_copies() {
     model.transfer_time = Duration::from_secs(2);
     let count_instances =
         |model: &Model| [0, 1, 2, 3].map(|id| model.view.hosted_workers(NodeId(id)).count());
+    let initial_nodes = list_worker_nodes(&model);
     model.stopped_nodes.insert(NodeId(3));
     run_without_gap(&mut model, 20, 90);
     assert_eq!(count_instances(&model), [4, 4, 4, 0]);
@@ -194,7 +195,9 @@ fn returning_node_of_a_small_cluster_gets_its_share_of_the_copies() {
     model.started_instances.clear();
     run_without_gap(&mut model, 60, 90);
     assert_eq!(count_instances(&model), [3; 4]);
-    assert_eq!(model.started_instances.len(), 3);
+    assert_eq!(list_worker_nodes(&model), initial_nodes);
+    // Node 1 has taken a fourth instance during the outage, which returns too.
+    assert_eq!(model.started_instances.len(), 4);
 }
 
 /// Returns the hosts and the checkpoint holders of every worker.
@@ -392,18 +395,20 @@ fn copy_is_evicted_only_if_it_does_not_reduce_its_lag() {
 }
 
 #[test]
-fn busy_twin_nodes_do_not_keep_some_primaries_each() {
-    let mut cluster = build_cluster(4, 1, 6);
-    cluster.copy_count = 2;
-    let mut model = start_model(&cluster);
-    let expected_workers = model.view.workers.clone();
-    model.busy_fractions = (0..4).map(|node| (NodeId(node), 0.3)).collect();
-    let placement = &mut model.view.workers[1];
-    (placement.primary, placement.copy) = (placement.copy.unwrap(), Some(placement.primary));
-    model.run_for_seconds(2);
-    assert_ne!(model.view.workers, expected_workers);
-    model.run_for_seconds(20);
-    assert_eq!(model.view.workers, expected_workers);
+fn twin_nodes_do_not_keep_some_primaries_each() {
+    for busy_fraction in [0.3, 0.01] {
+        let mut cluster = build_cluster(4, 1, 6);
+        cluster.copy_count = 2;
+        let mut model = start_model(&cluster);
+        let expected_workers = model.view.workers.clone();
+        model.busy_fractions = (0..4).map(|node| (NodeId(node), busy_fraction)).collect();
+        let placement = &mut model.view.workers[1];
+        (placement.primary, placement.copy) = (placement.copy.unwrap(), Some(placement.primary));
+        model.run_for_seconds(2);
+        assert_ne!(model.view.workers, expected_workers);
+        model.run_for_seconds(20);
+        assert_eq!(model.view.workers, expected_workers, "{busy_fraction}");
+    }
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod disk_space;
 mod epoch_rate;
 mod erasures;
 mod failures;
+mod home_nodes;
 mod incarnations;
 mod membership;
 mod memory;
