@@ -111,6 +111,8 @@ pub struct Instance {
     unsaved_checkpoint_count: usize,
     /// The last `full_checkpoint_epoch` of a view for which a full checkpoint has been requested.
     full_checkpoint_epoch: Epoch,
+    /// The size of the full checkpoint that has to replace a lost one, while it does not fit in memory.
+    postponed_checkpoint_bytes: Option<u64>,
     /// The `unsaved_checkpoint_count` at which the instance stops taking input.
     max_unsaved_count: usize,
     /// When batches may be spilled again.
@@ -223,6 +225,7 @@ impl Instance {
             flush_scheduler: FlushScheduler::default(),
             unsaved_checkpoint_count: 0,
             full_checkpoint_epoch: 0,
+            postponed_checkpoint_bytes: None,
             max_unsaved_count: MAX_UNSAVED_CHECKPOINTS,
             spill_resume_time: Instant::ZERO,
             is_out_of_space: false,
@@ -331,12 +334,21 @@ impl Instance {
     }
 
     /// Records that the oldest unsaved checkpoint is durable on this node.
-    pub fn handle_saved_checkpoint(&mut self) {
+    pub fn handle_saved_checkpoint(&mut self, limit: MemoryLimit) {
         self.unsaved_checkpoint_count -= 1;
+        if let Some(byte_count) = self.postponed_checkpoint_bytes {
+            self.handle_lost_checkpoint(byte_count, limit);
+        }
+    }
+
+    /// Requests a full checkpoint of `byte_count` bytes, now or after the first save at which it fits.
+    pub fn handle_lost_checkpoint(&mut self, byte_count: u64, limit: MemoryLimit) {
+        let is_requested = self.request_full_checkpoint(byte_count, limit);
+        self.postponed_checkpoint_bytes = (!is_requested).then_some(byte_count);
     }
 
     /// Makes the next checkpoint a full one if `byte_count` bytes fit in memory, and returns whether they do.
-    pub fn request_full_checkpoint(&mut self, byte_count: u64, limit: MemoryLimit) -> bool {
+    fn request_full_checkpoint(&mut self, byte_count: u64, limit: MemoryLimit) -> bool {
         let (worker, usage) = (self.index, limit.measure_usage());
         if usage.is_some_and(|usage| usage.resident_bytes + byte_count > usage.threshold_bytes()) {
             tracing::warn!(

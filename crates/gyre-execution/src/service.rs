@@ -301,7 +301,7 @@ impl WorkerService {
                 }
             }
             (StoreEvent::Saved { session }, Some(instance)) if session == current => {
-                instance.handle_saved_checkpoint();
+                instance.handle_saved_checkpoint(self.memory_limit);
             }
             (
                 StoreEvent::Panicked {
@@ -327,7 +327,7 @@ impl WorkerService {
                 Some(instance),
             ) if session == current => {
                 tracing::warn!(session, "the checkpoint is lost on all live holders");
-                instance.request_full_checkpoint(byte_count, self.memory_limit);
+                instance.handle_lost_checkpoint(byte_count, self.memory_limit);
             }
             (
                 StoreEvent::FullCheckpointDue {

@@ -186,6 +186,8 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+    use crate::memory_faults::fill_memory;
+    use crate::operator::wait_until;
     use crate::{Scenario, audit_history, run_alongside, run_world, writers};
 
     fn assert_confined_recovery(
@@ -256,12 +258,8 @@ mod tests {
         assert_confined_recovery(2, async |handle| crash_copies(handle, 2).await);
     }
 
-    /// Corrupts the checkpoints of one copy of worker 0, and stops the other copy for `downtime`.
-    async fn crash_copy_beside_corrupt_twin(
-        handle: &WorldHandle,
-        downtime: Duration,
-    ) -> Result<(), Violation> {
-        handle.sleep(Duration::from_secs(20)).await;
+    /// Corrupts the checkpoints of the primary of worker 0, and returns the machine of its crashed copy.
+    fn corrupt_primary_and_crash_copy(handle: &WorldHandle) -> MachineIndex {
         let nodes = Vec::from_iter(handle.expect_view().workers[0].instances());
         let [corrupt, crashed] = [0, 1].map(|index| nodes[index].0 as MachineIndex);
         mark_faulty(handle, corrupt);
@@ -270,6 +268,16 @@ mod tests {
         let disk = handle.world().machines[corrupt].disk.clone();
         (0..50).for_each(|_| _ = disk.corrupt_random_file(Path::new("checkpoints")));
         handle.world().stop_process(crashed, Shutdown::Crash);
+        crashed
+    }
+
+    /// Corrupts the checkpoints of one copy of worker 0, and stops the other copy for `downtime`.
+    async fn crash_copy_beside_corrupt_twin(
+        handle: &WorldHandle,
+        downtime: Duration,
+    ) -> Result<(), Violation> {
+        handle.sleep(Duration::from_secs(20)).await;
+        let crashed = corrupt_primary_and_crash_copy(handle);
         handle.sleep(downtime).await;
         handle.world().start_process(crashed);
         wait_for_health(handle).await
@@ -293,6 +301,28 @@ mod tests {
     fn recovery_of_a_copy_is_confined_if_its_twin_has_a_corrupt_checkpoint() {
         assert_confined_recovery(2, async |handle| {
             crash_copy_beside_corrupt_twin(handle, Duration::from_secs(300)).await
+        });
+    }
+
+    #[test]
+    fn full_checkpoint_that_did_not_fit_is_written_once_memory_is_free() {
+        let configure = |scenario: &mut Scenario| {
+            scenario.settings.max_repair_delay = Duration::ZERO;
+            scenario.has_resource_limits = true;
+        };
+        assert_recovery(2, configure, async |handle| {
+            handle.sleep(Duration::from_secs(5)).await;
+            let machine = handle.expect_view().workers[0].primary.0 as MachineIndex;
+            fill_memory(handle, machine, 82);
+            let crashed_machine = corrupt_primary_and_crash_copy(handle);
+            handle.sleep(Duration::from_secs(12)).await;
+            let lost_epoch = handle.expect_view().checkpoint_epoch();
+            fill_memory(handle, machine, 0);
+            let is_replaced =
+                async || Ok((handle.expect_view().checkpoint_epoch() > lost_epoch).then_some(()));
+            wait_until(handle, "a new checkpoint", is_replaced).await?;
+            handle.world().start_process(crashed_machine);
+            wait_for_health(handle).await
         });
     }
 }
