@@ -58,7 +58,7 @@ The first version reported a loss for every rule, even without a bad disk. It le
 - If more than N − W witnesses fail at once, such as two of five without zones, the group keeps its voters until one returns or is removed. Epochs still complete.
 - W is two if only two nodes remain without one node or the largest zone. Such a cluster must be able to replace its third node, so it tolerates one bad disk. Two also lose its log without any move.
 - A removed witness counts as having synced, or a removal could not end that wait. If it runs again, it counts as a bad disk.
-- If every reachable disk is from before a join, nothing waits for that node, and its id is reused.
+- If every reachable disk is from before a join, nothing waits for that node. Its id is reused [unless it has made contact](bugs/pending-removal-of-an-unused-id.md).
 - Earlier releases waited for no witness. Their views imply witnesses, which have a move if they were connected at any time since. Beside an empty disk, all of those must answer.
 - W stays three while nodes are down. With zones of 2, 2 and 1, a down node and then a lost zone block the move until a witness returns or is removed.
 

@@ -35,6 +35,13 @@ impl Controller {
     ) -> Result<(ClusterView, Option<NodeId>), ControlError> {
         let mut view = state.view.clone();
         view.record_command(command);
+        if matches!(
+            command,
+            AdminCommand::Join { .. } | AdminCommand::ForceRemove(_)
+        ) {
+            // The skipped ids count as removed, so a forgotten node stops instead of sharing its id.
+            view.next_node_id = view.next_node_id.max(state.min_next_node_id);
+        }
         let node = match *command {
             AdminCommand::Join {
                 join_token,

@@ -8,7 +8,8 @@
 //! |---|---|
 //! | [`health`] | which nodes are down or slow, and when they return |
 //! | [`health::crash_loops`] | which workers seem to crash their nodes, and get no further ones |
-//! | [`placement::workers`] | failover, moves and rebalancing |
+//! | [`placement::workers`] | failover and moves |
+//! | [`placement::load_rebalancer`] | which workers move to a node that has joined or returned |
 //! | [`placement::copies`] | which of a worker's two copies is evicted, and where it is replaced |
 //! | [`placement::returns`] | which copies go back to a node after a short outage |
 //! | [`placement::roles`] | which workers move, so that each zone has its storage nodes again |
@@ -75,6 +76,8 @@ pub(super) struct LeaderState<'a> {
     pub next_epoch: Epoch,
     /// The leader's own probes.
     pub monitor: &'a PeerMonitor,
+    /// Exceeds the view's `next_node_id` if a node has made contact whose join every disk has forgotten.
+    pub min_next_node_id: u32,
     /// The health of the metadata group.
     pub metadata_health: PartitionReport,
 }

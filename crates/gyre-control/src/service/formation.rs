@@ -57,6 +57,11 @@ impl FormationGuard {
         }
     }
 
+    /// Returns the lowest id above those of all peers that this node's view has lacked.
+    pub fn get_min_next_node_id(&self) -> u32 {
+        self.min_next_node_id
+    }
+
     /// Records that `peer` is missing from this node's view.
     pub fn record_unknown_member(&mut self, peer: NodeId) {
         self.min_next_node_id = self.min_next_node_id.max(peer.0.saturating_add(1));

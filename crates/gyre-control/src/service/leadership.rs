@@ -223,6 +223,7 @@ impl ControlService {
             complete_epoch: self.feed.complete_epoch(),
             next_epoch: leadership.proposed_summaries.next_epoch(),
             monitor: &self.monitor,
+            min_next_node_id: self.formation_guard.get_min_next_node_id(),
             metadata_health: self.replica.get_health()?,
         })
     }

@@ -75,6 +75,8 @@ pub struct Model {
     pub retired_epoch_lag: u64,
     /// The instances whose threads are stuck.
     pub stuck_threads: BTreeSet<(NodeId, usize)>,
+    /// The time for which a step has not returned, by node.
+    pub long_step_times: BTreeMap<NodeId, Duration>,
     pub checkpoint_bytes: u64,
     /// The same for the workers outside the base group, if it differs.
     pub region_checkpoint_bytes: Option<u64>,
@@ -193,6 +195,7 @@ impl Model {
             restore_time: RESTORE_TIME,
             retired_epoch_lag: 0,
             stuck_threads: BTreeSet::new(),
+            long_step_times: BTreeMap::new(),
             checkpoint_bytes: 1 << 20,
             region_checkpoint_bytes: None,
             backlog_epoch_count: 4,
@@ -761,6 +764,7 @@ impl Model {
             first_uncompared_epoch: None,
             restored_byte_count: 0,
             step_count: 0,
+            long_step_time: self.long_step_times.get(&node).copied().unwrap_or_default(),
             load: WorkerLoad {
                 busy_fraction: if is_busy {
                     0.95
@@ -806,6 +810,7 @@ fn describe_leader<'a>(
         complete_epoch,
         next_epoch: complete_epoch.map_or(0, |epoch| epoch + 1),
         monitor,
+        min_next_node_id: 0,
         metadata_health,
     }
 }

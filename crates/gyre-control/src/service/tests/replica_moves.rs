@@ -298,9 +298,13 @@ fn empty_disk_does_not_wait_for_a_node_that_all_replicas_have_forgotten() {
     wait_until_replicas_are_current(&mut restart_beside_unknown_node());
 }
 
-/// A known issue: the leader's view lacks the node, so it records no removal.
 #[test]
-#[should_panic(expected = "the next join reuses the id")]
+fn join_skips_the_id_of_a_node_that_only_its_ping_has_shown() {
+    let mut cluster = restart_beside_unknown_node();
+    assert_eq!(cluster.join_node(NodeId(1), "host-4:7500"), NodeId(4));
+}
+
+#[test]
 fn removal_of_a_node_that_only_its_ping_has_shown_retires_its_id() {
     let mut cluster = restart_beside_unknown_node();
     let request = ControlRequest::Administer(AdminCommand::ForceRemove(NodeId(3)));
