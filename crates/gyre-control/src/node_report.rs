@@ -62,6 +62,7 @@ impl TrackedInstance {
         report.is_caught_up &= report.lag <= MAX_COPY_LAG;
         let computation = previous_wait.filter(|it| it.cause == WaitCause::Computation);
         let explanation = computation.and_then(|it| it.explanation.clone());
+        report.long_step_time = sample_interval * self.silent_sample_count;
         report.wait = Some(WorkerWait {
             epoch,
             iteration: computation.and_then(|it| it.iteration),
@@ -69,7 +70,7 @@ impl TrackedInstance {
             explanation: explanation.or_else(|| Some(LONG_STEP_EXPLANATION.to_owned())),
             has_unsaved_checkpoints: computation.is_some_and(|wait| wait.has_unsaved_checkpoints),
             cause: WaitCause::Computation,
-            duration: sample_interval * self.silent_sample_count,
+            duration: report.long_step_time,
         });
         report
     }
@@ -210,6 +211,7 @@ impl Reporter {
             first_uncompared_epoch: report.first_uncompared_epoch,
             restored_byte_count: report.restored_byte_count,
             step_count: report.step_count,
+            long_step_time: Duration::ZERO,
             load,
             wait,
         };

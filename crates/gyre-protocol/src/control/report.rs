@@ -356,6 +356,8 @@ pub struct InstanceReport {
     pub restored_byte_count: u64,
     /// See [`WorkerReport::step_count`].
     pub step_count: u64,
+    /// The time for which one step of the worker's thread has not returned, if that is notable.
+    pub long_step_time: Duration,
     pub load: WorkerLoad,
     pub wait: Option<WorkerWait>,
 }

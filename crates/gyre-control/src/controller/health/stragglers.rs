@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use gyre_protocol::control::{BlockReason, CHECKPOINT_COPY_COUNT, NodeState};
+use gyre_protocol::control::{BlockReason, CHECKPOINT_COPY_COUNT, InstanceReport, NodeState};
 use gyre_protocol::{Epoch, Instant, NodeId};
 
 use super::holder_delays::HolderDelayTracker;
@@ -30,6 +30,9 @@ const DISK_FAULT_DELAY_IN_TIMEOUTS: u32 = 2;
 
 /// The same before the first checkpoint. The load saturates healthy disks, and a move repeats it.
 const LOAD_DISK_FAULT_DELAY_IN_TIMEOUTS: u32 = 50;
+
+/// A step of a worker that takes this long, plus the time to copy its checkpoint, is repeated on another node.
+const MAX_STEP_TIME: Duration = Duration::from_secs(30);
 
 /// A worker that straggles again within this time of a move is itself the cause, unless its new
 /// node is known to be slow.
@@ -83,6 +86,7 @@ impl StragglerPlanner {
             return;
         }
         self.quarantine_overdue_holder(draft, health);
+        self.quarantine_spinning_worker(draft, health);
         // Replay looks like a heavy key, and a move distorts the load of both of its nodes. Saving the
         // initial load distorts the timings too, and a moved worker would have to repeat that load.
         if draft.steady_time >= SETTLING_TIME && draft.view.committed_checkpoint.is_some() {
@@ -173,6 +177,38 @@ impl StragglerPlanner {
         let missing_count = CHECKPOINT_COPY_COUNT.saturating_sub(up_reports.len());
         for report in slow_reports.into_iter().take(missing_count) {
             draft.set_state(report.node, NodeState::Up, "other nodes are impaired");
+        }
+    }
+
+    /// Marks the only node on which a step does not return, once per worker and complete epoch. The
+    /// watchdog cannot tell such a step from a bulk change, which delays several nodes.
+    fn quarantine_spinning_worker(&mut self, draft: &mut Draft, health: &mut HealthTracker) {
+        let workers = 0..draft.view.workers.len();
+        let instances = workers.flat_map(|worker| draft.iterate_instances(worker));
+        let long_steps = Vec::from_iter(instances.filter(|(_, it)| !it.long_step_time.is_zero()));
+        let Some(&(node, _)) = long_steps.first() else {
+            return;
+        };
+        let replaced_workers = &mut self.replaced_workers.1;
+        let is_overdue = |instance: &InstanceReport| {
+            instance.long_step_time >= MAX_STEP_TIME + draft.get_max_transfer_time(instance.worker)
+                && !replaced_workers.contains(&instance.worker)
+        };
+        let memory = draft.get_report(node).and_then(|report| report.memory);
+        // Before the first checkpoint, a move would repeat the whole load.
+        if draft.view.committed_checkpoint.is_some()
+            && long_steps.iter().all(|&(host, _)| host == node)
+            && long_steps.iter().any(|&(_, instance)| is_overdue(instance))
+            && memory.is_none_or(|usage| usage.overflow_bytes == 0)
+            && can_move_work(draft, node)
+        {
+            replaced_workers.extend(long_steps.iter().map(|(_, instance)| instance.worker));
+            health.quarantine_node(node, HealthSignal::Straggling);
+            draft.set_state(
+                node,
+                NodeState::Slow,
+                "a step of its worker does not return",
+            );
         }
     }
 

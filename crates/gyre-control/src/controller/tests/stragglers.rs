@@ -259,6 +259,33 @@ fn worker_that_is_stuck_on_every_node_is_replaced_once() {
 }
 
 #[test]
+fn worker_whose_step_does_not_return_is_replaced_once() {
+    let mut model = Model::start(5, 1, 5);
+    model.has_job_failed = true;
+    for (step_seconds, expected_count) in [(25, 0), (35, 1), (600, 1)] {
+        let node = model.view.workers[3].primary;
+        model.long_step_times = [(node, Duration::from_secs(step_seconds))].into();
+        model.run_for_seconds(10);
+        assert_eq!(
+            model.started_instances.len(),
+            expected_count,
+            "{step_seconds}"
+        );
+    }
+    assert_eq!(model.view.workers[3].primary, NodeId(5));
+}
+
+#[test]
+fn long_steps_on_several_nodes_move_nothing() {
+    let mut model = Model::start(5, 1, 5);
+    model.long_step_times = [1, 3]
+        .map(|id| (NodeId(id), Duration::from_secs(600)))
+        .into();
+    model.run_for_seconds(10);
+    assert_eq!(model.started_instances, []);
+}
+
+#[test]
 fn replay_without_a_partition_leader_is_reported_as_waiting_for_input() {
     let mut model = Model::start(5, 0, 5);
     // This makes the worker of node 3 wait for input.

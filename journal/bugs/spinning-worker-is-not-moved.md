@@ -1,0 +1,17 @@
+# A spinning worker was not moved
+
+**Found by** the developers; a known issue since 0.2.0.
+
+**How it showed.** With one copy, a worker whose step loops without end on one node stopped all epochs until that node was restarted.
+
+**Cause.** The watchdog counts processor time as progress, because one step of a load has no upper bound. The node alone cannot tell the two apart.
+
+**Fix.** The controller can: a bulk change delays several nodes. If only one node has a step that does not return, for 30 s plus the time to copy that worker's checkpoint, the node becomes `slow`.
+That happens once per worker and complete epoch, as for a blocked thread, and neither before the first checkpoint nor while the node overflows its memory.
+
+**Rejected:** a timeout in the watchdog. It would fail `/healthz` during a long load, and mark all of its nodes at once.
+
+**Tests.** `worker_whose_step_does_not_return_is_replaced_once` and `long_steps_on_several_nodes_move_nothing`.
+
+**Cost.** A legitimate step of that length on a single node is repeated once. The abandoned thread keeps its core and memory until its node restarts, and `/healthz` does not show it;
+`thread_that_spins_without_progress_is_stuck` stays an expected failure for that.
