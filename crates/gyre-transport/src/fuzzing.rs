@@ -1,7 +1,7 @@
 //! Entry points that let a fuzzer reach the wire decoders.
 
 use super::frame::{FrameDecoder, MAGIC, WIRE_VERSION};
-use super::packet::{Handshake, Packet, decode_record};
+use super::packet::{Handshake, Packet, Record, decode_record};
 
 /// Decodes `data` as the bytes after a connection's preamble, which arrive in small pieces.
 pub fn decode_frames(data: &[u8]) {
@@ -21,6 +21,7 @@ pub fn decode_frames(data: &[u8]) {
 /// Decodes `data` as a handshake and as a packet. A valid packet must survive a round trip.
 pub fn decode_packet(data: &[u8]) {
     _ = decode_record::<Handshake>(data);
+    _ = decode_record::<Record>(data);
     if let Ok((packet, _)) = postcard::take_from_bytes::<Packet>(data) {
         let encoded = postcard::to_vec(&packet).unwrap();
         let decoded: Packet = decode_record(&encoded).unwrap();

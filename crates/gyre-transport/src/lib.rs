@@ -32,6 +32,7 @@ pub use self::frame::Priority;
 use self::frame::RecordBuffer;
 use self::link::PeerLink;
 pub use self::packet::Packet;
+use self::packet::Record;
 pub use self::reactor::resolve_address;
 use gyre_protocol::metrics::{Metric, Registry};
 use gyre_protocol::{ClusterConfig, Fatal, Lane, NodeId, ServiceId};
@@ -174,8 +175,9 @@ impl PacketWriter {
     /// Returns an error if the packet exceeds the size limit, which is a bug in its sender.
     pub fn push(&mut self, peer: NodeId, lane: Lane, packet: &Packet) -> Result<(), Fatal> {
         let priority = packet.get_priority(lane);
-        let byte_count = packet::encode_record(self.get_buffer(peer), priority, packet)
-            .map_err(|error| Fatal::new(format!("message to {}: {error}", packet.to)))?;
+        let byte_count =
+            packet::encode_record(self.get_buffer(peer), priority, &Record::Packet(packet))
+                .map_err(|error| Fatal::new(format!("message to {}: {error}", packet.to)))?;
         let traffic = &mut self.traffic[classify_packet(packet)];
         *traffic = (traffic.0 + 1, traffic.1 + byte_count as u64);
         Ok(())

@@ -1,4 +1,4 @@
-//! The records that a connection carries: one [`Handshake`] each way, then [`Packet`]s.
+//! The records that a connection carries: one [`Handshake`] each way, then [`Record`]s.
 
 use std::convert::Infallible;
 use std::io;
@@ -9,6 +9,14 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::frame::{Priority, RecordBuffer, WireError};
+
+/// What an established connection carries. `P` is [`Packet`], or a reference to one for encoding.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Record<P = Packet> {
+    Packet(P),
+    /// The sender's connected peers that listen at another address than its view has.
+    Addresses(Vec<(NodeId, String)>),
+}
 
 /// A unit of traffic between services on different nodes.
 #[derive(Debug, Serialize, Deserialize)]
@@ -69,8 +77,6 @@ impl ClusterFingerprint {
 pub struct HandshakeStamp {
     pub incarnation: u64,
     pub sequence: u64,
-    /// The hash of the address at which the process listens.
-    pub address_hash: u64,
 }
 
 impl HandshakeStamp {
@@ -86,6 +92,8 @@ pub struct Hello {
     pub sender: NodeId,
     pub receiver: NodeId,
     pub stamp: HandshakeStamp,
+    /// The `host:port` at which the sender listens.
+    pub address: String,
 }
 
 impl Hello {

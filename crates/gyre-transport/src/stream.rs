@@ -77,6 +77,11 @@ impl PeerStream {
         })
     }
 
+    /// Returns whether the peer's kernel has accepted the connection.
+    pub fn is_connected(&self) -> bool {
+        self.socket.peer_addr().is_ok()
+    }
+
     /// Writes the output of `encoder` until it is empty or the socket is full.
     pub fn write_frames(&mut self, encoder: &mut FrameEncoder) -> io::Result<()> {
         loop {

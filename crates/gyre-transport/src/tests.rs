@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use gyre_protocol::control::{ControlReply, EncodedSummary};
 use gyre_protocol::{ClusterId, Message, NodeDescriptor, Reply, RequestId};
@@ -86,14 +86,26 @@ impl Fixture {
     }
 
     fn start_endpoint(&self, index: usize, authority: Option<&CertificateAuthority>) -> Endpoint {
+        let address = self.cluster.initial_members[index].peer_address.clone();
+        let listener = self.listeners[index].try_clone().unwrap();
+        self.start_endpoint_at(index, address, listener, authority)
+    }
+
+    fn start_endpoint_at(
+        &self,
+        index: usize,
+        peer_address: String,
+        listener: TcpListener,
+        authority: Option<&CertificateAuthority>,
+    ) -> Endpoint {
         let credentials = authority.map(|authority| authority.issue_credentials(&[]).unwrap());
         let metrics = Arc::new(Registry::default());
         let (transport, network_thread) = Transport::new(TransportConfig {
-            peer_address: self.cluster.initial_members[index].peer_address.clone(),
+            peer_address,
             node_id: NodeId(index as u32),
             incarnation: rand::random(),
             cluster: Arc::new(self.cluster.clone()),
-            listener: self.listeners[index].try_clone().unwrap(),
+            listener,
             tls: credentials.map(|credentials| PeerTls::new(&credentials).unwrap()),
             metrics: Arc::clone(&metrics),
         })
@@ -101,7 +113,7 @@ impl Fixture {
         let (sender, events) = mpsc::channel();
         let thread = Some(network_thread.spawn(sender).unwrap());
         Endpoint {
-            peer: NodeId(1 - index as u32),
+            peer: NodeId((index == 0).into()),
             transport,
             thread,
             events,
@@ -280,9 +292,59 @@ fn peer_connects_from_a_new_address_while_its_former_one_is_silent() {
 }
 
 #[test]
-fn unresponsive_peer_is_reported() {
+fn moved_nodes_find_each_other_through_a_common_peer() {
+    let mut fixture = Fixture::new();
+    let mut third_member = fixture.cluster.initial_members[0].clone();
+    third_member.id = NodeId(2);
+    fixture.cluster.initial_members.push(third_member);
+    let common_peer = fixture.start_endpoint(0, None);
+    // The address that the moved nodes know of each other is now node 0's.
+    fixture.cluster.initial_members[1].peer_address =
+        fixture.cluster.initial_members[0].peer_address.clone();
+    let [_first, mut second] = [1, 2].map(|index| {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let endpoint = fixture.start_endpoint_at(index, address, listener, None);
+        endpoint.send_packets([(Lane::Normal, 0, 1)]);
+        endpoint.expect_event(Event::Connected(NodeId(0)));
+        endpoint
+    });
+    second.peer = NodeId(1);
+    let is_connected = (0..10).any(|_| {
+        second.send_packets([(Lane::Normal, 0, 1)]);
+        second.events.recv_timeout(TIMEOUT) == Ok(Event::Connected(NodeId(1)))
+    });
+    assert!(is_connected);
+    drop(common_peer);
+}
+
+#[test]
+fn unresponsive_peer_is_reported_and_retried_after_a_delay() {
     let fixture = Fixture::new();
-    fixture.start_endpoint(0, None).expect_refusal();
+    let endpoint = fixture.start_endpoint(0, None);
+    let start_time = Instant::now();
+    endpoint.expect_refusal();
+    endpoint.send_packets([(Lane::Normal, 0, 1)]);
+    let _attempts = [(); 2].map(|()| fixture.listeners[1].accept().unwrap());
+    assert!(start_time.elapsed() >= Duration::from_millis(2700));
+}
+
+#[test]
+fn abandoned_handshake_is_not_answered() {
+    let (fixture, authority) = (Fixture::new(), CertificateAuthority::generate().unwrap());
+    // The attempt stays in the backlog of the listener.
+    let client = fixture.start_endpoint(0, Some(&authority));
+    client.expect_refusal();
+    let server = fixture.start_endpoint(1, Some(&authority));
+    let read_count = server.metrics.register_counter("socket_reads", "", &[]);
+    assert!(
+        server
+            .events
+            .recv_timeout(Duration::from_millis(300))
+            .is_err()
+    );
+    assert_eq!(read_count.get(), 0);
+    client.connect_to(&server);
 }
 
 #[test]

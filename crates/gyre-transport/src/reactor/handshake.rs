@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use gyre_protocol::NodeId;
 use mio::net::TcpStream;
 use mio::{Interest, Token};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     Connection, MAX_PENDING_HANDSHAKES, PeerState, RECONNECT_DELAY, Reactor, ReactorCommand, Timer,
@@ -27,6 +28,14 @@ pub struct PendingConnection {
     decoder: FrameDecoder,
     /// The node that this side connected to; `None` if this side accepted the connection.
     pub target: Option<NodeId>,
+}
+
+/// Returns the delay after `timeout_count` consecutive handshakes have timed out. It doubles up to
+/// [`CONNECT_TIMEOUT`], and `random_value` selects a point in its upper half, so that the nodes of a
+/// mass start do not retry together.
+fn compute_retry_delay(timeout_count: u32, random_value: u64) -> Duration {
+    let max_delay = (RECONNECT_DELAY * (4 << timeout_count.min(8))).min(CONNECT_TIMEOUT);
+    max_delay.mul_f64(0.5 + 0.5 * random_value as f64 / u64::MAX as f64)
 }
 
 impl PendingConnection {
@@ -67,8 +76,7 @@ impl Reactor {
         let deadline = Instant::now() + CONNECT_TIMEOUT;
         self.timers
             .insert((deadline, Timer::ConnectTimeout(peer, token)));
-        let peer_address = self.transport.peer_addresses.read().get(&peer).cloned();
-        let result = match peer_address {
+        let result = match self.select_address(peer) {
             None => Err(io::Error::other("its address is unknown")),
             Some(peer_address) => match peer_address.parse() {
                 Ok(address) => return self.open_socket(token, peer, Ok(address), handler),
@@ -77,6 +85,26 @@ impl Reactor {
         };
         if let Err(error) = result {
             self.close_peer(peer, &error, handler);
+        }
+    }
+
+    /// Ends the attempt `token` to connect to `peer`, and backs off if that node is reachable but overloaded.
+    pub(super) fn handle_connect_timeout(
+        &mut self,
+        peer: NodeId,
+        token: Token,
+        handler: &mut impl PacketHandler,
+    ) {
+        let is_reachable =
+            (self.pending_connections.get(&token)).is_some_and(|it| it.stream.is_connected());
+        self.close_peer(peer, &ErrorKind::TimedOut.into(), handler);
+        if is_reachable {
+            let timeout_count = self.handshake_timeout_counts.entry(peer).or_default();
+            *timeout_count = timeout_count.saturating_add(1);
+            let random_value =
+                xxh3_64_with_seed(&token.0.to_le_bytes(), self.last_stamp.incarnation);
+            let retry_time = Instant::now() + compute_retry_delay(*timeout_count, random_value);
+            self.peers.insert(peer, PeerState::Closed(retry_time));
         }
     }
 
@@ -167,6 +195,7 @@ impl Reactor {
             sender: self.node_id,
             receiver,
             stamp: self.last_stamp,
+            address: self.own_address.clone(),
         })
     }
 
@@ -217,15 +246,11 @@ impl Reactor {
     /// Fails while the sender of `hello` is connected from another address, so that a copy of a data
     /// directory cannot displace its original.
     fn check_single_address(&self, hello: &Hello) -> Result<(), String> {
-        match self.peers.get(&hello.sender) {
-            Some(PeerState::Established(token))
-                if self.connections[token].peer_stamp.address_hash != hello.stamp.address_hash =>
-            {
-                Err(format!(
-                    "node {} is still connected from another address",
-                    hello.sender
-                ))
-            }
+        match self.get_connection(hello.sender) {
+            Some(connection) if connection.peer_address != hello.address => Err(format!(
+                "node {} is still connected from another address",
+                hello.sender
+            )),
             _ => Ok(()),
         }
     }
@@ -234,13 +259,11 @@ impl Reactor {
     ///
     /// When two nodes connect at once, the one with the smaller id keeps its connection, unless
     /// that goes to an address which the other has left.
-    fn is_duplicate(&self, hello: &Hello) -> bool {
+    fn is_duplicate(&mut self, hello: &Hello) -> bool {
         match self.peers.get(&hello.sender) {
             Some(PeerState::Connecting(_)) => {
-                let peer_addresses = self.transport.peer_addresses.read();
-                let has_same_address = (peer_addresses.get(&hello.sender))
-                    .is_some_and(|address| hash_address(address) == hello.stamp.address_hash);
-                self.node_id < hello.sender && has_same_address
+                self.node_id < hello.sender
+                    && self.select_address(hello.sender).as_ref() == Some(&hello.address)
             }
             Some(PeerState::Established(token)) => hello
                 .stamp
@@ -280,17 +303,18 @@ impl Reactor {
                 link,
                 decoder,
                 peer_stamp,
+                peer_address: hello.address.clone(),
+                received_addresses: Vec::new(),
                 has_release_offer: false,
             },
         );
         self.peers.insert(peer, PeerState::Established(token));
+        self.handshake_timeout_counts.remove(&peer);
+        self.record_address(peer, hello.address.clone(), true);
+        self.send_address_hints(peer);
         self.ready_sockets.push((token, false));
         handler.handle_connect(peer);
     }
-}
-
-pub(super) fn hash_address(peer_address: &str) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(peer_address.as_bytes())
 }
 
 /// Returns the first address of `host:port`, preferring IPv4. A node must listen on the address that
@@ -298,4 +322,25 @@ pub(super) fn hash_address(peer_address: &str) -> u64 {
 pub fn resolve_address(address: impl ToSocketAddrs) -> io::Result<SocketAddr> {
     let first = address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
     first.ok_or_else(|| io::Error::other("the host has no address"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retry_delay_doubles_up_to_the_connect_timeout() {
+        let compute_range =
+            |count| [0, u64::MAX].map(|it| compute_retry_delay(count, it).as_millis());
+        assert_eq!(
+            [1, 2, 3, 4, u32::MAX].map(compute_range),
+            [
+                [200, 400],
+                [400, 800],
+                [800, 1600],
+                [1250, 2500],
+                [1250, 2500]
+            ]
+        );
+    }
 }

@@ -1,5 +1,6 @@
 //! The network thread: an event loop that opens, accepts, reads and closes connections.
 
+mod addresses;
 mod handshake;
 mod release;
 mod warnings;
@@ -21,7 +22,7 @@ use gyre_protocol::{Fatal, NodeId};
 
 use super::frame::FrameDecoder;
 use super::link::{LinkRequest, PeerLink};
-use super::packet::{ClusterFingerprint, HandshakeStamp, decode_record};
+use super::packet::{ClusterFingerprint, HandshakeStamp, Record, decode_record};
 use super::stream::SocketMetrics;
 use super::{PacketHandler, Transport, TransportConfig};
 use crate::PeerTls;
@@ -74,6 +75,9 @@ struct Connection {
     link: Arc<Mutex<PeerLink>>,
     decoder: FrameDecoder,
     peer_stamp: HandshakeStamp,
+    peer_address: String,
+    /// The contents of the [`Record::Addresses`] that the reactor has yet to record.
+    received_addresses: Vec<(NodeId, String)>,
     /// Whether the peer has offered to release the connection, and has no answer yet.
     has_release_offer: bool,
 }
@@ -100,7 +104,12 @@ impl Connection {
                 if !std::mem::replace(&mut has_packets, true) {
                     self.link.lock().record_usage();
                 }
-                handler.handle_packet(self.peer, decode_record(&record)?, record.len())?;
+                match decode_record(&record)? {
+                    Record::Packet(packet) => {
+                        handler.handle_packet(self.peer, packet, record.len())?
+                    }
+                    Record::Addresses(addresses) => self.received_addresses.extend(addresses),
+                }
             }
         }
         result
@@ -130,6 +139,10 @@ pub struct Reactor {
     node_id: NodeId,
     fingerprint: ClusterFingerprint,
     last_stamp: HandshakeStamp,
+    own_address: String,
+    address_hints: addresses::AddressHints,
+    /// The consecutive attempts in which a peer has accepted the socket, but not finished the handshake.
+    handshake_timeout_counts: HashMap<NodeId, u32>,
     tls: Option<PeerTls>,
     metrics: SocketMetrics,
     transport: Arc<Transport>,
@@ -165,8 +178,10 @@ impl Reactor {
             last_stamp: HandshakeStamp {
                 incarnation: config.incarnation,
                 sequence: 0,
-                address_hash: handshake::hash_address(&config.peer_address),
             },
+            own_address: config.peer_address,
+            address_hints: addresses::AddressHints::default(),
+            handshake_timeout_counts: HashMap::new(),
             tls: config.tls,
             metrics: SocketMetrics::register(&config.metrics),
             transport,
@@ -247,7 +262,7 @@ impl Reactor {
             match timer {
                 Timer::Connect(peer) => self.connect(peer, handler),
                 Timer::ConnectTimeout(peer, token) if self.is_connecting(peer, token) => {
-                    self.close_peer(peer, &ErrorKind::TimedOut.into(), handler);
+                    self.handle_connect_timeout(peer, token, handler);
                 }
                 Timer::ConnectTimeout(..) => {}
                 Timer::AcceptTimeout(token) => drop(self.pending_connections.remove(&token)),
@@ -259,6 +274,13 @@ impl Reactor {
 
     fn is_connecting(&self, peer: NodeId, token: Token) -> bool {
         self.peers.get(&peer) == Some(&PeerState::Connecting(token))
+    }
+
+    fn get_connection(&self, peer: NodeId) -> Option<&Connection> {
+        match self.peers.get(&peer)? {
+            PeerState::Established(token) => self.connections.get(token),
+            _ => None,
+        }
     }
 
     fn allocate_token(&mut self) -> Token {
@@ -273,11 +295,19 @@ impl Reactor {
                 connection.peer,
                 connection.transfer(&mut self.read_buffer, handler),
             );
+            let addresses = std::mem::take(&mut connection.received_addresses);
             if std::mem::take(&mut connection.has_release_offer) && result.is_ok() {
                 self.answer_release_offer(peer, handler);
             }
+            for (node, address) in addresses {
+                self.record_address(node, address, false);
+            }
             (Some(peer), result)
         } else if let Some(pending) = self.pending_connections.remove(&token) {
+            // An overloaded node must not spend its time on handshakes that their clients have abandoned.
+            if is_closed && pending.target.is_none() {
+                return;
+            }
             (
                 pending.target,
                 self.advance_handshake(token, pending, handler).map(|()| 0),
@@ -330,6 +360,7 @@ impl Reactor {
                     }
                 }
                 self.pending_connections.remove(&token);
+                self.address_hints.record_failed_attempt(peer);
             }
             _ => {}
         }

@@ -61,6 +61,26 @@ fn members_return_at_new_addresses() {
 }
 
 #[test]
+fn cluster_restarts_with_two_metadata_replicas_at_new_addresses() {
+    let mut cluster = Deployment::start(5, "--copies 1");
+    let status = cluster
+        .get_api(0)
+        .get_with_retries("/v1/status")
+        .expect_json();
+    let is_replica = |&index: &usize| status["nodes"][index]["is_metadata_replica"] == true;
+    let replicas = Vec::from_iter((0..5).filter(is_replica));
+    (0..5).for_each(|index| cluster.kill_node(index));
+    for index in 0..5 {
+        let position = replicas[..2].iter().position(|&it| it == index);
+        let address = cluster
+            .ports
+            .get_address(position.map_or(index, |it| 5 + it));
+        cluster.spawn_node(index, &format!("--address {address}"));
+    }
+    wait_for_stop_probe(&cluster, 5);
+}
+
+#[test]
 fn copy_of_a_data_directory_does_not_displace_its_original() {
     let mut cluster = Deployment::start(3, "");
     let api = cluster.get_api(0);
