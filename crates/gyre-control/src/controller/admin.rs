@@ -144,9 +144,9 @@ impl Controller {
         };
         view.retain_window_summaries(state.view);
         state.view.check_snapshot_start(&view)?;
-        if view.get_first_exact_epoch() > state.view.get_first_exact_epoch() {
-            view.find_first_resumable_epoch(state.complete_epoch)?;
-        }
+        state
+            .view
+            .check_resumable_start(&view, state.complete_epoch)?;
         Ok((view, node))
     }
 

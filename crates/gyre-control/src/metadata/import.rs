@@ -87,6 +87,13 @@ impl RetainedHistory {
         }
     }
 
+    /// Returns whether the workers of a copy with the summaries through `complete_epoch` may need a
+    /// later one to resume, because the active version has a [reset](gyre_protocol::control::StateReset).
+    pub fn may_need_later_summary(&self, complete_epoch: Option<Epoch>) -> bool {
+        (self.job_versions.last())
+            .is_some_and(|it| it.state_reset.is_some() && Some(it.first_epoch) > complete_epoch)
+    }
+
     /// Returns the history for a copy with the summaries through `complete_epoch` and the sealed
     /// epochs before `open_epoch`, or `None` if it depends on later ones.
     pub fn truncate(mut self, complete_epoch: Option<Epoch>, open_epoch: Epoch) -> Option<Self> {
@@ -166,6 +173,14 @@ impl NodeImporter {
     ) -> io::Result<Self> {
         let file_system = Arc::new(OsFileSystem::new(data_directory)?);
         Self::create_in_file_system(file_system, node, cluster, history)
+    }
+
+    /// Deletes what an interrupted import has left in `data_directory`.
+    pub fn discard_replicas(data_directory: &Path) -> io::Result<()> {
+        let file_system = OsFileSystem::new(data_directory)?;
+        [input::DIRECTORY, DIRECTORY]
+            .iter()
+            .try_for_each(|name| file_system.remove_directory(name.as_ref()))
     }
 
     pub(crate) fn create_in_file_system(

@@ -79,6 +79,10 @@ impl NoticePublisher {
                 || self.stored_view.settings != view.settings
                 || self.stored_view.deployments.current != view.deployments.current
                 || self.stored_view.deployments.binaries != view.deployments.binaries
+                // It shows a member of a restored cluster with an empty disk that it needs no import.
+                || (self.stored_view.committed_checkpoint.is_none()
+                    && view.committed_checkpoint.is_some()
+                    && context.cluster.restored_partition_count.is_some())
             {
                 self.stored_view = Arc::clone(view);
                 self.store_view(context, view)?;

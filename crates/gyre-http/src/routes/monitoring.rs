@@ -62,6 +62,9 @@ pub(super) struct ReadinessParameters {
     /// member, and `redundancy` is `full`.
     #[serde(default)]
     redundancy: bool,
+    /// Check instead that the node knows of a checkpoint of the cluster with this id. A member of a
+    /// restored cluster asks that before it imports the backup.
+    checkpointed_cluster: Option<String>,
 }
 
 /// Check that the node has a complete epoch to answer from.
@@ -78,9 +81,19 @@ pub(super) async fn check_readiness(
     State(server): State<Arc<Server>>,
     Query(parameters): Query<ReadinessParameters>,
 ) -> Result<&'static str, ApiError> {
-    let message = if server.epochs.get_last_announced().is_none()
-        || server.node.get_view().is_none()
-    {
+    let message = if let Some(cluster_id) = parameters.checkpointed_cluster {
+        // The stored view answers while the metadata group waits for the asking node.
+        let mut views = server
+            .node
+            .get_view()
+            .into_iter()
+            .chain([Arc::clone(&server.config.stored_view)]);
+        let has_checkpoint = views.any(|it| it.committed_checkpoint.is_some());
+        if has_checkpoint && cluster_id == server.node.cluster().cluster_id.to_string() {
+            return Ok("ready\n");
+        }
+        "this node knows no checkpoint of checkpointed_cluster"
+    } else if server.epochs.get_last_announced().is_none() || server.node.get_view().is_none() {
         "epoch 0 is not complete, or this node has not reached the metadata group yet"
     } else if parameters.redundancy && !may_stop_node(&server).await? {
         "redundancy is not full with this node yet; stop no node, and see redundancy_issues in the status"

@@ -77,6 +77,32 @@ impl ClusterView {
         epoch
     }
 
+    /// Fails if a command has changed this view into `next` in a way that would make workers without a
+    /// checkpoint wait for a summary after `complete_epoch`, now or after the takeover of a pending version.
+    pub fn check_resumable_start(
+        &self,
+        next: &Self,
+        complete_epoch: Option<Epoch>,
+    ) -> Result<(), ControlError> {
+        let first_exact_epoch = next.get_first_exact_epoch();
+        let is_start_pruned = first_exact_epoch > self.get_first_exact_epoch();
+        if is_start_pruned {
+            next.find_first_resumable_epoch(complete_epoch)?;
+        }
+        if let Some(rollout) = next.get_pending_rollout()
+            && (rollout.request.job.as_ref()).is_some_and(|job| job.state_reset.is_some())
+            && is_start_pruned
+            && first_exact_epoch > rollout.first_exact_epoch
+        {
+            return Err(ControlError::Postponed(format!(
+                "the job that is being deployed can resume only from epoch {}, so nothing was pruned; \
+                 retry once its first epoch is complete",
+                rollout.first_exact_epoch
+            )));
+        }
+        Ok(())
+    }
+
     /// Returns the epoch from which the active version of the job can resume at every epoch.
     ///
     /// # Errors
@@ -97,5 +123,56 @@ impl ClusterView {
                 epochs.end
             ))),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::control::{DeploymentRequest, NewJob, Rollout, RolloutPhase};
+
+    #[test]
+    fn prune_past_the_start_of_a_pending_reset_is_postponed() {
+        let check_prune = |state_reset: Option<StateReset>, oldest_epoch| {
+            let mut view = ClusterView::default();
+            Arc::make_mut(&mut view.deployments).rollout = Some(Rollout {
+                request: DeploymentRequest {
+                    number: 1,
+                    layout: gyre_dataflow::Grid::for_worker_count(1).into(),
+                    copy_count: 1,
+                    node_count: 1,
+                    job: Some(NewJob {
+                        state_reset: state_reset.map(Box::new),
+                        job_file: String::new(),
+                        identity: Vec::new(),
+                        build: None,
+                        former_window_epochs: None,
+                    }),
+                    window_epochs: 5,
+                    can_coalesce: true,
+                },
+                phase: RolloutPhase::CatchingUp,
+                first_exact_epoch: 10,
+                is_coalescing: false,
+                pass_epoch_count: None,
+                other: None,
+                failed_hosts: Default::default(),
+                is_automatic: false,
+            });
+            let next = ClusterView {
+                oldest_epoch,
+                ..view.clone()
+            };
+            view.check_resumable_start(&next, Some(13))
+        };
+        let key = "scale_epoch".to_owned();
+        let reset = Some(StateReset { key, epoch: 10 });
+        let result = check_prune(reset.clone(), 11);
+        assert!(
+            matches!(result, Err(ControlError::Postponed(_))),
+            "{result:?}"
+        );
+        check_prune(reset, 10).unwrap();
+        check_prune(None, 11).unwrap();
     }
 }

@@ -111,6 +111,12 @@ impl<'a> Download<'a> {
             description.software_version
         );
         let complete_epoch = description.complete_epoch.min(Some(open_epoch - 1));
+        // A prune may have relied on a summary that the copy lacks.
+        if complete_epoch < description.complete_epoch
+            && description.history.may_need_later_summary(complete_epoch)
+        {
+            return Ok(None);
+        }
         let history =
             (description.history.truncate(complete_epoch, open_epoch)).filter(|history| {
                 states

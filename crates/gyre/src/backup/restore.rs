@@ -113,11 +113,13 @@ impl Backup {
             .split_terminator(',');
         config.server.access.allowed_origins = origins.map(str::to_owned).collect();
         config.server.awaits_load = true;
-        config.server.pending_import = Some(PendingImport {
+        let import = PendingImport {
             location: self.location.name().to_owned(),
             backup_id: self.manifest.backup_id,
             job_identities: job_identities.collect(),
-        });
+        };
+        config.server.imported_job_versions = import.build_history(self).job_versions().to_vec();
+        config.server.pending_import = Some(import);
         Ok(())
     }
 
@@ -173,6 +175,14 @@ impl Backup {
 }
 
 impl PendingImport {
+    fn build_history(&self, backup: &Backup) -> RetainedHistory {
+        let mut history = backup.manifest.history.clone();
+        for (index, identity) in &self.job_identities {
+            history.set_job_identity(*index, identity.clone());
+        }
+        history
+    }
+
     /// Replaces the replicas in `directory` with those of the backup, or of its copy at `location`.
     /// Returns the imported job versions.
     pub async fn import_replicas(
@@ -189,18 +199,15 @@ impl PendingImport {
                 backup.location.name()
             );
             // The recomputation compares every summary, so any build with the job's identity may try.
-            let mut history = backup.manifest.history.clone();
+            let mut history = self.build_history(&backup);
             build.inspect(|build| history.accept_build(build));
-            for (index, identity) in &self.job_identities {
-                history.set_job_identity(*index, identity.clone());
-            }
             backup.import_replicas(directory, &history).await?;
             Ok(history.job_versions().to_vec())
         };
         import.await.with_context(|| {
             format!(
                 "cannot import the backup from {} (pass --backup if this host has it elsewhere; if the \
-                 restored cluster has already run, empty the data directory and pass --join)",
+                 restored cluster has already run, start its other members first)",
                 self.location
             )
         })

@@ -18,7 +18,7 @@ use crate::backup::PendingImport;
 use crate::bundle::Bundle;
 use crate::files::{read_json, write_json};
 
-const SERVER_FILE: &str = "server.json";
+pub(super) const SERVER_FILE: &str = "server.json";
 
 /// The space that a new data directory needs for its configuration and its empty logs, with a margin.
 const NEW_DIRECTORY_BYTES: usize = 1 << 20;

@@ -5,6 +5,7 @@ mod crash_handler;
 mod directory;
 mod join;
 mod proposal;
+mod rejoin;
 #[cfg(test)]
 mod tests;
 
@@ -163,6 +164,7 @@ impl NodeCommand {
         }
         let (mut directory, mut server) = open_data_directory(&self.data_dir).await?;
         self.join.check_zone(&directory.config().node)?;
+        rejoin::cancel_obsolete_import(&directory, &mut server).await?;
         complete_import(&directory, &mut server, self.backup.as_deref()).await?;
         if self.prepare {
             return Ok(());

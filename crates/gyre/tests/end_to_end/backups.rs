@@ -321,6 +321,45 @@ fn restore_into_the_directory_of_another_cluster_is_refused() {
 }
 
 #[test]
+fn restored_member_returns_with_an_empty_disk_after_the_backup_is_deleted() {
+    let original = Cluster::start(JOB);
+    complete_epoch(&original.get_api(0), 1);
+    original.run_client(0, "backup backup");
+    let path = original.path().join("backup");
+    let mut cluster = Deployment::start_with_command(3, &format!("restore {}", path.display()), "");
+    fs::remove_dir_all(path).unwrap();
+    let wait_for_redundancy = |api: Api| {
+        api.wait_until_ready();
+        wait_until("full redundancy", || {
+            api.get("/readyz?redundancy=true").status == 200
+        })
+    };
+    complete_epoch(&cluster.get_api(0), 2);
+    wait_for_redundancy(cluster.get_api(2));
+    let path = "/readyz?checkpointed_cluster=0000000000000000";
+    cluster
+        .get_api(0)
+        .get(path)
+        .expect_error(503, "unavailable");
+
+    cluster.wipe_node(2);
+    cluster.start_node(2);
+    wait_for_redundancy(cluster.get_api(2));
+
+    // The restarted members have no quorum until the one with the empty disk answers.
+    (0..3).for_each(|index| cluster.kill_node(index));
+    cluster.wipe_node(0);
+    for index in [1, 2] {
+        cluster.start_node(index);
+        (cluster.processes.get_mut(&index).unwrap()).wait_for_output("node started");
+    }
+    cluster.start_node(0);
+    wait_for_redundancy(cluster.get_api(0));
+    complete_epoch(&cluster.get_api(0), 3);
+    assert_equals_reference(&cluster.get_api(0), JOB, 3);
+}
+
+#[test]
 fn cluster_that_is_stalled_in_epoch_0_is_restored() {
     let job = "epochs.interval_ms = 0\nrank.iterations = 200\nrank.damping_percent = 100";
     let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
