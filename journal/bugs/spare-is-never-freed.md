@@ -34,3 +34,9 @@ Leveling takes no instance from its home node unless that is overloaded, so the 
 **Changed test.** `returning_node_of_a_small_cluster_gets_its_share_of_the_copies` expected three moves, which leveled the counts and left the pairs broken. It now expects four, and also the initial hosts and holders.
 
 **Cost.** One transfer for each instance that leveling has displaced during the outage. A replacement with a new id is no home node, and gets workers as before.
+
+## One spare for each lost machine
+
+On 21 machines with mixed roles, the four copies of a destroyed machine went to three of seven spares, so its rounds spanned two more machines. Each new instance chose the node with the fewest.
+It now prefers a spare with capacity that already runs or fetches a worker of the same home nodes, with one copy too. The test is `each_lost_machine_is_replaced_by_one_spare`.
+The cost is that one spare receives all four checkpoints; with two copies they come from one machine anyway. That was not timed.

@@ -13,6 +13,7 @@ use std::time::Duration;
 use gyre_protocol::control::DeploymentRole;
 use gyre_protocol::{Instant, NodeId};
 
+use super::load_rebalancer::is_substitute;
 use super::removals::{is_copy_needed, is_successor_awaited};
 use crate::controller::admission::capacity::{MemoryFit, can_fit_workers_of, estimate_copy_fit};
 use crate::controller::draft::Draft;
@@ -260,6 +261,7 @@ fn choose_host(draft: &Draft, worker: usize) -> Option<NodeId> {
             (!can_spread, is_full, has_conflict),
             is_full.then_some(worker_count),
             get_fit(node),
+            !is_substitute(draft, node, worker),
             draft.view.metadata_replicas.contains(&node),
             draft.get_load(node).replica_count > 0,
             // With dedicated roles, few storage nodes should turn into compute nodes.

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use gyre_protocol::NodeId;
-use gyre_protocol::control::NodeState;
+use gyre_protocol::control::{NodeState, WorkerPlacement};
 
 use super::workers::WorkerMove;
 use crate::controller::admission::capacity::has_headroom_for_worker_of;
@@ -45,6 +45,24 @@ pub(super) fn count_regular_members(draft: &Draft) -> usize {
     (draft.view.nodes.values())
         .filter(|info| info.state != NodeState::Removed && !info.is_spare)
         .count()
+}
+
+/// Returns whether `node` is a spare that has capacity for `worker`, and runs or fetches another worker with
+/// the same home nodes. Each further machine that a failed one's workers span slows the rounds.
+pub(super) fn is_substitute(draft: &Draft, node: NodeId, worker: usize) -> bool {
+    let (layout, load) = (draft.layout, draft.get_load(node));
+    let (instance_count, is_fetch_final) = match draft.has_permanent_copies() {
+        true => (load.checkpoint_count.max(load.instance_count()), true),
+        // The other holders are backups.
+        false => (load.instance_count(), false),
+    };
+    let is_sibling = |(other, placement): (usize, &WorkerPlacement)| {
+        (placement.is_hosted_on(node) || (is_fetch_final && placement.is_stored_on(node)))
+            && (layout.iterate_home_nodes(other)).eq(layout.iterate_home_nodes(worker))
+    };
+    (1..layout.nominal_worker_count).contains(&instance_count)
+        && draft.is_spare(node)
+        && draft.view.workers.iter().enumerate().any(is_sibling)
 }
 
 /// The distribution of the instances after the moves that one step has planned so far.

@@ -11,7 +11,7 @@ use gyre_protocol::control::NodeState;
 use gyre_protocol::{Instant, NodeId};
 
 use super::copies::CopyPlanner;
-use super::load_rebalancer::{LoadRebalancer, count_regular_members};
+use super::load_rebalancer::{LoadRebalancer, count_regular_members, is_substitute};
 use super::primaries::PrimaryPlanner;
 use super::returns::ReturnPlanner;
 use super::roles::plan_role_moves;
@@ -215,7 +215,8 @@ fn is_any_copy_missing(draft: &Draft) -> bool {
         })
 }
 
-/// Orders the nodes that could run `worker`: by load, then by how much of its data they hold.
+/// Orders the nodes that could run `worker`: the spare that replaces its node first, then by load, and then
+/// by how much of its data they hold.
 ///
 /// With dedicated roles, all nodes with free capacity count as equally loaded, and the ones that would have
 /// the least to give up come first.
@@ -224,6 +225,7 @@ fn get_hosting_cost(draft: &Draft, worker: usize, node: NodeId) -> impl Ord + us
     let is_dedicated = draft.layout.has_dedicated_roles;
     let has_capacity = instance_count < draft.layout.nominal_worker_count;
     (
+        !is_substitute(draft, node, worker),
         (!(is_dedicated && has_capacity)).then_some(instance_count),
         !draft.view.committed_holders(worker).contains(&node),
         is_dedicated.then(|| (Reverse(instance_count), draft.get_storage_cost(node))),

@@ -99,3 +99,26 @@ fn layout_returns_after_a_slow_machine_has_recovered() {
         (model.slow_nodes, model.backlog_epoch_count) = ([].into(), 4);
     });
 }
+
+#[test]
+fn each_lost_machine_is_replaced_by_one_spare() {
+    for (copy_count, checkpoint_bytes) in [(1, 1 << 20), (1, 1 << 30), (2, 1 << 30)] {
+        let cluster = ClusterConfig {
+            copy_count,
+            has_mixed_roles: true,
+            ..build_cluster(14, 7, 56 / copy_count)
+        };
+        let mut model = Model::from_cluster(&cluster, Settings::default());
+        model.checkpoint_bytes = checkpoint_bytes;
+        model.run_for_seconds(7);
+        model.transfer_time = Duration::from_secs(2);
+        model.stopped_nodes.extend([3, 5].map(NodeId));
+        model.run_for_seconds(100);
+        let counts = (14..21).map(|id| model.view.hosted_workers(NodeId(id)).count());
+        assert_eq!(
+            Vec::from_iter(counts.filter(|&count| count > 0)),
+            [4, 4],
+            "copy_count {copy_count}, checkpoint_bytes {checkpoint_bytes}"
+        );
+    }
+}
