@@ -267,6 +267,9 @@ pub enum QueryError {
     /// The job's code panicked while it answered. The worker continues.
     #[error("the job panicked while it answered the query: {0}")]
     Panicked(String),
+    /// The answer does not fit in the memory of the node that assembles it.
+    #[error("{0}")]
+    InsufficientMemory(String),
 }
 
 impl From<crate::DecodeError> for QueryError {

@@ -6,15 +6,20 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use futures::StreamExt;
+use gyre_model::MAX_BATCH_BYTES;
 use gyre_model::api::ErrorCode;
 use serde::de::DeserializeOwned;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
 use crate::ApiError;
+use crate::connection::{MemoryPermit, MemoryPool, SpareMemory};
 
-/// The bytes of request bodies that a node holds at once.
+/// The bytes of request bodies that one budget holds at once, however much memory is spare.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
+
+/// The memory per byte of a body: the buffer, and its copy or its parsed form.
+const BYTES_PER_BODY_BYTE: usize = 2;
 
 /// The limit of a body that is one JSON document.
 const MAX_DOCUMENT_BYTES: usize = 1 << 20;
@@ -27,23 +32,37 @@ const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 const MIN_BYTES_PER_SECOND: f64 = 16_384.0;
 
-/// The memory that all request bodies of a node share.
-#[derive(Clone)]
-pub(crate) struct BodyBudget(Arc<Semaphore>);
-
-/// A complete body. Its length counts against the budget until `reservation` is dropped.
-pub(crate) struct BufferedBody {
-    pub bytes: Bytes,
-    pub reservation: OwnedSemaphorePermit,
+/// The memory that request bodies share.
+pub(crate) struct BodyBudget {
+    free_length: Arc<Semaphore>,
+    pool: MemoryPool,
 }
 
-impl Default for BodyBudget {
-    fn default() -> Self {
-        Self(Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)))
-    }
+/// A complete body. It counts against the budget until `reservation` is dropped.
+pub(crate) struct BufferedBody {
+    pub bytes: Bytes,
+    pub reservation: BodyReservation,
+}
+
+pub(crate) struct BodyReservation {
+    length: OwnedSemaphorePermit,
+    memory: MemoryPermit,
 }
 
 impl BodyBudget {
+    pub fn new(pool: MemoryPool) -> Self {
+        Self {
+            free_length: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
+            pool,
+        }
+    }
+
+    /// Returns a budget that holds bodies of `share_bytes`, or else one batch, without spare memory.
+    pub fn for_batches(share_bytes: usize, spare_memory: &Arc<SpareMemory>) -> Self {
+        let share_bytes = BYTES_PER_BODY_BYTE * share_bytes.max(MAX_BATCH_BYTES);
+        Self::new(MemoryPool::new(share_bytes, spare_memory))
+    }
+
     /// Reads `body`, unless it exceeds `max_bytes`, arrives too slowly or exhausts the budget.
     ///
     /// Memory is reserved as bytes arrive, so that a declared length alone reserves nothing.
@@ -61,7 +80,7 @@ impl BodyBudget {
 
         let mut chunks = body.into_data_stream();
         let mut bytes = Vec::new();
-        let mut reservation = self.reserve(0)?;
+        let mut reservation = self.create_reservation();
         let start = Instant::now();
         loop {
             let time_earned = Duration::from_secs_f64(bytes.len() as f64 / MIN_BYTES_PER_SECOND);
@@ -84,7 +103,7 @@ impl BodyBudget {
                 ApiError::invalid_request(format!("cannot read the body: {error}"))
             })?;
             check_length((bytes.len() + chunk.len()) as u64)?;
-            reservation.merge(self.reserve(chunk.len())?);
+            self.extend_reservation(&mut reservation, chunk.len())?;
             if bytes.is_empty() {
                 bytes.reserve(
                     (declared_length as usize).min(MAX_PREALLOCATION_FACTOR * chunk.len()),
@@ -103,11 +122,34 @@ impl BodyBudget {
             .0)
     }
 
-    fn reserve(&self, byte_count: usize) -> Result<OwnedSemaphorePermit, ApiError> {
-        Arc::clone(&self.0).try_acquire_many_owned(byte_count as u32).map_err(|_| {
-            let message = format!("this node already buffers {MAX_BUFFERED_BYTES} bytes of requests; nothing was saved");
-            ApiError::new(ErrorCode::Overloaded, message)
-        })
+    fn create_reservation(&self) -> BodyReservation {
+        let length = Arc::clone(&self.free_length).try_acquire_many_owned(0);
+        BodyReservation {
+            length: length.expect("free_length is never closed"),
+            memory: self.pool.create_permit(),
+        }
+    }
+
+    /// Adds `byte_count` bytes of a body to `reservation`.
+    fn extend_reservation(
+        &self,
+        BodyReservation { length, memory }: &mut BodyReservation,
+        byte_count: usize,
+    ) -> Result<(), ApiError> {
+        let memory_bytes = BYTES_PER_BODY_BYTE * (length.num_permits() + byte_count);
+        if let Ok(permit) = Arc::clone(&self.free_length).try_acquire_many_owned(byte_count as u32)
+            && (self.pool.try_take_share(memory, memory_bytes)
+                || self.pool.try_borrow(memory, memory_bytes))
+        {
+            length.merge(permit);
+            return Ok(());
+        }
+        self.pool.check_capacity(memory_bytes)?;
+        let message = format!(
+            "this node already buffers {} bytes of requests; nothing was saved",
+            MAX_BUFFERED_BYTES - self.free_length.available_permits()
+        );
+        Err(ApiError::new(ErrorCode::Overloaded, message))
     }
 }
 
@@ -116,6 +158,7 @@ mod tests {
     use std::convert::Infallible;
 
     use super::*;
+    use crate::connection::create_spare_memory;
 
     /// Creates a body without a declared length, with `interval` before each chunk.
     fn create_body(chunk_count: usize, chunk_bytes: usize, interval: Duration) -> Body {
@@ -134,7 +177,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn oversized_paused_and_trickling_bodies_are_refused() {
-        let budget = BodyBudget::default();
+        let budget = BodyBudget::for_batches(0, &create_spare_memory(300));
         let second = Duration::from_secs(1);
         let cases = [
             (create_body(32, 32 << 10, second), None),
@@ -150,19 +193,25 @@ mod tests {
         ];
         for (body, expected_code) in cases {
             assert_eq!(get_error_code(&budget, body).await, expected_code);
-            assert_eq!(budget.0.available_permits(), MAX_BUFFERED_BYTES);
+            assert_eq!(budget.free_length.available_permits(), MAX_BUFFERED_BYTES);
         }
     }
 
     #[tokio::test]
     async fn exhausted_budget_refuses_bodies_until_memory_is_released() {
-        let budget = BodyBudget::default();
-        let reservation = budget.reserve(MAX_BUFFERED_BYTES - 1).unwrap();
-        assert_eq!(
-            get_error_code(&budget, Body::from("ab")).await,
-            Some(ErrorCode::Overloaded)
-        );
-        drop(reservation);
-        assert_eq!(get_error_code(&budget, Body::from("ab")).await, None);
+        for (spare_mebibytes, max_bytes) in [(0, MAX_BATCH_BYTES), (380, MAX_BUFFERED_BYTES)] {
+            let spare_memory = create_spare_memory(spare_mebibytes);
+            let budget = BodyBudget::for_batches(max_bytes / 2, &spare_memory);
+            let mut reservations = [(); 64].map(|()| budget.create_reservation());
+            for reservation in &mut reservations {
+                (budget.extend_reservation(reservation, max_bytes / 64)).unwrap();
+            }
+            assert_eq!(
+                get_error_code(&budget, Body::from("ab")).await,
+                Some(ErrorCode::Overloaded)
+            );
+            drop(reservations);
+            assert_eq!(get_error_code(&budget, Body::from("ab")).await, None);
+        }
     }
 }

@@ -166,7 +166,12 @@ mod tests {
         let chunks = stream::repeat(())
             .then(|()| sleep(Duration::from_millis(100)).map(|()| Ok(Vec::new())));
         let permit = reserve_download(&limit, 0).unwrap();
-        let reply = stream_chunks("text/plain", chunks.boxed(), permit, ReplyBudget::new(1));
+        let reply = stream_chunks(
+            "text/plain",
+            chunks.boxed(),
+            permit,
+            ReplyBudget::new(1, &crate::connection::create_spare_memory(0)),
+        );
         assert!(timeout(Duration::from_millis(10), reply).await.is_err());
         for expected_count in [0, 1] {
             sleep(Duration::from_millis(60)).await;

@@ -167,6 +167,7 @@ impl From<QueryError> for ApiError {
             | QueryError::Unavailable(_)
             | QueryError::Unfinished => ErrorCode::Unavailable,
             QueryError::Overloaded => ErrorCode::Overloaded,
+            QueryError::InsufficientMemory(_) => ErrorCode::InsufficientMemory,
             QueryError::Invalid(_) => ErrorCode::InvalidRequest,
             QueryError::Panicked(_) => ErrorCode::Internal,
         };

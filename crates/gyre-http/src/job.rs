@@ -12,7 +12,6 @@ use jiff::Timestamp;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
-use crate::body::BodyBudget;
 use crate::calls::CallRouter;
 use crate::job_catalog::JobCatalog;
 use crate::{ApiError, EpochTracker, HistoryAccess, ReplyBudget, TokenScope};
@@ -36,7 +35,6 @@ pub struct JobContext {
     pub history: Arc<HistoryAccess>,
     pub(crate) jobs: Arc<JobCatalog>,
     pub(crate) calls: CallRouter,
-    pub(crate) body_budget: BodyBudget,
     /// Bounds the concurrent exports and downloads of events.
     pub(crate) download_limit: Arc<Semaphore>,
 }

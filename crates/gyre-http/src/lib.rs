@@ -30,7 +30,7 @@ mod settings;
 mod social;
 mod tokens;
 
-pub use connection::{ReplyBudget, TlsError, create_tls_acceptor, serve};
+pub use connection::{ReplyBudget, SpareMemory, TlsError, create_tls_acceptor, serve};
 pub use epoch_request::CompleteEpoch;
 pub use epochs::EpochTracker;
 pub use error::ApiError;

@@ -94,8 +94,15 @@ impl<T: QueryTransport> Reader<T> {
     }
 
     /// Returns the seeds in ascending order.
-    pub async fn list_seeds(&self, epoch: Epoch) -> Result<Vec<AccountId>, QueryError> {
-        accounts::list_seeds(&self.route(Part::Accounts), epoch, false).await
+    ///
+    /// `reserve_seeds` is called with the length of each page. If it returns `false`, the listing fails
+    /// with [`QueryError::Overloaded`].
+    pub async fn list_seeds(
+        &self,
+        epoch: Epoch,
+        reserve_seeds: &(dyn Fn(usize) -> bool + Sync),
+    ) -> Result<Vec<AccountId>, QueryError> {
+        accounts::list_seeds(&self.route(Part::Accounts), epoch, false, reserve_seeds).await
     }
 
     /// Returns the seeds without edges in ascending order.
@@ -103,7 +110,7 @@ impl<T: QueryTransport> Reader<T> {
         &self,
         epoch: Epoch,
     ) -> Result<Vec<AccountId>, QueryError> {
-        accounts::list_seeds(&self.route(Part::Accounts), epoch, true).await
+        accounts::list_seeds(&self.route(Part::Accounts), epoch, true, &|_| true).await
     }
 
     /// Computes the rank from the seeds of `request`, with the job's `damping_percent` at `epoch`.

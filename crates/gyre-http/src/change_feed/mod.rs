@@ -20,7 +20,7 @@ use tokio::sync::Semaphore;
 use utoipa::IntoParams;
 
 use self::sharing::ChangeCache;
-use crate::connection::{DownloadMemory, Reservation};
+use crate::connection::{DownloadMemory, MemoryPool, Reservation, SpareMemory};
 use crate::download::format_json_lines;
 use crate::history::ReplayPolicy;
 use crate::social::{decode_summary, decode_views};
@@ -32,7 +32,7 @@ const MAX_SHARED_READ_COUNT: usize = 32;
 /// Bounds the memory of the events that are being collected.
 const MAX_COLLECTED_EVENT_COUNT: usize = 16;
 
-/// Bounds the memory of the moves of those events.
+/// The share of the memory for the moves of those events.
 const MAX_COLLECTED_MOVE_BYTES: usize = 16 << 20;
 
 /// Bounds the memory of the pages of changes that are being streamed.
@@ -68,13 +68,16 @@ pub(crate) struct ChangeFeed {
 
 impl ChangeFeed {
     /// Starts to serve the calls of other nodes.
-    pub fn start(context: JobContext) -> Arc<Self> {
+    pub fn start(context: JobContext, spare_memory: &Arc<SpareMemory>) -> Arc<Self> {
         let feed = Arc::new(Self {
             context,
             cache: Mutex::default(),
             read_limit: Arc::new(Semaphore::new(MAX_SHARED_READ_COUNT)),
             collection_limit: Semaphore::new(MAX_COLLECTED_EVENT_COUNT),
-            collection_memory: DownloadMemory::new(MAX_COLLECTED_MOVE_BYTES),
+            collection_memory: DownloadMemory::new(MemoryPool::new(
+                MAX_COLLECTED_MOVE_BYTES,
+                spare_memory,
+            )),
             download_limit: Arc::new(Semaphore::new(MAX_DOWNLOAD_COUNT)),
         });
         feed.serve_requests();
@@ -173,7 +176,10 @@ impl ChangeFeed {
                     true => gyre_social::stream_initial_changes(source.clone(), epoch, &selection).boxed(),
                     false => {
                         let key = (source.generation(), epoch);
-                        let hold_moves = move |byte_count| memory.hold_moves(key, byte_count);
+                        let hold_moves = move |byte_count| async move {
+                            let result = memory.hold_moves(key, byte_count).await;
+                            result.map_err(|error| gyre_dataflow::QueryError::InsufficientMemory(error.to_string()))
+                        };
                         gyre_social::stream_changes(&source, epoch, &selection, hold_moves).boxed()
                     }
                 };

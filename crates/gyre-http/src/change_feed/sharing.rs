@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, Shared};
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt};
 use gyre_dataflow::codec::encode;
 use gyre_model::Epoch;
 use gyre_model::api::{ChangeSelection, ErrorCode};
@@ -224,8 +224,12 @@ impl ChangeFeed {
             .await?;
         let _permit = self.collection_limit.acquire().await;
         let mut lines = Vec::new();
-        while let Some(chunk) = chunks.try_next().await? {
-            lines.extend(chunk);
+        while let Some(chunk) = chunks.next().await {
+            match chunk {
+                // The client downloads the changes instead, and can choose another node.
+                Err(error) if error.code() == ErrorCode::InsufficientMemory => return Ok(None),
+                chunk => lines.extend(chunk?),
+            }
             if lines.len() > MAX_SHARED_BYTES {
                 return Ok(None);
             }

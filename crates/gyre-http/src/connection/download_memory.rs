@@ -7,10 +7,12 @@ use std::time::Duration;
 use gyre_model::Epoch;
 use gyre_social::MoveCache;
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OnceCell;
 use tokio::time::sleep;
 
 use super::table::{Connection, STALL_TIMEOUT};
+use super::{MemoryPermit, MemoryPool};
+use crate::ApiError;
 
 /// Fewer bytes are not counted, because the number of downloads bounds them.
 const MIN_HELD_BYTES: usize = 512 << 10;
@@ -31,14 +33,13 @@ type Holder = (Arc<Connection>, Duration);
 #[derive(Default)]
 struct Allocation {
     moves: MoveCache,
-    permit: OnceCell<OwnedSemaphorePermit>,
+    permit: OnceCell<MemoryPermit>,
 }
 
-/// Limits the bytes that downloads hold. A larger piece is held while no other is.
+/// Limits the bytes that downloads hold.
 #[derive(Clone)]
 pub(crate) struct DownloadMemory {
-    limit_bytes: usize,
-    free_bytes: Arc<Semaphore>,
+    pool: MemoryPool,
     holders: Arc<Mutex<Vec<Holder>>>,
     move_allocations: Arc<Mutex<HashMap<MovesKey, Weak<Allocation>>>>,
     /// The connection on whose behalf this value holds bytes.
@@ -52,10 +53,9 @@ pub(crate) struct HeldBytes {
 }
 
 impl DownloadMemory {
-    pub fn new(limit_bytes: usize) -> Self {
+    pub fn new(pool: MemoryPool) -> Self {
         Self {
-            limit_bytes,
-            free_bytes: Arc::new(Semaphore::new(limit_bytes)),
+            pool,
             holders: Arc::default(),
             move_allocations: Arc::default(),
             connection: None,
@@ -64,24 +64,27 @@ impl DownloadMemory {
 
     /// Waits, in order of arrival, until `byte_count` bytes are free, and meanwhile closes the
     /// connections that hold some and do not read. The caller must hold no others.
+    ///
+    /// The bytes are those of one batch. Their number is bounded, so a batch above the share is held
+    /// while no other is, and a full node can still be backed up.
     pub async fn hold_bytes(self, byte_count: usize) -> Option<HeldBytes> {
         if byte_count < MIN_HELD_BYTES {
             return None;
         }
-        Some(
-            self.hold_allocation(Arc::default(), byte_count, STALL_TIMEOUT)
-                .await,
-        )
+        let byte_count = byte_count.min(self.pool.share_bytes);
+        let held_bytes = self.hold_allocation(Arc::default(), byte_count, STALL_TIMEOUT);
+        Some(held_bytes.await.expect("byte_count is within the share"))
     }
 
     /// Like [`Self::hold_bytes`], but all callers with the same `key` share the bytes and the cache.
+    /// Fails with 507 if the node cannot give one request `byte_count` bytes.
     pub async fn hold_moves(
         self,
         key: MovesKey,
         byte_count: usize,
-    ) -> (MoveCache, Option<HeldBytes>) {
+    ) -> Result<(MoveCache, Option<HeldBytes>), ApiError> {
         if byte_count < MIN_HELD_BYTES {
-            return (MoveCache::default(), None);
+            return Ok((MoveCache::default(), None));
         }
         let allocation = {
             let mut allocations = self.move_allocations.lock();
@@ -95,8 +98,8 @@ impl DownloadMemory {
         };
         let held_bytes = self
             .hold_allocation(allocation, byte_count, MOVES_STALL_TIMEOUT)
-            .await;
-        (held_bytes.allocation.moves.clone(), Some(held_bytes))
+            .await?;
+        Ok((held_bytes.allocation.moves.clone(), Some(held_bytes)))
     }
 
     async fn hold_allocation(
@@ -104,7 +107,7 @@ impl DownloadMemory {
         allocation: Arc<Allocation>,
         byte_count: usize,
         stall_timeout: Duration,
-    ) -> HeldBytes {
+    ) -> Result<HeldBytes, ApiError> {
         // The semaphore also assigns bytes to a waiter.
         let holder = self.connection.clone().map(|it| (it, stall_timeout));
         self.holders.lock().extend(holder);
@@ -116,13 +119,12 @@ impl DownloadMemory {
         held_bytes
             .allocation
             .permit
-            .get_or_init(acquire_permit)
-            .await;
-        held_bytes
+            .get_or_try_init(acquire_permit)
+            .await?;
+        Ok(held_bytes)
     }
 
-    async fn acquire_permit(&self, byte_count: usize) -> OwnedSemaphorePermit {
-        let permit_count = byte_count.min(self.limit_bytes) as u32;
+    async fn acquire_permit(&self, byte_count: usize) -> Result<MemoryPermit, ApiError> {
         let evict_holders = async {
             loop {
                 for (connection, stall_timeout) in self.holders.lock().iter() {
@@ -133,9 +135,7 @@ impl DownloadMemory {
         };
         tokio::select! {
             biased;
-            permit = Arc::clone(&self.free_bytes).acquire_many_owned(permit_count) => {
-                permit.expect("free_bytes is never closed")
-            }
+            permit = self.pool.acquire_permit(byte_count, 0) => permit,
             permit = evict_holders => permit,
         }
     }
@@ -165,9 +165,22 @@ mod tests {
 
     const LIMIT_BYTES: usize = 1 << 20;
 
+    fn create_memory(spare_mebibytes: u64) -> DownloadMemory {
+        let spare_memory = super::super::create_spare_memory(spare_mebibytes);
+        DownloadMemory::new(MemoryPool::new(LIMIT_BYTES, &spare_memory))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn moves_beyond_the_share_need_spare_memory() {
+        for (spare_mebibytes, expected) in [(3, false), (4, true)] {
+            let result = create_memory(spare_mebibytes).hold_moves((0, 1), 5 << 20);
+            assert_eq!(result.await.is_ok(), expected);
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn moves_count_once_until_their_last_download_ends() {
-        let memory = DownloadMemory::new(LIMIT_BYTES);
+        let memory = create_memory(0);
         let try_hold = |key| memory.clone().hold_moves(key, LIMIT_BYTES).now_or_never();
         let downloads = [(); 2].map(|()| try_hold((0, 1)).expect("the key is shared"));
         for download in downloads {
@@ -180,7 +193,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn holder_of_moves_is_evicted_only_after_a_long_stall() {
         let registration = ConnectionTable::new(1).register_connection().await.unwrap();
-        let (connection, memory) = (&registration.connection, DownloadMemory::new(LIMIT_BYTES));
+        let (connection, memory) = (&registration.connection, create_memory(0));
         let mut bound_memory = memory.clone();
         bound_memory.connection = Some(Arc::clone(connection));
         let _download = bound_memory.hold_moves((0, 1), LIMIT_BYTES).await;
@@ -199,7 +212,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "epoch 2 waits for the reader of epoch 1")]
     async fn slow_download_does_not_delay_that_of_another_large_epoch() {
-        let memory = DownloadMemory::new(LIMIT_BYTES);
+        let memory = create_memory(0);
         let _download = memory.clone().hold_moves((0, 1), LIMIT_BYTES).await;
         let result = timeout(
             Duration::from_secs(600),

@@ -1,6 +1,7 @@
 //! Accepting connections, with TLS and with limits on their number, memory and idle time.
 
 mod download_memory;
+mod memory_pool;
 mod read_limit;
 mod reply_budget;
 mod reservation;
@@ -34,6 +35,10 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 pub(crate) use self::download_memory::{DownloadMemory, HeldBytes};
+pub use self::memory_pool::SpareMemory;
+#[cfg(test)]
+pub(crate) use self::memory_pool::tests::create_spare_memory;
+pub(crate) use self::memory_pool::{MemoryPermit, MemoryPool};
 pub(crate) use self::read_limit::{ReadLimit, limit_reads};
 pub(crate) use self::reply_budget::BYTES_PER_ROW;
 pub use self::reply_budget::ReplyBudget;
@@ -43,7 +48,7 @@ use crate::ApiError;
 
 const MAX_CONNECTIONS: usize = 6144;
 
-/// The limit of the [`ReplyBudget`] is this fraction of the node's memory limit, within the bounds.
+/// The share of the [`ReplyBudget`] is this fraction of the node's memory limit, within the bounds.
 const REPLY_BUDGET_DIVISOR: u64 = 32;
 const MIN_REPLY_BUDGET_BYTES: u64 = 4 << 20;
 const MAX_REPLY_BUDGET_BYTES: u64 = 128 << 20;
@@ -99,27 +104,27 @@ fn get_max_connection_count() -> usize {
 
 /// Serves `router` over HTTP/1.1 on `listener`, inside TLS if there is an acceptor.
 ///
-/// Replies take a fixed share of `memory_limit_bytes`, the node's memory limit.
+/// Requests borrow from `spare_memory` what exceeds their fixed shares of its limit.
 pub async fn serve(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
     router: Router,
-    memory_limit_bytes: u64,
+    spare_memory: Arc<SpareMemory>,
 ) -> Infallible {
     let table = ConnectionTable::new(get_max_connection_count());
-    accept_connections(listener, tls, router, memory_limit_bytes, table).await
+    accept_connections(listener, tls, router, spare_memory, table).await
 }
 
 async fn accept_connections(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
     router: Router,
-    memory_limit_bytes: u64,
+    spare_memory: Arc<SpareMemory>,
     table: Arc<ConnectionTable>,
 ) -> Infallible {
-    let budget_bytes = (memory_limit_bytes / REPLY_BUDGET_DIVISOR)
+    let budget_bytes = (spare_memory.measure_limit_bytes() / REPLY_BUDGET_DIVISOR)
         .clamp(MIN_REPLY_BUDGET_BYTES, MAX_REPLY_BUDGET_BYTES);
-    let budget = ReplyBudget::new(budget_bytes as usize);
+    let budget = ReplyBudget::new(budget_bytes as usize, &spare_memory);
     tokio::spawn(budget.clone().enforce_limit(Arc::clone(&table)));
     let server = Arc::new(HttpServer {
         tls,

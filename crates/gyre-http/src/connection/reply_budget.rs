@@ -1,8 +1,8 @@
-//! The memory that all replies of a node share.
+//! The memory that all requests of a node share.
 //!
-//! A large reply reserves an estimate before it is built. Every reply then counts with its real
-//! length until the socket has taken it. Each of the two sums has the same limit, and so has the
-//! [`DownloadMemory`].
+//! A large reply reserves an estimate from a [`MemoryPool`] before it is built. Every reply then counts
+//! with its real length until the socket has taken it. Each of the two sums has the same share, and so
+//! has the [`DownloadMemory`].
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -12,12 +12,13 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use bytes::Bytes;
 use gyre_model::api::ErrorCode;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
-use super::DownloadMemory;
 use super::table::{Connection, ConnectionTable};
+use super::{DownloadMemory, MemoryPermit, MemoryPool, SpareMemory};
 use crate::ApiError;
+use crate::body::BodyBudget;
 
 /// The memory that one row takes while it is fetched, decoded and formatted.
 pub(crate) const BYTES_PER_ROW: usize = 256;
@@ -35,28 +36,33 @@ const MIN_LOG_READ_COUNT: usize = 2;
 
 const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Limits the memory of a node's replies. Handlers extract it from the request.
+/// Limits the memory of a node's requests and replies. Handlers extract it from the request.
 #[derive(Clone)]
 pub struct ReplyBudget(Arc<BudgetCounters>, DownloadMemory);
 
 struct BudgetCounters {
     limit_bytes: usize,
-    unreserved_bytes: Arc<Semaphore>,
+    replies: MemoryPool,
+    batches: BodyBudget,
+    documents: BodyBudget,
     log_reads: Arc<Semaphore>,
     /// Its receivers are notified only when it crosses `limit_bytes`.
     unsent_bytes: watch::Sender<usize>,
 }
 
 impl ReplyBudget {
-    pub(crate) fn new(limit_bytes: usize) -> Self {
+    pub(crate) fn new(limit_bytes: usize, spare_memory: &Arc<SpareMemory>) -> Self {
+        let create_pool = || MemoryPool::new(limit_bytes, spare_memory);
         let log_read_count = MIN_LOG_READ_COUNT.max(limit_bytes / BYTES_PER_LOG_READ);
         let counters = BudgetCounters {
             limit_bytes,
-            unreserved_bytes: Arc::new(Semaphore::new(limit_bytes)),
+            replies: create_pool(),
+            batches: BodyBudget::for_batches(limit_bytes, spare_memory),
+            documents: BodyBudget::new(create_pool()),
             log_reads: Arc::new(Semaphore::new(log_read_count)),
             unsent_bytes: watch::Sender::new(0),
         };
-        Self(Arc::new(counters), DownloadMemory::new(limit_bytes))
+        Self(Arc::new(counters), DownloadMemory::new(create_pool()))
     }
 
     /// Returns this budget for a request on `connection`.
@@ -70,6 +76,16 @@ impl ReplyBudget {
         self.1.clone()
     }
 
+    /// Returns the budget of the batches that are to be saved. No other request can use up its share.
+    pub(crate) fn get_batch_budget(&self) -> &BodyBudget {
+        &self.0.batches
+    }
+
+    /// Returns the budget of all other request bodies.
+    pub(crate) fn get_body_budget(&self) -> &BodyBudget {
+        &self.0.documents
+    }
+
     /// Returns what limits the concurrent reads of pages from the input log.
     pub(crate) fn get_log_read_limit(&self) -> &Arc<Semaphore> {
         &self.0.log_reads
@@ -81,47 +97,37 @@ impl ReplyBudget {
     pub(crate) async fn reserve_bytes(
         &self,
         estimated_bytes: usize,
-    ) -> Result<Option<OwnedSemaphorePermit>, ApiError> {
-        if estimated_bytes < MIN_RESERVED_BYTES {
-            return Ok(None);
+    ) -> Result<MemoryPermit, ApiError> {
+        self.reserve_at_least(estimated_bytes, 0).await
+    }
+
+    /// Like [`Self::reserve_bytes`], with the parameters of [`MemoryPool::acquire_permit`].
+    pub(super) async fn reserve_at_least(
+        &self,
+        required_bytes: usize,
+        desired_bytes: usize,
+    ) -> Result<MemoryPermit, ApiError> {
+        let pool = &self.0.replies;
+        if required_bytes.max(desired_bytes) < MIN_RESERVED_BYTES {
+            return Ok(pool.create_permit());
         }
-        let limit_bytes = self.0.limit_bytes;
         let reserve = async {
-            let permit_count = estimated_bytes.min(limit_bytes) as u32;
-            let permit = Arc::clone(&self.0.unreserved_bytes)
-                .acquire_many_owned(permit_count)
-                .await;
+            let permit = pool.acquire_permit(required_bytes, desired_bytes).await?;
             self.wait_for_capacity().await;
-            permit.ok()
+            Ok(permit)
         };
-        (timeout(RESERVATION_TIMEOUT, reserve).await).map_err(|_| self.create_overload_error())
+        (timeout(RESERVATION_TIMEOUT, reserve).await).map_err(|_| self.create_overload_error())?
     }
 
     /// Makes `permit` cover `byte_count` bytes. Returns `false` if that would have to wait.
-    pub(super) fn try_grow_permit(
-        &self,
-        permit: &mut Option<OwnedSemaphorePermit>,
-        byte_count: usize,
-    ) -> bool {
-        let reserved_bytes = permit.as_ref().map_or(0, OwnedSemaphorePermit::num_permits);
-        let missing_bytes = byte_count
-            .min(self.0.limit_bytes)
-            .saturating_sub(reserved_bytes);
-        if missing_bytes == 0 {
-            return true;
-        }
-        let has_capacity = *self.0.unsent_bytes.borrow() <= self.0.limit_bytes;
-        match Arc::clone(&self.0.unreserved_bytes).try_acquire_many_owned(missing_bytes as u32) {
-            Ok(mut grown_permit) if has_capacity => {
-                permit
-                    .take()
-                    .into_iter()
-                    .for_each(|it| grown_permit.merge(it));
-                *permit = Some(grown_permit);
-                true
-            }
-            _ => false,
-        }
+    pub(super) fn try_grow_permit(&self, permit: &mut MemoryPermit, byte_count: usize) -> bool {
+        let pool = &self.0.replies;
+        byte_count <= permit.count_bytes()
+            || *self.0.unsent_bytes.borrow() <= self.0.limit_bytes
+                && match byte_count <= pool.share_bytes {
+                    true => pool.try_take_share(permit, byte_count),
+                    false => pool.try_borrow(permit, byte_count),
+                }
     }
 
     pub(super) fn create_overload_error(&self) -> ApiError {
@@ -133,10 +139,7 @@ impl ReplyBudget {
     }
 
     /// Like [`Self::reserve_bytes`], for a reply of `row_count` rows.
-    pub(crate) async fn reserve_rows(
-        &self,
-        row_count: usize,
-    ) -> Result<Option<OwnedSemaphorePermit>, ApiError> {
+    pub(crate) async fn reserve_rows(&self, row_count: usize) -> Result<MemoryPermit, ApiError> {
         self.reserve_bytes(row_count * BYTES_PER_ROW).await
     }
 
@@ -206,13 +209,16 @@ impl Drop for UnsentChunk {
 
 #[cfg(test)]
 mod tests {
+    use super::super::create_spare_memory;
     use super::*;
 
     #[tokio::test(start_paused = true)]
     async fn only_large_replies_wait_for_reservations_and_unsent_bytes() {
-        let budget = ReplyBudget::new(1 << 20);
+        let budget = ReplyBudget::new(1 << 20, &create_spare_memory(0));
         let get_error_code = async |bytes| Some(budget.reserve_bytes(bytes).await.err()?.code());
-        let permit = budget.reserve_bytes(5 << 20).await.unwrap();
+        let expected_code = Some(ErrorCode::InsufficientMemory);
+        assert_eq!(get_error_code(5 << 20).await, expected_code);
+        let permit = budget.reserve_bytes(1 << 20).await.unwrap();
         assert_eq!(get_error_code(1 << 17).await, Some(ErrorCode::Overloaded));
         drop(permit);
 

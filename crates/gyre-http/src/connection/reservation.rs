@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::sync::OwnedSemaphorePermit;
 
-use super::ReplyBudget;
 use super::reply_budget::MIN_RESERVED_BYTES;
+use super::{MemoryPermit, ReplyBudget};
 use crate::ApiError;
 
 /// The memory of one attempt to build a reply.
@@ -16,9 +15,8 @@ pub(crate) struct Reservation {
     usage: Arc<Mutex<Usage>>,
 }
 
-#[derive(Default)]
 struct Usage {
-    permit: Option<OwnedSemaphorePermit>,
+    permit: MemoryPermit,
     charged_bytes: usize,
     is_exceeded: bool,
 }
@@ -49,15 +47,18 @@ impl Reservation {
 impl ReplyBudget {
     /// Runs `build` under a reservation of `estimated_bytes`. If it exceeds that while the budget is
     /// exhausted, it runs again under a larger one, so that no reply waits while it holds memory.
+    /// It fails with 507 once it has charged more than the node can give one request.
     pub(crate) async fn build_reply<T, Attempt: Future<Output = Result<T, ApiError>>>(
         &self,
         mut estimated_bytes: usize,
         build: impl Fn(Reservation) -> Attempt,
     ) -> Result<T, ApiError> {
+        let mut required_bytes = 0;
         loop {
             let usage = Arc::new(Mutex::new(Usage {
-                permit: self.reserve_bytes(estimated_bytes).await?,
-                ..Usage::default()
+                permit: (self.reserve_at_least(required_bytes, estimated_bytes)).await?,
+                charged_bytes: 0,
+                is_exceeded: false,
             }));
             let reservation = Reservation {
                 budget: self.clone(),
@@ -68,7 +69,8 @@ impl ReplyBudget {
             if !usage.is_exceeded {
                 return result;
             }
-            estimated_bytes = usage.charged_bytes.max(2 * estimated_bytes);
+            required_bytes = usage.charged_bytes;
+            estimated_bytes = required_bytes.max(estimated_bytes.saturating_mul(2));
         }
     }
 }
@@ -78,11 +80,12 @@ mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering};
     use std::time::Duration;
 
+    use super::super::create_spare_memory;
     use super::*;
 
     #[tokio::test(start_paused = true)]
     async fn replies_that_exceed_their_estimate_stay_within_the_limit() {
-        let budget = ReplyBudget::new(4 << 20);
+        let budget = ReplyBudget::new(4 << 20, &create_spare_memory(2));
         for (part_bytes, expected_count) in [(1 << 19, 4), (3 << 20, 1)] {
             let (active_count, peak_count) = (&AtomicUsize::new(0), &AtomicUsize::new(0));
             let build = |reservation: Reservation| async move {
@@ -97,6 +100,18 @@ mod tests {
             let replies = (0..50).map(|_| budget.build_reply(0, build));
             futures::future::try_join_all(replies).await.unwrap();
             assert_eq!(peak_count.load(Ordering::Relaxed), expected_count);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn holder_of_the_whole_share_gets_no_more_than_the_spare_memory() {
+        let budget = ReplyBudget::new(4 << 20, &create_spare_memory(20));
+        for (part_count, expected_status) in [(24, None), (25, Some(507))] {
+            let build = |reservation: Reservation| async move {
+                (0..part_count).try_for_each(|_| reservation.charge_bytes(1 << 20))
+            };
+            let error = budget.build_reply(16 << 20, build).await.err();
+            assert_eq!(error.map(|it| it.code().http_status()), expected_status);
         }
     }
 }

@@ -18,7 +18,13 @@ async fn start_server(router: Router, max_connection_count: usize) -> SocketAddr
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     let table = ConnectionTable::new(max_connection_count);
-    tokio::spawn(accept_connections(listener, None, router, 0, table));
+    tokio::spawn(accept_connections(
+        listener,
+        None,
+        router,
+        create_spare_memory(0),
+        table,
+    ));
     address
 }
 

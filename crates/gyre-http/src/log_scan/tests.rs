@@ -88,9 +88,13 @@ async fn open_scan(
     scan.await.unwrap()
 }
 
+fn create_budget(limit_bytes: usize) -> ReplyBudget {
+    ReplyBudget::new(limit_bytes, &crate::connection::create_spare_memory(0))
+}
+
 #[tokio::test(start_paused = true)]
 async fn batches_of_any_size_are_read_once_and_in_order() {
-    let (usage, budget) = (Arc::default(), ReplyBudget::new(4 << 20));
+    let (usage, budget) = (Arc::default(), create_budget(4 << 20));
     let read_all = async || {
         let mut scan = open_scan(&[10, 16 << 20, 2 << 20, 100_000, 1 << 20], &usage, &budget).await;
         let mut positions = Vec::new();
@@ -108,7 +112,7 @@ async fn batches_of_any_size_are_read_once_and_in_order() {
 #[tokio::test(start_paused = true)]
 async fn paused_scans_hold_a_page_per_partition_and_share_the_memory_for_large_batches() {
     for (sizes, max_bytes) in [(&[1 << 20], 16 * (3 << 20)), (&[16 << 20], 6 * (16 << 20))] {
-        let (usage, budget) = (Arc::<Usage>::default(), ReplyBudget::new(32 << 20));
+        let (usage, budget) = (Arc::<Usage>::default(), create_budget(32 << 20));
         let pause_scan = async || {
             let mut scan = open_scan(sizes, &usage, &budget).await;
             let _batch = scan.read_batch().await.unwrap();
@@ -123,7 +127,7 @@ async fn paused_scans_hold_a_page_per_partition_and_share_the_memory_for_large_b
 
 #[tokio::test(start_paused = true)]
 async fn reads_of_canceled_scans_count_until_they_end() {
-    let (usage, budget) = (Arc::<Usage>::default(), ReplyBudget::new(32 << 20));
+    let (usage, budget) = (Arc::<Usage>::default(), create_budget(32 << 20));
     for _ in 0..100 {
         let scan = open_scan(&[1 << 20], &usage, &budget);
         assert!(timeout(READ_DURATION / 100, scan).await.is_err());

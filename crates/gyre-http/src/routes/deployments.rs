@@ -24,12 +24,12 @@ use gyre_protocol::{ClusterConfig, check_same_job};
 use super::Server;
 use super::command_fences::FenceQuery;
 use super::deployment_history::check_automatic_units;
-use crate::ApiError;
 use crate::access::AccessGrant;
 use crate::extract::{Path, Query};
 use crate::job_catalog::{JobCatalog, JobDescription, JobRequest};
 use crate::settings::{wait_for_condition, wait_for_view};
 use crate::social::check_result_names;
+use crate::{ApiError, ReplyBudget};
 
 /// Returns the regions of `layout`, as the API shows them.
 pub fn describe_regions(layout: &WorkerLayout) -> Vec<RegionShape> {
@@ -173,9 +173,10 @@ pub(super) async fn start_deployment(
     Query(FenceQuery { fence }): Query<FenceQuery>,
     Extension(grant): Extension<AccessGrant>,
     Path(number): Path<u64>,
+    budget: ReplyBudget,
     body: Body,
 ) -> Result<Json<Deployments>, ApiError> {
-    let deployment: NewDeployment = server.body_budget.read_json(body).await?;
+    let deployment: NewDeployment = budget.get_body_budget().read_json(body).await?;
     let status = server.node.get_status().await?;
     let view = wait_for_view(&server.node, status.view_version).await?;
     let complete_epoch = status.complete_epoch.unwrap_or(0);

@@ -22,7 +22,7 @@ use super::deployment_history::check_seed_change;
 use crate::access::AccessGrant;
 use crate::extract::Query;
 use crate::job_catalog::JobRequest;
-use crate::{ApiError, EncodedBatch, TokenScope};
+use crate::{ApiError, EncodedBatch, ReplyBudget, TokenScope};
 
 /// A longer body is encoded on the blocking pool, so that it does not delay other requests. This
 /// length takes about a millisecond, and the pool costs two wakeups.
@@ -108,6 +108,7 @@ pub(super) async fn append_events(
     Extension(grant): Extension<AccessGrant>,
     Query(parameters): Query<AppendParameters>,
     headers: HeaderMap,
+    budget: ReplyBudget,
     body: Body,
 ) -> Result<(HeaderMap, Json<Receipt>), ApiError> {
     let (is_initial, seal_epoch) = (parameters.initial, parameters.seal_epoch);
@@ -126,7 +127,10 @@ pub(super) async fn append_events(
     let producer = parameters.into_producer()?;
     let media_type = get_media_type(&headers)?;
 
-    let body = server.body_budget.read_body(body, MAX_BATCH_BYTES).await?;
+    let body = budget
+        .get_batch_budget()
+        .read_body(body, MAX_BATCH_BYTES)
+        .await?;
     let reservation = Arc::new(body.reservation);
     let EncodedBatch {
         payload,

@@ -43,7 +43,7 @@ pub use self::backup::HistoryDescription;
 pub use self::deployments::{convert_regions, describe_regions};
 pub use self::membership::{ClusterDescription, NodeCertificates};
 pub(crate) use self::validation::find_invalid_lines;
-use crate::body::BodyBudget;
+use crate::SpareMemory;
 use crate::calls::CallRouter;
 use crate::change_feed::ChangeFeed;
 use crate::connection::{ReadLimit, limit_reads};
@@ -75,7 +75,6 @@ struct Server {
     epochs: EpochTracker,
     history: Arc<HistoryAccess>,
     change_feed: Arc<ChangeFeed>,
-    body_budget: BodyBudget,
     submission_order: submission_order::SubmissionOrder,
     metrics: Arc<ServerMetrics>,
     config: ServerConfig,
@@ -92,7 +91,12 @@ impl FromRef<Arc<Server>> for EpochTracker {
 /// # Panics
 ///
 /// Panics outside a Tokio runtime.
-pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<ConfiguredJob>) -> Router {
+pub fn create_router(
+    node: NodeHandle,
+    config: ServerConfig,
+    job: Arc<ConfiguredJob>,
+    spare_memory: &Arc<SpareMemory>,
+) -> Router {
     let access = Arc::new(access::AccessControl {
         node: node.clone(),
         stored_config: config.access.clone(),
@@ -101,7 +105,6 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
     });
     let metrics = Arc::<ServerMetrics>::default();
     let epochs = EpochTracker::start(node.clone(), Arc::clone(&metrics));
-    let body_budget = BodyBudget::default();
     let calls = CallRouter::start(node.clone());
     access::serve_settings_checks(node.clone(), &calls);
     let (job_file, stored_view) = (config.job_file.clone(), Arc::clone(&config.stored_view));
@@ -112,14 +115,13 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
         jobs: Arc::clone(&jobs),
         node: node.clone(),
         epochs: epochs.clone(),
-        body_budget: body_budget.clone(),
         download_limit: Arc::new(Semaphore::new(MAX_CONCURRENT_DOWNLOADS)),
     };
     let history_layer = map_request_with_state(node.clone(), history_fence::check_history_id);
     let header_layer = map_response_with_state(node.clone(), reply_headers::add_node_headers);
     let refusal_layer = map_response_with_state(node.clone(), activation::explain_refusal);
     let history = Arc::clone(&context.history);
-    let change_feed = ChangeFeed::start(context.clone());
+    let change_feed = ChangeFeed::start(context.clone(), spare_memory);
     let job = Arc::new(JobApi::new(context));
     let job_routes = job.create_routes();
     let server = Arc::new(Server {
@@ -129,7 +131,6 @@ pub fn create_router(node: NodeHandle, config: ServerConfig, job: Arc<Configured
         job,
         jobs,
         epochs,
-        body_budget,
         submission_order: Default::default(),
         metrics: Arc::clone(&metrics),
         config,

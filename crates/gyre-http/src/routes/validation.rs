@@ -10,7 +10,7 @@ use gyre_model::{JSON_LINES_CONTENT_TYPE, MAX_BATCH_BYTES};
 
 use super::Server;
 use crate::job_catalog::JobRequest;
-use crate::{ApiError, TokenScope};
+use crate::{ApiError, ReplyBudget, TokenScope};
 
 /// Bounds the reply, which could otherwise be far longer than the request.
 const MAX_INVALID_LINE_COUNT: usize = 10_000;
@@ -29,9 +29,13 @@ const MAX_INVALID_LINE_COUNT: usize = 10_000;
 pub(super) async fn validate_events(
     State(server): State<Arc<Server>>,
     Extension(scope): Extension<TokenScope>,
+    budget: ReplyBudget,
     body: Body,
 ) -> Result<Json<ValidationReply>, ApiError> {
-    let body = server.body_budget.read_body(body, MAX_BATCH_BYTES).await?;
+    let body = budget
+        .get_body_budget()
+        .read_body(body, MAX_BATCH_BYTES)
+        .await?;
     let request = JobRequest::FindInvalidLines(body.bytes.clone());
     if let Some(invalid_lines) = server.jobs.forward_events(request).await? {
         return Ok(Json(ValidationReply { invalid_lines }));

@@ -4,9 +4,9 @@ use axum::extract::{FromRef, FromRequestParts};
 use axum::http::request::Parts;
 use gyre_protocol::control::EncodedSummary;
 use serde::Deserialize;
-use tokio::sync::OwnedSemaphorePermit;
 use utoipa::IntoParams;
 
+use crate::connection::MemoryPermit;
 use crate::extract::Query;
 use crate::page_limit::resolve_limit;
 use crate::{ApiError, CompleteEpoch, EpochTracker, ReplyBudget};
@@ -27,7 +27,7 @@ pub(super) struct PagedQuery {
     pub summary: EncodedSummary,
     pub after: Option<u64>,
     pub limit: usize,
-    _permit: Option<OwnedSemaphorePermit>,
+    _permit: MemoryPermit,
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for PagedQuery

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
+use axum::response::{IntoResponse, Response};
 use gyre_dataflow::QueryError;
 use gyre_model::api::{
     AccountList, AccountRow, AccountsRequest, CommunityPage, Complete, ErrorCode, FollowerPage,
@@ -19,6 +20,7 @@ use utoipa::IntoParams;
 
 use super::paged_query::{PageParameters, PagedQuery};
 use super::{SocialApi, decode_summary};
+use crate::connection::Reservation;
 use crate::epoch_request::{
     CompleteReply, EpochPath, EpochRequest, WaitParameters, label_complete,
 };
@@ -32,6 +34,9 @@ const CURSOR_POSITION_MASK: u64 = u32::MAX as u64;
 
 /// The bit that is set in the cursors of a replica.
 const REPLICA_CURSOR_FLAG: u64 = 1 << u32::BITS;
+
+/// The memory of one seed in the growing lists and in the growing JSON of a reply.
+const BYTES_PER_SEED: usize = 64;
 
 /// Returns the high bits of the cursors of `source`.
 ///
@@ -142,7 +147,7 @@ pub(super) async fn get_accounts(
     budget: ReplyBudget,
     body: Body,
 ) -> CompleteReply<AccountList> {
-    let AccountsRequest { accounts } = social.context.body_budget.read_json(body).await?;
+    let AccountsRequest { accounts } = budget.get_body_budget().read_json(body).await?;
     if accounts.len() > MAX_ROW_COUNT {
         let message = format!(
             "accounts must have at most {MAX_ROW_COUNT} elements, got {}",
@@ -208,21 +213,14 @@ pub(super) async fn list_seeds(
     State(social): State<Arc<SocialApi>>,
     CompleteEpoch(summary): CompleteEpoch,
     budget: ReplyBudget,
-) -> CompleteReply<SeedList> {
-    // Every seed contributes at least its initial mass.
-    let content = decode_summary(&summary)?.content;
-    let max_seed_count = content.total_rank_units / content.units_per_seed.max(1);
-    let _permit = budget.reserve_rows(max_seed_count as usize).await?;
-    label_complete(
-        &summary,
-        SeedList {
-            seeds: social
-                .get_reader(&summary)
-                .await?
-                .list_seeds(summary.epoch)
-                .await?,
-        },
-    )
+) -> Result<Response, ApiError> {
+    let (summary, reader) = (&summary, &social.get_reader(&summary).await?);
+    let build_body = |reservation: Reservation| async move {
+        let reserve_seeds = |count| reservation.charge_bytes(count * BYTES_PER_SEED).is_ok();
+        let seeds = reader.list_seeds(summary.epoch, &reserve_seeds).await?;
+        Ok(label_complete(summary, SeedList { seeds }).into_response())
+    };
+    budget.build_reply(0, build_body).await
 }
 
 /// Get the size and the trending topics of the community of any member.

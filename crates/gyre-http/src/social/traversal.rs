@@ -37,7 +37,7 @@ pub(super) async fn compute_rank(
     budget: ReplyBudget,
     body: Body,
 ) -> CompleteReply<RankReply> {
-    let request: &RankRequest = &social.context.body_budget.read_json(body).await?;
+    let request: &RankRequest = &budget.get_body_budget().read_json(body).await?;
     request.validate().map_err(ApiError::invalid_request)?;
     let epoch = summary.epoch;
     let settings = find_job_settings(&social.context, JobParameters { epoch: Some(epoch) }).await?;

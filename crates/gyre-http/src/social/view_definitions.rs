@@ -19,9 +19,9 @@ use utoipa::IntoParams;
 
 use super::SocialApi;
 use super::views::ViewPath;
-use crate::ApiError;
 use crate::access::AccessGrant;
 use crate::extract::{Path, Query};
+use crate::{ApiError, ReplyBudget};
 
 /// The concurrent changes that a request yields to before it is refused.
 const MAX_ATTEMPT_COUNT: usize = 64;
@@ -173,9 +173,10 @@ pub(super) async fn apply_view(
     Extension(grant): Extension<AccessGrant>,
     Path(ViewPath { name }): Path<ViewPath>,
     Query(ViewFenceQuery { fence }): Query<ViewFenceQuery>,
+    budget: ReplyBudget,
     body: Body,
 ) -> Result<Json<ViewReceipt>, ApiError> {
-    let rule = social.context.body_budget.read_json(body).await?;
+    let rule = budget.get_body_budget().read_json(body).await?;
     let definition = ViewDefinition { name, rule };
     definition.validate().map_err(ApiError::invalid_request)?;
     let (jobs, view) = (&social.context.jobs, social.context.jobs.get_view());

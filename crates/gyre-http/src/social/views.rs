@@ -19,13 +19,17 @@ use utoipa::IntoParams;
 use super::paged_query::{PageParameters, PagedQuery};
 use super::queries::AccountPath;
 use super::{SocialApi, decode_batch};
+use crate::connection::{BYTES_PER_ROW, Reservation};
 use crate::epoch_request::{CompleteReply, EpochPath, WaitParameters, label_complete};
 use crate::extract::Path;
 use crate::log_scan::LogScan;
 use crate::{ApiError, CompleteEpoch, ReplyBudget};
 
-/// Bounds the memory of the topics that are being counted.
+/// Bounds the processor time of the topics that are being counted.
 pub(super) const MAX_CONCURRENT_TALLIES: usize = 4;
+
+/// The memory of one member of a group, as an entry of the view in a growing list and as an id.
+const BYTES_PER_MEMBER: usize = 128;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
@@ -71,8 +75,10 @@ impl SocialApi {
         epoch: Epoch,
         members: Vec<AccountId>,
         budget: ReplyBudget,
+        reservation: &Reservation,
     ) -> Result<Vec<TopicAuthors>, ApiError> {
-        let mut tally = TopicTally::read_window(source, epoch, members).await?;
+        let reserve_bytes = &|byte_count| reservation.charge_bytes(byte_count).is_ok();
+        let mut tally = TopicTally::read_window(source, epoch, members, reserve_bytes).await?;
         let (node, epochs) = (&self.context.node, tally.get_expired_epochs());
         if !epochs.is_empty() {
             let (partition_count, epochs) = (
@@ -183,10 +189,14 @@ pub(super) async fn get_group(
     let reader = ViewReader::new(&source, &name, summary.epoch);
     let row = reader.find_group(id).await?.ok_or_else(create_error)?;
     let _tally_permit = social.tally_limit.acquire().await;
-    let _permit = budget.reserve_rows(social.get_top_k()).await?;
-    let page = (reader.list_members(id, None, usize::MAX).await?).ok_or_else(create_error)?;
-    let trending =
-        (social.count_topics(&source, summary.epoch, page.members, budget.clone())).await?;
+    let (social, source, budget, epoch) = (&social, &source, &budget, summary.epoch);
+    let byte_count = social.get_top_k() * BYTES_PER_ROW + row.size as usize * BYTES_PER_MEMBER;
+    let count_topics = |reservation: Reservation| async move {
+        reservation.charge_bytes(byte_count)?;
+        let page = (reader.list_members(id, None, usize::MAX).await?).ok_or_else(create_error)?;
+        (social.count_topics(source, epoch, page.members, budget.clone(), &reservation)).await
+    };
+    let trending = budget.build_reply(byte_count, count_topics).await?;
     label_complete(&summary, GroupDetails { row, trending })
 }
 

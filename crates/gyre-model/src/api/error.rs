@@ -81,7 +81,7 @@ pub enum ErrorCode {
     RevocationIncomplete,
     /// 505: the download's format has no end marker, so it needs HTTP/1.1.
     HttpVersionNotSupported,
-    /// 507: a rebuild of the epoch does not fit in the memory of the cluster.
+    /// 507: the request, or a rebuild of its epoch, does not fit in memory.
     InsufficientMemory,
     /// A code that a newer server sent and this build does not know.
     #[serde(other)]

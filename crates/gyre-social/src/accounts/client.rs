@@ -85,6 +85,7 @@ pub async fn list_seeds(
     transport: &impl QueryTransport,
     epoch: Epoch,
     is_isolated_only: bool,
+    reserve_seeds: &(dyn Fn(usize) -> bool + Sync),
 ) -> Result<Vec<AccountId>, QueryError> {
     let list_local_seeds = |worker| async move {
         let (mut seeds, mut next_index) = (Vec::new(), Some(0));
@@ -95,6 +96,9 @@ pub async fn list_seeds(
             };
             let page: Chunk<AccountId, u32> =
                 query_worker(transport, worker, Some(epoch), &request).await?;
+            if !reserve_seeds(page.0.len()) {
+                return Err(QueryError::Overloaded);
+            }
             seeds.extend(page.0);
             next_index = page.1;
         }

@@ -79,7 +79,7 @@ pub fn stream_changes<'a, T: QueryTransport, Reserve, Reservation, Guard>(
 ) -> impl Stream<Item = Result<Vec<Change>, QueryError>> + use<'a, T, Reserve, Reservation, Guard>
 where
     Reserve: FnOnce(usize) -> Reservation,
-    Reservation: Future<Output = (MoveCache, Guard)>,
+    Reservation: Future<Output = Result<(MoveCache, Guard), QueryError>>,
 {
     let (feed, cursor) = (Feed { transport, epoch }, Cursor::new(selection));
     let streams = stream::once(feed.open_stream(cursor, reserve_bytes));
@@ -109,7 +109,10 @@ impl<'a, T: QueryTransport> Feed<'a, T> {
         }
     }
 
-    async fn open_stream<Reservation: Future<Output = (MoveCache, Guard)>, Guard>(
+    async fn open_stream<
+        Reservation: Future<Output = Result<(MoveCache, Guard), QueryError>>,
+        Guard,
+    >(
         self,
         cursor: Cursor,
         reserve_bytes: impl FnOnce(usize) -> Reservation,
@@ -117,7 +120,7 @@ impl<'a, T: QueryTransport> Feed<'a, T> {
         let workers = 0..self.transport.partitioner().worker_count();
         let mut pages = try_join_all(workers.clone().map(|it| self.read_page(it, cursor))).await?;
         let move_count: usize = pages.iter().map(|page| page.max_move_count).sum();
-        let reservation = reserve_bytes(move_count * BYTES_PER_MOVE).await;
+        let reservation = reserve_bytes(move_count * BYTES_PER_MOVE).await?;
         let moves = {
             let mut cached_moves = reservation.0.0.lock().await;
             match cached_moves.clone() {

@@ -32,6 +32,12 @@ const MAX_PAIR_COUNT: usize = 1 << 20;
 /// The most bytes of distinct topics in one query.
 const MAX_TOPIC_BYTES: usize = 32 << 20;
 
+/// The memory of a pair in two hash tables that double, and of its topic's id.
+const BYTES_PER_PAIR: usize = 120;
+
+/// The memory of a topic in a list and in a hash table that double, apart from two copies of its text.
+const BYTES_PER_TOPIC: usize = 200;
+
 /// Where a listing continues: at this position among all pairs of an account and a window, and at this mention.
 type Cursor = (usize, Option<MentionCursor>);
 
@@ -145,35 +151,60 @@ impl QueryHandler for MentionHandler {
 }
 
 /// Counts the distinct authors of each topic among some accounts.
-#[derive(Debug)]
-pub struct TopicTally {
+pub struct TopicTally<'a> {
     /// In ascending order.
     accounts: Vec<AccountId>,
     /// The number of each topic, and its count of authors.
     topics: HashMap<Vec<u8>, (usize, u64)>,
     topic_byte_count: usize,
+    budget: TallyBudget<'a>,
     pairs: HashSet<(AccountId, usize)>,
     expired_epochs: Range<Epoch>,
 }
 
-fn check_limits(pair_count: usize, topic_byte_count: usize) -> Result<(), QueryError> {
-    if pair_count <= MAX_PAIR_COUNT && topic_byte_count <= MAX_TOPIC_BYTES {
-        return Ok(());
-    }
-    Err(QueryError::Invalid(format!(
-        "the members' topics exceed {MAX_PAIR_COUNT} pairs of an author and a topic or \
-         {MAX_TOPIC_BYTES} bytes; narrow the view's condition"
-    )))
+struct TallyBudget<'a> {
+    reserve_bytes: &'a (dyn Fn(usize) -> bool + Sync),
+    reserved_bytes: usize,
 }
 
-impl TopicTally {
+impl TallyBudget<'_> {
+    /// Checks the limits of a tally of this size, and reserves its memory.
+    fn check_limits(
+        &mut self,
+        pair_count: usize,
+        topic_count: usize,
+        topic_byte_count: usize,
+    ) -> Result<(), QueryError> {
+        if pair_count > MAX_PAIR_COUNT || topic_byte_count > MAX_TOPIC_BYTES {
+            return Err(QueryError::Invalid(format!(
+                "the members' topics exceed {MAX_PAIR_COUNT} pairs of an author and a topic or \
+                 {MAX_TOPIC_BYTES} bytes; narrow the view's condition"
+            )));
+        }
+        let byte_count =
+            pair_count * BYTES_PER_PAIR + topic_count * BYTES_PER_TOPIC + 2 * topic_byte_count;
+        let missing_bytes = byte_count.saturating_sub(self.reserved_bytes);
+        self.reserved_bytes += missing_bytes;
+        ((self.reserve_bytes)(missing_bytes).then_some(())).ok_or(QueryError::Overloaded)
+    }
+}
+
+impl<'a> TopicTally<'a> {
     /// Counts the messages of the ascending `accounts` in the window of `epoch` that the workers have.
     /// The caller must [add](Self::add_batch) the batches of [`Self::get_expired_epochs`].
+    ///
+    /// `reserve_bytes` is called with each increase of the tally's memory. If it returns `false`, the
+    /// tally fails with [`QueryError::Overloaded`].
     pub async fn read_window(
         transport: &impl QueryTransport,
         epoch: Epoch,
         accounts: Vec<AccountId>,
+        reserve_bytes: &'a (dyn Fn(usize) -> bool + Sync),
     ) -> Result<Self, QueryError> {
+        let mut budget = TallyBudget {
+            reserve_bytes,
+            reserved_bytes: 0,
+        };
         let (part, worker_count) = (Part::Mentions, transport.partitioner().worker_count());
         let transport = &PartTransport { transport, part };
         let (mut newest_epochs, mut expired_epochs) = (HashMap::<_, Epoch>::new(), 0..0);
@@ -196,7 +227,7 @@ impl TopicTally {
                         let newest_epoch = newest_epochs.entry((author, id.0)).or_default();
                         *newest_epoch = epoch.max(*newest_epoch);
                     }
-                    check_limits(newest_epochs.len(), 0)?;
+                    budget.check_limits(newest_epochs.len(), 0, 0)?;
                     cursors.extend(page.next.map(|cursor| (worker, cursor)));
                     record_expiry(page.expired_epochs);
                 }
@@ -215,12 +246,13 @@ impl TopicTally {
                 byte_count += topic.as_ref().map_or(0, |topic| topic.as_bytes().len());
                 topics.push(topic);
             }
-            check_limits(0, byte_count)?;
+            budget.check_limits(newest_epochs.len(), topics.len(), byte_count)?;
         }
         let mut tally = Self {
             accounts,
             topics: HashMap::new(),
             topic_byte_count: 0,
+            budget,
             pairs: HashSet::new(),
             expired_epochs,
         };
@@ -255,7 +287,11 @@ impl TopicTally {
         for message in batch.messages() {
             if self.accounts.binary_search(&message.source).is_ok() {
                 (message.topics).for_each(|topic| self.add_mention(message.source, topic));
-                check_limits(self.pairs.len(), self.topic_byte_count)?;
+                (self.budget).check_limits(
+                    self.pairs.len(),
+                    self.topics.len(),
+                    self.topic_byte_count,
+                )?;
             }
         }
         Ok(())

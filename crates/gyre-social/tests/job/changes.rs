@@ -13,8 +13,10 @@ use rand::prelude::*;
 
 use crate::fixture::{Fixture, add_seed, follow, post, unfollow};
 
-fn create_cache(_byte_count: usize) -> std::future::Ready<(MoveCache, ())> {
-    std::future::ready(Default::default())
+fn create_cache(
+    _byte_count: usize,
+) -> std::future::Ready<Result<(MoveCache, ()), gyre_dataflow::QueryError>> {
+    std::future::ready(Ok(Default::default()))
 }
 
 impl Fixture {
@@ -35,7 +37,7 @@ impl Fixture {
             let previous = &self.expected_results[&(epoch - 1)];
             let cache = MoveCache::default();
             let [rows, cached_rows] = [(); 2].map(|()| {
-                let get_cache = |_| std::future::ready((cache.clone(), ()));
+                let get_cache = |_| std::future::ready(Ok((cache.clone(), ())));
                 let rows = stream_changes(&self.cluster, epoch, &selection, get_cache);
                 block_on(rows.try_concat()).unwrap()
             });
@@ -203,6 +205,6 @@ fn oldest_readable_epoch_has_its_changes() {
         };
     }
     fixture.complete_and_assert_summaries();
-    assert!(block_on(fixture.reader().list_seeds(1)).is_err());
+    assert!(block_on(fixture.reader().list_seeds(1, &|_| true)).is_err());
     fixture.assert_changes(2, 1);
 }

@@ -223,7 +223,7 @@ impl Fixture {
         assert_eq!(accounts, expected_accounts.collect(), "epoch {epoch}");
         assert_eq!(&trending, expected.trending(), "epoch {epoch}");
         assert_eq!(
-            block_on(self.reader().list_seeds(epoch)).unwrap(),
+            block_on(self.reader().list_seeds(epoch, &|_| true)).unwrap(),
             expected.seeds()
         );
 

@@ -64,7 +64,7 @@ fn account_churn_keeps_results_exact_and_the_checkpoint_flat() {
         checkpoint_sizes[5] < checkpoint_sizes[3] * 21 / 20,
         "checkpoint_sizes {checkpoint_sizes:?}"
     );
-    let expired_reply = block_on(fixture.reader().list_seeds(2_000));
+    let expired_reply = block_on(fixture.reader().list_seeds(2_000, &|_| true));
     assert!(
         matches!(expired_reply, Err(QueryError::EpochNotRetained { .. })),
         "{expired_reply:?}"

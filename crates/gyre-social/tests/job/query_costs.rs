@@ -49,7 +49,9 @@ fn seeds_are_listed_in_pages_also_after_their_removal() {
     for (epoch, expected) in [(0, &mut seeds), (1, &mut later_seeds)] {
         let transport = RecordingTransport(&fixture.cluster, RefCell::default());
         expected.sort_unstable();
-        assert!(block_on(Reader::new(&transport).list_seeds(epoch)).unwrap() == *expected);
+        assert!(
+            block_on(Reader::new(&transport).list_seeds(epoch, &|_| true)).unwrap() == *expected
+        );
         let lengths = transport.1.take();
         assert!(lengths.iter().all(|it| it.1 < 700_000), "{lengths:?}");
     }
@@ -72,7 +74,7 @@ fn changes_of_many_splits_send_each_transition_once_and_reserve_their_memory() {
     let mut reserved_bytes = 0;
     let reserve_bytes = |byte_count| {
         reserved_bytes = byte_count as u64;
-        std::future::ready((MoveCache::default(), ()))
+        std::future::ready(Ok((MoveCache::default(), ())))
     };
     let changes = stream_changes(&transport, 1, &ChangeSelection::default(), reserve_bytes);
     block_on(changes.try_concat()).unwrap();

@@ -61,7 +61,8 @@ impl ViewFixture {
                 (page.members, page.next_after)
             });
             assert_eq!(members, expected.list_members(row.group), "epoch {epoch}");
-            let mut tally = block_on(TopicTally::read_window(cluster, epoch, members)).unwrap();
+            let mut tally =
+                block_on(TopicTally::read_window(cluster, epoch, members, &|_| true)).unwrap();
             for expired_epoch in tally.get_expired_epochs() {
                 let batch = EventBatch::new(&self.log[expired_epoch as usize]).unwrap();
                 tally.add_batch(&batch).unwrap();

@@ -287,10 +287,10 @@ impl NodeCommand {
         if !server.awaits_load && descriptor.id.0 < SEALING_INITIAL_MEMBER_COUNT {
             tokio::spawn(seal_initial_epoch(node.handle()));
         }
-        let router = create_router(node.handle(), config, job);
-        let memory_usage = node.handle().measure_memory();
-        let memory_limit_bytes = memory_usage.map_or(u64::MAX, |usage| usage.limit_bytes);
-        tokio::spawn(serve(http_listener, tls, router, memory_limit_bytes));
+        let handle = node.handle();
+        let spare_memory = gyre_http::SpareMemory::new(move || handle.measure_memory());
+        let router = create_router(node.handle(), config, job, &spare_memory);
+        tokio::spawn(serve(http_listener, tls, router, spare_memory));
         tokio::spawn(crate::allocator::manage_pages(node.handle()));
         let failure = node.wait_for_failure().await;
         if failure.needs_restart() {

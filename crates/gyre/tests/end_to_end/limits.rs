@@ -1,5 +1,7 @@
 //! Oversized, malformed and slow requests on real sockets.
 
+#[cfg(target_os = "linux")]
+mod large_reads;
 mod readers;
 
 use std::io::Write;
