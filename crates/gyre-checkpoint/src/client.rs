@@ -215,10 +215,6 @@ impl CheckpointReader for MergedRuns {
         tables
     }
 
-    fn count_bytes(&self) -> u64 {
-        self.runs.iter().map(|run| run.count_bytes()).sum()
-    }
-
     fn read_table(&mut self, table: &TableId, visitor: &mut RecordVisitor<'_>) -> io::Result<()> {
         let mut merger =
             TableMerger::new(&self.runs, table, &self.expiry).map_err(io::Error::other)?;

@@ -2,7 +2,8 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use gyre_dataflow::testing::{TestCluster, ThreadedCluster, job_from_fn};
+use gyre_dataflow::growth::assert_array_length;
+use gyre_dataflow::testing::{MemoryCheckpoint, TestCluster, ThreadedCluster, job_from_fn};
 use gyre_dataflow::{
     Batch, CheckpointPolicy, Context, Dataflow, DecodeError, EpochInput, Grid, InputBatch,
     Iteration, Job, Message, Operator, Route, StateDelta, StateWriter, Stream, Worker,
@@ -372,8 +373,60 @@ fn full_checkpoint_includes_an_idle_operator() {
     assert!(run_checkpoint(&mut worker, &[]).tables.is_empty());
     worker.request_full_checkpoint();
     let delta = run_checkpoint(&mut worker, &[]);
-    assert_eq!((delta.previous_epoch, delta.tables.len()), (None, 1));
+    assert_eq!((delta.previous_epoch, delta.tables.len()), (None, 2));
+    assert_eq!(delta.tables[0].id.operator, "checkpointer");
     assert_eq!(run_checkpoint(&mut worker, &[]).previous_epoch, Some(3));
+}
+
+/// Has an array of 2^`byte` elements for each byte of input, and saves only the index `self.1`.
+struct SparseArray(gyre_dataflow::Input<u8>, usize);
+
+impl Operator for SparseArray {
+    fn run(&mut self, context: &mut Context) {
+        for byte in self.0.take(context) {
+            assert_array_length::<u64>(1 << byte);
+        }
+    }
+
+    fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter) {
+        writer.table(0).set_sole_record(&self.1);
+    }
+
+    fn restore(&mut self, _: Iteration, _: u8, _: &[u8], value: &[u8]) -> Result<(), DecodeError> {
+        assert_array_length::<u64>(codec::decode(value)?);
+        Ok(())
+    }
+}
+
+#[test]
+fn restore_accepts_exactly_the_indexes_that_suit_the_former_arrays() {
+    for (byte, index, expected) in [(31, 1 << 31, true), (10, 1 << 24, false)] {
+        let job = job_from_fn(move |dataflow| {
+            let bytes = read_bytes(dataflow);
+            let mut builder = bytes.scope().new_operator("sparse");
+            let input = builder.new_input(&bytes);
+            builder.build(SparseArray(input, index));
+        });
+        let (mut worker, mut checkpoint) = (start_worker(&*job, 0, 1), MemoryCheckpoint::default());
+        checkpoint.apply(&run_checkpoint(&mut worker, &[1]));
+        checkpoint.apply(&run_checkpoint(&mut worker, &[byte]));
+        // The peak outlasts a restore and a full checkpoint.
+        for _ in 0..2 {
+            let config = WorkerConfig {
+                index: 0,
+                layout: Grid::new(&[1]).into(),
+                seed: 1,
+                max_epochs_in_flight: 4,
+            };
+            let mut worker = Worker::new(config, &*job);
+            let result = worker.restore(checkpoint.epoch().unwrap(), &mut checkpoint);
+            assert_eq!(result.is_ok(), expected, "index {index}: {result:?}");
+            if expected {
+                worker.request_full_checkpoint();
+                checkpoint.apply(&run_checkpoint(&mut worker, &[]));
+            }
+        }
+    }
 }
 
 #[test]

@@ -87,12 +87,6 @@ impl RunReader {
         Err(RunError::new(self.directory.id, error))
     }
 
-    /// Returns the length of the file up to the end of its last table.
-    pub fn count_bytes(&self) -> u64 {
-        let end_offsets = self.directory.tables.iter().map(|it| it.1.end_offset);
-        end_offsets.max().unwrap_or(0)
-    }
-
     /// Returns a cursor before the first record of `table`, or `None` if the run lacks the table.
     pub(super) fn open_table(self: &Arc<Self>, table: &TableId) -> Option<TableCursor> {
         let tables = &self.directory.tables;

@@ -335,9 +335,6 @@ pub trait CheckpointReader {
     /// Returns the tables that may have records, in any order.
     fn list_tables(&self) -> Vec<TableId>;
 
-    /// Returns at least the total length of the values of all tables.
-    fn count_bytes(&self) -> u64;
-
     /// Calls `visitor` for each record of `table`, in the order of the key bytes.
     fn read_table(&mut self, table: &TableId, visitor: &mut RecordVisitor<'_>) -> io::Result<()>;
 }

@@ -29,11 +29,11 @@ impl MemoryCheckpoint {
         self.epoch
     }
 
-    /// Returns the total size of the keys and values.
+    /// Returns the total size of the operators' keys and values.
     pub fn byte_count(&self) -> usize {
-        self.tables
-            .values()
-            .flatten()
+        let peak_table = crate::growth::ArrayPeak::get_table_id();
+        (self.tables.iter().filter(|(id, _)| **id != peak_table))
+            .flat_map(|(_, records)| records)
             .map(|(key, value)| key.len() + value.len())
             .sum()
     }
@@ -88,10 +88,6 @@ impl MemoryCheckpoint {
 impl CheckpointReader for MemoryCheckpoint {
     fn list_tables(&self) -> Vec<TableId> {
         self.tables.keys().cloned().collect()
-    }
-
-    fn count_bytes(&self) -> u64 {
-        self.byte_count() as u64
     }
 
     fn read_table(&mut self, table: &TableId, visitor: &mut RecordVisitor<'_>) -> io::Result<()> {

@@ -11,7 +11,7 @@ use std::io;
 
 use super::{JobPhase, WorkerError, catch_panic};
 use crate::graph::Vertex;
-use crate::growth::limit_restored_arrays;
+use crate::growth::{ArrayPeak, limit_restored_arrays};
 use crate::progress::{Location, Pointstamp};
 use crate::{
     CheckpointMode, CheckpointPolicy, CheckpointReader, Epoch, Iteration, StateDelta, StateWriter,
@@ -55,6 +55,7 @@ pub(super) struct Stages {
     policy: CheckpointPolicy,
     /// The epochs of the checkpoints after the committed one, while `policy` allows spreading.
     uncommitted_epochs: BTreeSet<Epoch>,
+    pub(super) array_peak: ArrayPeak,
 }
 
 impl Stages {
@@ -70,6 +71,7 @@ impl Stages {
             end_epoch: Epoch::MAX,
             policy: CheckpointPolicy::default(),
             uncommitted_epochs: BTreeSet::new(),
+            array_peak: ArrayPeak::default(),
         }
     }
 
@@ -222,6 +224,7 @@ impl Stages {
         let mut delta = open.delta;
         delta.previous_epoch =
             (self.newest_checkpoint.replace(delta.epoch)).filter(|_| !open.is_full);
+        self.array_peak.write(&mut delta);
         delta
     }
 
@@ -241,7 +244,10 @@ impl Stages {
         };
         let mut tables = reader.list_tables();
         tables.sort_unstable();
-        let byte_count = reader.count_bytes();
+        if let Ok(index) = tables.binary_search(&ArrayPeak::get_table_id()) {
+            tables.remove(index);
+            self.array_peak.restore(reader)?;
+        }
         for (location, Vertex { name, operator, .. }) in vertices.iter_mut().enumerate() {
             let restore_operator = || {
                 for id in tables.extract_if(.., |id| id.operator == *name) {
@@ -259,13 +265,14 @@ impl Stages {
                 operator.finish_restore(epoch);
                 Ok::<_, io::Error>(())
             };
-            limit_restored_arrays(byte_count, || catch_panic(restore_operator))
+            limit_restored_arrays(&self.array_peak, || catch_panic(restore_operator))
                 .map_err(|message| reject(name, message))??;
         }
         if let Some(id) = tables.first() {
             let message = format!("it has {id:?}, which this job lacks");
             return Err(reject(&id.operator, message));
         }
+        self.array_peak.record_growth();
         self.newest_checkpoint = Some(epoch);
         Ok(())
     }

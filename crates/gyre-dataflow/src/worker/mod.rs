@@ -347,6 +347,7 @@ impl Worker {
         let has_worked = self.call_background_operator()?
             || self.run_idle_operator()?
             || self.advance_checkpoint(Epoch::MAX)?;
+        self.stages.array_peak.record_growth();
         if has_worked {
             span.finish(format_args!("idle_work {}", self.config.index));
         }
@@ -364,6 +365,12 @@ impl Worker {
     ///
     /// An epoch pauses after each hop that it sends, until [`Self::resume_epochs`].
     pub fn advance_epochs(&mut self) -> Result<bool, WorkerError> {
+        let result = self.advance_first_ready_epoch();
+        self.stages.array_peak.record_growth();
+        result
+    }
+
+    fn advance_first_ready_epoch(&mut self) -> Result<bool, WorkerError> {
         if self
             .epochs
             .front()

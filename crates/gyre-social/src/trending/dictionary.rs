@@ -81,6 +81,7 @@ impl EntryArray {
     }
 
     fn insert(&mut self, index: TopicIndex, entry: Entry) {
+        assert_array_length::<Entry>(index as usize);
         self.free_indexes.remove(&index);
         self.free_indexes.extend(self.index_count..index);
         while self.index_count <= index {
@@ -271,7 +272,6 @@ impl Dictionary {
     /// Loads one topic. [`Self::record_mention`] must follow.
     pub fn restore(&mut self, mut key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
         let index = TopicIndex::from_be_bytes(codec::take_array(&mut key)?);
-        assert_array_length::<Entry>(index as usize);
         self.insert_topic(index, Topic::new(value));
         Ok(())
     }

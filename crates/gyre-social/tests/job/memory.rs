@@ -77,10 +77,6 @@ impl CheckpointReader for PartialCheckpoint {
         Vec::from_iter(tables.filter(|table| table.operator.starts_with(self.1)))
     }
 
-    fn count_bytes(&self) -> u64 {
-        self.0.count_bytes()
-    }
-
     fn read_table(&mut self, table: &TableId, visitor: &mut RecordVisitor<'_>) -> io::Result<()> {
         self.0.read_table(table, visitor)
     }

@@ -44,10 +44,6 @@ impl CheckpointReader for EditedCheckpoint<'_> {
         self.checkpoint.list_tables()
     }
 
-    fn count_bytes(&self) -> u64 {
-        self.checkpoint.count_bytes()
-    }
-
     fn read_table(&mut self, table: &TableId, visitor: &mut RecordVisitor<'_>) -> io::Result<()> {
         self.checkpoint.read_table(table, &mut |key, value| {
             let (mut key, mut value) = (key.to_vec(), value.to_vec());
@@ -60,9 +56,7 @@ impl CheckpointReader for EditedCheckpoint<'_> {
     }
 }
 
-/// A known issue: a block number is not compared with the number of accounts.
 #[test]
-#[should_panic(expected = "the arrays have grown for a malformed block number")]
 fn block_number_within_the_allocation_limit_is_rejected() {
     let mut fixture = Fixture::new(&JobSettings::default(), &[1], 0);
     fixture.cluster.set_checkpoint_interval(1);
@@ -77,16 +71,14 @@ fn block_number_within_the_allocation_limit_is_rejected() {
     // That record is block 0 of the account ids.
     let mut reader = EditedCheckpoint {
         checkpoint: &mut fixture.cluster.committed_checkpoint(0).clone(),
-        record_index: 1,
-        edit_record: &|key, _| key[8] = 0xff,
+        record_index: 2,
+        edit_record: &|key, _| key[7] = 0x7f,
         read_count: 0,
     };
     let job = SocialJob::new(JobSettings::default());
     let result = Worker::new(config, &job).restore(0, &mut reader);
-    assert!(
-        result.is_err(),
-        "the arrays have grown for a malformed block number"
-    );
+    let error = result.expect_err("the arrays have grown for a malformed block number");
+    assert!(error.to_string().contains("needs an array of"), "{error}");
 }
 
 #[test]
@@ -124,8 +116,7 @@ fn huge_number_in_a_record_is_rejected_before_its_allocation() {
         for record_index in 0..restore_worker(0, &|_, _| {}) {
             for offset in 0..16 {
                 restore_worker(record_index, &|key, _| {
-                    // Byte 7 of a block number gives slow allocations just within the limit.
-                    if offset < key.len() && offset != 7 {
+                    if offset < key.len() {
                         key[offset] = 0xff;
                     }
                 });
