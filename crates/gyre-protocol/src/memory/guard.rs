@@ -19,6 +19,7 @@ use super::MemoryLimit;
 use super::large_blocks;
 use super::overflow::{Overflow, get_overflow};
 use super::page_release::release_free_pages;
+use super::shared_budget::{self, CHUNK_BYTES};
 use crate::control::MemoryUsage;
 use crate::job_crash::WorkerScope;
 
@@ -32,16 +33,14 @@ const OVERFLOW_PERCENT: u64 = 88;
 /// The percentage of the limit that no guarded allocation may exceed.
 const BLOCK_PERCENT: u64 = 96;
 
-/// A thread measures again after allocating this fraction of the headroom, which leaves space for
-/// the node's other threads.
-pub(super) const HEADROOM_DIVISOR: u64 = 8;
+/// What a thread may allocate after a measurement of its own, however little headroom that leaves.
 pub(super) const MIN_BUDGET_BYTES: u64 = 1 << 20;
 
 /// The measurements after which a blocked thread starts to call its [handler](set_block_handler).
 const HANDLER_RETRY_COUNT: u32 = 10;
 
 thread_local! {
-    /// The bytes that the thread may allocate before it measures the memory. Frees are not counted.
+    /// The bytes that the thread may allocate before it needs the [`shared_budget`]. Frees are not counted.
     static BUDGET_BYTES: Cell<usize> = const { Cell::new(usize::MAX) };
     /// The same for the overflow, which serves the allocations that exceed `BUDGET_BYTES`.
     static OVERFLOW_BUDGET_BYTES: Cell<usize> = const { Cell::new(0) };
@@ -127,7 +126,11 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for GuardedAllocator<A> {
                 None => return check_allocation(self.0.realloc(pointer, layout, new_size)),
             };
             if !new_pointer.is_null() {
-                new_pointer.copy_from_nonoverlapping(pointer, layout.size().min(new_size));
+                let byte_count = layout.size().min(new_size);
+                match get_overflow() {
+                    Some(overflow) => overflow.copy_bytes(pointer, new_pointer, byte_count),
+                    None => new_pointer.copy_from_nonoverlapping(pointer, byte_count),
+                }
                 self.0.dealloc(pointer, layout);
             }
             new_pointer
@@ -194,22 +197,31 @@ fn charge_bytes(byte_count: usize) -> Option<&'static dyn Overflow> {
 /// The C ABI turns a panic into an abort, because an allocator must not unwind.
 #[cold]
 extern "C" fn select_memory(byte_count: u64, may_overflow: bool) -> bool {
-    BUDGET_BYTES.set(usize::MAX);
     OVERFLOW_BUDGET_BYTES.set(0);
+    if LIMIT.get().is_none() {
+        BUDGET_BYTES.set(usize::MAX);
+        return false;
+    }
+    shared_budget::set_untouched_bytes(byte_count);
+    if shared_budget::try_take_bytes(byte_count) {
+        BUDGET_BYTES.set(CHUNK_BYTES as usize);
+        return false;
+    }
+    BUDGET_BYTES.set(usize::MAX);
     let set_budget = |headroom: u64| {
-        let budget_bytes = (headroom / HEADROOM_DIVISOR).max(MIN_BUDGET_BYTES);
-        BUDGET_BYTES.set(usize::try_from(budget_bytes).unwrap_or(usize::MAX));
+        shared_budget::renew_budget(headroom);
+        BUDGET_BYTES.set(MIN_BUDGET_BYTES as usize);
     };
     let (mut retry_count, mut must_overflow) = (0, false);
     while let Some(limit) = LIMIT.get()
+        && let untouched_bytes = shared_budget::set_untouched_bytes(byte_count)
         && let Some(usage) = measure_after_release(limit)
     {
         IS_NEAR_LIMIT.set(limit.requires_pause(usage));
         large_blocks::set_limit(limit);
         let get_headroom = |percent: u64, byte_count| {
-            let needed_bytes = usage
-                .without_overflow()
-                .resident_bytes
+            let needed_bytes = (usage.without_overflow().resident_bytes)
+                .saturating_add(untouched_bytes)
                 .saturating_add(byte_count);
             (usage.limit_bytes / 100 * percent).checked_sub(needed_bytes)
         };
@@ -218,10 +230,12 @@ extern "C" fn select_memory(byte_count: u64, may_overflow: bool) -> bool {
             && byte_count.saturating_add(MIN_BUDGET_BYTES) <= usage.spare_overflow_bytes
             && get_overflow().is_some_and(|overflow| overflow.prepare(usage.limit_bytes));
         if must_overflow {
+            shared_budget::clear_untouched_bytes();
             // Smaller allocations may still fit.
             match get_headroom(OVERFLOW_PERCENT, MIN_BUDGET_BYTES) {
                 Some(headroom) => set_budget(headroom),
                 None => {
+                    shared_budget::renew_budget(0);
                     BUDGET_BYTES.set(0);
                     OVERFLOW_BUDGET_BYTES.set(MIN_BUDGET_BYTES as usize);
                 }
@@ -232,6 +246,7 @@ extern "C" fn select_memory(byte_count: u64, may_overflow: bool) -> bool {
             set_budget(headroom);
             break;
         }
+        shared_budget::clear_untouched_bytes();
         if retry_count == 0 {
             AWAITED_BYTES.fetch_add(byte_count, Ordering::Relaxed);
         } else if retry_count >= HANDLER_RETRY_COUNT {
@@ -274,6 +289,7 @@ impl MemoryGuard {
                 self.0.budget_bytes = BUDGET_BYTES.replace(usize::MAX);
                 self.0.is_near_limit |= IS_NEAR_LIMIT.take();
                 LIMIT.set(None);
+                shared_budget::clear_untouched_bytes();
             }
         }
 
@@ -306,8 +322,60 @@ mod tests {
         },
     };
 
+    /// Gives one test the process's counters, without the budget of an earlier one.
+    fn lock_counters() -> std::sync::MutexGuard<'static, ()> {
+        static LOCK: std::sync::Mutex<()> = std::sync::Mutex::new(());
+        let guard = LOCK
+            .lock()
+            .unwrap_or_else(std::sync::PoisonError::into_inner);
+        shared_budget::renew_budget(0);
+        guard
+    }
+
+    #[test]
+    fn many_workers_together_stay_within_the_limit() {
+        const THREAD_COUNT: usize = 32;
+        static FINISHED_COUNT: AtomicU64 = AtomicU64::new(0);
+        let _lock = lock_counters();
+        // The blocks are below and above what a worker on an empty node was granted.
+        for (block_mebibytes, initial_mebibytes) in [(50, 0), (200, 100)] {
+            RESIDENT_MEBIBYTES.store(initial_mebibytes, Ordering::Relaxed);
+            FINISHED_COUNT.store(0, Ordering::Relaxed);
+            let barrier = std::sync::Barrier::new(THREAD_COUNT);
+            let is_filling = std::sync::RwLock::new(());
+            let fill_block = || {
+                charge_bytes(1);
+                barrier.wait();
+                charge_bytes((block_mebibytes << 20) as usize);
+                FINISHED_COUNT.fetch_add(1, Ordering::Relaxed);
+                drop(is_filling.read());
+            };
+            let granted_count = std::thread::scope(|scope| {
+                let _lock = is_filling.write();
+                for _ in 0..THREAD_COUNT {
+                    scope.spawn(|| MemoryGuard::default().run(LIMIT, fill_block));
+                }
+                loop {
+                    let waiting_count = count_awaited_bytes() / (block_mebibytes << 20);
+                    let granted_count = FINISHED_COUNT.load(Ordering::Relaxed);
+                    if waiting_count + granted_count >= THREAD_COUNT as u64 {
+                        break granted_count;
+                    }
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+            });
+            let mebibytes = initial_mebibytes + granted_count * block_mebibytes;
+            assert!(
+                mebibytes <= 1000,
+                "{granted_count} blocks take {mebibytes} MiB"
+            );
+            shared_budget::renew_budget(0);
+        }
+    }
+
     #[test]
     fn worker_pauses_near_the_limit_and_an_allocation_beyond_it_waits() {
+        let _lock = lock_counters();
         let mut guard = MemoryGuard::default();
         for (resident_mebibytes, expected) in [(800, false), (930, true), (500, false)] {
             RESIDENT_MEBIBYTES.store(resident_mebibytes, Ordering::Relaxed);

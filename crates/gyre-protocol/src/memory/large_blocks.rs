@@ -7,8 +7,9 @@ use std::cell::Cell;
 use std::sync::{Mutex, PoisonError};
 
 use super::MemoryLimit;
-use super::guard::{HEADROOM_DIVISOR, MIN_BUDGET_BYTES};
+use super::guard::MIN_BUDGET_BYTES;
 use super::overflow::get_overflow;
+use super::shared_budget::{self, CHUNK_BYTES};
 
 pub(super) const MIN_BLOCK_BYTES: usize = 16 << 10;
 
@@ -20,7 +21,7 @@ const OVERFLOW_PERCENT: u64 = 91;
 static LIMIT: Mutex<Option<MemoryLimit>> = Mutex::new(None);
 
 thread_local! {
-    /// The bytes of large blocks that the thread may allocate before it measures the memory.
+    /// The bytes of large blocks that the thread may allocate before it needs the [`shared_budget`].
     static BUDGET_BYTES: Cell<u64> = const { Cell::new(0) };
 }
 
@@ -36,6 +37,10 @@ pub(super) extern "C" fn must_overflow(byte_count: u64) -> bool {
         BUDGET_BYTES.set(budget_bytes);
         return false;
     }
+    if shared_budget::try_take_bytes(byte_count) {
+        BUDGET_BYTES.set(CHUNK_BYTES);
+        return false;
+    }
     // The measurement allocates too.
     BUDGET_BYTES.set(u64::MAX);
     let limit = *LIMIT.lock().unwrap_or_else(PoisonError::into_inner);
@@ -49,10 +54,10 @@ pub(super) extern "C" fn must_overflow(byte_count: u64) -> bool {
         is_overflowing = byte_count > headroom
             && byte_count <= usage.spare_overflow_bytes
             && overflow.prepare(usage.limit_bytes);
-        budget_bytes = match is_overflowing {
-            true => headroom / HEADROOM_DIVISOR,
-            false => budget_bytes.max(headroom.saturating_sub(byte_count) / HEADROOM_DIVISOR),
-        };
+        if is_overflowing {
+            budget_bytes = 0;
+        }
+        shared_budget::renew_budget(headroom.saturating_sub(byte_count));
     }
     BUDGET_BYTES.set(budget_bytes);
     is_overflowing

@@ -6,6 +6,7 @@ mod large_blocks;
 mod linux;
 mod overflow;
 mod page_release;
+mod shared_budget;
 
 pub use guard::{GuardedAllocator, guard_mapping};
 pub use guard::{MemoryGuard, RETRY_INTERVAL, is_any_thread_blocked, set_block_handler};

@@ -25,6 +25,13 @@ pub unsafe trait Overflow: Sync {
     /// Returns a block for `layout`, or null if the disk is full.
     fn allocate(&self, layout: Layout, is_zeroed: bool) -> *mut u8;
 
+    /// Copies `byte_count` bytes between two blocks, of which either may be from [`allocate`](Self::allocate).
+    ///
+    /// # Safety
+    ///
+    /// The arguments must be valid for [`std::ptr::copy_nonoverlapping`].
+    unsafe fn copy_bytes(&self, source: *const u8, target: *mut u8, byte_count: usize);
+
     /// Returns whether `block` is from [`allocate`](Self::allocate).
     fn contains(&self, block: *mut u8) -> bool;
 

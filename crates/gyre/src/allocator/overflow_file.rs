@@ -14,7 +14,7 @@ use std::os::unix::thread::JoinHandleExt;
 use std::path::Path;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -28,6 +28,9 @@ const ARENA_LIMIT_COUNT: u64 = 64;
 
 /// The percentage of the limit from which the file's pages are unmapped.
 const UNMAP_PERCENT: u64 = 92;
+
+/// The bytes that all threads together allocate, copy or zero between two checks of that level.
+const UNMAP_STEP_BYTES: usize = 512 << 10;
 
 /// The real-time priority of the thread that unmaps them, which must exceed that of the workers.
 const UNMAP_PRIORITY: i32 = 2;
@@ -43,6 +46,8 @@ struct OverflowFile {
     /// `/proc/self/statm`.
     statistics_file: File,
     limit_bytes: AtomicU64,
+    /// The sum of the arguments of `count_touched_bytes`.
+    touched_bytes: AtomicUsize,
     /// Created at the first use. `None` if that has failed.
     arena: OnceLock<Option<Arena>>,
     /// The address of the file's first byte, which `set_committed` needs before `arena` exists.
@@ -71,6 +76,7 @@ pub(super) fn enable_overflow(directory: &Path) -> io::Result<()> {
         file,
         statistics_file: File::open("/proc/self/statm")?,
         limit_bytes: AtomicU64::new(0),
+        touched_bytes: AtomicUsize::new(0),
         arena: OnceLock::new(),
         start_address: OnceLock::new(),
     };
@@ -218,23 +224,52 @@ impl OverflowFile {
         }
     }
 
-    /// Keeps the resident memory below the limit, forever. Unmapped pages stay in the page cache.
+    fn get_max_resident_bytes(&self) -> u64 {
+        self.limit_bytes.load(Ordering::Relaxed) / 100 * UNMAP_PERCENT
+    }
+
+    /// Unmaps all pages of the file if the process is above [`UNMAP_PERCENT`]. They stay in the page
+    /// cache.
+    fn unmap_pages_above_limit(&self) {
+        if let Some(arena) = self.get_arena()
+            && (self.measure_resident_bytes())
+                .is_some_and(|bytes| bytes.0 > self.get_max_resident_bytes())
+        {
+            let (start, length) = (arena.addresses.start as *mut c_void, arena.addresses.len());
+            // SAFETY: The mapping is shared, so its pages keep their content.
+            unsafe { libc::madvise(start, length, libc::MADV_DONTNEED) };
+        }
+    }
+
+    /// Precedes this thread's first access to `byte_count` bytes of the file. A thread that fills the
+    /// file thus keeps the bound itself, however late `unmap_pages_at_limit` runs.
+    fn count_touched_bytes(&self, byte_count: usize) {
+        let former_bytes = self.touched_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        if former_bytes % UNMAP_STEP_BYTES + byte_count >= UNMAP_STEP_BYTES {
+            self.unmap_pages_above_limit();
+        }
+    }
+
+    /// Calls `touch_range` for consecutive ranges that make up `0..byte_count`.
+    fn touch_in_steps(&self, byte_count: usize, touch_range: impl Fn(Range<usize>)) {
+        for start in (0..byte_count).step_by(UNMAP_STEP_BYTES) {
+            let offsets = start..byte_count.min(start + UNMAP_STEP_BYTES);
+            self.count_touched_bytes(offsets.len());
+            touch_range(offsets);
+        }
+    }
+
+    /// Bounds the pages that threads map by accessing existing blocks, forever. No call of the
+    /// allocator precedes such an access, so this polls.
     fn unmap_pages_at_limit(&self) {
-        let Some(arena) = self.arena.wait() else {
-            return;
-        };
+        self.arena.wait();
         // Other threads map pages while this one waits for a core. It fails without the privilege.
         // SAFETY: `setpriority` takes no pointers, and on Linux affects only the calling thread.
         unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, -20) };
-        while let Some((resident_bytes, file_bytes)) = self.measure_resident_bytes() {
-            let max_bytes = self.limit_bytes.load(Ordering::Relaxed) / 100 * UNMAP_PERCENT;
-            if resident_bytes > max_bytes {
-                let (start, length) = (arena.addresses.start as *mut c_void, arena.addresses.len());
-                // SAFETY: The mapping is shared, so its pages keep their content.
-                unsafe { libc::madvise(start, length, libc::MADV_DONTNEED) };
-            }
-            let other_bytes = resident_bytes - file_bytes + arena.other_file_bytes;
-            let is_near_limit = other_bytes + self.measure_used_bytes() > max_bytes / 10 * 9;
+        while let Some(other_bytes) = self.measure_other_bytes() {
+            self.unmap_pages_above_limit();
+            let is_near_limit =
+                other_bytes + self.measure_used_bytes() > self.get_max_resident_bytes() / 10 * 9;
             std::thread::sleep(match is_near_limit {
                 true => UNMAP_INTERVAL,
                 false => RELAXED_UNMAP_INTERVAL,
@@ -277,14 +312,25 @@ unsafe impl Overflow for OverflowFile {
             return null_mut();
         };
         let (heap, layout) = (arena.heap_address as *mut _, round_layout(layout));
+        self.count_touched_bytes(layout.size());
         // SAFETY: The heap is never deleted.
-        unsafe {
-            match is_zeroed {
-                true => sys::mi_heap_zalloc_aligned(heap, layout.size(), layout.align()),
-                false => sys::mi_heap_malloc_aligned(heap, layout.size(), layout.align()),
-            }
+        let block: *mut u8 =
+            unsafe { sys::mi_heap_malloc_aligned(heap, layout.size(), layout.align()) }.cast();
+        if is_zeroed && !block.is_null() {
+            // SAFETY: The offsets lie in the new block.
+            self.touch_in_steps(layout.size(), |offsets| unsafe {
+                block.add(offsets.start).write_bytes(0, offsets.len());
+            });
         }
-        .cast()
+        block
+    }
+
+    unsafe fn copy_bytes(&self, source: *const u8, target: *mut u8, byte_count: usize) {
+        // SAFETY: The caller guarantees that both blocks have `byte_count` bytes, and are distinct.
+        self.touch_in_steps(byte_count, |offsets| unsafe {
+            let source = source.add(offsets.start);
+            source.copy_to_nonoverlapping(target.add(offsets.start), offsets.len());
+        });
     }
 
     fn contains(&self, block: *mut u8) -> bool {
@@ -300,5 +346,54 @@ unsafe impl Overflow for OverflowFile {
         let other_file_bytes = self.get_arena()?.other_file_bytes;
         let (resident_bytes, file_bytes) = self.measure_resident_bytes()?;
         Some(resident_bytes - file_bytes + other_file_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read_peak_bytes() -> u64 {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let line = status.lines().find(|line| line.starts_with("VmHWM:"));
+        let field = line.unwrap().split_whitespace().nth(1).unwrap();
+        field.parse::<u64>().unwrap() << 10
+    }
+
+    /// Creates the arena without the polling thread, and writes several times the headroom to it.
+    fn fill_file_without_polling() {
+        let _state = std::hint::black_box(vec![1u8; 64 << 20]);
+        let limit_bytes = read_peak_bytes() + (32 << 20);
+        enable_overflow(&std::env::temp_dir()).unwrap();
+        let overflow = OVERFLOW_FILE.wait();
+        overflow.limit_bytes.store(limit_bytes, Ordering::Relaxed);
+        (overflow.arena).get_or_init(|| Some(overflow.create_arena(limit_bytes).unwrap()));
+        let layouts = [1000, 48 << 20].map(|size| Layout::array::<u8>(size).unwrap());
+        let [source, target] = [true, false].map(|it| overflow.allocate(layouts[1], it));
+        // SAFETY: Each access lies within a block of that layout.
+        unsafe {
+            source.add(layouts[1].size() - 1).write(7);
+            overflow.copy_bytes(source, target, layouts[1].size());
+            assert_eq!([target.read(), *target.add(layouts[1].size() - 1)], [0, 7]);
+            for _ in 0..50_000 {
+                (overflow.allocate(layouts[0], false)).write_bytes(1, layouts[0].size());
+            }
+        }
+        let peak_bytes = read_peak_bytes();
+        assert!(peak_bytes < limit_bytes, "peak_bytes is {peak_bytes}");
+    }
+
+    /// The arena and the peak belong to the process, so the test runs itself in a new one.
+    #[test]
+    fn allocating_thread_keeps_the_resident_memory_within_the_limit() {
+        const VARIABLE: &str = "GYRE_TEST_HAS_OWN_PROCESS";
+        if std::env::var_os(VARIABLE).is_some() {
+            return fill_file_without_polling();
+        }
+        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+        command.arg("allocating_thread_keeps").env(VARIABLE, "1");
+        let output = command.output().unwrap();
+        let text = String::from_utf8_lossy(&output.stdout);
+        assert!(text.contains(" 1 passed"), "{output:?}");
     }
 }
