@@ -23,7 +23,7 @@ The worker then waited for memory that only later epochs would free, so the job 
 - The arena's commit callback calls `fallocate`, so a full disk fails an allocation instead of raising `SIGBUS`. A purge punches a hole. The worker waits as before if the disk is full too.
 - A `LargeArray` that may not grow its mapping moves to that heap, and back at a later resize. So does any block that is reallocated. Other blocks stay in the file until they are freed.
 - The overflow counts as used memory, so input stays refused, and the rebalancer moves the worker if a larger node exists.
-- The kernel reclaims the file's pages by itself under a real limit. For `memory_limit_bytes`, which it does not know, a thread unmaps them at 92%. It polls, so that bound is not strict: at 94% and niceness -20, one test on a busy machine exceeded the limit by 0.5%. The thread now also has real-time priority from its start, where that is permitted.
+- The kernel reclaims the file's pages by itself under a real limit. For `memory_limit_bytes`, which it does not know, a thread unmaps them at 92%. So does [each thread that fills the file](bugs/resident-memory-exceeds-limit.md).
 
 The reserve for views and the charge for deletions are deleted. The arbiter of large batches stays: it limits the input's rate, and predicts nothing.
 
@@ -53,6 +53,6 @@ Running them in every epoch would add rounds to each idle epoch.
 ## What remains
 
 - A restore still peaks at over 110% in one test: `contract nodes` decodes a large record whole (123%), and `graph.edit` saves the expiry of its history only in its next run.
-- Other threads overflow only with [blocks of 16 KiB or more](bugs/checkpoint-after-overflow-kills-nodes.md). Requests should fail instead.
+- Other threads overflow only with [blocks of 16 KiB or more](bugs/checkpoint-after-overflow-kills-nodes.md). Requests [fail instead](request-memory.md).
 - Without space on the disk, a view that the reserve refused now stops the job. `view_without_space_to_overflow_does_not_stop_the_job` is expected to fail.
 - A copy-on-write file system can need new blocks for a page that has some. On a full disk, that ends the node with `SIGBUS`.

@@ -12,8 +12,4 @@ A total beyond it is ignored, because it is a hint that may be outdated.
 
 **Cost:** none in formats or protocols.
 
-## Still open
-
-The limit is generous, because a rank worker's valid checkpoint can be sparse, and a false rejection would stop the job. A number within it still allocates: block 32,512 of the account ids
-took over 3 GB in all. From about 64 MB of checkpoint on, it restricts few 32-bit indexes. An exact bound needs the number of accounts in every table, which is a new format.
-`block_number_within_the_allocation_limit_is_rejected` is expected to fail.
+That limit was both too generous and too strict, and [has been replaced](valid-checkpoint-with-high-index-is-rejected.md).
