@@ -263,6 +263,11 @@ impl Reporter {
         self.instances.values().any(|instance| instance.has_input)
     }
 
+    /// Returns whether a local worker is loading its checkpoint.
+    pub fn is_restoring(&self) -> bool {
+        (self.instances.values()).any(|instance| instance.report.is_restoring)
+    }
+
     pub fn record_memory(&mut self, usage: MemoryUsage) {
         let previous = self.memory.replace(usage);
         self.has_significant_change |= previous.map(MemoryUsage::level) != Some(usage.level());

@@ -311,6 +311,7 @@ mod tests {
         MemoryUsage {
             resident_bytes: mebibytes << 20,
             growth_bytes: 0,
+            transient_bytes: 0,
             overflow_bytes: 0,
             spare_overflow_bytes: 0,
             awaited_bytes: 0,

@@ -424,6 +424,7 @@ mod tests {
             let usage = MemoryUsage {
                 resident_bytes: RESIDENT_BYTES + worker_bytes * workers_per_node as u64,
                 growth_bytes: 0,
+                transient_bytes: 0,
                 overflow_bytes: 0,
                 spare_overflow_bytes: 0,
                 awaited_bytes: 0,

@@ -308,6 +308,7 @@ mod tests {
             let usage = MemoryUsage {
                 resident_bytes: percent << 20,
                 growth_bytes: 0,
+                transient_bytes: 0,
                 overflow_bytes: 0,
                 spare_overflow_bytes: 0,
                 awaited_bytes: 0,

@@ -37,7 +37,7 @@ use self::commit_latency::CommitLatencyMonitor;
 use self::formation::FormationGuard;
 use self::history_guard::HistoryGuard;
 use self::leadership::Leadership;
-use self::memory_monitor::MemoryMonitor;
+use self::memory_monitor::{MemoryMonitor, MemoryPhase};
 use self::preconnect::PreconnectQueue;
 use self::publisher::NoticePublisher;
 use self::requests::{ReadRequester, Requests};
@@ -226,9 +226,14 @@ impl ControlService {
 
     /// Runs the timers of memory sampling, failure detection and the tree.
     fn run_tick(&mut self, now: Instant) {
-        if let Some(usage) = self
-            .memory_monitor
-            .sample_usage(now, &self.context, self.feed.view())
+        let phase = match self.feed.complete_epoch() {
+            None => MemoryPhase::InitialLoad,
+            Some(_) if self.reporter.is_restoring() => MemoryPhase::Restore,
+            Some(_) => MemoryPhase::Stream,
+        };
+        if let Some(usage) =
+            self.memory_monitor
+                .sample_usage(now, &self.context, self.feed.view(), phase)
         {
             self.reporter.record_memory(usage);
         }

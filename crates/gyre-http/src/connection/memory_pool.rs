@@ -221,6 +221,7 @@ pub(crate) mod tests {
             overflow_bytes: 0,
             spare_overflow_bytes: 0,
             growth_bytes: 0,
+            transient_bytes: 0,
             awaited_bytes: 0,
             limit_bytes: 1000 << 20,
             max_limit_bytes: 1000 << 20,

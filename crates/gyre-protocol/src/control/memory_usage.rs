@@ -14,8 +14,10 @@ pub struct MemoryUsage {
     pub overflow_bytes: u64,
     /// The bytes by which `overflow_bytes` may grow.
     pub spare_overflow_bytes: u64,
-    /// The increase during the last second or so.
+    /// The increase during the last second or so, as far as it is likely to continue.
     pub growth_bytes: u64,
+    /// The part of `resident_bytes` and `growth_bytes` that is too recent to be a reason for a refusal.
+    pub transient_bytes: u64,
     /// The allocations inside which workers wait, because they would exceed the limit.
     pub awaited_bytes: u64,
     /// The memory that the node may use.
@@ -108,9 +110,10 @@ impl MemoryUsage {
         .threshold_bytes()
     }
 
-    /// Returns the usage by the time that a refusal would take effect.
+    /// Returns the lasting usage by the time that a refusal would take effect.
     pub fn projected_bytes(self) -> u64 {
-        self.resident_bytes + self.growth_bytes + self.awaited_bytes
+        (self.resident_bytes + self.growth_bytes + self.awaited_bytes)
+            .saturating_sub(self.transient_bytes)
     }
 
     /// Returns the projected usage in twentieths of the limit.

@@ -76,7 +76,7 @@ impl MemoryLimit {
         (self.measure_usage()).map_or(max_bytes, |usage| max_bytes.min(usage.limit_bytes / 64))
     }
 
-    /// Reads the node's usage and limit, with `growth_bytes` 0.
+    /// Reads the node's usage and limit, with `growth_bytes` and `transient_bytes` 0.
     pub fn measure_usage(self) -> Option<MemoryUsage> {
         let reading = (self.measure_memory)()?;
         let get_limit = |available_bytes: u64| {
@@ -98,6 +98,7 @@ impl MemoryLimit {
             spare_overflow_bytes: (free_bytes.saturating_sub(self.disk_reserve_bytes))
                 .min(self.max_overflow_bytes.saturating_sub(overflow_bytes)),
             growth_bytes: 0,
+            transient_bytes: 0,
             awaited_bytes: guard::count_awaited_bytes(),
             limit_bytes: get_limit(reading.available_bytes / self.sharing_node_count),
             max_limit_bytes,

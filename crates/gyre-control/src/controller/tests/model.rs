@@ -660,6 +660,7 @@ impl Model {
             memory: Some(MemoryUsage {
                 resident_bytes: self.resident_bytes.get(&node).copied().unwrap_or(0),
                 growth_bytes: 0,
+                transient_bytes: 0,
                 overflow_bytes: 0,
                 spare_overflow_bytes: 0,
                 awaited_bytes: self.awaited_bytes.get(&node).copied().unwrap_or(0),
