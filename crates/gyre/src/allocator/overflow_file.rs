@@ -168,6 +168,38 @@ impl OverflowFile {
         byte_counts.next().zip(byte_counts.next())
     }
 
+    /// Maps the first `byte_count` bytes of the file, at `address` unless that is null.
+    ///
+    /// # Safety
+    ///
+    /// `address` must be null, or the result of an earlier call with the same `byte_count`.
+    unsafe fn map_file(&self, address: *mut c_void, byte_count: usize) -> io::Result<*mut c_void> {
+        let protection = libc::PROT_READ | libc::PROT_WRITE;
+        let flags = libc::MAP_SHARED
+            | if address.is_null() {
+                0
+            } else {
+                libc::MAP_FIXED
+            };
+        // SAFETY: The call can replace only a shared mapping of the same bytes, and does so atomically.
+        unsafe {
+            let start = libc::mmap(
+                address,
+                byte_count,
+                protection,
+                flags,
+                self.file.as_raw_fd(),
+                0,
+            );
+            if start == libc::MAP_FAILED {
+                return Err(io::Error::last_os_error());
+            }
+            libc::madvise(start, byte_count, libc::MADV_RANDOM);
+            libc::madvise(start, byte_count, libc::MADV_DONTDUMP);
+            Ok(start)
+        }
+    }
+
     fn create_arena(&self, limit_bytes: u64) -> io::Result<Arena> {
         let file_system = get_file_system(&self.file)?;
         let disk_bytes = file_system.f_blocks * file_system.f_bsize as u64;
@@ -179,22 +211,8 @@ impl OverflowFile {
             // mimalloc skips the part before an aligned address.
             let byte_count = disk_bytes.min(limit_bytes.saturating_mul(ARENA_LIMIT_COUNT)) as usize
                 + 2 * sys::mi_arena_min_alignment();
-            let protection = libc::PROT_READ | libc::PROT_WRITE;
-            let descriptor = self.file.as_raw_fd();
-            let start = libc::mmap(
-                null_mut(),
-                byte_count,
-                protection,
-                libc::MAP_SHARED,
-                descriptor,
-                0,
-            );
-            if start == libc::MAP_FAILED {
-                return Err(io::Error::last_os_error());
-            }
+            let start = self.map_file(null_mut(), byte_count)?;
             self.start_address.get_or_init(|| start.addr());
-            libc::madvise(start, byte_count, libc::MADV_RANDOM);
-            libc::madvise(start, byte_count, libc::MADV_DONTDUMP);
             // Pages that are committed on demand would bypass `set_committed`, and larger objects the arena.
             mimalloc::option_set(sys::mi_option_page_commit_on_demand, 0);
             mimalloc::option_set(sys::mi_option_arena_max_object_size, 16 << 20);
@@ -236,8 +254,10 @@ impl OverflowFile {
                 .is_some_and(|bytes| bytes.0 > self.get_max_resident_bytes())
         {
             let (start, length) = (arena.addresses.start as *mut c_void, arena.addresses.len());
-            // SAFETY: The mapping is shared, so its pages keep their content.
-            unsafe { libc::madvise(start, length, libc::MADV_DONTNEED) };
+            // Page faults wait while a mapping is replaced. They would continue during
+            // `MADV_DONTNEED`, and two threads map pages faster than that removes them.
+            // SAFETY: `create_arena` has mapped that range.
+            _ = unsafe { self.map_file(start, length) };
         }
     }
 
