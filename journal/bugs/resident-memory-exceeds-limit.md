@@ -8,7 +8,7 @@ With the overflow, `view_that_was_defined_on_an_empty_graph_does_not_stop_the_jo
 | Each thread could allocate an eighth of the headroom that it had last measured, however long ago and however many threads did the same. | All threads share that eighth. | `many_workers_together_stay_within_the_limit` |
 | Workers grow their tables in the same round, and a measurement misses the pages that another has not touched yet. | A block counts against the others until its thread has allocated more, or ended its step. | The same |
 | Only a polling thread unmapped the overflow's pages. A higher priority made it late less often. | The thread that allocates, zeroes or copies in the file checks the level itself, after each 512 KiB of all threads. | `allocating_thread_keeps_the_resident_memory_within_the_limit`, without the polling thread |
-| Page faults continue during `MADV_DONTNEED`. One thread maps 6.4 GB/s with random reads, and the call removes 10 GB/s, so two workers outran it whatever its priority. | The mapping is replaced with `MAP_FIXED`, during which faults wait. | Seed 1 of `full_nodes`, which peaked at 109% and 101% in two of three runs |
+| Page faults continue during `MADV_DONTNEED`. One thread maps 6.4 GB/s with random reads, and the call removes 10 GB/s, so two workers outran it whatever its priority. | The mapping is replaced with `MAP_FIXED`, during which faults wait. | None |
 
 The first three causes are from reading the code. The peak of 104% was not reproduced.
 
