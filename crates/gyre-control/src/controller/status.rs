@@ -182,6 +182,9 @@ impl Controller {
                                report: Option<&PartitionReport>| {
             let issue = self.describe_log_issue(state, replicas, report);
             are_logs_replicated &= issue.is_none();
+            let issue = issue.filter(|_| {
+                !report.is_some_and(|it| self.is_move_optional(state, zones, replicas, it))
+            });
             issues.extend(issue.map(|predicate| format!("{name} {predicate}")));
             issues.extend(zones.describe_missing_spread(
                 format_args!("replicas of {name}"),
@@ -291,6 +294,24 @@ impl Controller {
             issues.push("the recomputed state has no checkpoint yet".to_owned());
         }
         (issues, are_logs_replicated)
+    }
+
+    /// Returns whether the log in `report` is fully redundant on its present voters, on its way to `replicas`.
+    fn is_move_optional(
+        &self,
+        state: &LeaderState<'_>,
+        zones: ZoneMap<'_>,
+        replicas: &[NodeId],
+        report: &PartitionReport,
+    ) -> bool {
+        let holders = Vec::from_iter(self.iterate_log_holders(state, report));
+        holders.len() >= REPLICA_COUNT
+            && holders.len() + report.learners.len() == report.members.len()
+            && !report.has_lost_records
+            && zones
+                .describe_missing_spread("", &holders, REPLICA_COUNT)
+                .is_none()
+            && (report.members.iter().chain(replicas)).all(|&node| state.view.is_up(node))
     }
 
     /// Returns a predicate about the log with `replicas`, unless `report` shows all of them healthy.

@@ -95,8 +95,8 @@ impl ReplicaPlanner<'_> {
                 (load.instance_count(), load.replica_count)
             },
         };
-        if let Some(replicas) = self.repair_group(draft, &group) {
-            tracing::info!(?replicas, "placing the metadata group");
+        if let Some((replicas, reason)) = self.repair_group(draft, &group) {
+            tracing::info!(?replicas, reason, "placing the metadata group");
             draft.view.metadata_replicas = replicas;
         }
         forget_gone_nodes(draft, &reports);
@@ -130,12 +130,13 @@ impl ReplicaPlanner<'_> {
                 )
             },
         };
+        let colocate = || colocate_with_worker(draft, self, partition, report);
         let next_replicas = (self.repair_group(draft, &group))
-            .or_else(|| colocate_with_worker(draft, self, partition, report));
-        let Some(next_replicas) = next_replicas else {
+            .or_else(|| Some((colocate()?, "its worker has moved")));
+        let Some((next_replicas, reason)) = next_replicas else {
             return;
         };
-        tracing::info!(partition, replicas = ?next_replicas, "placing a log partition");
+        tracing::info!(partition, replicas = ?next_replicas, reason, "placing a log partition");
         self.space
             .move_replicas(partition, replicas, &next_replicas);
         for &node in &next_replicas {
@@ -149,12 +150,12 @@ impl ReplicaPlanner<'_> {
         }
     }
 
-    /// Returns the group's next members if one has to be added, replaced or dropped.
+    /// Returns the group's next members if one has to be added, replaced or dropped, and the reason.
     fn repair_group<Cost: Ord>(
         &self,
         draft: &Draft,
         group: &Group<impl Fn(NodeId) -> Cost>,
-    ) -> Option<Vec<NodeId>> {
+    ) -> Option<(Vec<NodeId>, &'static str)> {
         let health = self.health;
         let Group {
             replicas, report, ..
@@ -205,11 +206,13 @@ impl ReplicaPlanner<'_> {
         if leaving.is_none() && !is_settled(replicas, report) {
             return cancel_replacement(draft, replicas, report)
                 .filter(|former| !former.iter().copied().any(has_slow_disk))
-                .or_else(|| self.cancel_stopped_copy(group));
+                .map(|former| (former, "a former member has returned"))
+                .or_else(|| Some((self.cancel_stopped_copy(group)?, "a copy lacks space")));
         }
         if leaving.is_none() && replicas.len() >= REPLICA_COUNT {
             return (self.replace_misplaced_replica(draft, group))
-                .or_else(|| self.relieve_disk(draft, group));
+                .map(|replicas| (replicas, "another node suits it better"))
+                .or_else(|| Some((self.relieve_disk(draft, group)?, "a disk is filling")));
         }
         // A draining node takes only a replica that would otherwise be missing permanently.
         let is_replica_lost = leaving.is_none_or(|node| draft.is_gone(node));
@@ -227,7 +230,12 @@ impl ReplicaPlanner<'_> {
         {
             return None;
         }
-        Some(replace_replica(replicas, leaving, joining))
+        let reason = match leaving {
+            Some(node) if is_draining(node) => "a member is draining",
+            Some(_) if needs_good_disk => "a member's disk is slow or full",
+            _ => "a member is missing",
+        };
+        Some((replace_replica(replicas, leaving, joining), reason))
     }
 
     /// Returns the best node to replace `leaving` in `group`, among those that satisfy `is_eligible`.

@@ -150,6 +150,23 @@ fn new_cluster_shares_its_replicas_with_a_spare_before_the_load() {
 }
 
 #[test]
+fn move_between_healthy_disks_leaves_the_redundancy_full() {
+    let (mut model, [voter, learner]) = (start_model(3, 1), [2, 3].map(NodeId));
+    model.stopped_copies = (0..3).map(|it| (it, [voter, learner])).collect();
+    set_capacities(&mut model, [0, 1, 3], 9);
+    set_capacities(&mut model, [2], 4);
+    model.run_for_seconds(60);
+    assert_ne!(count_replicas(&model)[3], 0);
+    let status = model.get_status();
+    assert_eq!(status.redundancy_issues, [""; 0]);
+    assert!(!status.are_logs_replicated);
+
+    model.unhealthy_replica_nodes.insert(voter);
+    model.run_for_seconds(2);
+    assert_eq!(model.get_status().redundancy, Redundancy::Degraded);
+}
+
+#[test]
 fn replica_does_not_return_to_a_disk_that_has_yet_to_delete_it() {
     for spare_percent in [250, 345, 400] {
         let mut model = start_model(3, 1);

@@ -460,6 +460,7 @@ impl Model {
             report.members.push(voter);
             report.learners.push(learner);
             report.healthy_voters.remove(&learner);
+            (report.healthy_voters).extend(self.describe_group(partition, &[voter]).healthy_voters);
         }
         report
     }
