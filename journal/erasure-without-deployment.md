@@ -49,6 +49,6 @@ The erasure took 44 s, most of it waiting for epochs, and no batch was refused. 
 
 ## Not solved
 
-- An instance declines while the size of the node's runs does not fit below 80% of its memory limit. All workers write at the same time; one at a time would need less.
+- An instance declines while the size of the node's runs does not fit below 80% of its memory limit. [One worker writes at a time](bugs/erasure-never-fits-at-full-size.md).
 - Time and memory were not measured at full size.
 - The search is by patterns, so it cannot see an id that a column stores as the difference to a similar one. That is why the tests use the smallest and the largest id.

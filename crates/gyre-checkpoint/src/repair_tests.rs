@@ -107,7 +107,7 @@ fn measure_repair(interruption_seconds: &[u64]) -> (u64, usize) {
             }
             store.save_slices(now, &view, 16).unwrap();
             store.download_slice(now, &view, outbox).unwrap();
-            store.poll(now, &view, outbox).unwrap();
+            store.poll(now, &view, true, outbox).unwrap();
             for output in outbox.drain() {
                 if let Output::Send(envelope) = output
                     && let Message::Store(message) = envelope.message

@@ -268,8 +268,11 @@ impl Service for StoreService {
         let start_time = self.context.clock.now();
         self.write_runs(now, outbox)?;
         let mut deadlines = Vec::new();
+        // Full checkpoints are written one at a time, which bounds their memory and disk space.
+        let mut may_rewrite = true;
         for (store, view) in self.iterate_stores() {
-            deadlines.push(store.poll(now, view, outbox)?);
+            deadlines.push(store.poll(now, view, may_rewrite, outbox)?);
+            may_rewrite &= !store.awaits_full_checkpoint(view);
         }
         let is_disk_full = (self.stores.values()).any(|store| store.is_waiting_for_space(now));
         // Former checkpoints can only save time, whereas no epoch completes without space for new ones.
@@ -311,10 +314,10 @@ mod tests {
 
     use gyre_dataflow::StateDelta;
     use gyre_fs::{OsFileSystem, SimulatedFileSystem};
-    use gyre_protocol::NodeId;
     use gyre_protocol::checkpoint::{LocalRequest, StoreBody, StoreMessage};
-    use gyre_protocol::control::build_initial_view;
+    use gyre_protocol::control::{CommittedCheckpoint, build_initial_view};
     use gyre_protocol::testing::{build_cluster, create_context};
+    use gyre_protocol::{Envelope, NodeId, Output};
 
     use super::*;
     use crate::testing::build_delta;
@@ -372,6 +375,64 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let file_system = Arc::new(OsFileSystem::new(directory.path()).unwrap());
         save_deltas(file_system, WORKER_COUNT, &delta);
+    }
+
+    #[test]
+    fn workers_of_a_node_write_their_full_checkpoints_in_turn() {
+        let (cluster, node) = (Arc::new(build_cluster(1, 0, 3)), NodeId(0));
+        let context = create_context(
+            node,
+            &cluster,
+            &Arc::default(),
+            &SimulatedFileSystem::new(0),
+        );
+        let mut service = StoreService::new(context).unwrap();
+        let mut view = build_initial_view(&cluster);
+        Arc::make_mut(&mut view.deployments).full_checkpoint_epoch = 3;
+        let (generation, session, outbox) = (view.generation, 1, &mut Outbox::default());
+        let mut due_workers = vec![Vec::new()];
+        // The first step opens the sessions, and each other one saves and commits an epoch.
+        for epoch in [None].into_iter().chain((0..12).map(Some)) {
+            let now = Instant::ZERO + Duration::from_secs(60) * epoch.unwrap_or(0) as u32;
+            (service.handle_notice(now, Notice::View(Arc::new(view.clone())), outbox)).unwrap();
+            for worker in 0..3 {
+                let body =
+                    StoreBody::Local(epoch.map_or(LocalRequest::Open { session }, |epoch| {
+                        let mut delta = build_delta(epoch, [(0, vec![0], Some(vec![0]))]);
+                        (delta.previous_epoch)
+                            .take_if(|_| due_workers.last().unwrap().contains(&worker));
+                        LocalRequest::Save { session, delta }
+                    }));
+                let message = StoreMessage {
+                    worker,
+                    generation,
+                    body,
+                };
+                (service.handle_message(now, Address::store(node), message.into(), outbox))
+                    .unwrap();
+            }
+            while service.poll(now, outbox).unwrap() == Some(now) {}
+            let list_due_worker = |output| match output {
+                Output::Send(Envelope {
+                    to:
+                        Address {
+                            service: ServiceId::Worker(worker),
+                            ..
+                        },
+                    message:
+                        Message::Worker(WorkerMessage::Store(StoreEvent::FullCheckpointDue { .. })),
+                    ..
+                }) => Some(worker.index),
+                _ => None,
+            };
+            due_workers.push(Vec::from_iter(outbox.drain().filter_map(list_due_worker)));
+            view.committed_checkpoint = epoch.map(|epoch| CommittedCheckpoint {
+                epoch,
+                holders: vec![vec![node]; 3],
+            });
+        }
+        due_workers.retain(|workers| !workers.is_empty());
+        assert_eq!(due_workers, [[0], [1], [2]]);
     }
 
     #[test]

@@ -260,14 +260,24 @@ impl WorkerStore {
         self.saved_run.iter_mut().chain(&mut self.downloaded_run)
     }
 
-    /// Commits the finished runs, verifies a slice, and returns when to be polled again.
+    /// Returns whether an instance runs here, and runs remain that its full checkpoint has to replace.
+    pub fn awaits_full_checkpoint(&self, view: &ClusterView) -> bool {
+        let epoch = view.deployments.full_checkpoint_epoch;
+        epoch > 0
+            && self.session.is_some()
+            && (self.catalog.iterate_runs()).any(|run| run.id.origin_epoch < epoch)
+    }
+
+    /// Commits the finished runs, verifies a slice, and returns when to be polled again. The instance is
+    /// asked for a full checkpoint that is due only if it `may_rewrite`.
     pub fn poll(
         &mut self,
         now: Instant,
         view: &ClusterView,
+        may_rewrite: bool,
         outbox: &mut Outbox,
     ) -> io::Result<Instant> {
-        let result = self.commit_delta(now, view, outbox);
+        let result = self.commit_delta(now, view, may_rewrite, outbox);
         self.recover_from_error(now, result)?;
         let result = self.commit_download(outbox);
         self.recover_from_error(now, result)?;
@@ -397,6 +407,7 @@ impl WorkerStore {
         &mut self,
         now: Instant,
         view: &ClusterView,
+        may_rewrite: bool,
         outbox: &mut Outbox,
     ) -> Result<(), RunError> {
         if let Some((run, session)) = self.saved_run.take().zip(self.session.as_mut()) {
@@ -407,7 +418,7 @@ impl WorkerStore {
             self.metrics.saved_bytes.add(run.byte_count);
             self.catalog.insert(run);
             let epoch = view.deployments.full_checkpoint_epoch;
-            if run.id.origin_epoch < epoch && run.id.checkpoint.epoch + 1 >= epoch {
+            if may_rewrite && run.id.origin_epoch < epoch && run.id.checkpoint.epoch + 1 >= epoch {
                 let (session, byte_count) = (session.id(), self.catalog.count_bytes());
                 let event = StoreEvent::FullCheckpointDue {
                     session,
@@ -685,7 +696,9 @@ mod tests {
                 assert!((0..1000).any(|_| !store.compact_slice(now, &view).unwrap()));
                 assert!(!store.compact_slice(now, &view).unwrap());
                 assert!(!store.is_waiting_for_space(now));
-                store.poll(now, &view, &mut Outbox::default()).unwrap();
+                store
+                    .poll(now, &view, true, &mut Outbox::default())
+                    .unwrap();
                 directory.recover_runs().unwrap().len()
             };
             assert_eq!(run_merges(), usize::from(key_count));
@@ -716,7 +729,9 @@ mod tests {
         let metrics = StoreMetrics::new(&context.metrics);
         let mut store = WorkerStore::open(&context, &view, 0, metrics).unwrap();
         while store.compact_slice(now, &view).unwrap() {}
-        store.poll(now, &view, &mut Outbox::default()).unwrap();
+        store
+            .poll(now, &view, true, &mut Outbox::default())
+            .unwrap();
 
         let catalog = Catalog::from_iter(directory.recover_runs().unwrap());
         assert!(catalog.iterate_checkpoints(0).eq([runs[5].id.checkpoint]));
@@ -748,9 +763,13 @@ mod tests {
         let mut store = WorkerStore::open(&context, &view, 0, metrics).unwrap();
         let mut send_request = |request| {
             store.handle_request(now, request).unwrap();
-            store.poll(now, &view, &mut Outbox::default()).unwrap();
+            store
+                .poll(now, &view, true, &mut Outbox::default())
+                .unwrap();
             while store.compact_slice(now, &view).unwrap() {}
-            store.poll(now, &view, &mut Outbox::default()).unwrap();
+            store
+                .poll(now, &view, true, &mut Outbox::default())
+                .unwrap();
             directory.recover_runs().unwrap().len()
         };
 

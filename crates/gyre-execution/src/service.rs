@@ -337,9 +337,7 @@ impl WorkerService {
                 },
                 Some(instance),
             ) if session == current => {
-                // All workers of the node write theirs at the same time.
-                let worker_count = self.view.hosted_workers(self.context.node_id).count() as u64;
-                instance.handle_due_checkpoint(epoch, byte_count * worker_count, self.memory_limit);
+                instance.handle_due_checkpoint(epoch, byte_count, self.memory_limit);
             }
             (StoreEvent::DiskFull, Some(instance)) => instance.handle_full_disk(now, &self.view)?,
             (StoreEvent::Closed { session }, _) if session == current => {

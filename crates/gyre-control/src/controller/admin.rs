@@ -6,12 +6,20 @@ use gyre_protocol::{NodeId, WriteClass};
 use super::{Controller, LeaderState};
 
 impl Controller {
-    /// Fails if a disk has no space for a second set of its checkpoints. The former set stays until the
-    /// new one is committed, so a full disk would stop the epochs for good.
+    /// Fails if a disk has no space for a full checkpoint of its largest worker, and of all that run
+    /// elsewhere. The former runs stay until those are committed, so a full disk would stop the epochs for good.
     fn check_full_checkpoint_space(&self, state: &LeaderState<'_>) -> Result<(), ControlError> {
         for report in self.observations.list_reports(state.now) {
-            let checkpoints = report.checkpoints.iter().flatten();
-            let stored_bytes: u64 = checkpoints.map(|stored| stored.byte_count).sum();
+            let (mut largest_bytes, mut stored_bytes) = (0, 0);
+            for stored in report.checkpoints.iter().flatten() {
+                match state.view.workers.get(stored.worker) {
+                    Some(placement) if placement.is_hosted_on(report.node) => {
+                        largest_bytes = stored.byte_count.max(largest_bytes)
+                    }
+                    _ => stored_bytes += stored.byte_count,
+                }
+            }
+            stored_bytes += largest_bytes;
             let required_bytes =
                 stored_bytes.saturating_add(WriteClass::Overflow.get_min_reserve(&self.settings));
             if let Some(usage) = &report.disk_usage

@@ -104,7 +104,7 @@ pub enum StoreEvent {
         byte_count: u64,
     },
     /// The session has reached the view's `full_checkpoint_epoch`, and its runs have an earlier origin.
-    /// This is repeated after each delta.
+    /// This is repeated after each delta, once the node's earlier workers have replaced their runs.
     FullCheckpointDue {
         /// The session.
         session: u64,
