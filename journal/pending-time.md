@@ -51,6 +51,11 @@ An age of 0.9 s instead of 1.2 as the least for a refusal gave the throttled wor
 | The same | p99 of 7 to 14 s | A few of the benchmark's producers were behind their schedule, by 3 s before the first refusal | They shed all overdue events at a 429 |
 | The same | 2.6 million events/s accepted, although 3.0 had been carried | Not measured. The workers were as busy as before, and a refused batch crosses the network too. | None |
 
+## A mild overload
+
+On quiet machines, three times the rate was nearly the capacity. It ran at 2.2 s for 12 s, so it counted as carried. When the wait then rose to 4.5 s, only 0.3% was refused.
+Above an age of 1.2 s, the carried rate now rises no faster than the input's average over 10 s. In `mild_overload_is_bounded_in_time_too`, that lowers the longest wait from 3.09 to 2.39 s, and refuses 8% of the added load instead of none.
+
 ## Costs
 
 - **Peak throughput falls,** because large epochs cost less per event. One throttled worker with 5 million edges accepted about 47,000 events/s instead of about 100,000, in one run each at a load average of 90. A backfill should raise `max_pending_time`.

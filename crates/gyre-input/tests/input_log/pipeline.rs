@@ -230,6 +230,25 @@ fn overload_is_bounded_in_time_and_keeps_the_workers_busy() {
 }
 
 #[test]
+fn mild_overload_is_bounded_in_time_too() {
+    // The workers keep up with this input only in epochs that take longer than the limit.
+    let trial = Trial {
+        stage_count: 2,
+        epoch_cost: 50,
+        batch_cost: 2,
+        extra_batch_count: 8,
+        ..Trial::new(1)
+    };
+    let measurements = trial.run();
+    let max_freshness = measurements.find_max_freshness(0..60_000);
+    assert!(
+        max_freshness <= 3000,
+        "freshness reached {max_freshness} ms"
+    );
+    assert_eq!(measurements.refused_batch_counts[0], 0);
+}
+
+#[test]
 fn usual_input_is_not_refused_in_a_stall_or_after_a_pause() {
     let cases = [
         (30_000..34_000, 0..0, None),

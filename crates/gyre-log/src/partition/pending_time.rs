@@ -142,7 +142,11 @@ impl PendingTime {
             && self.find_rate_limit().is_none()
         {
             // Either rate alone has peaks: that of a burst, and that of the end of a backlog.
-            let rate = self.completion_rate.0.min(self.medium_input_rate.0);
+            let mut rate = self.completion_rate.0.min(self.medium_input_rate.0);
+            // A mild overload keeps up with that fraction too, but the limit starts before this average has risen.
+            if age > self.max_time.mul_f64(MIN_AGE_FRACTION) {
+                rate = rate.min(self.long_input_rate.0);
+            }
             self.carried_rate.0 = self.carried_rate.0.max(rate);
         }
         let enforced_from = self.enforced_from.get_or_insert(now + STARTUP_TIME);
