@@ -37,10 +37,25 @@ After an interruption it keeps a run that is trimmed for any checkpoint of the o
 The last two rows are the time from freezing a node until `full`, with 36 million edges, 54,000 events/s and data in tmpfs. Each is one pair of simultaneous runs, and was not verified against the reference.
 Loopback has no round trip to hide, so there those changes only delay the logs.
 
+## At full size
+
+One run on 21 quiet machines lost one during a snapshot. Freshness had a p99 of 0.5 to 1.9 s meanwhile.
+
+| Stage | Ends after | Waits for |
+|---|---|---|
+| The repair delay | 30 s | A return of the node, which would save all copying |
+| 7.2 GB of checkpoints from the twin, without expired tables | 122 to 127 s | The rate of 67 MB/s |
+| The log replicas, beside that | 121 s | |
+| The restore and the replay | 152 s | The workers |
+
+That leaves 28 s, so the transfer needs three quarters of its rate on average. It had a quarter at a backlog of 20 epochs, which noisy machines reach with one copy missing.
+Checkpoints now keep the whole rate up to 20 epochs. **That was not timed,** and may raise the freshness of such a cluster during a repair; the window of 40 ms still slows a saturated source.
+
+Fetching during the repair delay would save 30 s. It was not built, because every restart of a machine would then cost its twin 2 GB.
+
 ## What remains
 
-By a count, the full load needs 30 s of repair delay, 100 s at 64 MB/s or 145 s at 45, 10 s for the restore and about 15 s to catch up. The twin's link carries 100 MB/s in both directions together, of which the job uses
-half. So 180 s is marginal, and 60 s needs a second source. **None of this was timed at full size.**
+The twin's link carries 100 MB/s in both directions together, of which the job uses half. So 180 s is marginal on slow machines, and 60 s needs a second source.
 
 ## Replicas that left slow machines
 

@@ -7,9 +7,13 @@ use std::time::Duration;
 /// A claim or a backlog counts for this long after it was last stated.
 const EXPIRY_TIME: Duration = Duration::from_millis(500);
 
-/// The most incomplete epochs at which copying has the whole rate. A healthy cluster at its full
+/// The most incomplete epochs at which logs are copied at the whole rate. A healthy cluster at its full
 /// load has up to about as many.
-const MAX_HARMLESS_BACKLOG: u64 = 10;
+const MAX_LOG_BACKLOG: u64 = 10;
+
+/// The same for checkpoints. A cluster that lacks a copy has up to about as many, and needs three quarters
+/// of the rate to be repaired in time. See `journal/repair-transfers.md`.
+const MAX_CHECKPOINT_BACKLOG: u64 = 20;
 
 /// The rate of the logs is divided by this while checkpoints are copied.
 const CONCURRENT_LOG_DIVISOR: usize = 4;
@@ -64,10 +68,10 @@ struct BudgetState {
 }
 
 impl BudgetState {
-    fn get_rate_fraction(&self, now: Duration) -> f64 {
+    fn get_rate_fraction(&self, now: Duration, max_backlog: u64) -> f64 {
         let (epoch_count, expiry) = self.backlog;
-        match now < expiry && epoch_count > MAX_HARMLESS_BACKLOG {
-            true => (MAX_HARMLESS_BACKLOG as f64 / epoch_count as f64).powi(2),
+        match now < expiry && epoch_count > max_backlog {
+            true => (max_backlog as f64 / epoch_count as f64).powi(2),
             false => 1.0,
         }
     }
@@ -104,7 +108,11 @@ impl CopyBudget {
             true => CONCURRENT_LOG_DIVISOR,
             false => 1,
         };
-        let fraction = state.get_rate_fraction(now);
+        let max_backlog = match stream.is_checkpoint() {
+            true => MAX_CHECKPOINT_BACKLOG,
+            false => MAX_LOG_BACKLOG,
+        };
+        let fraction = state.get_rate_fraction(now, max_backlog);
         let rate = self.bytes_per_second as f64 * fraction.max(MIN_RATE_FRACTION);
         ((rate / (divisor * same_kind_count) as f64) as u64).max(1)
     }
@@ -156,5 +164,15 @@ mod tests {
         let rates = [10, 16, 100, 0].map(|epoch_count| get_rate(Duration::ZERO, epoch_count));
         assert_eq!(rates, [1600, 625, 400, 400]);
         assert_eq!(get_rate(EXPIRY_TIME, 0), 1600);
+    }
+
+    #[test]
+    fn checkpoints_keep_their_rate_at_the_backlog_of_a_degraded_cluster() {
+        let budget = CopyBudget::new(1600);
+        let rates = [20, 32, 100].map(|epoch_count| {
+            budget.record_backlog(Duration::ZERO, epoch_count);
+            budget.claim_rate(Duration::ZERO, Send, create_stream(0))
+        });
+        assert_eq!(rates, [1600, 625, 400]);
     }
 }
