@@ -25,6 +25,9 @@ pub const MAX_PENDING_REBUILDS: usize = 16;
 /// The bit that is set in the generations of rebuilds, and in no other.
 pub const REBUILD_GENERATION_FLAG: u64 = 1 << 63;
 
+/// Changes with the sizes or the indexes of a snapshot's parts. Release 0.4.0 and earlier ones had none.
+const PART_LAYOUT_VERSION: u32 = 1;
+
 /// What a rebuild computes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -520,8 +523,9 @@ impl ClusterView {
         let builds = Vec::from_iter(attempt.hosts.iter().map(get_build));
         let pass_count = (self.find_rebuild_attempt(attempt.generation))
             .map(|(rebuild, _)| rebuild.get_pass_count());
-        // Another release may encode the same events differently.
+        // Another release may encode the same events differently, even with the same layout.
         xxh3_64(&encode(&(
+            PART_LAYOUT_VERSION,
             env!("CARGO_PKG_VERSION"),
             rollout_number,
             builds,

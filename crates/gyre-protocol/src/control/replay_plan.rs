@@ -207,6 +207,15 @@ mod tests {
     }
 
     #[test]
+    fn writer_hash_differs_from_that_of_release_0_4_0() {
+        let (view, attempt) = create_pruned_view();
+        let former_fields = ("0.4.0", None::<u64>, Vec::<u8>::new(), None::<usize>);
+        let former_bytes = gyre_dataflow::codec::encode(&former_fields);
+        let former_hash = xxhash_rust::xxh3::xxh3_64(&former_bytes);
+        assert_ne!(view.compute_writer_hash(&attempt), former_hash);
+    }
+
+    #[test]
     fn rebuild_and_recomputation_of_one_epoch_have_the_same_start() {
         let (view, attempt) = create_pruned_view();
         for (can_coalesce, expected_epoch) in [(false, 40), (true, 60)] {
