@@ -10,6 +10,8 @@ A snapshot took [392 and 470 s](time-table-0.5.0.md#snapshots-restarts-and-repai
 | Write | 107 to 173 | The count for four leaders is 108 s at half of the rate, and 180 s at 30%. The rate fell from 8 incomplete epochs, and 6 or 7 are normal. |
 | Check | 10 to 44, and 122 for two shards | Both were on one machine, beside a shard that took 44 s, and computed for under 10 s. Their time fits reads from a remote leader, which were paced as four times as expensive. |
 
+On quiet machines, the same build took 315 s: 129, 101 and 83, again with two slow checks.
+
 **Wrong guess:** that the last machine was slow. The spares ran no shard, although each held the third replica of four partitions.
 
 ## Changes

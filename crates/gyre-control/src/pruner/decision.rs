@@ -12,13 +12,20 @@ use gyre_protocol::input::ReadRequest;
 use gyre_protocol::{Epoch, NodeId};
 
 use super::progress::{SnapshotProgress, Stop};
-use super::{PruneAction, PruneOutcome, PruneReply};
+use super::{InputSize, PruneAction, PruneOutcome, PruneReply};
 
 /// The partitions whose expired input is counted at once. One page at a time is slower than the input.
 const MAX_CONCURRENT_READS: usize = 16;
 
 /// The expired summaries that are worth a new view.
 const MIN_PRUNED_SUMMARY_COUNT: Epoch = 128;
+
+/// A disk is nearly full once its space for input is less than its share of a snapshot divided by this.
+/// The full load fills that in about twice the time of a snapshot.
+const SPACE_DIVISOR: u64 = 2;
+
+/// A nearly full disk makes a snapshot due that lowers the log by its size divided by this.
+const MIN_GAIN_DIVISOR: u64 = 8;
 
 /// The snapshot with which an attempt continues.
 pub(super) enum SnapshotChoice {
@@ -43,11 +50,15 @@ pub(super) struct Decision {
     nodes: Option<Vec<NodeStatus>>,
     has_pruned_summaries: bool,
     /// The next page of each partition that is not counted yet, and the bytes of the earlier pages.
-    input_count: Option<(Vec<ReadRequest>, u64)>,
+    input_count: Option<(Vec<ReadRequest>, InputSize)>,
 }
 
 fn stop_idle<T>(reason: impl Into<String>) -> Result<T, Stop> {
     Err(PruneOutcome::Idle(Some(reason.into())).into())
+}
+
+fn has_max_age(view: &ClusterView) -> bool {
+    (view.settings.as_ref()).is_some_and(|settings| settings.get_max_age().is_some())
 }
 
 /// Returns the input before `next_epoch` that is worth a new snapshot.
@@ -61,9 +72,7 @@ pub(super) fn compute_required_bytes(
     complete_epoch: Option<Epoch>,
 ) -> u64 {
     let snapshot_bytes = view.input_snapshot.unwrap_or_default().byte_count;
-    let has_max_age =
-        (view.settings.as_ref()).is_some_and(|settings| settings.get_max_age().is_some());
-    let retained_count = (complete_epoch.filter(|_| has_max_age))
+    let retained_count = (complete_epoch.filter(|_| has_max_age(view)))
         .map_or(0, |epoch| epoch.saturating_sub(next_epoch));
     let snapshot_count = retained_count as f64 / (next_epoch - view.get_first_log_epoch()) as f64;
     (snapshot_bytes as f64 * snapshot_count.max(0.5)) as u64
@@ -86,10 +95,10 @@ impl Decision {
             PruneReply::SnapshotBytes(bytes) => self.estimated_snapshot_bytes = Some(bytes),
             PruneReply::Nodes(nodes) => self.nodes = Some(nodes),
             PruneReply::InputBytes(pages) => {
-                let (requests, byte_count) =
-                    self.input_count.as_mut().expect("a page was requested");
-                for (index, (page_bytes, cursor)) in pages.into_iter().enumerate().rev() {
-                    *byte_count += page_bytes;
+                let (requests, size) = self.input_count.as_mut().expect("a page was requested");
+                for (index, (page_size, cursor)) in pages.into_iter().enumerate().rev() {
+                    size.event_bytes += page_size.event_bytes;
+                    size.part_bytes += page_size.part_bytes;
                     match cursor {
                         Some(_) => requests[index].cursor = cursor,
                         None => _ = requests.remove(index),
@@ -147,15 +156,26 @@ impl Decision {
         let required_bytes = compute_required_bytes(&view, next_epoch, complete_epoch);
         let is_forced =
             view.get_first_log_epoch() < get_window_start(progress.forced_epoch, window_epochs);
-        if !self.is_snapshot_due(required_bytes, break_even_bytes, progress)? && !is_forced {
-            return stop_idle(format!(
-                "it is less than the {required_bytes} bytes that are worth a new snapshot"
-            ));
-        }
+        // The estimate of the wait needs an exact count, and the wait ends below twice the size.
+        let size =
+            self.measure_expired_input(required_bytes.max(2 * break_even_bytes), progress)?;
         (progress.requested_epoch).take_if(|epoch| !next_epochs.contains(epoch));
         // A requested snapshot continues, since its parts already take space.
-        if progress.requested_epoch.is_none()
-            && progress.expired_bytes < break_even_bytes
+        let is_requested = progress.requested_epoch.is_some();
+        if !is_forced && !is_requested {
+            if size.event_bytes < required_bytes && !self.is_space_needed(size, break_even_bytes)? {
+                return stop_idle(format!(
+                    "it is less than the {required_bytes} bytes that are worth a new snapshot"
+                ));
+            }
+            if size.event_bytes < 2 * break_even_bytes && self.should_await_parts(size)? {
+                return stop_idle(
+                    "the next snapshot waits until it also replaces the parts of the last one",
+                );
+            }
+        }
+        if !is_requested
+            && size.count_bytes() < break_even_bytes
             && let Some(node) = self.find_node_without_space(break_even_bytes)?
         {
             let last_part_epoch = view.input_snapshot.unwrap_or_default().last_part_epoch;
@@ -261,21 +281,17 @@ impl Decision {
         }
     }
 
-    /// Returns whether the input before `max_next_epoch` amounts to `required_bytes`.
-    ///
-    /// While a disk refuses input, any amount suffices if the current snapshot is deleted with it.
-    /// `expired_bytes` is measured far enough to compare it with `break_even_bytes`.
-    fn is_snapshot_due(
+    /// Returns the size of the log before `max_next_epoch`. The count ends at `max_event_bytes`.
+    fn measure_expired_input(
         &mut self,
-        required_bytes: u64,
-        break_even_bytes: u64,
+        max_event_bytes: u64,
         progress: &mut SnapshotProgress,
-    ) -> Result<bool, Stop> {
+    ) -> Result<InputSize, Stop> {
         let (first_epoch, next_epoch) = (self.view.get_first_log_epoch(), self.max_next_epoch);
         if progress.expired_epochs.start != first_epoch {
-            (progress.expired_epochs, progress.expired_bytes) = (first_epoch..first_epoch, 0);
+            progress.expired_epochs = first_epoch..first_epoch;
+            progress.expired_size = InputSize::default();
         }
-        let snapshot = self.view.input_snapshot.unwrap_or_default();
         if progress.expired_epochs.end < next_epoch {
             let create_request = |partition| ReadRequest {
                 partition,
@@ -283,24 +299,48 @@ impl Decision {
                 to_epoch: next_epoch - 1,
                 cursor: None,
             };
-            let &mut (ref requests, byte_count) = self.input_count.get_or_insert_with(|| {
+            let &mut (ref requests, size) = self.input_count.get_or_insert_with(|| {
                 let requests = (0..self.view.partitions.len()).map(create_request);
-                (requests.collect(), progress.expired_bytes)
+                (requests.collect(), progress.expired_size)
             });
-            if !requests.is_empty() && byte_count < required_bytes.max(break_even_bytes) {
+            if !requests.is_empty() && size.event_bytes < max_event_bytes {
                 let requests = requests.iter().copied().take(MAX_CONCURRENT_READS);
                 return Err(PruneAction::CountInput(requests.collect()).into());
             }
-            (progress.expired_epochs.end, progress.expired_bytes) = (next_epoch, byte_count);
+            (progress.expired_epochs.end, progress.expired_size) = (next_epoch, size);
         }
-        if progress.expired_bytes >= required_bytes {
+        Ok(progress.expired_size)
+    }
+
+    /// Returns whether a disk is nearly full, and a snapshot that deletes `size` frees more than it writes.
+    ///
+    /// While a disk refuses input, any events suffice if the current snapshot is deleted with them.
+    fn is_space_needed(&self, size: InputSize, break_even_bytes: u64) -> Result<bool, Stop> {
+        let snapshot = self.view.input_snapshot.unwrap_or_default();
+        let written_bytes = snapshot.byte_count.max(break_even_bytes);
+        if size.count_bytes() > written_bytes + written_bytes / MIN_GAIN_DIVISOR
+            && (self.find_node_without_space(written_bytes / SPACE_DIVISOR)?).is_some()
+        {
             return Ok(true);
         }
-        if progress.expired_bytes == 0 || snapshot.last_part_epoch >= next_epoch {
-            return Ok(false);
-        }
-        Ok((self.get_nodes()?.iter().filter_map(|node| node.disk))
-            .any(|disk| disk.usable_bytes == 0))
+        Ok(size.event_bytes > 0
+            && snapshot.last_part_epoch < self.max_next_epoch
+            && (self.get_nodes()?.iter().filter_map(|node| node.disk))
+                .any(|disk| disk.usable_bytes == 0))
+    }
+
+    /// Returns whether the parts of the current snapshot expire after little further input, which fits on
+    /// every disk. A snapshot before then would leave them in the log until its own successor is written.
+    fn should_await_parts(&self, size: InputSize) -> Result<bool, Stop> {
+        let (view, snapshot) = (&self.view, self.view.input_snapshot.unwrap_or_default());
+        let epoch_count = (snapshot.last_part_epoch + 1).saturating_sub(self.max_next_epoch);
+        let expired_count = self.max_next_epoch - view.get_first_log_epoch();
+        let input_bytes =
+            (size.event_bytes as f64 / expired_count as f64 * epoch_count as f64) as u64;
+        Ok(has_max_age(view)
+            && view.has_seal_timer()
+            && input_bytes < snapshot.byte_count / 2
+            && self.find_node_without_space(input_bytes)?.is_none())
     }
 
     /// Returns a live node that would need its reserve for its share of `snapshot_bytes`.

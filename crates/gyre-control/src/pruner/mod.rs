@@ -20,6 +20,7 @@ use gyre_protocol::control::{
 };
 use gyre_protocol::input::{BatchKind, ReadRequest, SavedBatch};
 use gyre_protocol::{Epoch, Instant, NodeId};
+use serde::{Deserialize, Serialize};
 
 use self::attempt::Attempt;
 pub use self::erasure::{ErasureStep, ErasureTarget, plan_erasure};
@@ -64,8 +65,8 @@ pub enum PruneReply {
     SnapshotBytes(u64),
     /// The nodes in the cluster's status.
     Nodes(Vec<NodeStatus>),
-    /// The [`count_event_bytes`] of each requested page, and the cursor of the page after it.
-    InputBytes(Vec<(u64, Option<u64>)>),
+    /// The size of each requested page, and the cursor of the page after it.
+    InputBytes(Vec<(InputSize, Option<u64>)>),
     /// The merged reports of the rebuild's workers, if there are any.
     Rebuild(Option<RebuildReport>),
 }
@@ -109,10 +110,31 @@ pub fn find_pruner(view: &ClusterView) -> Option<NodeId> {
     (view.metadata_replicas.iter().copied()).find(|&node| view.is_live(node))
 }
 
-/// Returns the size of those `batches` that a snapshot would replace.
-pub fn count_event_bytes(batches: &[SavedBatch]) -> u64 {
-    let batches = (batches.iter()).filter(|batch| batch.kind != BatchKind::SnapshotPart);
-    batches.map(|batch| batch.payload.len() as u64).sum()
+/// The bytes of some batches of the log.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct InputSize {
+    /// Those that a snapshot would replace.
+    event_bytes: u64,
+    /// Those of the parts of any snapshots.
+    part_bytes: u64,
+}
+
+impl InputSize {
+    /// Returns the size of `batches`.
+    pub fn measure_batches(batches: &[SavedBatch]) -> Self {
+        let mut size = Self::default();
+        for batch in batches {
+            match batch.kind {
+                BatchKind::SnapshotPart => size.part_bytes += batch.payload.len() as u64,
+                _ => size.event_bytes += batch.payload.len() as u64,
+            }
+        }
+        size
+    }
+
+    fn count_bytes(self) -> u64 {
+        self.event_bytes + self.part_bytes
+    }
 }
 
 struct FinishedAttempt {

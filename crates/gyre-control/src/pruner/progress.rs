@@ -6,7 +6,7 @@ use std::time::Duration;
 use gyre_protocol::control::{ClusterView, InputSnapshot, RebuildError, RebuildGoal, RebuildStage};
 use gyre_protocol::{Epoch, Instant};
 
-use super::{PruneAction, PruneError, PruneOutcome};
+use super::{InputSize, PruneAction, PruneError, PruneOutcome};
 
 /// The time beyond the seal interval without a complete epoch, after which a snapshot counts as waiting.
 const EPOCH_STALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -35,7 +35,7 @@ impl From<PruneOutcome> for Stop {
 pub(super) struct SnapshotProgress {
     /// The epochs whose input only a snapshot still needs, as far as they have been measured.
     pub expired_epochs: Range<Epoch>,
-    pub expired_bytes: u64,
+    pub expired_size: InputSize,
     /// The input that only earlier epochs need is replaced, however small it is.
     pub forced_epoch: Epoch,
     /// The `next_epoch` of the snapshot that is being written.

@@ -1,11 +1,14 @@
+use gyre_protocol::DiskForecast;
 use gyre_protocol::control::{
-    ClusterSettings, RebuildError, RebuildGoal, RebuildStage, build_initial_view,
+    ClusterSettings, CommittedCheckpoint, RebuildError, RebuildGoal, RebuildStage,
+    build_initial_view,
 };
 use gyre_protocol::testing::build_cluster;
 
-use super::decision::compute_required_bytes;
+use super::decision::{Decision, SnapshotChoice, compute_required_bytes};
 use super::progress::find_last_obsolete_rebuild;
 use super::*;
+use crate::controller::tests::model::Model;
 
 #[test]
 fn attempt_reuses_neither_a_failure_nor_a_snapshot_of_another_job_version() {
@@ -85,4 +88,93 @@ fn long_max_age_makes_snapshots_rare() {
     assert_eq!(compute_required_bytes(&view, 1100, Some(11_100)), 10_000);
     // An operator has pruned nearly everything.
     assert_eq!(compute_required_bytes(&view, 11_000, Some(11_100)), 500);
+}
+
+/// The input of one epoch of the full load, and the size of its snapshot.
+const EPOCH_BYTES: u64 = 2_800_000;
+const SNAPSHOT_BYTES: u64 = 14_000_000_000;
+
+/// Returns the first `next_epoch` for which a snapshot starts at the full load, with a `max_age` of two
+/// minutes. The current one ends at epoch 10,000, and its parts are in `part_epochs`. `obsolete_bytes` of
+/// parts have expired, and every disk has `usable_bytes` for a whole copy of the log.
+fn find_start_epoch(part_epochs: [Epoch; 2], obsolete_bytes: u64, usable_bytes: u64) -> Epoch {
+    let [first_part_epoch, last_part_epoch] = part_epochs;
+    let mut view = build_initial_view(&build_cluster(3, 0, 1));
+    view.settings = Some(Arc::new(ClusterSettings {
+        values: [
+            (ClusterSettings::MAX_AGE.to_owned(), "2m".to_owned()),
+            (ClusterSettings::EPOCH_INTERVAL.to_owned(), "100".to_owned()),
+        ]
+        .into(),
+        ..ClusterSettings::default()
+    }));
+    view.input_snapshot = Some(InputSnapshot {
+        next_epoch: 10_000,
+        first_part_epoch,
+        last_part_epoch,
+        byte_count: SNAPSHOT_BYTES,
+        ..InputSnapshot::default()
+    });
+    view.committed_checkpoint = Some(CommittedCheckpoint {
+        epoch: 100_000,
+        holders: vec![vec![NodeId(0)]],
+    });
+    let node = NodeStatus {
+        disk: Some(DiskForecast {
+            usable_bytes,
+            remaining_seconds: None,
+        }),
+        ..Model::start(3, 0, 1).get_status().nodes.remove(0)
+    };
+    let starts_snapshot = |&next_epoch: &Epoch| {
+        view.oldest_epoch = next_epoch + 2999;
+        let (mut decision, mut progress) = (
+            Decision::new(Arc::new(view.clone())),
+            SnapshotProgress::default(),
+        );
+        let part_count = next_epoch.clamp(first_part_epoch, last_part_epoch) - first_part_epoch;
+        let size = InputSize {
+            event_bytes: (next_epoch - 10_000) * EPOCH_BYTES,
+            part_bytes: obsolete_bytes
+                + SNAPSHOT_BYTES * part_count / (last_part_epoch - first_part_epoch),
+        };
+        loop {
+            let action = match decision.choose_snapshot(Some(next_epoch + 4200), &mut progress) {
+                Ok(choice) => return matches!(choice, SnapshotChoice::New { .. }),
+                Err(Stop::End(_)) => return false,
+                Err(Stop::Action(action)) => *action,
+            };
+            decision.handle_reply(match action {
+                PruneAction::FindWindow(_, version) => PruneReply::Window(version, Some(3000)),
+                PruneAction::CheckCompatibility(_, version) => {
+                    PruneReply::Compatibility(version, true)
+                }
+                PruneAction::EstimateSnapshot => PruneReply::SnapshotBytes(SNAPSHOT_BYTES / 7 * 8),
+                PruneAction::GetStatus => PruneReply::Nodes(vec![node.clone()]),
+                PruneAction::CountInput(_) => PruneReply::InputBytes(vec![(size, None)]),
+                _ => PruneReply::Done,
+            });
+        }
+    };
+    (10_100..20_000).step_by(100).find(starts_snapshot).unwrap()
+}
+
+#[test]
+fn snapshot_waits_for_the_parts_of_the_last_one_only_if_they_expire_soon() {
+    assert_eq!(find_start_epoch([14_750, 15_550], 0, u64::MAX), 15_600);
+    assert_eq!(find_start_epoch([18_750, 19_550], 0, u64::MAX), 14_600);
+}
+
+#[test]
+fn nearly_full_disk_starts_a_snapshot_once_obsolete_parts_make_it_free_space() {
+    let part_epochs = [14_750, 15_550];
+    assert_eq!(
+        find_start_epoch(part_epochs, SNAPSHOT_BYTES, u64::MAX),
+        15_600
+    );
+    assert_eq!(
+        find_start_epoch(part_epochs, SNAPSHOT_BYTES, 5_000_000_000),
+        11_500
+    );
+    assert_eq!(find_start_epoch(part_epochs, 0, 5_000_000_000), 15_600);
 }

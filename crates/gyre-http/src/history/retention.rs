@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gyre_control::pruner::{
-    PruneAction, PruneError, PruneOutcome, PruneReply, Pruner, count_event_bytes, find_pruner,
+    InputSize, PruneAction, PruneError, PruneOutcome, PruneReply, Pruner, find_pruner,
 };
 use gyre_dataflow::codec::encode;
 use gyre_model::api::{ErrorCode, PruneProgress, SnapshotState};
@@ -44,7 +44,7 @@ enum Request {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct PageCount {
-    event_bytes: u64,
+    size: InputSize,
     pub deletion_epochs: Option<DeletionEpochs>,
     pub next_cursor: Option<u64>,
 }
@@ -265,7 +265,7 @@ impl HistoryAccess {
             PruneAction::CountInput(requests) => {
                 let calls = requests.into_iter().map(|it| self.request_page_count(it));
                 let counts = futures::future::try_join_all(calls).await?.into_iter();
-                PruneReply::InputBytes(counts.map(|it| (it.event_bytes, it.next_cursor)).collect())
+                PruneReply::InputBytes(counts.map(|it| (it.size, it.next_cursor)).collect())
             }
             PruneAction::GetRebuildReport(generation) => {
                 PruneReply::Rebuild(node.get_rebuild_report(generation).await?)
@@ -294,7 +294,7 @@ impl HistoryAccess {
             has_deletions.then(|| DeletionEpochs::new(batch.epoch))
         };
         Ok(PageCount {
-            event_bytes: count_event_bytes(&page.batches),
+            size: InputSize::measure_batches(&page.batches),
             deletion_epochs: DeletionEpochs::merge_ranges(page.batches.iter().map(find_deletion)),
             next_cursor: page.next_cursor,
         })

@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::future::select;
 use futures::stream::FuturesUnordered;
 use gyre_control::pruner::{
-    PruneAction, PruneError, PruneOutcome, PruneReply, Pruner, count_event_bytes, find_pruner,
+    InputSize, PruneAction, PruneError, PruneOutcome, PruneReply, Pruner, find_pruner,
 };
 use gyre_dataflow::Epoch;
 use gyre_protocol::Instant;
@@ -89,7 +89,7 @@ async fn execute_action(
                 .await
             {
                 Ok(LogResponse::Page(page)) => {
-                    Ok((count_event_bytes(&page.batches), page.next_cursor))
+                    Ok((InputSize::measure_batches(&page.batches), page.next_cursor))
                 }
                 reply => Err(PruneError::Transient(format!("a read got {reply:?}"))),
             };

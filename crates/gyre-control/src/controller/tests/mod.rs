@@ -11,7 +11,7 @@ mod home_nodes;
 mod incarnations;
 mod membership;
 mod memory;
-mod model;
+pub(crate) mod model;
 mod rebuilds;
 mod removals;
 mod repair_delays;
