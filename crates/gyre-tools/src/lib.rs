@@ -5,6 +5,7 @@
 
 mod activation;
 mod activation_permit;
+mod backoff;
 mod bench;
 mod changes;
 mod commands;
@@ -19,6 +20,7 @@ mod parallel;
 mod receipts;
 mod replacement;
 mod shard;
+mod spool;
 mod terminal;
 mod upload;
 mod workload_args;

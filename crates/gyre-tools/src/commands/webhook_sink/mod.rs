@@ -1,35 +1,29 @@
 //! `gyre webhook-sink`: posts the change feed to a URL, in order and at least once.
 
 mod position;
-mod reader;
 mod receiver;
-mod spool;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use gyre_client::Client;
+use gyre_client::{Client, ClientError};
 use gyre_model::Epoch;
+use gyre_model::api::ErrorCode;
 use reqwest::Url;
 use reqwest::header::{HeaderMap, HeaderName, HeaderValue};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{MissedTickBehavior, interval};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::position::{DEFAULT_FILE_PREFIX, Position, PositionFile, check_no_default_file_exists};
-use self::reader::{FeedReader, ReadOutcome};
 use self::receiver::Receiver;
-use self::spool::Spool;
 use crate::changes::SelectionArgs;
 use crate::connection::ConnectionArgs;
 use crate::output::print_diagnostic;
-
-/// The first delay before a retry. It doubles up to the maximum.
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+use crate::spool::{FeedReader, ReadOutcome, Spool};
 
 /// How often the position is saved while no epoch has changes.
 const IDLE_SAVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -68,21 +62,6 @@ fn parse_destination(text: &str) -> Result<Url> {
 fn parse_header(text: &str) -> Result<(HeaderName, HeaderValue)> {
     let (name, value) = text.split_once(':').context("expected NAME: VALUE")?;
     Ok((name.trim().parse()?, value.trim().parse()?))
-}
-
-/// The delays between the attempts at one request.
-#[derive(Default)]
-struct Backoff {
-    delay: Duration,
-}
-
-impl Backoff {
-    /// Prints `error`, and waits until the next attempt is due.
-    async fn wait_after(&mut self, error: &anyhow::Error) {
-        print_diagnostic(format_args!("{error:#}; retrying"));
-        self.delay = (2 * self.delay).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-        sleep(self.delay).await;
-    }
 }
 
 impl WebhookSinkArgs {
@@ -172,7 +151,12 @@ impl WebhookSinkArgs {
         let reader = FeedReader::new(client, selection, Arc::clone(&spool), sender, next_epoch);
         let reader_spool = Arc::clone(&spool);
         let reader_task = tokio::spawn(async move {
-            let Err(error) = reader.read_epochs(starts_with_groups).await;
+            let Err(mut error) = reader.read_epochs(starts_with_groups).await;
+            if error.downcast_ref().and_then(ClientError::code) == Some(ErrorCode::EpochPruned) {
+                error = error.context(
+                    "changes are lost; delete the position file to continue at the present",
+                );
+            }
             if !reader_spool.is_empty() {
                 print_diagnostic(format_args!("{error:#}; stopping after the earlier epochs"));
             }

@@ -12,9 +12,9 @@ use reqwest::header::{CONTENT_TYPE, HeaderMap};
 use reqwest::{StatusCode, Url};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::Backoff;
-use super::spool::Baseline;
+use crate::backoff::Backoff;
 use crate::output::print_diagnostic;
+use crate::spool::Baseline;
 
 /// The timeout of a request. It doubles after each attempt that exceeds it, up to the maximum.
 const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);

@@ -3,9 +3,11 @@
 //! A transaction holds whole epochs, and each epoch ends with a marker. The last committed marker is
 //! the position, so the sink has no state of its own.
 
+mod backlog;
 mod position;
 mod writer;
 
+use std::io::{BufRead, BufReader};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -18,6 +20,7 @@ use rdkafka::ClientConfig;
 use rdkafka::error::KafkaError;
 use tokio::signal::unix::{SignalKind, signal};
 
+use self::backlog::Backlog;
 use self::position::{EpochMarker, SinkPosition};
 use self::writer::TransactionWriter;
 use super::messages::{print_message, print_warning};
@@ -92,13 +95,13 @@ impl KafkaSinkArgs {
         let mut terminate = signal(SignalKind::terminate())?;
         // Stopping at any point is as safe as a crash.
         tokio::select! {
-            result = self.write_with_retries() => result,
+            result = self.copy_changes() => result,
             result = tokio::signal::ctrl_c() => Ok(result?),
             _ = terminate.recv() => Ok(()),
         }
     }
 
-    async fn write_with_retries(&self) -> Result<()> {
+    async fn copy_changes(&self) -> Result<()> {
         let mut config = properties::create_base_config(&self.brokers);
         let check_key = |key: &str| {
             ensure!(
@@ -114,30 +117,43 @@ impl KafkaSinkArgs {
             Some(epoch) => epoch,
             None => client.find_first_epoch(true).await?,
         };
-        let mut session = Session {
+        let backlog = Backlog::default();
+        let session = Session {
             args: self,
             client: &client,
+            backlog: &backlog,
             first_epoch,
             last_marker: None,
             next_epoch: None,
         };
+        tokio::select! {
+            result = self.write_with_retries(&config, session) => result,
+            never = backlog.watch_commits(&client, self.selection.to_selection()) => match never {},
+        }
+    }
+
+    async fn write_with_retries(
+        &self,
+        config: &ClientConfig,
+        mut session: Session<'_>,
+    ) -> Result<()> {
         // A second writer would fence a sink that has replaced this one, so only an expiry opens one.
         let (mut writer, mut attempt_count) = (None::<TransactionWriter>, 0);
         loop {
             attempt_count += 1;
             let attempt = async {
                 if writer.as_ref().is_some_and(TransactionWriter::has_expired) {
-                    session.check_no_successor(&config).await?;
+                    session.check_no_successor(config).await?;
                     (writer, session.next_epoch) = (None, None);
                 }
                 let writer = match &mut writer {
                     Some(writer) => writer,
                     None => {
-                        let result = TransactionWriter::open(&config, &self.destination).await;
+                        let result = TransactionWriter::open(config, &self.destination).await;
                         writer.insert(result.map_err(properties::describe_config_error)?)
                     }
                 };
-                (session.write_epochs(&config, writer, || attempt_count = 0)).await
+                (session.write_epochs(config, writer, || attempt_count = 0)).await
             };
             let Err(error) = attempt.await;
             let has_expired = writer.as_ref().is_some_and(TransactionWriter::has_expired);
@@ -167,6 +183,7 @@ fn is_transient(error: &anyhow::Error) -> bool {
 struct Session<'a> {
     args: &'a KafkaSinkArgs,
     client: &'a Client,
+    backlog: &'a Backlog,
     /// The next epoch if the partition has never had a committed record.
     first_epoch: Epoch,
     /// The last marker that is known to be committed.
@@ -194,6 +211,7 @@ impl Session<'_> {
         ));
         loop {
             self.next_epoch = Some(epoch);
+            self.backlog.set_first_uncommitted_epoch(epoch);
             let mut summary = Some(self.client.wait_for_job_summary(epoch.into()).await?);
             let started_at = Instant::now();
             let mut markers = Vec::from_iter(self.last_marker);
@@ -270,11 +288,20 @@ impl Session<'_> {
 
     async fn write_epoch(&self, writer: &TransactionWriter, marker: &EpochMarker) -> Result<()> {
         let (epoch, selection) = (marker.epoch, self.args.selection.to_selection());
-        let mut reader = self.client.open_changes(epoch, &selection).await?;
         let prefix = format!(r#"{{"epoch":{epoch},"#);
-        while let Some(lines) = reader.read_lines().await? {
-            for line in lines.lines() {
-                writer.send_record(&line.replacen('{', &prefix, 1)).await?;
+        let send_row = async |line: &str| writer.send_record(&line.replacen('{', &prefix, 1)).await;
+        if let Some(spooled) = self.backlog.open_epoch(epoch) {
+            // The rows must be from the history of `marker`.
+            check_marker(marker, spooled.client.get_job_summary(epoch.into()).await)?;
+            for line in (spooled.file.into_iter()).flat_map(|file| BufReader::new(file).lines()) {
+                send_row(&line?).await?;
+            }
+        } else {
+            let mut reader = self.client.open_changes(epoch, &selection).await?;
+            while let Some(lines) = reader.read_lines().await? {
+                for line in lines.lines() {
+                    send_row(line).await?;
+                }
             }
         }
         writer.send_record(&serde_json::to_string(marker)?).await

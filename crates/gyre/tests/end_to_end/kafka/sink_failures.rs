@@ -1,8 +1,11 @@
 //! `gyre kafka-sink` under outages, restores and broker limits.
 
+use gyre_model::Event;
+
 use super::bridge::{expect_failure, wait_for_fetches};
 use super::fake_broker::FakeBroker;
 use super::sink::{read_epochs, spawn_sink, wait_for_epoch};
+use crate::changes::{get_changes, sort_rows};
 use crate::support::*;
 
 /// Returns a cluster of one node, and a sink with `options` that has committed epoch 0.
@@ -214,4 +217,53 @@ fn sink_with_an_expired_transaction_does_not_fence_its_successor() {
     expect_failure(replaced_sink, "another sink has taken over");
     commit_next_epoch(&cluster, &broker);
     assert_eq!(list_epochs(&broker), [0, 1, 2]);
+}
+
+#[test]
+fn sink_catches_up_after_an_outage_although_no_rebuild_fits() {
+    let options = "--job job.toml --set max_rebuild_bytes=1";
+    let cluster = Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], options);
+    let (api, broker) = (cluster.get_api(0), FakeBroker::start());
+    let directory = cluster.path().join("temporary");
+    std::fs::create_dir(&directory).unwrap();
+    let _sink = spawn_sink(
+        &cluster,
+        &broker,
+        &format!("TMPDIR={}", directory.display()),
+    );
+    wait_for_epoch(&broker, 0);
+    broker.lock_state().is_down = true;
+    let mut expected = Vec::new();
+    while expected
+        .last()
+        .is_none_or(|(epoch, _)| *epoch < 2 * EXPIRY_EPOCH_COUNT)
+    {
+        api.complete_epochs(99);
+        let source = expected.len() as u64;
+        let epoch = api.send_epoch([Event::Follow {
+            source,
+            target: 1000,
+        }]);
+        api.wait_for_summary(epoch);
+        expected.push((epoch, get_changes(&api, epoch, "")));
+        wait_until("the spooled epoch", || {
+            let suffix = format!("-{epoch}.changes");
+            (list_files(&directory).iter()).any(|path| path.to_str().unwrap().ends_with(&suffix))
+        });
+    }
+    let path = format!("/v1/epochs/{}/changes", expected[0].0);
+    assert_eq!(api.get_after_rebuild(&path).status, 507);
+    broker.lock_state().is_down = false;
+    let last_epoch = expected.last().unwrap().0;
+    wait_for_epoch(&broker, last_epoch);
+    assert_eq!(list_epochs(&broker), Vec::from_iter(0..=last_epoch));
+    let epochs = read_epochs(&broker).into_iter().skip(1);
+    let changed_epochs = epochs.filter(|(_, rows)| !rows.is_empty());
+    assert_eq!(
+        Vec::from_iter(changed_epochs.map(|(epoch, rows)| (epoch, sort_rows(rows)))),
+        expected
+    );
+    wait_until("the deletion of the spool", || {
+        directory.read_dir().unwrap().count() == 0
+    });
 }

@@ -1,6 +1,8 @@
-//! The epochs that have been read but not posted, as files beside the position.
+//! The epochs that a sink has read but not delivered, as files.
 //!
 //! The workers keep only the last 300 epochs, so the sink must read on while its receiver is down.
+
+mod reader;
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::ErrorKind;
@@ -12,6 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use anyhow::{Context, Result, bail};
 use gyre_model::Epoch;
 
+pub(crate) use self::reader::{FeedReader, ReadOutcome};
 use crate::replacement::Replacement;
 
 /// The least space that a file is assumed to take.
@@ -19,7 +22,7 @@ const MIN_FILE_BYTES: u64 = 4096;
 
 /// What the rows of an epoch start from.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Baseline {
+pub(crate) enum Baseline {
     PreviousEpoch,
     EmptyResults,
 }
@@ -35,7 +38,7 @@ impl Baseline {
 
 /// A file with the rows of the last of `epochs`, as JSON Lines. The earlier ones have no changes.
 #[derive(Clone, Debug, PartialEq)]
-pub(super) struct SpoolEntry {
+pub(crate) struct SpoolEntry {
     pub epochs: RangeInclusive<Epoch>,
     pub baseline: Baseline,
 }
@@ -61,7 +64,7 @@ impl SpoolEntry {
 }
 
 /// A directory of entries, which one process has locked.
-pub(super) struct Spool {
+pub(crate) struct Spool {
     directory: PathBuf,
     lock: File,
     byte_count: AtomicU64,

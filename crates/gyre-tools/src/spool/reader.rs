@@ -14,15 +14,18 @@ use serde::de::IgnoredAny;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::{Instant, sleep};
 
-use super::spool::{Baseline, Spool, SpoolEntry};
-use super::{Backoff, IDLE_SAVE_INTERVAL};
+use super::{Baseline, Spool, SpoolEntry};
+use crate::backoff::Backoff;
 use crate::output::print_diagnostic;
 use crate::replacement::Replacement;
+
+/// The time after which an epoch without changes gets an entry, if earlier ones are undelivered.
+const EMPTY_ENTRY_INTERVAL: Duration = Duration::from_secs(5);
 
 const SPACE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What the reader has done with an epoch.
-pub(super) enum ReadOutcome {
+pub(crate) enum ReadOutcome {
     Spooled(SpoolEntry),
     Unchanged(Epoch),
 }
@@ -34,7 +37,7 @@ struct ChangeEvent {
     changes: Option<Vec<Change>>,
 }
 
-pub(super) struct FeedReader {
+pub(crate) struct FeedReader {
     client: Client,
     selection: ChangeSelection,
     spool: Arc<Spool>,
@@ -82,11 +85,6 @@ impl FeedReader {
             };
             match error.downcast_ref::<ClientError>() {
                 Some(cause) if cause.is_transient() => backoff.wait_after(&error).await,
-                Some(cause) if cause.code() == Some(ErrorCode::EpochPruned) => {
-                    return Err(error.context(
-                        "changes are lost; delete the position file to continue at the present",
-                    ));
-                }
                 _ => return Err(error),
             }
         }
@@ -173,7 +171,7 @@ impl FeedReader {
     fn save_changes(&mut self, changes: &[Change]) -> Result<()> {
         // While the position waits for the receiver, only an entry tells a restart where to continue.
         let is_entry_due =
-            !self.spool.is_empty() && self.spooled_at.elapsed() >= IDLE_SAVE_INTERVAL;
+            !self.spool.is_empty() && self.spooled_at.elapsed() >= EMPTY_ENTRY_INTERVAL;
         if changes.is_empty() && !is_entry_due {
             self.report_outcome(ReadOutcome::Unchanged(self.next_epoch));
             return Ok(());
