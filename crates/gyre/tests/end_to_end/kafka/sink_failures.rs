@@ -222,7 +222,7 @@ fn sink_with_an_expired_transaction_does_not_fence_its_successor() {
 #[test]
 fn sink_catches_up_after_an_outage_although_no_rebuild_fits() {
     let options = "--job job.toml --set max_rebuild_bytes=1";
-    let cluster = Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], options);
+    let mut cluster = Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], options);
     let (api, broker) = (cluster.get_api(0), FakeBroker::start());
     let directory = cluster.path().join("temporary");
     std::fs::create_dir(&directory).unwrap();
@@ -251,6 +251,9 @@ fn sink_catches_up_after_an_outage_although_no_rebuild_fits() {
             (list_files(&directory).iter()).any(|path| path.to_str().unwrap().ends_with(&suffix))
         });
     }
+    // The node has cached the changes.
+    cluster.stop();
+    cluster.restart();
     let path = format!("/v1/epochs/{}/changes", expected[0].0);
     assert_eq!(api.get_after_rebuild(&path).status, 507);
     broker.lock_state().is_down = false;
