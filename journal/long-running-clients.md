@@ -29,6 +29,8 @@ address only if its probe has the cluster's history id, so tunnels need no optio
 A file's name has the range of epochs that it covers. A restart keeps only the files that continue the position without a gap, so editing or deleting either loses no epoch silently.
 The cost is two more syncs per epoch with changes, before its request. That was not timed. The spool stops at half of the free space, and the sink then depends on a rebuild as before.
 
+In one run on the demo, the sink was ended 80 times at random, mostly by `SIGKILL`, with its receiver down half of the time. The 155 posted epochs equaled a live subscription's, with two immediate repeats. No power loss was tested.
+
 `kafka-sink` uses the same spool, but only as a cache in a temporary directory, because its position is in Kafka. It starts one after a second without a commit and with 20 epochs pending, and deletes it once it has caught up.
 An always-on spool would add syncs to every epoch, and need a writable directory. A `SIGKILL` during an outage leaves the directory behind.
 

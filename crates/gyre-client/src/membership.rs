@@ -42,7 +42,7 @@ impl Client {
     ///
     /// Panics outside a Tokio runtime.
     pub fn add_members(&self, status: Option<&Status>) -> Self {
-        let selection = NodeSelection::InitialUrlsAndServingMembers;
+        let selection = NodeSelection::ServingMembersAndInitialUrls;
         let client = (self.with_urls(self.urls().to_vec())).with_first_node(self.get_node_index());
         if let Some(status) = status {
             (client.monitor.nodes).set_active_urls(&self.list_member_urls(status, selection));
@@ -75,7 +75,7 @@ impl Client {
                 && (selection == NodeSelection::AllMembers || node.role != "compute")
         });
         let mut urls = Vec::from_iter(nodes.map(|node| self.format_url(&node.http_address)));
-        if urls.is_empty() || selection == NodeSelection::InitialUrlsAndServingMembers {
+        if urls.is_empty() || selection == NodeSelection::ServingMembersAndInitialUrls {
             urls.extend_from_slice(self.urls());
         }
         urls
@@ -87,7 +87,7 @@ enum NodeSelection {
     AllMembers,
     /// All but the compute nodes, because every round waits for the slowest of those.
     ServingMembers,
-    InitialUrlsAndServingMembers,
+    ServingMembersAndInitialUrls,
 }
 
 /// Its requests fail over by themselves, so that they do not move those of the followed client.
