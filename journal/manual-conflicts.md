@@ -38,3 +38,34 @@ A model listed 21 conflicts between the brief, the contract and the manual. Wher
 | A backup's manifest holds the partitioning secret | `backups.md` | `Manifest::cluster` |
 | An epoch that a backup holds as incomplete gets the restore's time | `backups.md` | `SealTimes` |
 | A producer of 0.2.0 resumes only an unchanged regular file | `command-line.md` | `Upload::has_cursors` |
+
+## After 0.4.0
+
+A model listed the conflicts again for release 0.4.0, and added X22 to X30. Each was compared with the pages and the code of `028c48dd` and its next commits; none was run again.
+The contract is not part of the manual, so a row about it says which one the program follows.
+
+| | Conflict | State |
+|---|---|---|
+| X1 | Promise 6 is unconditional, but all workers could roll back | Fixed in the program: [no checkpoint is skipped](end-of-checkpoint-skipping.md), and a running copy writes a [full one](full-checkpoints.md). Only a checkpoint that is lost on all holders, with its worker, remains, which is beyond the model. |
+| X2 | Promise 7, and input that stops the job | Narrowed by the [overflow](memory-overflow.md). Input that fits neither in memory nor on the disk, and `enter_at`, are known issues, to which the promises link. |
+| X3 | No wrong result beyond the model, and no loss without both disks | The page was wrong. It now names old disks, `--accept-data-loss` and a second activation, and says that complete epochs go with the input. |
+| X4 | Every epoch answers every query | The first sentence now names the rebuild's memory and the job's binary. The table has the 410 for changes. |
+| X5 | The contract keeps summaries for good | Unchanged: they outlast a deployment, and the program follows the manual after a prune. |
+| X6 | The contract answers the last 300 epochs at once | Unchanged: a change of the job replaces the workers that had them. |
+| X7 | The contract keeps a pinned epoch ready | Unchanged: only if it fits. |
+| X10 | The contract bounds the rank's error at 1.5% | Unchanged: the README and the manual both give 8.5% for a bad graph. The bound holds with a pinned scale. |
+| X11 | The contract's rescale leaves `rank` alone | Unchanged: every share is rounded anew. |
+| X13 | The order of anonymous batches | Unchanged: concurrent requests have none. |
+| X16 | The contract requires TLS | Unchanged: `--insecure` is an explicit choice. |
+| X22 | When a deletion can be erased | The manual agrees with `compute_erasure_bound`: 728 epochs free the handle, and the work waits for them. With a window above 600, the program needs up to 128 more pruned epochs than the contract. |
+| X23 | "A day" or "at once" in the changelog of 0.4.0 | That entry overstates it. The manual has the bound, and the wait for `max_age` is a known issue. |
+| X24 | Two nodes or one disk for a commit | The control plane's page now has the exception. |
+| X25 | A failure aborts an erasure's deployment | Fixed in the program: [an erasure has none](erasure-without-deployment.md). "A failed node" is now "one failure", since repeated ones abort a deployment. |
+| X26 | The runbook calls input safe beside `input_lost` | It now excepts that reason. |
+| X27 | 503 after four seconds, "not ten" | The changelog of 0.4.0 omits the queued query, which is a known issue. |
+| X28 | A job's failure stops no node | The page now says that of a panic, and links to the crashes that end nodes. |
+| X29 | The charge for `delete_account` | Both sentences went with that charge (`af529f88`). |
+| X30 | `xz` | Only the tests need it, to unpack the stored clusters. The page on development now says so. |
+
+Release 0.4.0 called nine undetected errors "assumptions", outside its known issues, although each can lose data or give a wrong answer.
+They are now the first table of the [known issues](../docs/known-issues.md#undetected-errors), with their effects. The restart beside a down member was already back on that page.
