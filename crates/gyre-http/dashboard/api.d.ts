@@ -36,11 +36,13 @@ interface Account extends RankRow {
   out_degree: number;
 }
 
-interface ViewState {
+interface ViewDefinition {
   name: string;
   where: string;
   min_size: number;
   max_degree_sum: number;
+}
+interface ViewState extends ViewDefinition {
   overflow: boolean;
   group_count: number;
   account_count: number;

@@ -33,7 +33,7 @@ const ASSETS: &[Asset] = embed_assets! {
         "account.js", "api.js", "charts.js", "communities.js", "delays.js", "details.js", "dom.js",
         "feed.js", "format.js", "frontier.js", "groups.js", "health.js", "main.js", "nodes.js",
         "overview.js", "paging.js", "ranks.js", "results.js", "selection.js", "timeline.js",
-        "token.js", "traversals.js", "views.js"
+        "token.js", "traversals.js", "view-form.js", "views.js"
     ],
 };
 

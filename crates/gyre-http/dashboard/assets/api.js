@@ -27,6 +27,11 @@ export class ApiError extends Error {
   }
 }
 
+/** Returns whether a request that has failed with `error` may succeed later. @param {unknown} error */
+export function isTransientError(error) {
+  return !(error instanceof ApiError) || TRANSIENT_ERROR_CODES.has(error.code);
+}
+
 let clockOffset = 0;
 
 /** Returns the node's wall clock in milliseconds, even if the browser's clock is wrong. */
@@ -114,7 +119,7 @@ export async function pollJson(path, signal, onRetry, request) {
       onRetry?.(formatRebuild(reply), true);
     } catch (error) {
       signal.throwIfAborted();
-      if (error instanceof ApiError && !TRANSIENT_ERROR_CODES.has(error.code)) throw error;
+      if (!isTransientError(error)) throw error;
       onRetry?.(error instanceof ApiError ? error.message : "The node does not answer. Retrying…", false);
     }
     do await sleep(RETRY_DELAY_MS);

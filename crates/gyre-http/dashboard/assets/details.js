@@ -50,8 +50,14 @@ export function renderDetailsAge(latestEpoch) {
   container.classList.toggle("stale", epoch < latestEpoch && performance.now() - loadTime > STALE_AGE_MS);
 }
 
+/** Returns the typed account. The field is empty beside any other subject, which a submission then refreshes. @returns {Selection["subject"]} */
+function readAccountForm() {
+  const [value, { subject }] = [accountInput.value.trim(), readSelection()];
+  return value || subject?.kind === "account" ? { kind: "account", value } : subject;
+}
+
 export function bindDetailsForms() {
-  bindForm("account-form", () => ({ kind: "account", value: accountInput.value.trim() }));
+  bindForm("account-form", readAccountForm);
   bindForm("sizes-form", () => ({ kind: "sizes", value: sizeInputs.map((input) => input.value.trim()).join("-") }));
 }
 

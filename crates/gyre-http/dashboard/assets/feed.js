@@ -13,6 +13,11 @@ export const CHART_DURATION_MS = 60_000;
 export const PROGRESS_EPOCH_COUNT = 16;
 const RANK_HISTORY_LENGTH = 30;
 
+/** Returns the time without a new value after which a series with `period` has stopped. @param {number} period */
+function getStallTimeout(period) {
+  return 2 * period + 3000;
+}
+
 export class Feed {
   /** @type {Summary | undefined} */
   latest;
@@ -30,6 +35,11 @@ export class Feed {
   /** Whether `latest` came from the current subscription. */
   #isCurrent = false;
   #segmentIndex = 0;
+  /** Each stall interrupts the throughput, but not the freshness. */
+  #stallCount = 0;
+  /** The time between the last two seals. */
+  #sealInterval = Infinity;
+  #latestArrivalTime = 0;
   #windowStart = 0;
   #windowEventCount = 0;
 
@@ -62,7 +72,7 @@ export class Feed {
   getThroughput(now) {
     const last = this.throughput.at(-1);
     const period = last ? last.time - (this.throughput.at(-2)?.time ?? last.time) : 0;
-    return last && now - last.time < 2 * period + 3000 ? last.value : undefined;
+    return last && now - last.time < getStallTimeout(period) ? last.value : undefined;
   }
 
   /** Records the current freshness, which keeps growing while no epoch completes. @param {number} now */
@@ -82,14 +92,9 @@ export class Feed {
     if (this.#isCurrent && summary.epoch - 1 === this.latest?.epoch) {
       this.sampleFreshness(now);
       Object.assign(this.#getProgress(summary.epoch), { sealTime, completionTime: Math.max(now, sealTime) });
-      this.#windowEventCount += summary.event_count;
-      const duration = sealTime - this.#windowStart;
-      if (duration >= 1000) {
-        const value = (1000 * this.#windowEventCount) / duration;
-        appendPoint(this.throughput, { time: sealTime, value, segmentIndex: this.#segmentIndex });
-        this.#startWindow(sealTime);
-      }
+      this.#addThroughput(summary.event_count, sealTime, sealTime - Date.parse(this.latest.sealed_at), now);
     } else this.#startWindow(sealTime);
+    this.#latestArrivalTime = now;
 
     if (this.latest && summary.epoch > this.latest.epoch + 1) {
       this.#segmentIndex++;
@@ -103,6 +108,29 @@ export class Feed {
     for (const epoch of this.progress.keys()) {
       if (epoch <= summary.epoch - PROGRESS_EPOCH_COUNT) this.progress.delete(epoch);
     }
+  }
+
+  /**
+   * Counts the events of the next epoch, unless it was sealed during a stall of the seals or of the results.
+   * @param {number} eventCount
+   * @param {number} sealTime
+   * @param {number} sealInterval The time since the previous seal.
+   * @param {number} now
+   */
+  #addThroughput(eventCount, sealTime, sealInterval, now) {
+    const stallTimeout = getStallTimeout(this.#sealInterval);
+    const isResultLate = now - this.#latestArrivalTime > stallTimeout;
+    this.#sealInterval = sealInterval;
+    if (isResultLate || sealInterval > stallTimeout) {
+      this.#stallCount++;
+      this.#startWindow(isResultLate ? Math.max(now, sealTime) : sealTime);
+    }
+    const duration = sealTime - this.#windowStart;
+    if (duration > 0) this.#windowEventCount += eventCount;
+    if (duration < 1000) return;
+    const value = (1000 * this.#windowEventCount) / duration;
+    appendPoint(this.throughput, { time: sealTime, value, segmentIndex: this.#segmentIndex + this.#stallCount });
+    this.#startWindow(sealTime);
   }
 
   /** @param {Estimate} estimate @param {number} now */

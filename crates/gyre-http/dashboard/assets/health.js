@@ -103,7 +103,7 @@ function createClusterAlerts(status) {
 function renderAlerts(alerts) {
   // A change of height would move another link under the pointer, so additional alerts overlap the charts instead.
   const container = getElement("alerts", HTMLElement);
-  container.style.height = isHovered(".scroll") ? `${container.getBoundingClientRect().height}px` : "";
+  container.style.height = isHovered(":is(.scroll, #views)") ? `${container.getBoundingClientRect().height}px` : "";
   setContent("alerts", alerts);
 }
 

@@ -16,6 +16,7 @@ import { renderNamedResults } from "./results.js";
 import { bindSubjectLinks, readSelection } from "./selection.js";
 import { Timeline } from "./timeline.js";
 import { bindTokenControls } from "./token.js";
+import { bindViewForm } from "./view-form.js";
 import { bindViewControls, pollViews } from "./views.js";
 
 const MIN_STATUS_INTERVAL_MS = 1000;
@@ -138,7 +139,6 @@ function reconnect() {
   renderStatus();
   if (!isActive()) return;
   for (const activity of [pollStatus, pollJob, receiveResults]) void repeatUntilAborted(activity, signal);
-  void pollViews(getViewEpoch, signal);
 }
 
 /** Returns the epoch of the views. A slider that is being dragged selects none, because it could start a rebuild. */
@@ -159,6 +159,7 @@ function loadSelection() {
 bindTokenControls();
 bindDetailsForms();
 bindSubjectLinks();
+bindViewForm();
 bindViewControls();
 bindNodeControls(renderStatus);
 pauseButton.addEventListener("click", () => {
@@ -181,3 +182,4 @@ setInterval(() => {
 }, RESULTS_INTERVAL_MS);
 loadSelection();
 reconnect();
+void pollViews(getViewEpoch);

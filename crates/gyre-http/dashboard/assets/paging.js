@@ -5,7 +5,7 @@ import { createElement } from "./dom.js";
 import { formatError } from "./format.js";
 
 /** The API's pages are ten times as long, so most clicks need no request, which could start a rebuild. */
-const ITEMS_PER_CLICK = 100;
+export const ITEMS_PER_CLICK = 100;
 
 /**
  * Creates a list that shows `initialCount` items at once, and further ones on request.

@@ -8,6 +8,8 @@ import { createAccountLink, createSubjectLink, updateSelection, validateInteger 
 /** @typedef {import("./details.js").ViewContext} ViewContext */
 
 const CLOSEST_ACCOUNT_COUNT = 50;
+const NO_PATH_MESSAGE =
+  "No path has at most 6 edges and avoids the accounts with over 1,000 followers and followed accounts in total.";
 
 /** @type {View} */
 export const CLOSEST_VIEW = {
@@ -73,8 +75,6 @@ function createPath({ epoch, path }, { value }) {
       createAccountLink(to),
       ", along edges in either direction",
     ]),
-    path
-      ? createElement("div.chips.path", path.map(createAccountLink))
-      : createPlaceholder("No path has at most 6 edges and avoids the accounts with over 1,000."),
+    path ? createElement("div.chips.path", path.map(createAccountLink)) : createPlaceholder(NO_PATH_MESSAGE),
   ];
 }

@@ -1,6 +1,6 @@
-// The panel that defines views and lists their largest groups.
+// The panel that lists the views and their groups, largest first.
 
-import { ApiError, fetchJson, sleep } from "./api.js";
+import { ApiError, addParameter, fetchJson, isTransientError, sleep } from "./api.js";
 import {
   createBadge,
   createElement,
@@ -8,129 +8,184 @@ import {
   createResultLabel,
   createTable,
   getElement,
+  getLockedRowIds,
   setContent,
 } from "./dom.js";
 import { formatCount, formatError, formatRebuild } from "./format.js";
+import { ITEMS_PER_CLICK } from "./paging.js";
 import { createSubjectLink, readSelection } from "./selection.js";
+import { deleteView, editView } from "./view-form.js";
+
+/** @typedef {ViewState & { groups: Group[] }} LoadedView */
 
 const REFRESH_INTERVAL_MS = 500;
-const MAX_GROUP_ROWS = 10;
+const INITIAL_GROUP_COUNT = 10;
+const MAX_PAGE_LENGTH = 10_000;
+const GROUP_HEADINGS = ["Group", "Size", "Internal edges", "Inbound edges", "Outbound edges"];
 
-const [nameInput, whereInput, minSizeInput, maxDegreeSumInput] = ["name", "where", "min-size", "max-degree-sum"].map(
-  (field) => getElement(`view-${field}-input`, HTMLInputElement),
-);
-
-/** The views on the page. @type {ViewState[]} */
+/** The number of groups to list, for each view whose list the user has extended. @type {Map<string, number>} */
+const groupLimits = new Map();
+/** The last result, if it belongs to the selected epoch. @type {{ epoch: number, views: LoadedView[] } | undefined} */
+let loadedResult;
+/** The views and rows on the page. They differ from `loadedResult` while the order is locked. @type {LoadedView[]} */
 let shownViews = [];
+/** The epoch that needs no further request, because it is loaded or has failed permanently. @type {number | undefined} */
+let settledEpoch;
+/** Counts the changes of the selection and of `groupLimits`, each of which outdates the requests in progress. */
+let requestVersion = 0;
 
-/** @param {string} name @param {RequestInit} request @param {string} outcome */
-async function changeView(name, request, outcome) {
-  try {
-    const { signal } = new AbortController();
-    const { fence } = await fetchJson("view-fence", signal);
-    const { epoch } = await fetchJson(`views/${encodeURIComponent(name)}?fence=${fence}`, signal, request);
-    setContent("view-message", createElement("span.hint", `View ${name} is ${outcome} from epoch ${epoch}.`));
-  } catch (error) {
-    const isForbidden = error instanceof ApiError && error.code === "forbidden";
-    const text = isForbidden ? "Changing a view needs client/admin.token. Sign out, and paste it." : formatError(error);
-    setContent("view-message", createElement("span.error", text));
-    const position = Number(/at position (\d+)/.exec(text)?.[1]);
-    if (!position) return;
-    whereInput.focus();
-    whereInput.setSelectionRange(position - 1, position);
-  }
+function invalidateRequests() {
+  settledEpoch = undefined;
+  requestVersion++;
 }
 
 export function bindViewControls() {
-  getElement("view-form", HTMLFormElement).addEventListener("submit", (event) => {
-    event.preventDefault();
-    const [min_size, max_degree_sum] = [minSizeInput, maxDegreeSumInput].map((input) =>
-      input.value ? input.valueAsNumber : undefined,
-    );
-    const body = JSON.stringify({ where: whereInput.value, min_size, max_degree_sum });
-    void changeView(nameInput.value.trim(), { method: "PUT", body }, "defined");
-  });
   getElement("views", HTMLElement).addEventListener("click", ({ target }) => {
     const { view: name, action } = target instanceof HTMLButtonElement ? target.dataset : {};
     const view = shownViews.find((shownView) => shownView.name === name);
     if (!view) return;
-    if (action === "edit") {
-      [nameInput.value, whereInput.value] = [view.name, view.where];
-      [minSizeInput.valueAsNumber, maxDegreeSumInput.valueAsNumber] = [view.min_size, view.max_degree_sum];
-      whereInput.focus();
-    } else if (confirm(`Delete the view ${view.name}?`)) void changeView(view.name, { method: "DELETE" }, "deleted");
+    if (action === "edit") editView(view);
+    else if (action === "delete") deleteView(view.name);
+    else {
+      groupLimits.set(view.name, view.groups.length + ITEMS_PER_CLICK);
+      invalidateRequests();
+    }
+  });
+  let selectedEpoch = readSelection().epoch;
+  addEventListener("hashchange", () => {
+    if (readSelection().epoch === selectedEpoch) return;
+    selectedEpoch = readSelection().epoch;
+    invalidateRequests();
+    showPlaceholder("No results.");
   });
 }
 
-/** @param {ViewState} view @param {Group[]} groups */
-function createView(view, groups) {
-  const counts = `groups: ${formatCount(view.group_count)}, accounts: ${formatCount(view.account_count)}`;
-  const rows = groups.map((row) => [
-    createSubjectLink("group", `${view.name}/${row.group}`, row.group),
-    ...[row.size, row.internal_edges, row.inbound_edges, row.outbound_edges].map(formatCount),
-  ]);
-  const placeholder = view.overflow
-    ? `The matching accounts have more than ${formatCount(view.max_degree_sum)} edge ends. Narrow the condition.`
-    : `No group has ${formatCount(view.min_size)} or more accounts.`;
+/**
+ * Creates the rows of `shownView` with the values of `view`, or with dashes where that lacks them.
+ * @param {LoadedView} shownView
+ * @param {LoadedView | undefined} view
+ */
+function createView(shownView, view) {
+  const { name, where, min_size, max_degree_sum, overflow, group_count, account_count } = view ?? shownView;
+  const groups = new Map(view?.groups.map((row) => [row.group, row]));
+  const rows = shownView.groups.map(({ group }) => {
+    const row = groups.get(group);
+    const counts = row && [row.size, row.internal_edges, row.inbound_edges, row.outbound_edges].map(formatCount);
+    return [createSubjectLink("group", `${name}/${group}`, group), ...(counts ?? ["–", "–", "–", "–"])];
+  });
+  const totals = view ? `groups: ${formatCount(group_count)}, accounts: ${formatCount(account_count)}` : "deleted";
+  const placeholder = overflow
+    ? `The matching accounts have more than ${formatCount(max_degree_sum)} edge ends. Narrow the condition.`
+    : `No group has ${formatCount(min_size)} or more accounts.`;
+  /** @param {string} label */
+  const createButton = (label) =>
+    createElement("button", label, { "data-view": name, "data-action": label.toLowerCase() });
+  const omittedCount = shownView.group_count - rows.length;
   return createElement("div.view", [
     createElement("div.toolbar", [
-      createElement("h3", view.name),
-      createElement("code", view.where),
-      view.overflow ? createBadge("provisional", "overflow") : createElement("span.hint", counts),
+      createElement("h3", name),
+      createElement("code", where),
+      overflow ? createBadge("provisional", "overflow") : createElement("span.hint", totals),
       createElement("span.spacer"),
-      createElement("button", "Edit", { "data-view": view.name, "data-action": "edit" }),
-      createElement("button", "Delete", { "data-view": view.name, "data-action": "delete" }),
+      createButton("Edit"),
+      createButton("Delete"),
     ]),
-    rows.length > 0
-      ? createTable(["Group", "Size", "Internal edges", "Inbound edges", "Outbound edges"], rows)
-      : createPlaceholder(placeholder),
+    rows.length > 0 ? createTable(GROUP_HEADINGS, rows) : createPlaceholder(placeholder),
+    omittedCount > 0
+      ? createElement("div.toolbar", [
+          createButton("More"),
+          createElement("span.hint", `${formatCount(omittedCount)} further groups`),
+        ])
+      : "",
   ]);
+}
+
+function renderViews() {
+  if (!loadedResult) return;
+  const { epoch, views } = loadedResult;
+  const isLocked = readSelection().epoch === null && getLockedRowIds("views") !== undefined;
+  getElement("views-lock", HTMLElement).hidden = !isLocked;
+  if (!isLocked) shownViews = views;
+  const viewsByName = new Map(views.map((view) => [view.name, view]));
+  const elements = shownViews.map((shownView) => createView(shownView, viewsByName.get(shownView.name)));
+  setContent("views-label", createResultLabel({ epoch }));
+  setContent("views", elements.length > 0 ? elements : createPlaceholder("No view is defined at this epoch."));
 }
 
 /** @param {string} text */
 function showPlaceholder(text) {
+  loadedResult = undefined;
+  getElement("views-lock", HTMLElement).hidden = true;
   setContent("views-label", []);
   setContent("views", createPlaceholder(text));
 }
 
-/** Shows the views of `epoch`, and returns false while it is being rebuilt. @param {number} epoch @param {AbortSignal} signal */
-async function loadViews(epoch, signal) {
-  const reply = await fetchJson(`epochs/${epoch}/views?allow_stale=true`, signal);
-  if (reply.status === "rebuilding") {
-    showPlaceholder(formatRebuild(reply));
+/** Ends a load whose epoch is being rebuilt. Its message has the progress. */
+class RebuildInProgress extends Error {}
+
+/** @param {string} path */
+async function fetchResult(path) {
+  const reply = await fetchJson(addParameter(path, "allow_stale", "true"), new AbortController().signal);
+  if (reply.status === "rebuilding") throw new RebuildInProgress(formatRebuild(reply));
+  return reply;
+}
+
+/** @param {number} epoch @param {ViewState} view @returns {Promise<LoadedView>} */
+async function fetchGroups(epoch, view) {
+  const groupCount = Math.min(view.group_count, groupLimits.get(view.name) ?? INITIAL_GROUP_COUNT);
+  /** @type {Group[]} */
+  const groups = [];
+  for (let cursor = ""; cursor !== null && groups.length < groupCount;) {
+    const path = `epochs/${epoch}/views/${view.name}?limit=${Math.min(groupCount - groups.length, MAX_PAGE_LENGTH)}`;
+    const page = await fetchResult(cursor ? addParameter(path, "after", cursor) : path);
+    groups.push(...page.groups);
+    cursor = page.next_after;
+  }
+  return { ...view, groups };
+}
+
+/** @param {unknown} error @param {number} epoch */
+function describeLoadFailure(error, epoch) {
+  if (error instanceof RebuildInProgress || !isTransientError(error)) return formatError(error);
+  const subject = error instanceof ApiError ? `The cluster cannot read epoch ${epoch} now` : "The node does not answer";
+  return `${subject}. Retrying…`;
+}
+
+/** Loads the views of `epoch`, and returns whether that is being rebuilt. @param {number} epoch @param {boolean} isSelected */
+async function loadViews(epoch, isSelected) {
+  const version = requestVersion;
+  try {
+    /** @type {{ views: ViewState[] }} */
+    const reply = await fetchResult(`epochs/${epoch}/views`);
+    if (!isSelected) return false;
+    const views = await Promise.all(reply.views.map((view) => fetchGroups(epoch, view)));
+    if (version === requestVersion) [loadedResult, settledEpoch] = [{ epoch, views }, epoch];
     return false;
+  } catch (error) {
+    if (version === requestVersion) {
+      showPlaceholder((isSelected ? "" : "The selected epoch waits for another. ") + describeLoadFailure(error, epoch));
+      if (!isTransientError(error)) settledEpoch = epoch;
+    }
+    return error instanceof RebuildInProgress;
   }
-  /** @param {ViewState} view */
-  async function loadView(view) {
-    const path = `epochs/${epoch}/views/${view.name}?limit=${MAX_GROUP_ROWS}&allow_stale=true`;
-    return createView(view, view.group_count > 0 ? (await fetchJson(path, signal)).groups : []);
-  }
-  const elements = await Promise.all(reply.views.map(loadView));
-  shownViews = reply.views;
-  setContent("views-label", createResultLabel({ epoch }));
-  setContent("views", elements.length > 0 ? elements : createPlaceholder("No view is defined at this epoch."));
-  return true;
 }
 
 /**
- * Keeps the panel at the epoch of the page, until `signal` aborts.
+ * Keeps the panel at the epoch of the page, also during a pause. It sends no request while that epoch stays the same.
  * @param {() => number | undefined} getShownEpoch
- * @param {AbortSignal} signal
  */
-export async function pollViews(getShownEpoch, signal) {
+export async function pollViews(getShownEpoch) {
   /** @type {number | undefined} */
-  let loadedEpoch, rebuiltEpoch;
-  for (; !signal.aborted; await sleep(REFRESH_INTERVAL_MS)) {
-    // The cluster cannot cancel a rebuild, so a past epoch waits for the previous one.
-    /** @type {number | undefined} */
-    const epoch = (readSelection().epoch === null ? undefined : rebuiltEpoch) ?? getShownEpoch();
-    if (epoch === undefined || epoch === loadedEpoch) continue;
-    [loadedEpoch, rebuiltEpoch] = [undefined, undefined];
-    try {
-      if (await loadViews(epoch, signal)) loadedEpoch = epoch;
-      else rebuiltEpoch = epoch;
-    } catch (error) {
-      if (!signal.aborted) showPlaceholder(formatError(error));
+  let rebuiltEpoch;
+  for (; ; await sleep(REFRESH_INTERVAL_MS)) {
+    const shownEpoch = getShownEpoch();
+    // A hidden page finishes its load, because the epoch may need a rebuild later, but it does not retry.
+    if (shownEpoch !== undefined && shownEpoch !== settledEpoch && (loadedResult || !document.hidden)) {
+      // The cluster cannot cancel a rebuild, so a past epoch waits for the previous one.
+      /** @type {number} */
+      const epoch = (readSelection().epoch === null ? undefined : rebuiltEpoch) ?? shownEpoch;
+      rebuiltEpoch = (await loadViews(epoch, epoch === shownEpoch)) ? epoch : undefined;
     }
+    renderViews();
   }
 }
