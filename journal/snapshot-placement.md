@@ -28,6 +28,19 @@ All gains are counts. None was timed by itself.
 
 **Cost.** A spare's parts take one more hop to their leader, so a busy machine's link carries 4 GB in the write instead of 3. A change of the pace is a view, at most one in 2 s.
 
+## Measured on one machine
+
+Nine processes, of which three are spares, with 12 partitions, two copies, 10 million edges and `rebuild_bytes_per_second` of 2.4 MB, under a light stream. The rate limit decides these times, so they confirm the counts
+and say nothing about freshness. A shard has a hundredth of its full size, and its load is fully sorted. The builds ran side by side.
+
+| Build | Most partitions that one node leads | Shuffle; write; check, s | The whole prune |
+|---|---|---|---|
+| Before | 4; 4 | 11; 20; 4.2, and 13; 22; 4.2 | 36; 40 |
+| After | 4; 4 | 7; 24; 2.2, twice | 36; 36 |
+| After | 2 | 7; 17; 2.3 | 28 |
+
+So where one machine leads four partitions, the further hop costs nearly what the other phases gain. The backoff and the remote check, which were most of the excess at full size, did not occur here.
+
 ## Not built
 
 | Option | Objection |
