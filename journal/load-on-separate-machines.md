@@ -48,4 +48,3 @@ The last row is the largest remaining gain.
   purges do not lower it, so it is probably that checkpoint's buffers. Rank holds 77 of the 194 live bytes, nearly all zero masses.
 - In those 1,000 epochs the stored checkpoints grew from 82 to 94 bytes per account. No run was long enough to show that they level off.
 - Graph edits (230 ns per event), cores (240) and trending (630) have flat profiles, and are as slow as before.
-- The edge digest still does not check the pairing of handles. Sending the changes of 1/64 of the sources through the path for ineffective events would check a sample, for about 1 ns per edge.

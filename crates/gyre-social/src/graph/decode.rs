@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::column::{read_column, write_column};
 use super::deletion::LocalDeletions;
-use super::digests::{hash_edge, hash_source};
+use super::digests::{hash_edge, hash_source, is_sampled};
 use super::packet::Packet;
 use super::resolve::ResolvedEndpoint;
 use super::{Direction, VertexSpace};
@@ -212,6 +212,8 @@ fn write_batch(
         writer.write_endpoint(source_worker, source, target_worker, Direction::Out, flags);
         if source != target {
             writer.write_endpoint(target_worker, target, source_worker, Direction::In, flags);
+        }
+        if source != target && !is_sampled(source_hash) {
             let hash = hash_edge(source_hash, target);
             let difference = if flags == REMOVAL {
                 hash.wrapping_neg()
