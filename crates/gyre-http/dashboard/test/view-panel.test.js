@@ -129,8 +129,8 @@ describe("view panel", { skip: SKIP_REASON }, () => {
   it("explains a mocked proxy's error for a change", async (test) => {
     const page = await openViews(test);
     await page.route("**/v1/view-fence", (route) => route.fulfill({ status: 502, body: "Bad Gateway" }));
-    await page.click("#views [data-action=edit]");
-    await page.click("#view-form button");
+    page.once("dialog", (dialog) => dialog.accept());
+    await page.click("#views [data-action=delete]");
     await waitForText(page, "#view-message", /^The cluster has not confirmed the change/);
   });
 
