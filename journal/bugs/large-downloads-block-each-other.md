@@ -21,8 +21,7 @@ The renames are sent in chunks, so that no download copies them all. A holder of
 `holder_of_moves_is_evicted_only_after_a_long_stall`. The first replaces a test that expected the reset. `assert_changes` also
 compares the rows from shared moves with the reference.
 
-## Still open
+## Later
 
-If the moves of *different* epochs do not fit together, their downloads still take turns, and a turn has no limit while its clients
-read. Downloads of events with batches above 1 MiB wait in the same queue. Two such clients that each pause for more than 30 s can still
-reset each other. `slow_download_does_not_delay_that_of_another_large_epoch` is expected to fail. A fix could keep the moves in a file.
+If the moves of *different* epochs did not fit together, their downloads still took turns at their clients' speed. Now a slow one [continues from the disk](../holding-epochs.md#the-spool),
+and `slow_download_does_not_delay_that_of_another_large_epoch` passes. Downloads of events with batches above 1 MiB still take turns, one batch at a time.

@@ -30,9 +30,11 @@ mod segments;
 mod service;
 mod sources;
 mod spill;
+mod spill_queue;
 mod subscriber;
 
 pub use queries::QUERY_TIMEOUT;
 pub use rebuild::RebuildService;
 pub use service::WorkerService;
 pub use spill::{list_spill_directories, remove_spill_files};
+pub use spill_queue::SpillQueue;

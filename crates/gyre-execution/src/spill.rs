@@ -118,20 +118,39 @@ impl SpillFiles {
         write_class: WriteClass,
         worker: WorkerId,
     ) -> io::Result<Self> {
-        let directory =
-            Path::new(ROOT_DIRECTORY).join(format!("{}-{}", worker.generation, worker.index));
-        file_system.remove_directory(&directory)?;
-        Ok(Self {
+        let name = format!("{}-{}", worker.generation, worker.index);
+        let files = Self::new(file_system, budget, write_class, &name);
+        files.file_system.remove_directory(&files.directory)?;
+        Ok(files)
+    }
+
+    /// Like [`Self::open`], for a directory `name` that does not exist yet.
+    pub fn new(
+        file_system: Arc<dyn FileSystem>,
+        budget: Arc<DiskBudget>,
+        write_class: WriteClass,
+        name: &str,
+    ) -> Self {
+        Self {
             file_system,
             budget,
             write_class,
             estimate_checkpoint_bytes: Box::new(|| 0),
-            directory,
+            directory: Path::new(ROOT_DIRECTORY).join(name),
             segments: BTreeMap::new(),
             next_segment: 0,
             removed_files: Vec::new(),
             has_failed_read: Cell::new(false),
-        })
+        }
+    }
+
+    /// Removes all payloads, and the directory if a write has created it.
+    pub fn remove_directory(&mut self) -> io::Result<()> {
+        self.segments.clear();
+        match self.next_segment {
+            0 => Ok(()),
+            _ => self.file_system.remove_directory(&self.directory),
+        }
     }
 
     /// Starts no segment of [`WriteClass::SpilledBatch`] unless `estimate_bytes` stay free for a first

@@ -29,7 +29,7 @@ const FIRST_CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
 /// The longest that a canceled download keeps its permit for the chunk that it was reading.
 const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(1);
 
-type Chunks = BoxStream<'static, Result<Vec<u8>, ApiError>>;
+pub(crate) type Chunks = BoxStream<'static, Result<Vec<u8>, ApiError>>;
 
 /// Chunks with their permit. The workers answer the queries of a canceled download too, so its
 /// permit is dropped only after the chunk that it was reading.

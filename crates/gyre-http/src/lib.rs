@@ -28,6 +28,7 @@ mod results;
 mod routes;
 mod settings;
 mod social;
+mod spool;
 mod tokens;
 
 pub use connection::{ReplyBudget, SpareMemory, TlsError, create_tls_acceptor, serve};

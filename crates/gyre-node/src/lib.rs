@@ -14,6 +14,7 @@ mod worker_files;
 
 pub use directory::{DataDirectory, DirectoryError, NodeConfig};
 pub use factory::{PERMANENT_SERVICES, create_service};
+pub use gyre_execution::SpillQueue;
 pub use owner_migration::add_file_owners;
 pub use runtime::{
     IncomingCall, JoinPermission, JoinRequest, Node, NodeHandle, StartError, Workers,

@@ -157,11 +157,13 @@ impl Drop for HeldBytes {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
+    use futures::{FutureExt, StreamExt, TryStreamExt, stream};
     use tokio::time::timeout;
 
     use super::super::table::ConnectionTable;
     use super::*;
+    use crate::spool::spool_chunks;
+    use crate::spool::tests::create_queue;
 
     const LIMIT_BYTES: usize = 1 << 20;
 
@@ -208,17 +210,18 @@ mod tests {
         }
     }
 
-    /// Known issue: see journal/bugs/large-downloads-block-each-other.md.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "epoch 2 waits for the reader of epoch 1")]
     async fn slow_download_does_not_delay_that_of_another_large_epoch() {
         let memory = create_memory(0);
-        let _download = memory.clone().hold_moves((0, 1), LIMIT_BYTES).await;
+        let moves = memory.clone().hold_moves((0, 1), LIMIT_BYTES).await.unwrap();
+        let rows = stream::iter(0..100).map(|index| Ok(vec![index]));
+        let download = spool_chunks(rows.boxed(), moves, create_queue(1 << 30).0);
         let result = timeout(
-            Duration::from_secs(600),
+            Duration::from_secs(1),
             memory.hold_moves((0, 2), LIMIT_BYTES),
         )
         .await;
-        assert!(result.is_ok(), "epoch 2 waits for the reader of epoch 1");
+        assert!(matches!(result, Ok(Ok(_))), "epoch 2 waits for the reader of epoch 1");
+        assert_eq!(download.try_concat().await.unwrap(), Vec::from_iter(0..100));
     }
 }

@@ -18,6 +18,7 @@ use crate::download::{reserve_download, stream_chunks};
 use crate::epoch_request::{EpochPath, WaitParameters};
 use crate::extract::Query;
 use crate::history::ReplayPolicy;
+use crate::spool::spool_chunks;
 use crate::{ApiError, CompleteEpoch, ReplyBudget};
 
 /// The time after which the changes are streamed instead, so that a long search delays no header.
@@ -64,7 +65,13 @@ pub(super) async fn list_changes(
         Some(lines) => stream::iter([Ok(lines.into())]).boxed(),
         None => {
             let memory = budget.get_download_memory();
-            (feed.open_lines(&summary, selection, from_empty, ReplayPolicy::Start, memory)).await?
+            let lines =
+                feed.open_lines(&summary, selection, from_empty, ReplayPolicy::Start, memory);
+            spool_chunks(
+                lines.await?,
+                (),
+                server.node.create_spill_queue(rand::random()),
+            )
         }
     };
     let lines = lines.chain(stream::iter([Ok(format!("{END_OF_CHANGES}\n").into())]));

@@ -21,6 +21,7 @@ use super::{SocialApi, decode_summary};
 use crate::download::{check_framing, format_json_lines, reserve_download, stream_chunks};
 use crate::epoch_request::{EpochPath, WaitParameters};
 use crate::extract::{Path, Query};
+use crate::spool::spool_chunks;
 use crate::{ApiError, CompleteEpoch, ReplyBudget};
 
 // The time that an export is assumed to take per line, over twice what was measured under load.
@@ -156,8 +157,17 @@ pub(super) async fn export_epoch(
                 Some(time) => Some(ExportLease::acquire(&context.node, duration, time).await?),
                 None => None,
             };
-            let chunks = format_export(source, epoch, &parameters);
-            stream_chunks(content_type, chunks, (permit, lease), budget).await?
+            let is_rebuild = source.is_rebuild();
+            let mut chunks = format_export(source, epoch, &parameters);
+            // A rebuild keeps its epoch while it is queried.
+            if !is_rebuild {
+                chunks = spool_chunks(
+                    chunks,
+                    lease,
+                    context.node.create_spill_queue(rand::random()),
+                );
+            }
+            stream_chunks(content_type, chunks, permit, budget).await?
         }
     };
     Ok(([("gyre-epoch", epoch.to_string())], response).into_response())

@@ -97,6 +97,11 @@ impl NodeHandle {
         MemoryLimit::new(&self.supervisor.context, &view).measure_usage()
     }
 
+    /// Returns an empty queue on the node's disk. `id` must differ from that of every other.
+    pub fn create_spill_queue(&self, id: u64) -> crate::SpillQueue {
+        crate::SpillQueue::new(&self.supervisor.context, id)
+    }
+
     /// Watches the last epoch that this node knows to be complete.
     pub fn watch_complete(&self) -> watch::Receiver<Option<Epoch>> {
         self.supervisor.complete_epoch.subscribe()

@@ -2,6 +2,7 @@
 
 use std::io::Read;
 
+use gyre_fs::{FileSystem, OsFileSystem};
 use gyre_model::mix;
 use reqwest::Method;
 use serde_json::json;
@@ -187,8 +188,14 @@ fn download_over_http_1_0_needs_an_end_marker() {
     }
 }
 
-#[test]
-fn download_whose_epoch_expires_ends_with_an_error_and_without_its_end_marker() {
+/// Two downloads of one export over HTTP/1.1 and HTTP/1.0, whose bodies have not been read.
+struct PausedExports {
+    cluster: Cluster,
+    edges: String,
+    readers: [(&'static str, Box<dyn Read>); 2],
+}
+
+fn pause_exports(options: &str) -> PausedExports {
     // The export has 40 MB, far more than the buffers of a socket.
     let first_id = 10_u64.pow(18);
     let edges: String = (0..1_000_000)
@@ -201,7 +208,8 @@ fn download_whose_epoch_expires_ends_with_an_error_and_without_its_end_marker() 
         })
         .collect();
     let files = [("job.toml", MANUAL_SEAL_JOB), ("edges", &edges)];
-    let cluster = Cluster::start_with_files(3, &files, "--job job.toml --edges edges");
+    let options = format!("--job job.toml --edges edges {options}");
+    let cluster = Cluster::start_with_files(3, &files, &options);
     let api = cluster.get_api(0);
     api.wait_for_summary(0);
     let path = "/v1/epochs/0/export?format=edges&end_line=true";
@@ -210,10 +218,48 @@ fn download_whose_epoch_expires_ends_with_an_error_and_without_its_end_marker() 
     let request = format!("GET {path} HTTP/1.0\r\n\r\n");
     let mut stream = open_connection(&cluster.ports.get_address(0), request.as_bytes());
     assert_eq!(read_status(&mut stream), Some(200));
+    PausedExports {
+        cluster,
+        edges,
+        readers: [("1.1", Box::new(reply)), ("1.0", Box::new(stream))],
+    }
+}
 
-    api.complete_epochs(EXPIRY_EPOCH_COUNT + 100);
-    let readers: [(_, Box<dyn Read>); 2] = [("1.1", Box::new(reply)), ("1.0", Box::new(stream))];
-    for (version, mut reader) in readers {
+#[test]
+fn paused_download_outlasts_its_epoch() {
+    let exports = pause_exports("");
+    let list_download_files = || {
+        let files = list_files(exports.cluster.path()).into_iter();
+        files.filter(|path| path.to_string_lossy().contains("batches/download"))
+    };
+    wait_until("the end of both exports on the disk", || {
+        let has_end = |path: &_| std::fs::read(path).is_ok_and(|it| it.ends_with(b"# end\n"));
+        list_download_files().filter(has_end).count() == 2
+    });
+    (exports.cluster.get_api(0)).complete_epochs(EXPIRY_EPOCH_COUNT + 100);
+    for (version, reader) in exports.readers {
+        let text = std::io::read_to_string(reader).unwrap();
+        let body = text.rsplit("\r\n\r\n").next().unwrap();
+        let lines = body.strip_suffix("# end\n").unwrap().lines();
+        assert_eq!(
+            hash_lines(lines),
+            hash_lines(exports.edges.lines()),
+            "HTTP/{version}"
+        );
+    }
+    wait_until("the removal of their files", || {
+        list_download_files().count() == 0
+    });
+}
+
+#[test]
+fn download_whose_epoch_expires_ends_with_an_error_and_without_its_end_marker() {
+    // Input leaves this much free, and a download twice as much, so the disk takes none of it.
+    let space = OsFileSystem::new(std::env::temp_dir()).and_then(|it| it.get_disk_space());
+    let min_free_bytes = space.unwrap().available_bytes / 10 * 7;
+    let exports = pause_exports(&format!("--set min_free_disk_bytes={min_free_bytes}"));
+    (exports.cluster.get_api(0)).complete_epochs(EXPIRY_EPOCH_COUNT + 100);
+    for (version, mut reader) in exports.readers {
         let mut body = Vec::new();
         let result = reader.read_to_end(&mut body);
         assert!(result.is_err(), "HTTP/{version}: {result:?}");
