@@ -102,7 +102,7 @@ impl SocialJob {
             self.resumed_scale,
             top_k,
         );
-        let views = views::build(dataflow, &graph, &rank);
+        let views = views::build(dataflow, &graph, &rank, &trending.mentions.horizon);
         let summaries = summary::build(
             dataflow,
             &graph.totals,

@@ -1,22 +1,21 @@
 //! The topics that some accounts have used in the window of a recent epoch.
 //!
-//! The workers keep only the window of their newest epoch. The reader takes the messages that have
-//! expired since from the input log, so this query adds no state.
+//! The workers keep expired mentions back to their [`MentionHorizon`]. The reader takes earlier ones
+//! from the input log, which it needs only shortly after a restore or the definition of the first view.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::ops::Range;
 use std::rc::Rc;
 
 use futures::future::try_join_all;
-use gyre_dataflow::{
-    Context, Dataflow, Epoch, Operator, QueryError, QueryHandler, QueryTransport, codec,
-};
+use gyre_dataflow::{Epoch, QueryError, QueryHandler, QueryTransport, codec};
 use gyre_model::api::TopicAuthors;
 use gyre_model::{AccountId, EventBatch};
 use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
+use super::horizon::MentionHorizon;
 use super::topic::{Topic, TopicId};
 use super::totals::TopicStore;
 use super::window::{MentionCursor, Window};
@@ -60,58 +59,29 @@ struct MentionPage {
 
 /// Answers one worker's requests of [`TopicTally::read_window`].
 pub(crate) struct MentionHandler {
-    windows: Vec<Rc<RefCell<Window>>>,
-    topics: Rc<RefCell<TopicStore>>,
-    newest_epoch: Rc<Cell<Epoch>>,
-    window_epochs: Epoch,
-    worker_count: usize,
-}
-
-/// Records the newest epoch. It runs in the first round, and thus before any mention expires.
-struct EpochObserver(Rc<Cell<Epoch>>);
-
-impl Operator for EpochObserver {
-    fn run(&mut self, context: &mut Context) {
-        self.0.set(context.epoch());
-    }
-
-    fn finish_restore(&mut self, epoch: Epoch) {
-        self.0.set(epoch);
-    }
+    pub(super) windows: Vec<Rc<RefCell<Window>>>,
+    pub(super) topics: Rc<RefCell<TopicStore>>,
+    pub horizon: MentionHorizon,
+    pub(super) window_epochs: Epoch,
+    pub(super) worker_count: usize,
 }
 
 impl MentionHandler {
-    pub(super) fn new(
-        dataflow: &Dataflow,
-        windows: Vec<Rc<RefCell<Window>>>,
-        topics: Rc<RefCell<TopicStore>>,
-        window_epochs: Epoch,
-    ) -> Self {
-        let newest_epoch = Rc::<Cell<Epoch>>::default();
-        let mut builder = dataflow.root().new_operator("trending.newest_epoch");
-        builder.run_every_epoch();
-        builder.build(EpochObserver(newest_epoch.clone()));
-        Self {
-            windows,
-            topics,
-            newest_epoch,
-            window_epochs,
-            worker_count: dataflow.worker_count(),
-        }
-    }
-
     fn list_mentions(
         &self,
         accounts: &[AccountId],
         (start, mut cursor): Cursor,
-        epoch: Epoch,
+        epochs: Range<Epoch>,
         mentions: &mut Vec<(AccountId, TopicId, Epoch)>,
     ) -> Option<Cursor> {
         let pairs = itertools::iproduct!(accounts, &self.windows);
         for (position, (&account, window)) in pairs.enumerate().skip(start) {
             let window = window.borrow();
             let all_mentions = window.iterate_mentions(account, cursor.take());
-            for (mention, topic) in all_mentions.skip_while(|(mention, _)| mention.epoch > epoch) {
+            for (mention, topic) in all_mentions
+                .skip_while(|(mention, _)| mention.epoch >= epochs.end)
+                .take_while(|(mention, _)| mention.epoch >= epochs.start)
+            {
                 if mentions.len() == MAX_MENTION_COUNT {
                     return Some((position, Some(mention)));
                 }
@@ -126,11 +96,13 @@ impl QueryHandler for MentionHandler {
     fn answer(&mut self, epoch: Option<Epoch>, request: &[u8]) -> Result<Vec<u8>, QueryError> {
         let epoch = epoch.ok_or(QueryError::Invalid("the query needs an epoch".to_owned()))?;
         let get_start = |epoch: Epoch| (epoch + 1).saturating_sub(self.window_epochs);
-        let expired_epochs = get_start(epoch)..get_start(self.newest_epoch.get()).min(epoch + 1);
+        let first_epoch = get_start(self.horizon.get_epoch().max(epoch)).min(epoch + 1);
+        let expired_epochs = get_start(epoch)..first_epoch;
         Ok(match codec::decode(request)? {
             Request::ListMentions(accounts, cursor) => {
                 let mut mentions = Vec::new();
-                let next = self.list_mentions(&accounts, cursor, epoch, &mut mentions);
+                let next =
+                    self.list_mentions(&accounts, cursor, first_epoch..epoch + 1, &mut mentions);
                 codec::encode(&MentionPage {
                     mentions,
                     next,
@@ -140,7 +112,7 @@ impl QueryHandler for MentionHandler {
             Request::GetTopics(ids) => {
                 let dictionary = &self.topics.borrow().dictionary;
                 let find_topic =
-                    |id: &TopicId| dictionary.find_topic(id.get_index(self.worker_count));
+                    |id: &TopicId| dictionary.find_topic_at(id.get_index(self.worker_count), epoch);
                 let topics = ids.iter().take(MAX_LOOKUP_COUNT).map(find_topic);
                 codec::encode(&Vec::from_iter(
                     topics.map(|topic| (&expired_epochs, topic)),

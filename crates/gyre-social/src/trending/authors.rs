@@ -17,6 +17,7 @@ use gyre_model::AccountId;
 use super::count_change::CountChange;
 use super::expiring_records::ExpiringRecords;
 use super::frequent::{PublishedGroups, publish_groups};
+use super::horizon::MentionHorizon;
 use super::mentions::MentionStreams;
 use super::resolve::{MAX_PACKET_LENGTH, MentionPackets, read_mentions};
 use super::window::{Move, Window};
@@ -76,12 +77,14 @@ pub(super) fn build(
     mentions: &MentionStreams,
     packets: &MentionPackets,
     communities: &Communities,
+    horizon: &MentionHorizon,
 ) -> AuthorStreams {
     let exchanged = build_window(
         "trending.authors",
         &packets.exchanged,
         &mentions.expirations,
         &communities.group_changes,
+        horizon,
         |changes| OwnGroups {
             changes,
             index: communities.index.clone(),
@@ -92,6 +95,7 @@ pub(super) fn build(
         &packets.local,
         &mentions.expirations,
         &publish_groups(&mentions.subscriptions, communities),
+        horizon,
         PublishedGroups::new,
     );
     AuthorStreams {
@@ -107,6 +111,7 @@ fn build_window<T: Clone + 'static, S: GroupSource>(
     packets: &Stream<Packet>,
     expirations: &Stream<Epoch>,
     group_updates: &Stream<T>,
+    horizon: &MentionHorizon,
     create_source: impl FnOnce(Input<T>) -> S,
 ) -> AuthorStreams {
     let mut builder = packets.scope().new_operator(name);
@@ -120,6 +125,7 @@ fn build_window<T: Clone + 'static, S: GroupSource>(
         changes,
         changed_large_groups,
         window: window.clone(),
+        horizon: horizon.clone(),
         records: ExpiringRecords::default(),
         restored_records: Vec::new(),
         backlog: None,
@@ -140,6 +146,7 @@ struct Authors<S> {
     changes: Output<CountChange>,
     changed_large_groups: Output<BTreeSet<Group>>,
     window: Rc<RefCell<Window>>,
+    horizon: MentionHorizon,
     /// The packets of each segment. A restore appends them to the window again.
     records: ExpiringRecords,
     restored_records: Vec<(Epoch, Box<[u8]>)>,
@@ -177,9 +184,11 @@ impl<S: GroupSource> Authors<S> {
                 }
             };
             if let Some(segment) =
-                (backlog.expired_epoch).and_then(|epoch| window.expire_segment(epoch))
+                (backlog.expired_epoch).and_then(|it| window.expire_segment(it, epoch))
             {
                 segment.visit_labeled_mentions(|group, topic| emit(group, topic, -1));
+                segment.drop_labels();
+                window.drop_expired_segments(self.horizon.get_epoch());
             } else if backlog.moves.len() < MOVE_BATCH_LENGTH && backlog.group_changes.len() > 0 {
                 let changes =
                     Vec::from_iter(backlog.group_changes.by_ref().take(MOVE_BATCH_LENGTH));
@@ -236,6 +245,10 @@ impl<S: GroupSource> Operator for Authors<S> {
                 .explain_delay("trending is adding, expiring or moving many mentions".to_owned());
             context.resume_next_round();
         }
+    }
+
+    fn retire_epoch(&mut self, _: Epoch) {
+        (self.window.borrow_mut()).drop_expired_segments(self.horizon.get_epoch());
     }
 
     fn checkpoint(&mut self, _: Iteration, writer: &mut StateWriter<'_>) {

@@ -117,7 +117,7 @@ pub(super) struct Dictionary {
     slots: ProbeTable<Slot>,
     /// Keyed per process, so that chosen topics cannot collide. Table order is never observed.
     hasher: RandomState,
-    /// For each index, the unretired epochs that freed it, in ascending order, with their topics.
+    /// For each index, the recent epochs that freed it, in ascending order, with their topics.
     freed_topics: HashMap<TopicIndex, SmallVec<[(Epoch, Topic); 1]>>,
     /// The indexes and epochs of `freed_topics`, oldest first.
     freed_keys: VecDeque<(TopicIndex, Epoch)>,
@@ -205,15 +205,21 @@ impl Dictionary {
 
     /// Returns the topic that `index` was assigned to during `epoch`, which must not be retired.
     pub fn get_topic(&self, index: TopicIndex, epoch: Epoch) -> &Topic {
-        let mut freed_topics = self.freed_topics.get(&index).into_iter().flatten();
-        match freed_topics.find(|(freed_epoch, _)| *freed_epoch >= epoch) {
-            Some((_, topic)) => topic,
-            None => &self.entries.get(index).topic,
+        (self.find_topic_at(index, epoch)).expect("the topic index is assigned")
+    }
+
+    /// Like [`Self::get_topic`], but the result is arbitrary if `index` was free during `epoch`, or its
+    /// topic has been [dropped](Self::drop_freed_topics).
+    pub fn find_topic_at(&self, index: TopicIndex, epoch: Epoch) -> Option<&Topic> {
+        let freed_topics = self.freed_topics.get(&index).map_or(&[][..], |it| it);
+        match freed_topics.get(freed_topics.partition_point(|it| it.0 < epoch)) {
+            Some((_, topic)) => Some(topic),
+            None => self.find_topic(index),
         }
     }
 
     /// Returns the topic that `index` is assigned to now, if any.
-    pub fn find_topic(&self, index: TopicIndex) -> Option<&Topic> {
+    fn find_topic(&self, index: TopicIndex) -> Option<&Topic> {
         let chunk = self.entries.chunks.get(index as usize / CHUNK_LENGTH)?;
         Some(&chunk.get(index as usize % CHUNK_LENGTH)?.as_ref()?.topic)
     }
@@ -232,7 +238,7 @@ impl Dictionary {
     }
 
     /// Drops the topics that only epochs up to `epoch` can read.
-    pub fn retire_epoch(&mut self, epoch: Epoch) {
+    pub fn drop_freed_topics(&mut self, epoch: Epoch) {
         while let Some((index, _)) = self.freed_keys.pop_front_if(|key| key.1 <= epoch) {
             self.freed_topics
                 .entry(index)
@@ -312,7 +318,7 @@ mod tests {
                 epoch as u8 / 2
             );
             assert_eq!(dictionary.get_topic(1, epoch).as_bytes()[0], 9);
-            dictionary.retire_epoch(epoch);
+            dictionary.drop_freed_topics(epoch);
         }
         assert!(dictionary.freed_topics.is_empty());
     }

@@ -26,6 +26,7 @@ mod counts;
 mod dictionary;
 mod expiring_records;
 mod frequent;
+mod horizon;
 mod lists;
 mod mentions;
 mod query;
@@ -40,6 +41,7 @@ mod window;
 pub use author_topics::TopicTally;
 use gyre_dataflow::{Dataflow, Stream};
 use gyre_model::TrendingSettings;
+pub(crate) use horizon::MentionHorizon;
 pub(crate) use query::TopicCopy;
 pub use query::{TrendingHandler, export_page, get_topics};
 pub use summary::TrendingSummary;
@@ -65,20 +67,29 @@ pub fn build(
     settings: &TrendingSettings,
 ) -> Trending {
     let mentions = mentions::build(dataflow, settings.window_epochs);
-    let totals = totals::build(&mentions.requests, &mentions.expirations, &graph.totals);
+    let horizon = MentionHorizon::default();
+    let totals = totals::build(
+        &mentions.requests,
+        &mentions.expirations,
+        &graph.totals,
+        &horizon,
+    );
     let packets = resolve::build(&mentions.mentions, &totals.replies);
-    let authors = authors::build(&mentions, &packets, communities);
+    let authors = authors::build(&mentions, &packets, communities, &horizon);
     let (partial_lists, digest_changes) =
         counts::build(&totals, &authors, communities, settings.top_k);
     let (top_lists, store) = lists::build(&partial_lists, &communities.summary, settings.top_k);
+    let summary = summary::build(&top_lists, &digest_changes, &communities.summary);
+    horizon.add_operator(dataflow);
     Trending {
-        summary: summary::build(&top_lists, &digest_changes, &communities.summary),
+        summary,
         handler: TrendingHandler(store),
-        mentions: MentionHandler::new(
-            dataflow,
-            authors.windows,
-            totals.store,
-            settings.window_epochs,
-        ),
+        mentions: MentionHandler {
+            windows: authors.windows,
+            topics: totals.store,
+            horizon,
+            window_epochs: settings.window_epochs,
+            worker_count: dataflow.worker_count(),
+        },
     }
 }

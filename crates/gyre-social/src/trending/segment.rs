@@ -124,6 +124,11 @@ impl Segment {
         )
     }
 
+    /// Frees the groups of the mentions, which must not move afterwards.
+    pub fn drop_labels(&mut self) {
+        self.labels = Box::default();
+    }
+
     /// Passes the mentions outside [`DEFAULT_GROUP`] to `visit`.
     pub fn visit_labeled_mentions(&self, mut visit: impl FnMut(Group, TopicId)) {
         let [topics, _] = self.read_columns();

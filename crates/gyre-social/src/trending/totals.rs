@@ -13,6 +13,7 @@ use gyre_dataflow::{
 
 use super::dictionary::Dictionary;
 use super::expiring_records::ExpiringRecords;
+use super::horizon::MentionHorizon;
 use super::topic::{Topic, TopicIndex};
 use crate::graph::GraphTotals;
 use crate::graph::column::write_column;
@@ -112,6 +113,7 @@ pub(super) fn build(
     requests: &Stream<Packet>,
     expirations: &Stream<Epoch>,
     graph_totals: &Stream<GraphTotals>,
+    horizon: &MentionHorizon,
 ) -> Totals {
     let requests = Packet::exchange(requests);
     let store = Rc::<RefCell<TopicStore>>::default();
@@ -126,6 +128,7 @@ pub(super) fn build(
         changes,
         store: store.clone(),
         records: ExpiringRecords::default(),
+        horizon: horizon.clone(),
     };
     builder.run_in_background(16);
     builder.build(operator);
@@ -144,6 +147,7 @@ struct TotalsOperator {
     changes: Output<TotalChanges>,
     store: Rc<RefCell<TopicStore>>,
     records: ExpiringRecords,
+    horizon: MentionHorizon,
 }
 
 impl TotalsOperator {
@@ -249,6 +253,6 @@ impl Operator for TotalsOperator {
     }
 
     fn retire_epoch(&mut self, epoch: Epoch) {
-        self.store.borrow_mut().dictionary.retire_epoch(epoch);
+        (self.store.borrow_mut().dictionary).drop_freed_topics(epoch.min(self.horizon.get_epoch()));
     }
 }

@@ -7,7 +7,7 @@ use gyre_dataflow::Epoch;
 use gyre_model::AccountId;
 use smallvec::SmallVec;
 
-use super::author_table::AuthorTable;
+use super::author_table::{Author, AuthorTable};
 use super::resolve::{Mention, encode_mentions};
 use super::segment::{Position, Segment};
 use super::topic::TopicId;
@@ -31,6 +31,8 @@ pub(super) struct Move {
 /// A log of mentions in which each author's form a linked list. A mention does not store its author.
 pub(super) struct Window {
     segments: VecDeque<Segment>,
+    /// For each leading segment that has expired, the epoch in which it did.
+    expiry_epochs: VecDeque<Epoch>,
     /// The `start` of each segment, in few cache lines.
     starts: VecDeque<Position>,
     /// The position of the next mention.
@@ -42,6 +44,7 @@ impl Window {
     pub fn new() -> Self {
         Self {
             segments: VecDeque::new(),
+            expiry_epochs: VecDeque::new(),
             starts: VecDeque::new(),
             end: 1,
             authors: AuthorTable::default(),
@@ -50,7 +53,12 @@ impl Window {
 
     /// Returns the first position that has not expired.
     fn get_start(&self) -> Position {
-        (self.segments.front()).map_or(self.end, |segment| segment.start)
+        *(self.starts.get(self.expiry_epochs.len())).unwrap_or(&self.end)
+    }
+
+    /// Returns the first position that has not been dropped.
+    fn get_readable_start(&self) -> Position {
+        *self.starts.front().unwrap_or(&self.end)
     }
 
     /// Appends `mentions` of `epoch` as a segment, and returns it. `list_groups` supplies the groups
@@ -61,23 +69,23 @@ impl Window {
         mentions: &[Mention],
         list_groups: impl FnOnce(&[AccountId]) -> Vec<Group>,
     ) -> &Segment {
-        let start = self.get_start();
+        let (readable_start, start) = (self.get_readable_start(), self.get_start());
         let (mut offsets, mut accounts) = (Vec::new(), Vec::new());
         let mut distances = vec![0; mentions.len()];
         let mut lookahead = Lookahead::new(mentions);
         for (offset, mention) in mentions.iter().enumerate() {
             lookahead.advance(|later| self.authors.prefetch(later.author));
             let position = self.end + offset as u64;
-            if let Some(previous) = self.authors.replace_position(mention.author, position)
-                && previous.get_newest_position() >= start
-            {
-                distances[offset] = position - previous.get_newest_position();
-                if previous.is_in_default_group() {
-                    continue;
-                }
-            } else {
+            let previous = self.authors.replace_position(mention.author, position);
+            let previous_position = previous.as_ref().map_or(0, Author::get_newest_position);
+            if previous_position >= readable_start {
+                distances[offset] = position - previous_position;
+            }
+            if previous_position < start {
                 // The flag of an expired author may be outdated.
                 self.authors.set_default_flag(mention.author, false);
+            } else if previous.is_some_and(|it| it.is_in_default_group()) {
+                continue;
             }
             offsets.push(offset);
             accounts.push(mention.author);
@@ -98,13 +106,24 @@ impl Window {
         &self.segments[self.segments.len() - 1]
     }
 
-    /// Removes and returns the oldest segment, unless it is later than `epoch`.
-    pub fn expire_segment(&mut self, epoch: Epoch) -> Option<Segment> {
-        let segment = (self.segments).pop_front_if(|segment| segment.epoch <= epoch)?;
-        self.starts.pop_front();
-        let start = self.get_start();
-        (self.authors).sweep_expired(start - segment.start, start..self.end);
+    /// Expires the oldest live segment in `epoch` and returns it, unless it is later than `expired_epoch`.
+    /// Only [`Self::iterate_mentions`] reads it afterwards.
+    pub fn expire_segment(&mut self, expired_epoch: Epoch, epoch: Epoch) -> Option<&mut Segment> {
+        let segment = self.segments.get_mut(self.expiry_epochs.len());
+        let segment = segment.filter(|segment| segment.epoch <= expired_epoch)?;
+        self.expiry_epochs.push_back(epoch);
         Some(segment)
+    }
+
+    /// Frees the segments that have expired in `epoch` or earlier.
+    pub fn drop_expired_segments(&mut self, epoch: Epoch) {
+        while self.expiry_epochs.pop_front_if(|it| *it <= epoch).is_some() {
+            let previous_start = self.get_readable_start();
+            self.segments.pop_front();
+            self.starts.pop_front();
+            let start = self.get_readable_start();
+            (self.authors).sweep_expired(start - previous_start, start..self.end);
+        }
     }
 
     /// Iterates over the mentions of `account`, newest first, from `cursor` on if there is one.
@@ -138,7 +157,7 @@ impl Window {
         })
     }
 
-    /// Returns the epoch and the [encoded mentions](encode_mentions) of each segment, oldest first.
+    /// Returns the epoch and the [encoded mentions](encode_mentions) of each live segment, oldest first.
     pub fn encode_segments(&self) -> Vec<(Epoch, Bytes)> {
         let start = self.get_start();
         // Each author is passed down its list, from the newest mention.
@@ -149,7 +168,7 @@ impl Window {
             }
         }
         let mut records = Vec::with_capacity(self.segments.len());
-        for segment in self.segments.iter().rev() {
+        for segment in self.segments.range(self.expiry_epochs.len()..).rev() {
             let first_offset = (segment.start - start) as usize;
             let entries = segment.list_mentions(authors.len() - first_offset);
             for (offset, &(_, distance)) in (first_offset..authors.len()).zip(&entries).rev() {
@@ -229,9 +248,11 @@ mod tests {
         let mut groups = [DEFAULT_GROUP; ACCOUNT_COUNT as usize];
         for epoch in 0..200_u64 {
             if let Some(expired_epoch) = epoch.checked_sub(4) {
-                let segment = window.expire_segment(expired_epoch).unwrap();
-                assert_labels(&segment, &expected.pop_front().unwrap(), &groups);
-                assert!(window.expire_segment(expired_epoch).is_none());
+                let segment = window.expire_segment(expired_epoch, epoch).unwrap();
+                assert_labels(segment, &expected.pop_front().unwrap(), &groups);
+                segment.drop_labels();
+                assert!(window.expire_segment(expired_epoch, epoch).is_none());
+                window.drop_expired_segments(epoch - 3 * (epoch / 20 % 2));
             }
             for _ in 0..100 {
                 let account = random.random_range(0..ACCOUNT_COUNT);
@@ -271,6 +292,9 @@ mod tests {
             });
             assert_labels(segment, &mentions, &groups);
             expected.push_back(mentions);
+            let records = window.encode_segments().into_iter().map(|record| record.1);
+            let encode = |mentions: &Vec<Mention>| encode_mentions(mentions.iter().copied());
+            assert!(records.eq(expected.iter().map(encode)), "epoch {epoch}");
         }
     }
 }

@@ -16,6 +16,7 @@ use super::{ViewId, get_view_id};
 use crate::graph::{Direction, Graph, GraphOutput, SharedGraph};
 use crate::rank::{RankOutput, RankResults};
 use crate::state::{LargeArray, prefetch};
+use crate::trending::MentionHorizon;
 
 /// A set of *slots*. A view keeps its slot while its definition stays the same.
 pub(super) type SlotMask = u16;
@@ -252,6 +253,7 @@ pub(super) fn build(
     catalogs: &Stream<ViewCatalog>,
     graph: &GraphOutput,
     rank: &RankOutput,
+    horizon: &MentionHorizon,
 ) -> MatchStreams {
     let triggers = (graph.changes.map(drop)).concat(&rank.local_summary.map(drop));
     let mut builder = catalogs.scope().new_operator("views.matches");
@@ -268,6 +270,7 @@ pub(super) fn build(
         graph: graph.graph.clone(),
         ranks: rank.results.clone(),
         matches: matches.clone(),
+        horizon: horizon.clone(),
         is_catalog_saved: true,
     };
     builder.build(operator);
@@ -294,6 +297,7 @@ struct Match {
     graph: SharedGraph,
     ranks: Rc<RefCell<RankResults>>,
     matches: Rc<RefCell<Matches>>,
+    horizon: MentionHorizon,
     is_catalog_saved: bool,
 }
 
@@ -310,6 +314,7 @@ impl Match {
             &mut *self.matches.borrow_mut(),
         );
         let active_slots = matches.get_active_slots();
+        self.horizon.set_has_views(active_slots != 0);
         match active_slots {
             0 => matches.cells = LargeArray::new(),
             _ => matches.cells.grow_to(graph.index_count()),

@@ -29,6 +29,7 @@ pub(crate) use self::query::ViewHandler;
 pub use self::query::ViewReader;
 use crate::graph::GraphOutput;
 use crate::rank::RankOutput;
+use crate::trending::MentionHorizon;
 
 /// Identifies a view, and selects its owner.
 type ViewId = u64;
@@ -46,11 +47,16 @@ pub(crate) struct Views {
 }
 
 /// Adds the operators of the views that the input defines to `dataflow`.
-pub(crate) fn build(dataflow: &Dataflow, graph: &GraphOutput, rank: &RankOutput) -> Views {
+pub(crate) fn build(
+    dataflow: &Dataflow,
+    graph: &GraphOutput,
+    rank: &RankOutput,
+    horizon: &MentionHorizon,
+) -> Views {
     let catalogs = (dataflow.input())
         .flat_map(|batch| ViewCatalog::from_payload(&batch.payload))
         .broadcast();
-    let matches = matches::build(&catalogs, graph, rank);
+    let matches = matches::build(&catalogs, graph, rank, horizon);
     let members = members::build(&matches, &graph.graph);
     let (assignments, totals) = groups::build(&members.updates, &matches.redefinitions);
     Views {

@@ -409,3 +409,34 @@ fn names_and_rows_that_many_later_epochs_have_changed_are_looked_up_in_several_r
     assert!(request_count > 2, "request_count is {request_count}");
     views.assert_changes(1);
 }
+
+#[test]
+fn topics_of_every_readable_epoch_need_no_input_log_while_a_view_is_defined() {
+    let mut views = ViewFixture::new(Grid::new(&[2]).into(), 0, 0);
+    views.replace_rule("a", Some(ViewRule::new("1 = 1")));
+    views.push_epoch(&[follow(1, 2), follow(2, 3)]);
+    views.fixture.cluster.run_until_complete();
+    let last_epoch = HISTORY_EPOCHS + 30;
+    for epoch in 1..=last_epoch {
+        // Topics and authors leave the window of 6 epochs, so their ids and entries are reused.
+        let topics = [epoch, epoch / 2, epoch / 9 % 3].map(|number| format!("topic{number}"));
+        views.push_epoch(&[post(epoch / 4 % 5, &topics.each_ref().map(String::as_str))]);
+    }
+    views.fixture.complete_and_assert_summaries();
+    let list_log_epochs = |views: &ViewFixture, epoch| {
+        let tally = TopicTally::read_window(&views.fixture.cluster, epoch, vec![1]);
+        block_on(tally).unwrap().get_expired_epochs()
+    };
+    for epoch in 30..=last_epoch {
+        assert!(list_log_epochs(&views, epoch).is_empty(), "epoch {epoch}");
+        views.assert_group(epoch, &views.fixture.expected_results[&epoch].views()[0], 1);
+    }
+
+    views.replace_rule("a", None);
+    for _ in 0..2 {
+        views.push_epoch(&[]);
+        views.fixture.cluster.run_until_complete();
+    }
+    assert_eq!(list_log_epochs(&views, 100), 95..101);
+    views.assert_group(100, &views.fixture.expected_results[&100].views()[0], 1);
+}
