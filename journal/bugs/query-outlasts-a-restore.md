@@ -14,4 +14,7 @@ Other queries cost one atomic load.
 
 **Tests:** `query_of_a_restoring_worker_fails_within_four_seconds`, which now measures the latency over HTTP and not only the message, and `query_is_answered_after_a_short_restore`.
 
-**Cost.** A plain HTTP client must retry if a restore takes four to ten seconds. A query that was already queued when its worker discarded its instance gets no timer, and can still wait ten seconds.
+**Cost.** A plain HTTP client must retry if a restore takes four to ten seconds.
+
+**Later.** A query that was already queued when its worker discarded its instance had no timer. Now every query is recorded, at the cost of one lock, and refused if its worker is restoring at its arrival or its deadline.
+Only `query_is_refused_if_its_worker_restores_at_its_arrival_or_its_deadline` covers that; no test produces the race on real processes.

@@ -1,6 +1,7 @@
 //! Times out the queries of a restoring worker, whose own thread is busy with its checkpoint.
 //!
-//! The worker still receives each query. Its sender takes the first reply, and drops the second.
+//! A query counts if the worker is restoring at its arrival or at its deadline, since it may have been
+//! queued when the restore began. The worker still receives each query. Its sender takes the first reply, and drops the second.
 
 use std::collections::VecDeque;
 use std::io;
@@ -14,35 +15,54 @@ use parking_lot::Mutex;
 
 use super::router::{Dispatcher, ServiceRouter};
 
+/// The least time between two checks, so that the thread does not wake for every query.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
 struct TimedQuery {
     deadline: Instant,
     sender: Address,
     request_id: RequestId,
     worker: WorkerId,
+    was_restoring: bool,
 }
 
-/// The queries that have reached a restoring worker within [`QUERY_TIMEOUT`], oldest first.
+/// The queries that have reached a worker within [`QUERY_TIMEOUT`], oldest first.
 #[derive(Default)]
 pub struct QueryDeadlines(Mutex<VecDeque<TimedQuery>>);
 
 impl QueryDeadlines {
-    /// Schedules the refusal of a query that `sender` has sent to `worker`.
-    pub fn add_query(&self, sender: Address, request_id: RequestId, worker: WorkerId) {
+    /// Records a query that `sender` has sent to `worker`, which `is_restoring` or not.
+    pub fn add_query(
+        &self,
+        sender: Address,
+        request_id: RequestId,
+        worker: WorkerId,
+        is_restoring: bool,
+    ) {
         self.0.lock().push_back(TimedQuery {
             deadline: Instant::now() + QUERY_TIMEOUT,
             sender,
             request_id,
             worker,
+            was_restoring: is_restoring,
         });
     }
 
-    /// Removes the expired queries, and returns them with the time before which no other expires.
-    fn take_expired_queries(&self) -> (Vec<TimedQuery>, Duration) {
-        let (mut queries, now) = (self.0.lock(), Instant::now());
+    /// Removes the queries that have expired at `now`. Returns those to refuse, and the delay until the
+    /// next call.
+    fn take_expired_queries(
+        &self,
+        now: Instant,
+        is_restoring: impl Fn(WorkerId) -> bool,
+    ) -> (Vec<TimedQuery>, Duration) {
+        let mut queries = self.0.lock();
         let expired_count = queries.partition_point(|query| query.deadline <= now);
-        let expired_queries = queries.drain(..expired_count).collect();
+        let mut expired_queries = Vec::from_iter(queries.drain(..expired_count));
         let delay = (queries.front()).map_or(QUERY_TIMEOUT, |query| query.deadline - now);
-        (expired_queries, delay)
+        // The router holds its own lock while it adds a query.
+        drop(queries);
+        expired_queries.retain(|query| query.was_restoring || is_restoring(query.worker));
+        (expired_queries, delay.max(MIN_CHECK_INTERVAL))
     }
 }
 
@@ -60,7 +80,9 @@ pub fn spawn_query_timer(router: &Arc<ServiceRouter>) -> io::Result<()> {
 
 /// Returns the delay until the next call.
 fn refuse_expired_queries(router: Arc<ServiceRouter>) -> Duration {
-    let (queries, delay) = router.query_deadlines.take_expired_queries();
+    let (queries, delay) = router
+        .query_deadlines
+        .take_expired_queries(Instant::now(), |worker| router.is_restoring(worker));
     let mut dispatcher = Dispatcher::new(router);
     for query in queries {
         let reason = format!("worker {} is being restored", query.worker.index);
@@ -77,4 +99,36 @@ fn refuse_expired_queries(router: Arc<ServiceRouter>) -> Duration {
     }
     dispatcher.flush();
     delay
+}
+
+#[cfg(test)]
+mod tests {
+    use gyre_protocol::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn query_is_refused_if_its_worker_restores_at_its_arrival_or_its_deadline() {
+        let deadlines = QueryDeadlines::default();
+        for index in 0..3 {
+            let worker = WorkerId {
+                generation: 0,
+                index,
+            };
+            deadlines.add_query(
+                Address::gateway(NodeId(0)),
+                RequestId(0),
+                worker,
+                index == 0,
+            );
+        }
+        let list_refused_workers = |delay| {
+            let is_restoring = |worker: WorkerId| worker.index == 1;
+            let (queries, _) = deadlines.take_expired_queries(Instant::now() + delay, is_restoring);
+            Vec::from_iter(queries.iter().map(|query| query.worker.index))
+        };
+        assert_eq!(list_refused_workers(Duration::ZERO), [0; 0]);
+        assert_eq!(list_refused_workers(QUERY_TIMEOUT), [0, 1]);
+        assert!(deadlines.0.lock().is_empty());
+    }
 }

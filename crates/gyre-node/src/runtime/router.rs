@@ -76,6 +76,11 @@ impl ServiceRouter {
         }
     }
 
+    /// Returns whether `worker` runs on this node, and lacks its state.
+    pub fn is_restoring(&self, worker: WorkerId) -> bool {
+        (self.mailboxes.read().get(&ServiceId::Worker(worker))).is_some_and(|it| it.is_restoring())
+    }
+
     /// Returns the running workers.
     pub fn list_workers(&self) -> Vec<WorkerId> {
         let get_id = |service: &ServiceId| match service {
@@ -245,9 +250,13 @@ impl Dispatcher {
             }
             if let Message::Worker(WorkerMessage::Query { request_id, .. }) = message
                 && let ServiceId::Worker(worker) = to
-                && mailbox.is_restoring()
             {
-                (self.router.query_deadlines).add_query(from, request_id, worker);
+                (self.router.query_deadlines).add_query(
+                    from,
+                    request_id,
+                    worker,
+                    mailbox.is_restoring(),
+                );
             }
             if trace::is_enabled() {
                 trace_arrival(from, to, &message);
