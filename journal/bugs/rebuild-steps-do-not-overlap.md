@@ -1,4 +1,4 @@
-# Rebuilds are slow with a tiny `part_bytes` (open)
+# Rebuilds were slow with a tiny `part_bytes`
 
 **Found by** the simulator: `--seed 220017 --profile overlapping --deploy` waited 90 s for an answer from a pin. Any change of the schedule may
 move the failure to another seed.
@@ -12,8 +12,15 @@ parameter for tests, to 8 instead of 2 MiB. That has two costs:
 - Since steps are bounded by `part_bytes`, each nonempty epoch is a step, and steps do not overlap. The other epochs took about 15 s. The steps of
   0.2.0 had 64 epochs, whatever their size.
 
-## State
+## Fix
 
-`rebuild_of_one_epoch_per_step_finishes_within_the_timeout` is the expected failure. Its rebuild takes 15.8 s of virtual time, 9.8 s with segments
-forced to 2 MiB, and 1.2 s with the default `part_bytes`. A minimum segment size was rejected: it would change nothing at the default, and would
-only take short segments out of the simulator's workload. Overlapping the steps is the fix that remains to be tried.
+`rebuild_of_one_epoch_per_step_finishes_within_the_timeout` allows 10 s of virtual time. A minimum segment size was rejected: it would only take short segments out of the simulator's workload.
+
+| Change, in addition to those above it | Seconds |
+|---|---|
+| None | 15.8 |
+| Up to four steps overlap if they skip no epoch | 10.0 |
+| Any number, since the feed's credit bounds their bytes | 9.9 |
+| After a segment of one epoch, the next seven are steps without an agreement | 8.5 |
+
+The default `part_bytes` takes 1.0 s.

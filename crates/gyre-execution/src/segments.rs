@@ -82,6 +82,12 @@ impl Segmenter {
         self.pop_input_if(|epoch| epoch >= end_epoch)
     }
 
+    /// Returns the next epoch as a segment of its own, on which all workers must have agreed otherwise.
+    pub fn pop_single_epoch(&mut self) -> Option<EpochInput> {
+        let end_epoch = self.end_epoch;
+        self.pop_input_if(|epoch| epoch < end_epoch)
+    }
+
     /// Returns the next part if it is known, which `worker` must receive before the next call. A new
     /// segment gets at most `max_epoch_count` epochs.
     pub fn pop_part(&mut self, worker: &mut Worker, max_epoch_count: usize) -> Option<SegmentPart> {

@@ -260,9 +260,7 @@ mod tests {
         rebuild_long_history(None);
     }
 
-    /// Steps do not overlap as live epochs do, so each costs the latency of all its rounds.
     #[test]
-    #[should_panic(expected = "the rebuild took")]
     fn rebuild_of_one_epoch_per_step_finishes_within_the_timeout() {
         rebuild_long_history(NonZero::new(8));
     }

@@ -17,6 +17,15 @@ use crate::segments::{MAX_SEGMENT_EPOCHS, SegmentPart, Segmenter};
 /// until the next one.
 const CHECKPOINT_INTERVAL_EPOCHS: Epoch = 1024;
 
+/// The epochs after a segment of one that are steps of their own. They need no agreement, so they overlap.
+const SINGLE_STEP_COUNT: usize = 7;
+
+/// Returns whether the busy `worker` may take the next step, which requires that it skips no epoch.
+/// The feed's credit bounds the bytes of the steps in flight.
+fn can_overlap_step(worker: &Worker) -> bool {
+    (worker.get_segment_end()).is_some_and(|epoch| epoch <= worker.next_input_epoch())
+}
+
 /// One worker's input.
 pub(super) struct RebuildInput {
     /// The last epoch that the [`CompactedJob`](gyre_dataflow::CompactedJob) compacts, if any.
@@ -25,6 +34,8 @@ pub(super) struct RebuildInput {
     feed: Option<InputFeed>,
     /// The epochs that have been read completely.
     segmenter: Segmenter,
+    /// What is left of [`SINGLE_STEP_COUNT`].
+    single_step_count: usize,
     /// The dataflow's next epoch.
     pub next_epoch: Epoch,
     pub byte_count: u64,
@@ -55,6 +66,7 @@ impl RebuildInput {
                 )
             }),
             segmenter: Segmenter::new(plan.window_start),
+            single_step_count: 0,
             byte_count: 0,
         }
     }
@@ -74,7 +86,8 @@ impl RebuildInput {
         self.segmenter.push_input(input);
     }
 
-    /// Passes the next step to `worker`, if it has been read and the previous one is retired.
+    /// Passes the next step to `worker`, if it has been read. A step that skips epochs waits until the
+    /// previous ones are retired.
     pub fn forward_step(&mut self, worker: &mut Worker) {
         if self.feed.is_none() {
             let end_epoch = self.next_epoch + MAX_SEGMENT_EPOCHS as Epoch;
@@ -86,15 +99,13 @@ impl RebuildInput {
                 });
             }
         }
-        while worker.is_idle()
-            && let Some(part) = self.segmenter.pop_part(worker, MAX_SEGMENT_EPOCHS)
+        while (worker.is_idle() || can_overlap_step(worker))
+            && let Some(inputs) = self.pop_step(worker)
         {
-            let inputs = match part {
-                SegmentPart::Head(input) => vec![input],
-                SegmentPart::Tail(inputs) => inputs,
-            };
             if let Some(&EpochInput { epoch, .. }) = inputs.last() {
-                worker.skip_dormant_epochs(epoch);
+                if epoch != worker.next_input_epoch() {
+                    worker.skip_dormant_epochs(epoch);
+                }
                 worker.push_input(EpochInput {
                     epoch,
                     batches: inputs.into_iter().flat_map(|it| it.batches).collect(),
@@ -103,6 +114,22 @@ impl RebuildInput {
                 self.next_epoch = epoch + 1;
             }
         }
+    }
+
+    /// Returns the epochs of the next step, which may be none.
+    fn pop_step(&mut self, worker: &mut Worker) -> Option<Vec<EpochInput>> {
+        if self.single_step_count > 0 {
+            let input = self.segmenter.pop_single_epoch()?;
+            self.single_step_count -= 1;
+            return Some(vec![input]);
+        }
+        Some(match self.segmenter.pop_part(worker, MAX_SEGMENT_EPOCHS)? {
+            SegmentPart::Head(input) => vec![input],
+            SegmentPart::Tail(inputs) => {
+                self.single_step_count = SINGLE_STEP_COUNT * usize::from(inputs.is_empty());
+                inputs
+            }
+        })
     }
 
     /// Returns the input of `next_epoch` if it follows the steps and has been read. `may_checkpoint`
