@@ -56,6 +56,13 @@ pub trait Job: Send + Sync + 'static {
         2 * self.estimate_base_bytes_per_event(layout)
     }
 
+    /// Returns a lower bound of the memory that all workers need to compute the epoch with `output`
+    /// again. A rebuild whose hosts have less fails before it reads any input.
+    fn estimate_min_rebuild_bytes(&self, output: &[u8]) -> u64 {
+        _ = output;
+        0
+    }
+
     /// Returns the limits of an initial load on `layout`, for a job whose batches report their keys.
     fn get_load_limits(&self, layout: &WorkerLayout) -> Option<LoadLimits> {
         _ = layout;

@@ -137,4 +137,5 @@ interface Rebuild {
   phase: string;
   replayed_epoch: number | null;
   replayed_bytes: number;
+  step_count: number;
 }

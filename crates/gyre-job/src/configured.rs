@@ -349,6 +349,10 @@ impl Job for ConfiguredJob {
         Ok(job.map_err(|error| error.to_string())?)
     }
 
+    fn estimate_min_rebuild_bytes(&self, output: &[u8]) -> u64 {
+        (self.base.as_ref()).map_or(0, |base| base.as_job().estimate_min_rebuild_bytes(output))
+    }
+
     fn is_from_same_input(&self, stored_output: &[u8], output: &[u8]) -> bool {
         match &self.base {
             Some(base) => base.as_job().is_from_same_input(stored_output, output),

@@ -179,6 +179,11 @@ impl Job for SocialJob {
         crate::layouts::estimate_disk_bytes_per_edge(layout)
     }
 
+    fn estimate_min_rebuild_bytes(&self, output: &[u8]) -> u64 {
+        SummaryContent::decode(output)
+            .map_or(0, |it| crate::layouts::estimate_min_rebuild_bytes(&it))
+    }
+
     fn get_load_limits(&self, layout: &WorkerLayout) -> Option<gyre_dataflow::LoadLimits> {
         Some(crate::graph::get_load_limits(layout.base_worker_count()))
     }

@@ -4,6 +4,7 @@
 use std::cmp::Reverse;
 
 use gyre_dataflow::{Grid, LayoutRequest, WorkerLayout};
+use gyre_model::SummaryContent;
 
 use crate::{communities, rank};
 
@@ -84,6 +85,10 @@ const BASE_PEAK_BYTES_PER_EDGE: u64 = 22;
 const SINGLE_GROUP_DISK_BYTES_PER_EDGE: u64 = 40;
 const BASE_DISK_BYTES_PER_EDGE: u64 = 30;
 
+/// Less than the peak memory of a rebuild of any measured graph. See `journal/holding-epochs.md`.
+const MIN_REBUILD_BYTES_PER_EDGE: u64 = 4;
+const MIN_REBUILD_BYTES_PER_ACCOUNT: u64 = 60;
+
 /// A base group on more nodes leaves rank to narrower groups, since each iteration costs a packet per
 /// pair of nodes and waits for the slowest.
 const MAX_SINGLE_GROUP_NODE_COUNT: usize = 12;
@@ -97,6 +102,12 @@ const HOP_COST: usize = 3;
 
 /// Bounds the time of planning for a load that no cluster holds.
 const MAX_GRID_CANDIDATE_COUNT: usize = 24;
+
+/// Returns a lower bound of the memory that the rebuild of the epoch with `summary` needs.
+pub fn estimate_min_rebuild_bytes(summary: &SummaryContent) -> u64 {
+    summary.edge_count * MIN_REBUILD_BYTES_PER_EDGE
+        + summary.account_count * MIN_REBUILD_BYTES_PER_ACCOUNT
+}
 
 /// Returns layouts for `request`, best first.
 ///

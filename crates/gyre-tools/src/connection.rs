@@ -143,7 +143,7 @@ fn print_rebuild_progress(progress: RebuildProgress) {
     let activity = match progress.phase {
         RebuildPhase::Queued => "queued".to_owned(),
         RebuildPhase::Reading => format!("{} MiB of input read", progress.replayed_bytes >> 20),
-        RebuildPhase::Computing => "computing the results".to_owned(),
+        RebuildPhase::Computing => format!("computing the results, step {}", progress.step_count),
     };
     if std::io::stderr().is_terminal() {
         print_diagnostic(format_args!(

@@ -1,4 +1,4 @@
-//! The memory that a rebuild may use. It is measured, because only a job could estimate it.
+//! The memory that a rebuild may use. It is measured, because a job knows only a lower bound.
 
 use std::time::Duration;
 
@@ -78,13 +78,25 @@ impl RebuildMemoryBudget {
                 || !is_ready
                     && usage.resident_bytes.saturating_sub(self.initial_bytes) > self.budget_bytes
         };
-        if !is_exceeded {
+        match is_exceeded {
+            true => Err(self.describe_shortage("", context)),
+            false => Ok(()),
+        }
+    }
+
+    /// Fails if the budget is below the `min_bytes` that the worker will need.
+    pub fn check_estimate(&self, min_bytes: u64, context: &ServiceContext) -> Result<(), Failure> {
+        if min_bytes <= self.budget_bytes {
             return Ok(());
         }
-        Err(Failure(RebuildError::InsufficientMemory(format!(
-            "the rebuild needs more than the {} bytes that node {} has for it, where \
+        Err(self.describe_shortage(&format!("at least {min_bytes} bytes per host, "), context))
+    }
+
+    fn describe_shortage(&self, estimate: &str, context: &ServiceContext) -> Failure {
+        Failure(RebuildError::InsufficientMemory(format!(
+            "the rebuild needs {estimate}more than the {} bytes that node {} has for it, where \
              max_rebuild_bytes is {}; delete pins, raise the memory limits, or add spare nodes",
             self.budget_bytes, context.node_id, context.settings.max_rebuild_bytes,
-        ))))
+        )))
     }
 }

@@ -432,6 +432,10 @@ impl RebuildWorker {
 
     fn start_computation(&mut self, outbox: &mut Outbox) -> Result<(), Failure> {
         let (context, view, plan) = (&self.context, &*self.view, &self.plan);
+        if let Some(output) = self.replay.get_output(plan.first_exact_epoch) {
+            let min_bytes = self.job.estimate_min_rebuild_bytes(output);
+            (self.memory).check_estimate(min_bytes / view.workers.len() as u64, context)?;
+        }
         let resumed_job = (self.replay.find_resume_point(plan))
             .map(|point| self.replay.resume_job(&point, &context.cluster, view));
         let resumed_job = resumed_job.transpose().map_err(Failure::permanent)?;

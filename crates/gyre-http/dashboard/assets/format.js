@@ -52,10 +52,11 @@ export function formatIds(ids) {
 }
 
 /** @param {Rebuild} rebuild */
-export function formatRebuild({ epoch, phase, replayed_epoch, replayed_bytes }) {
+export function formatRebuild({ epoch, phase, replayed_epoch, replayed_bytes, step_count }) {
   const position = replayed_epoch === null ? "" : `, replayed to epoch ${replayed_epoch}`;
   const volume = `, ${Math.round(replayed_bytes / 2 ** 20)} MiB read`;
-  return `Rebuilding epoch ${epoch} from the input log: ${phase}${volume}${position}`;
+  const step = step_count > 0 ? `, step ${step_count}` : "";
+  return `Rebuilding epoch ${epoch} from the input log: ${phase}${volume}${position}${step}`;
 }
 
 /** @param {unknown} error */

@@ -213,7 +213,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn slow_download_does_not_delay_that_of_another_large_epoch() {
         let memory = create_memory(0);
-        let moves = memory.clone().hold_moves((0, 1), LIMIT_BYTES).await.unwrap();
+        let moves = memory
+            .clone()
+            .hold_moves((0, 1), LIMIT_BYTES)
+            .await
+            .unwrap();
         let rows = stream::iter(0..100).map(|index| Ok(vec![index]));
         let download = spool_chunks(rows.boxed(), moves, create_queue(1 << 30).0);
         let result = timeout(
@@ -221,7 +225,10 @@ mod tests {
             memory.hold_moves((0, 2), LIMIT_BYTES),
         )
         .await;
-        assert!(matches!(result, Ok(Ok(_))), "epoch 2 waits for the reader of epoch 1");
+        assert!(
+            matches!(result, Ok(Ok(_))),
+            "epoch 2 waits for the reader of epoch 1"
+        );
         assert_eq!(download.try_concat().await.unwrap(), Vec::from_iter(0..100));
     }
 }

@@ -97,26 +97,38 @@ impl HistoryAccess {
             // A later request queues it again.
             (RebuildStage::Failed(RebuildError::Interrupted(_)), _) => {}
             (RebuildStage::Failed(error), _) => return Err(error.into()),
-            (
-                RebuildStage::Running,
-                Some(RebuildReport::Running {
-                    is_computing,
-                    replayed_epoch,
-                    replayed_bytes,
-                    ..
-                }),
-            ) => {
-                progress.phase = match is_computing {
-                    true => RebuildPhase::Computing,
-                    false => RebuildPhase::Reading,
-                };
-                (progress.replayed_epoch, progress.replayed_bytes) =
-                    (replayed_epoch, replayed_bytes);
-            }
-            (RebuildStage::Running, _) => progress.phase = RebuildPhase::Computing,
+            (RebuildStage::Running, report) => progress = describe_progress(epoch, report),
             _ => {}
         }
         Err(ApiError::from_progress(progress))
+    }
+}
+
+/// Returns the progress of the running rebuild of `epoch`, whose workers have sent `report`.
+fn describe_progress(epoch: Epoch, report: Option<RebuildReport>) -> RebuildProgress {
+    let progress = RebuildProgress {
+        phase: RebuildPhase::Computing,
+        ..RebuildProgress::new(epoch)
+    };
+    let Some(RebuildReport::Running {
+        is_computing,
+        replayed_epoch,
+        replayed_bytes,
+        step_count,
+        ..
+    }) = report
+    else {
+        return progress;
+    };
+    RebuildProgress {
+        phase: match is_computing && replayed_bytes > 0 {
+            true => RebuildPhase::Computing,
+            false => RebuildPhase::Reading,
+        },
+        replayed_epoch,
+        replayed_bytes,
+        step_count,
+        ..progress
     }
 }
 
@@ -129,6 +141,26 @@ mod tests {
     use gyre_protocol::control::ClusterView;
 
     use super::*;
+
+    #[test]
+    fn progress_changes_while_the_workers_compute_one_epoch() {
+        let describe_steps = |(replayed_bytes, step_count)| {
+            let report = RebuildReport::Running {
+                is_computing: true,
+                replayed_epoch: None,
+                replayed_bytes,
+                window_start: Some(0),
+                step_count,
+            };
+            describe_progress(7, Some(report))
+        };
+        let [start, middle, end] = [(0, 1), (100, 101), (100, 102)].map(describe_steps);
+        assert_eq!(
+            [start.phase, end.phase],
+            [RebuildPhase::Reading, RebuildPhase::Computing]
+        );
+        assert_ne!(middle, end);
+    }
 
     #[test]
     fn full_rebuild_queue_on_the_leader_is_reported_as_overloaded() {

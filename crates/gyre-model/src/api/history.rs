@@ -22,6 +22,9 @@ pub struct RebuildProgress {
     pub replayed_epoch: Option<Epoch>,
     /// The bytes of input read so far.
     pub replayed_bytes: u64,
+    /// Grows with any work of the current attempt, also within one epoch. It has no unit or known end.
+    #[serde(default)]
+    pub step_count: u64,
 }
 
 impl RebuildProgress {
@@ -33,6 +36,7 @@ impl RebuildProgress {
             phase: RebuildPhase::Queued,
             replayed_epoch: None,
             replayed_bytes: 0,
+            step_count: 0,
         }
     }
 }

@@ -133,3 +133,27 @@ fn merge_finishes_while_all_hosts_restart_in_turn() {
         panic!("no snapshot was written during 60 restarts");
     });
 }
+
+#[test]
+fn rebuild_from_a_snapshot_without_its_parts_answers_no_query() {
+    let report = report_script(0, slow_down_merges, None, async move |handle| {
+        audit_pruning(handle).await?;
+        // No leader knows this id, so each reader expects no part.
+        let mut snapshot = get_view(handle).input_snapshot.unwrap();
+        (snapshot.id, snapshot.next_epoch) = (snapshot.id ^ 1 << 32, snapshot.next_epoch + 1);
+        (administer(handle, AdminCommand::CommitSnapshot(snapshot)).await).unwrap();
+        let epoch = handle.world().checker.announced_epoch.unwrap();
+        let goal = RebuildGoal::Replica {
+            first_epoch: epoch,
+            last_epoch: epoch,
+        };
+        let stage = run_rebuild(handle, goal).await.unwrap().stage;
+        // This ends the run before the audits, which need a valid snapshot.
+        Err(Violation::WrongResult(format!("the rebuild is {stage:?}")))
+    });
+    let text = report.to_string();
+    assert!(
+        text.contains("the rebuild is Failed(SummaryDiffers("),
+        "{text}"
+    );
+}

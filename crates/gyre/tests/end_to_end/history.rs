@@ -193,6 +193,11 @@ fn graph_that_fits_no_single_node_is_rebuilt_pruned_and_survives_a_failure() {
     let expected = hash_exports(&api, 6);
     api.complete_epochs(EXPIRY_EPOCH_COUNT);
 
+    // The summary alone shows that this attempt cannot fit.
+    let reply = api.get_after_rebuild("/v1/epochs/1/seeds");
+    let message = reply.expect_error(507, "insufficient_memory");
+    assert!(message.contains("needs at least"), "{message}");
+
     let mut spares = vec![spawn_spare(3)];
     let message = api
         .get_after_rebuild("/v1/epochs/0/seeds")

@@ -1,4 +1,4 @@
-//! Runs the queued rebuilds one at a time, and decides which replicas are kept.
+//! Runs the queued rebuilds one at a time, also beside the merge of a snapshot, and decides which replicas are kept.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -245,7 +245,7 @@ impl RebuildPlanner {
         draft.view.rebuilds.insert(number, Arc::new(rebuild));
     }
 
-    /// Places the oldest queued rebuild if no other runs, after evicting `unpinned` if it needs that.
+    /// Places the oldest queued rebuild that no running one blocks, after evicting `unpinned` if it needs that.
     ///
     /// The snapshots in `stalled_numbers` can wait for the log indefinitely, so they block only other
     /// snapshots. They keep their attempts, since a new one would append the saved parts again.
@@ -257,12 +257,19 @@ impl RebuildPlanner {
         stalled_numbers: &[u64],
     ) {
         let (now, view) = (draft.state.now, &mut draft.view);
-        let is_any_running = (view.rebuilds.iter()).any(|(number, it)| {
-            it.stage == RebuildStage::Running && !stalled_numbers.contains(number)
-        });
+        // That budget counts the growth of the whole node, so one rebuild would exhaust another's.
+        let has_fixed_budget =
+            (draft.observations.list_reports(now)).any(|report| report.max_rebuild_bytes > 0);
+        let running_goals = (view.rebuilds.iter())
+            .filter(|(_, it)| it.stage == RebuildStage::Running)
+            .filter_map(|(number, it)| (!stalled_numbers.contains(number)).then_some(it.goal));
+        let running_goals = Vec::from_iter(running_goals);
         let can_start = |rebuild: &Rebuild| {
             let is_writer = matches!(rebuild.goal, RebuildGoal::WriteSnapshot { .. });
-            rebuild.stage == RebuildStage::Queued && (!is_writer || stalled_numbers.is_empty())
+            rebuild.stage == RebuildStage::Queued
+                && (!is_writer || stalled_numbers.is_empty())
+                && (running_goals.iter())
+                    .all(|&it| !has_fixed_budget && can_start_beside(view, rebuild.goal, it))
         };
         // The pruner's snapshot comes first, because input may be refused until it is written.
         let candidates = view.rebuilds.iter().filter(|(_, it)| can_start(it));
@@ -276,7 +283,7 @@ impl RebuildPlanner {
                     }
                 )
             })
-            .filter(|_| !is_any_running && self.next_start_time.is_none_or(|time| now >= time))
+            .filter(|_| self.next_start_time.is_none_or(|time| now >= time))
         else {
             return;
         };
@@ -373,6 +380,24 @@ impl Controller {
     ) -> Option<RebuildReport> {
         let (rebuild, attempt) = view.find_rebuild_attempt(generation)?;
         merge_reports(&self.observations, now, view, rebuild, attempt)
+    }
+}
+
+/// Returns whether a rebuild for `goal` may start while one for `running_goal` runs.
+///
+/// A merge needs little memory, so it runs beside the rebuild of an epoch. But no further snapshot is
+/// written meanwhile, because each one that is committed can prune the input of that rebuild.
+fn can_start_beside(view: &ClusterView, goal: RebuildGoal, running_goal: RebuildGoal) -> bool {
+    let is_on_disk = |goal| match goal {
+        RebuildGoal::VerifySnapshot(it) if view.find_covered_epoch(&it).is_none() => false,
+        _ => is_merge(view, goal),
+    };
+    match goal {
+        RebuildGoal::Replica { .. } | RebuildGoal::Replay(_) => is_on_disk(running_goal),
+        RebuildGoal::VerifySnapshot(_) => {
+            is_on_disk(goal) && running_goal.get_first_epoch().is_some()
+        }
+        RebuildGoal::WriteSnapshot { .. } => false,
     }
 }
 

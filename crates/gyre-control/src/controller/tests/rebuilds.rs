@@ -318,11 +318,29 @@ fn snapshot_of_the_pruner_precedes_queued_rebuilds() {
     let goal = request_snapshot(&mut model);
     end_attempt(&mut model, 1, RebuildReport::Ready(Duration::ZERO));
     model.run_for_seconds(5);
+    let get_generation = |goal| {
+        let rebuild = model.view.find_rebuild(goal, 0).unwrap();
+        rebuild.attempt.as_ref().unwrap().generation
+    };
+    assert!(get_generation(goal) < get_generation(create_goal(2)));
+}
+
+#[test]
+fn epochs_are_rebuilt_one_at_a_time_beside_the_merge_of_a_snapshot() {
+    let mut model = Model::start(3, 0, 3);
+    let goal = request_snapshot(&mut model);
+    let attempt = wait_for_attempt(&mut model, goal);
+    (1..=2).for_each(|epoch| request_replica(&mut model, epoch));
+    model.run_for_seconds(5);
+    let expected = [Some(&RebuildStage::Running), Some(&RebuildStage::Queued)];
+    assert_eq!([1, 2].map(|epoch| get_stage(&model, epoch)), expected);
+    for epoch in 1..=2 {
+        end_attempt(&mut model, epoch, RebuildReport::Ready(Duration::ZERO));
+    }
     assert_eq!(
-        model.view.find_rebuild(goal, 0).unwrap().stage,
-        RebuildStage::Running
+        wait_for_attempt(&mut model, goal).generation,
+        attempt.generation
     );
-    assert_eq!(get_stage(&model, 2), Some(&RebuildStage::Queued));
 }
 
 #[test]
