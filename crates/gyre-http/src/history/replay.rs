@@ -74,7 +74,8 @@ impl SequentialReader {
 }
 
 impl HistoryAccess {
-    fn get_age(&self, epoch: Epoch) -> Epoch {
+    /// Returns the number of complete epochs after `epoch`.
+    pub(crate) fn get_age(&self, epoch: Epoch) -> Epoch {
         let last_epoch = self.node.watch_complete().borrow().unwrap_or(0);
         last_epoch.saturating_sub(epoch)
     }

@@ -6,8 +6,9 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::response::IntoResponse;
 use futures::{StreamExt, stream};
-use gyre_model::JSON_LINES_CONTENT_TYPE;
 use gyre_model::api::{Change, END_OF_CHANGES};
+use gyre_model::{Epoch, JSON_LINES_CONTENT_TYPE};
+use gyre_protocol::control::RECENT_EPOCH_COUNT;
 use serde::Deserialize;
 use tokio::time::timeout;
 use utoipa::IntoParams;
@@ -32,6 +33,13 @@ pub(super) struct BaselineParameters {
     from_empty: bool,
 }
 
+/// Returns whether an epoch of `age` could cease to be recent during a shared read. The download
+/// that follows a large one would then need a replay.
+fn is_about_to_expire(age: Epoch) -> bool {
+    const MARGIN_EPOCH_COUNT: Epoch = 64;
+    (RECENT_EPOCH_COUNT.checked_sub(age)).is_some_and(|count| count < MARGIN_EPOCH_COUNT)
+}
+
 /// List the changes of an epoch.
 ///
 /// The lines turn the previous epoch's rows into this one's. The last is `{"end":true}`.
@@ -54,7 +62,8 @@ pub(super) async fn list_changes(
     let feed = &server.change_feed;
     let selection = feed.parse_selection(parameters)?;
     let permit = reserve_download(&feed.download_limit, 0)?;
-    let shared_lines = match from_empty {
+    let age = server.history.get_age(summary.epoch);
+    let shared_lines = match from_empty || is_about_to_expire(age) {
         true => None,
         false => {
             let shared_lines = feed.get_shared_lines(summary.epoch, &selection);

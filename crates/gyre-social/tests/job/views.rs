@@ -424,7 +424,7 @@ fn topics_of_every_readable_epoch_need_no_input_log_while_a_view_is_defined() {
     }
     views.fixture.complete_and_assert_summaries();
     let list_log_epochs = |views: &ViewFixture, epoch| {
-        let tally = TopicTally::read_window(&views.fixture.cluster, epoch, vec![1]);
+        let tally = TopicTally::read_window(&views.fixture.cluster, epoch, vec![1], &|_| true);
         block_on(tally).unwrap().get_expired_epochs()
     };
     for epoch in 30..=last_epoch {
