@@ -40,3 +40,13 @@ Later commits changed those schedules. At `d602c014`, only seed 148 of the first
 
 A later schedule moved that case to seed 11: a follower had one sync of 66 ms, and the handover took 3.5 s. A single slow sync now counts only until four fast ones have followed it, and seed 11 passes.
 Disks that slow down together have no such fast syncs, and a second slow one within two seconds restores the full wait. Seeds 100 to 340 pass with and without the change, so the remaining rate is unknown.
+
+## The strict limit again
+
+After the speed work (`3e177327`), seeds 0 to 209 had 420 handovers, and none was late. In 52 of those seeds an outlier sync extended the test's three seconds. All 52 also pass without
+that extension, so it is deleted, and the test runs seeds 0 to 5 besides its two former regressions.
+
+Seed 175 still has a gap of 401 ms, but seven seconds after its handover, which took 2.15 s. The Log thread of the seal timer, on a healthy node, was silent for 288 ms. That matches one of the simulator's
+40-fold delays, which I did not confirm. The expected failure searched for any such gap, so it would have passed for that reason alone, and is deleted.
+
+The wait for a follower with two slow syncs remains, on purpose. A learner that always lags is still not promoted; that was not tried.

@@ -20,8 +20,7 @@ const OUTAGE_DURATION: Duration = Duration::from_secs(9);
 /// The time for the nodes to open the connections that the next failover needs.
 const SETTLING_DURATION: Duration = Duration::from_secs(8);
 
-/// Gaps within this time after a disk has slowed down are not measured. It excludes the time in a sync
-/// that takes many times as long as the others, during which only an election can replace the leader.
+/// Gaps within this time after a disk has slowed down are not measured.
 const SLOW_DISK_HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The role of the node that fails, in a cluster with dedicated roles.
@@ -124,12 +123,7 @@ async fn measure_failover(
 /// Slows the disk of `machine`, and waits until its gaps count. None may exceed `failure_timeout` until then.
 async fn wait_for_handover(handle: &WorldHandle, machine: usize) -> Result<(), Violation> {
     handle.world().machines[machine].disk_slowdown = 450;
-    handle.world().machines[machine].outlier_sync_time = Duration::ZERO;
     handle.sleep(SLOW_DISK_HANDOVER_TIMEOUT).await;
-    let outlier_sync_time = handle.world().machines[machine].outlier_sync_time;
-    if !outlier_sync_time.is_zero() {
-        handle.sleep(outlier_sync_time).await;
-    }
     let mut world = handle.world();
     let mut gaps = std::mem::take(&mut world.checker.longest_node_gaps);
     gaps.remove(&world.machines[machine].node_id);

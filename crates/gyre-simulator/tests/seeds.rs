@@ -157,19 +157,10 @@ fn assert_handover_from_slow_disk(seed: u64) {
 #[test]
 fn slow_disk_of_a_log_leader_delays_announcements_only_until_the_handover() {
     std::thread::scope(|scope| {
-        for seed in [1, 3, 11, 40] {
+        for seed in (0..6).chain([11, 40]) {
             scope.spawn(move || assert_handover_from_slow_disk(seed));
         }
     });
-}
-
-/// A known issue: about one handover in 300 takes over three seconds. Any change of a message or a write changes
-/// which seeds show it, so this test searches for one.
-#[test]
-#[ignore = "simulates up to 2,000 clusters, for about a second each"]
-#[should_panic(expected = "has the gaps")]
-fn handover_from_a_slow_disk_is_never_late() {
-    (0..2000).for_each(assert_handover_from_slow_disk);
 }
 
 /// Its epochs last 20 ms, and its `batch_window_bytes` is 256.

@@ -34,8 +34,6 @@ pub struct Machine {
     pub are_workers_paused: bool,
     /// The factor by which an fsync takes longer than normal.
     pub disk_slowdown: u32,
-    /// The total time of the Log service's iterations whose fsyncs were outliers of the distribution.
-    pub outlier_sync_time: Duration,
     /// Whether an injected disk fault entitles the process to stop with an error.
     pub may_fail: bool,
 }

@@ -177,7 +177,6 @@ impl World {
             slowdown: 1,
             are_workers_paused: false,
             disk_slowdown: 1,
-            outlier_sync_time: Duration::ZERO,
             may_fail: false,
         });
         let index = self.machines.len() - 1;
@@ -424,10 +423,6 @@ impl World {
             Ok(Ok(())) => {}
         }
         let duration = process.clock.now() - start;
-        let is_outlier = time_per_sync > 2 * self.scenario.sync_delay * machine.disk_slowdown;
-        if id == ServiceId::Log && is_outlier && duration >= time_per_sync {
-            machine.outlier_sync_time += duration;
-        }
         thread.is_busy = true;
         thread.due_time = Some(self.scheduler.schedule(duration, Event::Service(index, id)));
         Ok(())
