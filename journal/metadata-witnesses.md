@@ -93,3 +93,9 @@ Of 220 new simulator seeds, 40 of them with zones, one failed. In `--zones --see
 
 One mistake reached the main branch: to let a later view correct an address that an empty disk had taken from another history, views overrode all addresses. The stored clusters,
 whose configuration has other ports than their views, then never connected. Initial members now keep their configured addresses.
+
+## Two failures at once among five nodes
+
+No fix was found, and none was built. After two failures, at most three witnesses can store a move. A restart must then read all five, or two old disks could hide it, whereas today it can do without one node.
+That would trade a stall after two simultaneous failures, during which epochs complete, for one after a power failure that a single node does not survive. With zones of 2, 2 and 1, only two nodes are left,
+which cannot hold three confirmations at all. The expected failure is `group_moves_after_two_of_five_nodes_have_failed_at_once`.

@@ -30,3 +30,7 @@ reached it, so a move could not end if the restore and the replay took longer th
 the committed checkpoint was up to 18, 26 and 17 s of input behind in three runs, and epochs completed 8, 10 and 4 s after a restart of all nodes. The second run exceeds the script's limit of 26 s; it was six epochs behind.
 
 **Cost.** That of the [checkpoints](../end-of-checkpoint-skipping.md#cost). Senders retain the batches of a lagging copy during its successor's transfer, and a third instance runs until it has overtaken that copy.
+
+**Later runs.** With a pause of 15 s in place of the wait for skipped checkpoints, the scripts for the broken link, the slow copy, the corrupt run and
+`recovery/lost-copy-is-never-replaced-after-timer-stops` each passed once more after the speed work. The one for the corrupt run found no incomplete run, and flipped a bit in the newest run instead.
+Every planner that places an active worker runs before `check_removals`. A candidate's planners have no such check; a removal there delays only the candidate.

@@ -14,3 +14,4 @@ or expelled it from a group of two and acknowledged a revocation alone.
 
 **What remains.** The survivor of two voters expels the other from the metadata group while the request waits. If the controller then refuses
 the removal because of a partition, the node stays a member, and is added to the group again when it returns.
+That stays: the check of the partitions needs a leader, which the expulsion has to elect first.

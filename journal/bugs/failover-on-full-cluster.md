@@ -18,3 +18,5 @@ A refusal cannot bring back a reserve that a lost member has taken, and would tu
 Resident memory overstates a worker, so this is conservative. In one run of the reproduction, input stopped at 49 to 55% of 256 MiB, and the survivor with two workers then used 59%.
 
 **Not covered:** with two copies, a lost copy is replaced only where it fits. The job continues meanwhile, and the redundancy is degraded.
+Two fixes were rejected by reasoning, and not built. Placing the copy regardless stops the input of a cluster that has survived its failure. A reserve like that for one copy would stop it earlier
+in every cluster without a spare, only to tolerate a second failure. A spare avoids both.

@@ -67,6 +67,24 @@ fn group_moves_and_restarts_while_nodes_fail_one_after_another() {
     }
 }
 
+/// A known issue: three witnesses are no write quorum, and a smaller one would make each restart need all five.
+#[test]
+#[should_panic(expected = "the group is not repaired")]
+fn group_moves_after_two_of_five_nodes_have_failed_at_once() {
+    let mut cluster = Cluster::start(5);
+    cluster.run_for(OUTAGE);
+    [2, 4]
+        .into_iter()
+        .for_each(|node| cluster.cut_power(NodeId(node)));
+    cluster.run_for(OUTAGE);
+    assert!(cluster.find_leader().is_some());
+    assert_eq!(
+        list_healthy_voters(&cluster).len(),
+        3,
+        "the group is not repaired"
+    );
+}
+
 #[test]
 fn large_cluster_elects_a_leader_once_six_witnesses_have_started() {
     let mut cluster = Cluster::start(100);
