@@ -23,7 +23,8 @@ None but the last was built.
 - A measurement cannot tell how much of the loans is allocated yet. The true capacity lies between the free bytes and those plus the loans, so the ledger clamps its last estimate to that range.
   Subtracting the loans from each measurement would count them twice.
 - A large request borrows all of its memory if it can, so that it delays no small one.
-- A request that cannot grow ends and starts again with a larger reservation, as before. It gets 507 if it would not fit alone for two seconds, in which the allocator returns the pages of earlier requests, and otherwise 429.
+- A request that cannot grow ends and starts again with a larger reservation, as before. It gets 507 if it would not fit alone, and otherwise 429.
+  After another large request it first waits two seconds, in which the allocator returns those pages. A download has then sent its status, and is cut off instead.
 - Workers need no budget: they keep no state for a traversal, and each of their replies has at most 32,768 neighbors.
 
 ## Cost

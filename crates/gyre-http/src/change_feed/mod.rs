@@ -32,7 +32,7 @@ const MAX_SHARED_READ_COUNT: usize = 32;
 /// Bounds the memory of the events that are being collected.
 const MAX_COLLECTED_EVENT_COUNT: usize = 16;
 
-/// The share of the memory for the moves of those events.
+/// The greatest share of the memory for the moves of those events.
 const MAX_COLLECTED_MOVE_BYTES: usize = 16 << 20;
 
 /// Bounds the memory of the pages of changes that are being streamed.
@@ -75,7 +75,7 @@ impl ChangeFeed {
             read_limit: Arc::new(Semaphore::new(MAX_SHARED_READ_COUNT)),
             collection_limit: Semaphore::new(MAX_COLLECTED_EVENT_COUNT),
             collection_memory: DownloadMemory::new(MemoryPool::new(
-                MAX_COLLECTED_MOVE_BYTES,
+                MAX_COLLECTED_MOVE_BYTES.min(spare_memory.compute_share_bytes()),
                 spare_memory,
             )),
             download_limit: Arc::new(Semaphore::new(MAX_DOWNLOAD_COUNT)),

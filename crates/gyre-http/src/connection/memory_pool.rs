@@ -15,6 +15,11 @@ use tokio::time::{Instant, sleep};
 
 use crate::ApiError;
 
+/// A share is this fraction of the node's memory limit, within the bounds.
+const SHARE_DIVISOR: u64 = 32;
+const MIN_SHARE_BYTES: u64 = 4 << 20;
+const MAX_SHARE_BYTES: u64 = 128 << 20;
+
 /// The age up to which a measurement is reused, and the time between two attempts to borrow.
 const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -33,6 +38,8 @@ struct Ledger {
     /// The spare bytes if no request had any.
     capacity_bytes: usize,
     measurement_time: Option<Instant>,
+    /// When the last loan was returned.
+    return_time: Option<Instant>,
 }
 
 impl SpareMemory {
@@ -46,8 +53,10 @@ impl SpareMemory {
         })
     }
 
-    pub(super) fn measure_limit_bytes(&self) -> u64 {
-        (self.measure_usage)().map_or(u64::MAX, |usage| usage.limit_bytes)
+    /// Returns the usual share of one kind of request.
+    pub(crate) fn compute_share_bytes(&self) -> usize {
+        let limit_bytes = (self.measure_usage)().map_or(u64::MAX, |usage| usage.limit_bytes);
+        (limit_bytes / SHARE_DIVISOR).clamp(MIN_SHARE_BYTES, MAX_SHARE_BYTES) as usize
     }
 
     /// Returns the most bytes that all requests together may borrow.
@@ -95,7 +104,9 @@ impl Loan {
 impl Drop for Loan {
     fn drop(&mut self) {
         if self.byte_count > 0 {
-            self.spare_memory.ledger.lock().lent_bytes -= self.byte_count;
+            let mut ledger = self.spare_memory.ledger.lock();
+            ledger.lent_bytes -= self.byte_count;
+            ledger.return_time = Some(Instant::now());
         }
     }
 }
@@ -153,7 +164,8 @@ impl MemoryPool {
             return Ok(permit);
         }
         while !(permit.loan).try_grow(required_bytes.saturating_sub(self.share_bytes)) {
-            if start.elapsed() >= RELEASE_TIMEOUT {
+            let return_time = self.spare_memory.ledger.lock().return_time;
+            if return_time.is_none_or(|time| time.min(start).elapsed() >= RELEASE_TIMEOUT) {
                 self.check_capacity(required_bytes)?;
             }
             release_free_pages();
@@ -237,7 +249,9 @@ pub(crate) mod tests {
     async fn pools_share_the_spare_memory_and_no_request_exceeds_it() {
         let spare_memory = create_spare_memory(100);
         let [pool, other_pool] = [(); 2].map(|()| MemoryPool::new(10 << 20, &spare_memory));
-        let error = pool.acquire_permit(111 << 20, 0).await.err().unwrap();
+        // A download would have sent its status after a wait.
+        let result = pool.acquire_permit(111 << 20, 0).now_or_never().unwrap();
+        let error = result.err().unwrap();
         assert_eq!(error.code(), ErrorCode::InsufficientMemory);
 
         let mut permit = pool.acquire_permit(90 << 20, 0).await.unwrap();

@@ -48,11 +48,6 @@ use crate::ApiError;
 
 const MAX_CONNECTIONS: usize = 6144;
 
-/// The share of the [`ReplyBudget`] is this fraction of the node's memory limit, within the bounds.
-const REPLY_BUDGET_DIVISOR: u64 = 32;
-const MIN_REPLY_BUDGET_BYTES: u64 = 4 << 20;
-const MAX_REPLY_BUDGET_BYTES: u64 = 128 << 20;
-
 /// The unsent bytes that the kernel holds per socket. By default they can be several MiB.
 #[cfg(target_os = "linux")]
 const MAX_KERNEL_UNSENT_BYTES: u32 = 64 << 10;
@@ -122,9 +117,7 @@ async fn accept_connections(
     spare_memory: Arc<SpareMemory>,
     table: Arc<ConnectionTable>,
 ) -> Infallible {
-    let budget_bytes = (spare_memory.measure_limit_bytes() / REPLY_BUDGET_DIVISOR)
-        .clamp(MIN_REPLY_BUDGET_BYTES, MAX_REPLY_BUDGET_BYTES);
-    let budget = ReplyBudget::new(budget_bytes as usize, &spare_memory);
+    let budget = ReplyBudget::new(spare_memory.compute_share_bytes(), &spare_memory);
     tokio::spawn(budget.clone().enforce_limit(Arc::clone(&table)));
     let server = Arc::new(HttpServer {
         tls,
