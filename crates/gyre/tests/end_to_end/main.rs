@@ -20,6 +20,8 @@ mod export_destinations;
 mod exports;
 mod formats;
 mod full_disks;
+#[cfg(target_os = "linux")]
+mod full_nodes;
 mod groups;
 mod history;
 mod hostile;
