@@ -23,7 +23,7 @@ The worker then waited for memory that only later epochs would free, so the job 
 - The arena's commit callback calls `fallocate`, so a full disk fails an allocation instead of raising `SIGBUS`. A purge punches a hole. The worker waits as before if the disk is full too.
 - A `LargeArray` that may not grow its mapping moves to that heap, and back at a later resize. So does any block that is reallocated. Other blocks stay in the file until they are freed.
 - The overflow counts as used memory, so input stays refused, and the rebalancer moves the worker if a larger node exists.
-- The kernel reclaims the file's pages by itself under a real limit. For `memory_limit_bytes`, which it does not know, a thread unmaps them at 92%. So does [each thread that fills the file](bugs/resident-memory-exceeds-limit.md).
+- The kernel reclaims the file's pages by itself under a real limit. For `memory_limit_bytes`, which it does not know, a thread unmaps them at 92%. So do [the workers and the store themselves](bugs/resident-memory-exceeds-limit.md).
 
 The reserve for views and the charge for deletions are deleted. The arbiter of large batches stays: it limits the input's rate, and predicts nothing.
 
@@ -49,6 +49,24 @@ Test builds under a limit of 256 MiB, at a load average of 55 to 80, one run eac
 | Three operators with undo logs run every 64 epochs without input | 2.2 MB of checkpoint remain, of which the next event frees 1.7 | Within a tenth of what remains then |
 
 Running them in every epoch would add rounds to each idle epoch.
+
+## The seeded test
+
+`full_nodes` loads one of six shapes, sets the limit so that the restored state takes 50% to 79% of it, and applies seeds, renames, messages, unfollows, a deletion, a view, queries, a crash and a restart in a random order.
+The view took nodes to 185% with the overflow, and the deletion of a hub to 116%. Restores peaked at most 5% above the running size. It found two bugs:
+
+- The resident memory [passed the limit](bugs/resident-memory-exceeds-limit.md) by up to 9%.
+- The fixed 16 MiB for the moves of collected changes helped to take a node of 135 MB from 77% to 100%. That share now follows the limit.
+
+## Attempts at what remains
+
+Neither was built or measured.
+
+**A view without space on the disk.** Its epoch is sealed, and its result is a function of the log, so no node may drop it, and the deletion lies in a later epoch. Refusing input in advance is the reserve that this design deleted:
+a match took about 370 bytes, twice its account, so every node with a view would stop at a third of its memory. Smaller tables would move the limit, and not remove it. A fix needs a command that ends a view retroactively from an incomplete epoch, on all copies.
+
+**Minutes for one epoch under a real limit.** The file's cache then has about a tenth of the memory, and holds the newest blocks, which are the busiest, while cold state keeps its anonymous pages. Each eviction of a dirty page is a write.
+The kernel could choose among all pages if the whole heap were in the file, but it would then write back every changed page below the limit too. Swap space gives that choice without this cost.
 
 ## What remains
 

@@ -50,7 +50,12 @@ fn run_concurrently(
     file_system: &dyn FileSystem,
     tasks: impl Iterator<Item = impl FnMut() + Send>,
 ) {
-    let mut tasks = Vec::from_iter(tasks);
+    let mut tasks = Vec::from_iter(tasks.map(|mut task| {
+        move || {
+            let _scope = gyre_protocol::memory::AccessScope::enter();
+            task();
+        }
+    }));
     let tasks = (tasks.iter_mut()).map(|task| task as &mut (dyn FnMut() + Send));
     file_system.run_concurrently(&mut Vec::from_iter(tasks));
 }

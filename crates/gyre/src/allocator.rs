@@ -14,6 +14,12 @@ mod overflow_file;
 mod sparse_arena;
 #[cfg(feature = "global-allocator")]
 pub mod thread_cache;
+#[cfg(all(
+    target_os = "linux",
+    target_pointer_width = "64",
+    feature = "global-allocator"
+))]
+mod thread_timer;
 
 use std::path::Path;
 use std::sync::Arc;

@@ -287,6 +287,8 @@ impl Supervisor {
                 Err(Closure::NodeStopped) => return Ok(()),
                 Err(Closure::Removed) => break,
             }
+            let _scope = matches!(id, ServiceId::Worker(_) | ServiceId::Store)
+                .then(gyre_protocol::memory::AccessScope::enter);
             let span = Span::start();
             service.handle_deliveries(clock.now(), &mut deliveries, &mut outbox)?;
             if worker.is_some() && outbox.has_reply() {

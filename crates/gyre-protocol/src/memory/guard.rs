@@ -17,7 +17,7 @@ use gyre_dataflow::MappingEvent;
 
 use super::MemoryLimit;
 use super::large_blocks;
-use super::overflow::{Overflow, get_overflow};
+use super::overflow::{AccessScope, Overflow, get_overflow};
 use super::page_release::release_free_pages;
 use super::shared_budget::{self, CHUNK_BYTES};
 use crate::control::MemoryUsage;
@@ -126,11 +126,7 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for GuardedAllocator<A> {
                 None => return check_allocation(self.0.realloc(pointer, layout, new_size)),
             };
             if !new_pointer.is_null() {
-                let byte_count = layout.size().min(new_size);
-                match get_overflow() {
-                    Some(overflow) => overflow.copy_bytes(pointer, new_pointer, byte_count),
-                    None => new_pointer.copy_from_nonoverlapping(pointer, byte_count),
-                }
+                new_pointer.copy_from_nonoverlapping(pointer, layout.size().min(new_size));
                 self.0.dealloc(pointer, layout);
             }
             new_pointer
@@ -253,6 +249,7 @@ extern "C" fn select_memory(byte_count: u64, may_overflow: bool) -> bool {
             BLOCK_HANDLER.with(|cell| cell.get().map(|handler| handler()));
         }
         retry_count += 1;
+        let _scope = AccessScope::suspend();
         std::thread::sleep(RETRY_INTERVAL);
     }
     if retry_count > 0 {

@@ -11,7 +11,7 @@ mod shared_budget;
 pub use guard::{GuardedAllocator, guard_mapping};
 pub use guard::{MemoryGuard, RETRY_INTERVAL, is_any_thread_blocked, set_block_handler};
 use overflow::get_overflow;
-pub use overflow::{Overflow, set_overflow};
+pub use overflow::{AccessScope, Overflow, set_overflow};
 pub use page_release::{
     release_free_pages, request_page_release, serve_release_request, set_release_hook,
 };

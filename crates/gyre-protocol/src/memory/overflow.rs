@@ -25,12 +25,8 @@ pub unsafe trait Overflow: Sync {
     /// Returns a block for `layout`, or null if the disk is full.
     fn allocate(&self, layout: Layout, is_zeroed: bool) -> *mut u8;
 
-    /// Copies `byte_count` bytes between two blocks, of which either may be from [`allocate`](Self::allocate).
-    ///
-    /// # Safety
-    ///
-    /// The arguments must be valid for [`std::ptr::copy_nonoverlapping`].
-    unsafe fn copy_bytes(&self, source: *const u8, target: *mut u8, byte_count: usize);
+    /// Sets whether this thread is in an [`AccessScope`], and returns whether it was.
+    fn set_in_scope(&self, is_in_scope: bool) -> bool;
 
     /// Returns whether `block` is from [`allocate`](Self::allocate).
     fn contains(&self, block: *mut u8) -> bool;
@@ -50,4 +46,40 @@ pub fn set_overflow(overflow: &'static dyn Overflow) {
 #[inline]
 pub(super) fn get_overflow() -> Option<&'static dyn Overflow> {
     OVERFLOW.get().copied()
+}
+
+/// A period in which this thread may access much of the overflow. An access maps pages without a call
+/// of the allocator, so the thread is interrupted meanwhile to keep the resident memory within the limit.
+///
+/// While there is no overflow, it costs a few instructions. The thread should not sleep in it.
+#[must_use]
+pub struct AccessScope {
+    was_in_scope: bool,
+    /// The scope belongs to its thread.
+    _marker: std::marker::PhantomData<*const ()>,
+}
+
+impl AccessScope {
+    /// Starts the period, which ends when the result is dropped.
+    pub fn enter() -> Self {
+        Self::replace_state(true)
+    }
+
+    /// Interrupts the current period, if any, until the result is dropped.
+    pub(super) fn suspend() -> Self {
+        Self::replace_state(false)
+    }
+
+    fn replace_state(is_in_scope: bool) -> Self {
+        Self {
+            was_in_scope: get_overflow().is_some_and(|it| it.set_in_scope(is_in_scope)),
+            _marker: std::marker::PhantomData,
+        }
+    }
+}
+
+impl Drop for AccessScope {
+    fn drop(&mut self) {
+        get_overflow().map(|overflow| overflow.set_in_scope(self.was_in_scope));
+    }
 }

@@ -4,6 +4,7 @@
 //! control group is short of memory. See `journal/memory-overflow.md`.
 
 use std::alloc::Layout;
+use std::cell::Cell;
 use std::ffi::c_void;
 use std::fs::File;
 use std::io;
@@ -14,7 +15,7 @@ use std::os::unix::thread::JoinHandleExt;
 use std::path::Path;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -22,15 +23,13 @@ use gyre_protocol::memory::{Overflow, set_overflow};
 use mimalloc::sys;
 
 use super::thread_cache::round_layout;
+use super::thread_timer;
 
 /// The size of the arena, in memory limits. Only its used parts take space.
 const ARENA_LIMIT_COUNT: u64 = 64;
 
 /// The percentage of the limit from which the file's pages are unmapped.
 const UNMAP_PERCENT: u64 = 92;
-
-/// The bytes that all threads together allocate, copy or zero between two checks of that level.
-const UNMAP_STEP_BYTES: usize = 512 << 10;
 
 /// The real-time priority of the thread that unmaps them, which must exceed that of the workers.
 const UNMAP_PRIORITY: i32 = 2;
@@ -41,13 +40,17 @@ const RELAXED_UNMAP_INTERVAL: Duration = Duration::from_millis(10);
 
 static OVERFLOW_FILE: OnceLock<OverflowFile> = OnceLock::new();
 
+thread_local! {
+    static IS_IN_SCOPE: Cell<bool> = const { Cell::new(false) };
+}
+
 struct OverflowFile {
     file: File,
     /// `/proc/self/statm`.
     statistics_file: File,
     limit_bytes: AtomicU64,
-    /// The sum of the arguments of `count_touched_bytes`.
-    touched_bytes: AtomicUsize,
+    /// Whether the file's pages could take the process near [`UNMAP_PERCENT`].
+    is_near_limit: AtomicBool,
     /// Created at the first use. `None` if that has failed.
     arena: OnceLock<Option<Arena>>,
     /// The address of the file's first byte, which `set_committed` needs before `arena` exists.
@@ -76,7 +79,7 @@ pub(super) fn enable_overflow(directory: &Path) -> io::Result<()> {
         file,
         statistics_file: File::open("/proc/self/statm")?,
         limit_bytes: AtomicU64::new(0),
-        touched_bytes: AtomicUsize::new(0),
+        is_near_limit: AtomicBool::new(false),
         arena: OnceLock::new(),
         start_address: OnceLock::new(),
     };
@@ -148,8 +151,12 @@ unsafe extern "C" fn set_committed(
     } else {
         FREE_MODE
     };
+    // After a signal, `tmpfs` undoes the whole reservation.
+    let was_running = thread_timer::set_running(false);
+    let result = change_blocks(&overflow.file, mode, offset..offset + byte_count);
+    thread_timer::set_running(was_running);
     // A failed attempt to free may have freed a part, so that range counts as uncommitted too.
-    change_blocks(&overflow.file, mode, offset..offset + byte_count).is_ok() || !is_committed
+    result.is_ok() || !is_committed
 }
 
 impl OverflowFile {
@@ -213,6 +220,7 @@ impl OverflowFile {
                 + 2 * sys::mi_arena_min_alignment();
             let start = self.map_file(null_mut(), byte_count)?;
             self.start_address.get_or_init(|| start.addr());
+            thread_timer::set_callback(|| OVERFLOW_FILE.wait().unmap_pages_above_limit());
             // Pages that are committed on demand would bypass `set_committed`, and larger objects the arena.
             mimalloc::option_set(sys::mi_option_page_commit_on_demand, 0);
             mimalloc::option_set(sys::mi_option_arena_max_object_size, 16 << 20);
@@ -247,7 +255,7 @@ impl OverflowFile {
     }
 
     /// Unmaps all pages of the file if the process is above [`UNMAP_PERCENT`]. They stay in the page
-    /// cache.
+    /// cache. It is async-signal-safe.
     fn unmap_pages_above_limit(&self) {
         if let Some(arena) = self.get_arena()
             && (self.measure_resident_bytes())
@@ -261,26 +269,12 @@ impl OverflowFile {
         }
     }
 
-    /// Precedes this thread's first access to `byte_count` bytes of the file. A thread that fills the
-    /// file thus keeps the bound itself, however late `unmap_pages_at_limit` runs.
-    fn count_touched_bytes(&self, byte_count: usize) {
-        let former_bytes = self.touched_bytes.fetch_add(byte_count, Ordering::Relaxed);
-        if former_bytes % UNMAP_STEP_BYTES + byte_count >= UNMAP_STEP_BYTES {
-            self.unmap_pages_above_limit();
-        }
+    /// Runs the timer of this thread exactly while its accesses could exceed the limit.
+    fn update_timer(&self) {
+        thread_timer::set_running(IS_IN_SCOPE.get() && self.is_near_limit.load(Ordering::Relaxed));
     }
 
-    /// Calls `touch_range` for consecutive ranges that make up `0..byte_count`.
-    fn touch_in_steps(&self, byte_count: usize, touch_range: impl Fn(Range<usize>)) {
-        for start in (0..byte_count).step_by(UNMAP_STEP_BYTES) {
-            let offsets = start..byte_count.min(start + UNMAP_STEP_BYTES);
-            self.count_touched_bytes(offsets.len());
-            touch_range(offsets);
-        }
-    }
-
-    /// Bounds the pages that threads map by accessing existing blocks, forever. No call of the
-    /// allocator precedes such an access, so this polls.
+    /// Bounds the pages that the threads without a timer map, and maintains `is_near_limit`, forever.
     fn unmap_pages_at_limit(&self) {
         self.arena.wait();
         // Other threads map pages while this one waits for a core. It fails without the privilege.
@@ -290,6 +284,7 @@ impl OverflowFile {
             self.unmap_pages_above_limit();
             let is_near_limit =
                 other_bytes + self.measure_used_bytes() > self.get_max_resident_bytes() / 10 * 9;
+            self.is_near_limit.store(is_near_limit, Ordering::Relaxed);
             std::thread::sleep(match is_near_limit {
                 true => UNMAP_INTERVAL,
                 false => RELAXED_UNMAP_INTERVAL,
@@ -332,25 +327,22 @@ unsafe impl Overflow for OverflowFile {
             return null_mut();
         };
         let (heap, layout) = (arena.heap_address as *mut _, round_layout(layout));
-        self.count_touched_bytes(layout.size());
+        self.is_near_limit.store(true, Ordering::Relaxed);
+        self.update_timer();
         // SAFETY: The heap is never deleted.
-        let block: *mut u8 =
-            unsafe { sys::mi_heap_malloc_aligned(heap, layout.size(), layout.align()) }.cast();
-        if is_zeroed && !block.is_null() {
-            // SAFETY: The offsets lie in the new block.
-            self.touch_in_steps(layout.size(), |offsets| unsafe {
-                block.add(offsets.start).write_bytes(0, offsets.len());
-            });
+        unsafe {
+            match is_zeroed {
+                true => sys::mi_heap_zalloc_aligned(heap, layout.size(), layout.align()),
+                false => sys::mi_heap_malloc_aligned(heap, layout.size(), layout.align()),
+            }
         }
-        block
+        .cast()
     }
 
-    unsafe fn copy_bytes(&self, source: *const u8, target: *mut u8, byte_count: usize) {
-        // SAFETY: The caller guarantees that both blocks have `byte_count` bytes, and are distinct.
-        self.touch_in_steps(byte_count, |offsets| unsafe {
-            let source = source.add(offsets.start);
-            source.copy_to_nonoverlapping(target.add(offsets.start), offsets.len());
-        });
+    fn set_in_scope(&self, is_in_scope: bool) -> bool {
+        let was_in_scope = IS_IN_SCOPE.replace(is_in_scope);
+        self.update_timer();
+        was_in_scope
     }
 
     fn contains(&self, block: *mut u8) -> bool {
@@ -380,38 +372,39 @@ mod tests {
         field.parse::<u64>().unwrap() << 10
     }
 
-    /// Creates the arena without the polling thread, and writes several times the headroom to it.
+    /// Creates the arena without the polling thread, and lets two threads access several times the headroom.
     fn fill_file_without_polling() {
-        let _state = std::hint::black_box(vec![1u8; 64 << 20]);
-        let limit_bytes = read_peak_bytes() + (32 << 20);
+        const BLOCK_BYTES: usize = 96 << 20;
+        let _state = std::hint::black_box(vec![1u8; 300 << 20]);
+        let limit_bytes = read_peak_bytes() / 88 * 100;
         enable_overflow(&std::env::temp_dir()).unwrap();
         let overflow = OVERFLOW_FILE.wait();
         overflow.limit_bytes.store(limit_bytes, Ordering::Relaxed);
         (overflow.arena).get_or_init(|| Some(overflow.create_arena(limit_bytes).unwrap()));
-        let layouts = [1000, 48 << 20].map(|size| Layout::array::<u8>(size).unwrap());
-        let [source, target] = [true, false].map(|it| overflow.allocate(layouts[1], it));
-        // SAFETY: Each access lies within a block of that layout.
-        unsafe {
-            source.add(layouts[1].size() - 1).write(7);
-            overflow.copy_bytes(source, target, layouts[1].size());
-            assert_eq!([target.read(), *target.add(layouts[1].size() - 1)], [0, 7]);
-            for _ in 0..50_000 {
-                (overflow.allocate(layouts[0], false)).write_bytes(1, layouts[0].size());
-            }
-        }
+        let fill_and_read_block = || {
+            let _scope = gyre_protocol::memory::AccessScope::enter();
+            let block = overflow.allocate(Layout::new::<[u8; BLOCK_BYTES]>(), true);
+            // SAFETY: The block has that many zeros, and is never freed.
+            let bytes = unsafe { std::slice::from_raw_parts_mut(block, BLOCK_BYTES) };
+            bytes.fill(1);
+            let mut offsets =
+                (0..20_000).map(|index| gyre_model::mix(index) as usize % BLOCK_BYTES);
+            assert!(offsets.all(|offset| std::hint::black_box(&bytes)[offset] == 1));
+        };
+        std::thread::scope(|scope| _ = [(); 2].map(|()| scope.spawn(fill_and_read_block)));
         let peak_bytes = read_peak_bytes();
         assert!(peak_bytes < limit_bytes, "peak_bytes is {peak_bytes}");
     }
 
     /// The arena and the peak belong to the process, so the test runs itself in a new one.
     #[test]
-    fn allocating_thread_keeps_the_resident_memory_within_the_limit() {
+    fn accessing_threads_keep_the_resident_memory_within_the_limit() {
         const VARIABLE: &str = "GYRE_TEST_HAS_OWN_PROCESS";
         if std::env::var_os(VARIABLE).is_some() {
             return fill_file_without_polling();
         }
         let mut command = std::process::Command::new(std::env::current_exe().unwrap());
-        command.arg("allocating_thread_keeps").env(VARIABLE, "1");
+        command.arg("accessing_threads_keep").env(VARIABLE, "1");
         let output = command.output().unwrap();
         let text = String::from_utf8_lossy(&output.stdout);
         assert!(text.contains(" 1 passed"), "{output:?}");
