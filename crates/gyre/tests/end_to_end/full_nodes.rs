@@ -13,7 +13,8 @@ use serde_json::{Value, json};
 use crate::memory::{NO_RESERVE_OPTION, assert_peaks_below, read_process_bytes, send_batch};
 use crate::support::{Api, Cluster, Reply, wait_for, wait_until};
 
-const WINDOW_EPOCHS: u64 = 1500;
+/// It exceeds the epochs for which removed edges keep their memory.
+const WINDOW_EPOCHS: u64 = 1000;
 const CONCURRENT_SCENARIO_COUNT: usize = 4;
 
 /// The time after which the metric of a node's usage shows a change.
