@@ -6,6 +6,7 @@ use futures::future::try_join_all;
 use gyre_dataflow::{Epoch, QueryError, QueryTransport};
 use gyre_model::api::{Provisional, ProvisionalAccountValue, ProvisionalResult};
 use gyre_model::{AccountId, RankRow};
+use itertools::Itertools;
 
 use super::{AccountValues, Chunk, EdgeCursor, ExportedAccount, Request};
 use crate::graph::{Direction, Vertex, VertexSpace};
@@ -15,6 +16,10 @@ use crate::remote::{query_keys, query_worker, query_workers};
 /// The most workers that a provisional list samples, so that its cost is independent of the size
 /// of the cluster.
 const MAX_SAMPLED_WORKERS: usize = 32;
+
+/// Beyond this many accounts per worker, a lookup requests them in the order of their local indexes.
+/// Neighboring ones share the segments of the rank history that an old epoch must decode.
+const MAX_UNSORTED_COUNT: usize = 256;
 
 /// One page of a list.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,7 +37,16 @@ pub async fn get_values(
 ) -> Result<Vec<AccountValues>, QueryError> {
     let partitioner = transport.partitioner();
     let get_worker = |account| partitioner.worker_for(account);
-    query_keys(transport, epoch, accounts, get_worker, Request::GetValues).await
+    if accounts.len() <= MAX_UNSORTED_COUNT * partitioner.worker_count() {
+        return query_keys(transport, epoch, accounts, get_worker, Request::GetValues).await;
+    }
+    let indexes: Vec<Option<u32>> =
+        query_keys(transport, epoch, accounts, get_worker, Request::FindIndexes).await?;
+    let positions = Vec::from_iter((0..accounts.len()).sorted_by_key(|&it| indexes[it]));
+    let accounts = Vec::from_iter(positions.iter().map(|&position| accounts[position]));
+    let values = query_keys(transport, epoch, &accounts, get_worker, Request::GetValues).await?;
+    let values = positions.into_iter().zip(values).sorted_by_key(|it| it.0);
+    Ok(values.map(|(_, values)| values).collect())
 }
 
 async fn get_ids(

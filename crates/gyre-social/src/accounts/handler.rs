@@ -62,21 +62,23 @@ impl QueryHandler for AccountHandler {
         Ok(match decode(request)? {
             Request::GetValues(accounts) => {
                 let epoch = get_epoch()?;
-                let mut count = accounts.len().min(MAX_LOOKUP_COUNT / 2);
-                while count > 1
-                    && ranks.count_decoded_segments(epoch, count) > MAX_DECODED_SEGMENT_COUNT
+                let mut indexes =
+                    graph.find_indexes(&accounts[..accounts.len().min(MAX_LOOKUP_COUNT / 2)]);
+                while indexes.len() > 1
+                    && ranks.count_decoded_segments(epoch, &indexes) > MAX_DECODED_SEGMENT_COUNT
                 {
-                    count /= 2;
+                    indexes.truncate(indexes.len() * 3 / 4);
                 }
-                let accounts = &accounts[..count];
                 encode(&get_values(
                     graph,
                     ranks,
                     &self.communities,
-                    accounts,
+                    &accounts,
+                    indexes,
                     epoch,
                 ))
             }
+            Request::FindIndexes(accounts) => encode(&graph.find_indexes(&accounts)),
             Request::GetIds(vertices) | Request::ExportIds(vertices) => {
                 let get = |vertex| graph.account_id(graph.space().index(vertex));
                 encode(&vertices.into_iter().map(get).collect::<Vec<_>>())
@@ -121,14 +123,15 @@ impl QueryHandler for AccountHandler {
     }
 }
 
+/// Returns the values of the first `accounts`, which have the local `indexes`.
 fn get_values(
     graph: &Graph,
     ranks: &RankResults,
     communities: &CommunityIndex,
     accounts: &[AccountId],
+    indexes: Vec<Option<u32>>,
     epoch: Epoch,
 ) -> Vec<AccountValues> {
-    let indexes = Vec::from_iter(accounts.iter().map(|&account| graph.find_index(account)));
     let sorted_indexes = BTreeSet::from_iter(indexes.iter().flatten().copied());
     let ranks = ranks.look_up_ranks(epoch, sorted_indexes.into_iter());
     let get_rank = |index| ranks[ranks.partition_point(|rank| rank.0 < index)].1;

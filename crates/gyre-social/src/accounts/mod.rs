@@ -47,6 +47,8 @@ pub type Chunk<Item, Cursor> = (Vec<Item>, Option<Cursor>);
 enum Request {
     /// Replies with the [`AccountValues`] of the first local accounts.
     GetValues(Vec<AccountId>),
+    /// Replies with the local index, if any, of each account.
+    FindIndexes(Vec<AccountId>),
     /// Replies with the id of each local vertex.
     GetIds(Vec<Vertex>),
     /// Like `GetIds`, as part of an export.

@@ -195,8 +195,9 @@ impl PackedChanges {
         Ok(Self { list, segments })
     }
 
-    pub fn count_segments(&self) -> usize {
-        self.segments.len()
+    /// Returns the number of segments that can hold the indexes from `first_index` through `last_index`.
+    pub fn count_segments(&self, first_index: u32, last_index: u32) -> usize {
+        (self.find_segments(first_index)).partition_point(|it| it.first_index <= last_index)
     }
 
     /// Returns the segments from the one that would hold `index`.

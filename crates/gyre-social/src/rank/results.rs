@@ -6,6 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use gyre_dataflow::{DecodeError, Epoch, StateWriter};
 use gyre_model::mix;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::change_sums::ChangeSums;
@@ -267,10 +268,18 @@ impl RankResults {
         self.history.count_epochs_after(epoch)
     }
 
-    /// Returns the most segments that [`Self::look_up_ranks`] decodes for `index_count` indexes.
-    pub fn count_decoded_segments(&self, epoch: Epoch, index_count: usize) -> usize {
+    /// Returns the most segments that [`Self::look_up_ranks`] decodes for `indexes`.
+    pub fn count_decoded_segments(&self, epoch: Epoch, indexes: &[Option<u32>]) -> usize {
+        let Some((&first_index, &last_index)) = indexes.iter().flatten().minmax().into_option()
+        else {
+            return 0;
+        };
         let later_changes = self.history.iterate_after(epoch);
-        (later_changes.map(|changes| changes.count_segments().min(index_count))).sum()
+        (later_changes.map(|it| {
+            it.count_segments(first_index, last_index)
+                .min(indexes.len())
+        }))
+        .sum()
     }
 
     /// Returns each of the local `indexes`, which must not descend, with its `rank_units` at the

@@ -108,3 +108,28 @@ fn ranks_of_many_accounts_in_an_old_epoch_take_few_requests() {
     let request_count = transport.1.take().len();
     assert!(request_count <= 5, "request_count is {request_count}");
 }
+
+#[test]
+fn scattered_accounts_of_an_old_epoch_share_the_segments_of_a_long_rank_history() {
+    const ACCOUNT_COUNT: u64 = 50_000;
+    let mut settings = JobSettings::default();
+    (settings.rank.iterations, settings.rank.units_per_seed) = (1, Some(1 << 40));
+    let mut fixture = Fixture::new(&settings, &[1], 0);
+    let edges = (1..ACCOUNT_COUNT).map(|id| follow(0, id));
+    fixture.push_epoch(&Vec::from_iter(edges.chain([add_seed(0)])));
+    fixture.cluster.run_until_complete();
+    let accounts = Vec::from_iter((0..4000).map(|index| mix(index) % (ACCOUNT_COUNT + 100)));
+    let expected = (accounts.chunks(200)).flat_map(|chunk| fixture.get_accounts(0, chunk));
+    let expected = Vec::from_iter(expected);
+    // Each of these epochs changes every rank.
+    for index in 0..200 {
+        fixture.push_unchecked_epoch(&[follow(0, 2 * ACCOUNT_COUNT + index)]);
+    }
+    fixture.cluster.run_until_complete();
+    let transport = RecordingTransport(&fixture.cluster, RefCell::default());
+    let total_rank_units = fixture.get_summary(0).total_rank_units;
+    let rows = block_on(Reader::new(&transport).get_accounts(0, &accounts, total_rank_units));
+    assert_eq!(rows.unwrap(), expected);
+    let request_count = transport.1.take().len();
+    assert!(request_count <= 10, "request_count is {request_count}");
+}
