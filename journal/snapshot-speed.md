@@ -87,6 +87,8 @@ The disks were full by the end, and refused input, so the later phases may have 
 - Local reads have four times the link's share: 96 MiB/s beside input, and 192 without. That halves the reads in the first table.
 - A snapshot slows down beyond 7 incomplete epochs, and no longer beyond a repair's 10. Whether the shuffle hurt freshness through the link, the reads on the log's thread or the runs' writes is not known.
 
+[A later change](snapshot-placement.md) has moved the shards to idle replicas, and replaced that pacing.
+
 ## What remains
 
 - A worker that starts again repeats its whole share, and paces the parts that the log already has. If every node restarts more often than a share takes, no snapshot finishes, and `snapshot_failure` does not say so.

@@ -15,3 +15,6 @@ a snapshot of pruned input suffices for a new one, provided that the old one is 
 
 **What remains.** Nothing counts the lasting events of a job with its own events, so it reserves the size of its last snapshot. The only bound is the whole log, and
 reserving that would stop healthy clusters at half of their disks. Nodes that share a disk do not add up their reserves, and the initial load has none.
+
+Letting the parts use the reserve of a disk that other files have filled was considered, and not built. They stop at half of `min_free_disk_bytes` and checkpoints at a quarter, and a snapshot is committed only after a later epoch, which a worker
+that cannot save its checkpoints soon stops. So it would help mainly within that quarter. Below it, the input would have to be deleted before its replacement is durable.
