@@ -11,15 +11,13 @@ fi
 # Without a sanitizer, stable Rust is enough.
 cargo fuzz build --fuzz-dir . --sanitizer none --codegen-units 16 --target-dir target
 fuzzer=target/$(rustc --print host-tuple)/release/decoders
-mkdir -p artifacts corpus/json-lines
-echo '{"type":"follow","source":1,"target":"2"}' >corpus/json-lines/follow
-echo '{"type":"message","source":1,"topics":["a","\u00e9"]}' >corpus/json-lines/message
+mkdir -p artifacts
 
 pids=()
 for decoder in "${decoders[@]}"; do
     mkdir -p "corpus/$decoder"
-    DECODER=$decoder "$fuzzer" "corpus/$decoder" -max_total_time="$seconds" \
-        -max_len=2048 -use_value_profile=1 -timeout=10 -rss_limit_mb=1024 \
+    DECODER=$decoder SEED_DIRECTORY=corpus/$decoder RAYON_NUM_THREADS=1 "$fuzzer" "corpus/$decoder" -max_total_time="$seconds" \
+        -max_len=2048 -len_control=0 -use_value_profile=1 -timeout=10 -rss_limit_mb=1024 \
         -artifact_prefix="artifacts/$decoder-" 2>"artifacts/$decoder.log" &
     pids+=($!)
 done

@@ -31,6 +31,8 @@ pub use commands::load::load_initial;
 pub use commands::{ExtensionFactory, ExtensionReplay, JobCommand, SocialCommand};
 pub use connection::ConnectionArgs;
 pub use demo::{is_demo_cluster, load_demo_graph, run_demo_load};
+#[cfg(feature = "fuzzing")]
+pub use input::fuzzing::read_edge_list;
 pub use input::{EdgeListArgs, read_job_settings, read_text};
 pub use output::{print_diagnostic, print_line, print_outcome};
 pub use terminal::escape_controls;

@@ -12,6 +12,8 @@ mod directory;
 mod edge_list_args;
 mod edge_type;
 mod events;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod parquet;
 mod parts;
 mod position;

@@ -5,6 +5,7 @@ mod footer;
 mod values;
 
 use std::fs::File;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -30,6 +31,15 @@ const PREVIEW_COLUMN_COUNT: usize = 20;
 /// The start of the name under which pandas stores an unnamed row index.
 const PANDAS_INDEX_PREFIX: &str = "__index_level_";
 
+/// Runs `decode`, whose state must not be used after an error. The library panics on some corrupt pages.
+fn catch_decoder_panic<T>(decode: impl FnOnce() -> Result<T>) -> Result<T> {
+    catch_unwind(AssertUnwindSafe(decode)).unwrap_or_else(|_| {
+        Err(anyhow!(
+            "the Parquet decoder has failed, so the file is corrupt"
+        ))
+    })
+}
+
 /// An open Parquet file with `N` account ids per row.
 pub(super) struct ParquetFile<const N: usize> {
     name: String,
@@ -46,7 +56,8 @@ pub(super) struct ParquetFile<const N: usize> {
 impl<const N: usize> ParquetFile<N> {
     pub fn open(source: InputSource, columns: Columns<N>, args: &EdgeListArgs) -> Result<Self> {
         let name = source.name.clone();
-        let reader = open_reader(source.into_seekable_file()?).with_context(|| {
+        let file = source.into_seekable_file()?;
+        let reader = catch_decoder_panic(|| open_reader(file)).with_context(|| {
             format!("{name}: the Parquet file is truncated, concatenated, corrupt or encrypted")
         })?;
         let mut file = Self {
@@ -242,7 +253,7 @@ impl<const N: usize> ParquetFile<N> {
     }
 
     fn read_rows(&self, cursor: &mut RowCursor, row_count: usize) -> Result<Vec<RowBatch>> {
-        (cursor.read_rows(&self.reader, row_count))
+        catch_decoder_panic(|| cursor.read_rows(&self.reader, row_count))
             .with_context(|| format!("cannot read {}", self.name))
     }
 

@@ -336,6 +336,32 @@ fn changed_id_outside_the_statistics_is_refused() {
     assert_refused(read_changed_id(0x1_5150), &["cannot read"]);
 }
 
+#[test]
+fn text_that_takes_the_length_of_the_next_value_is_refused() {
+    let fields = "required int32 source; required binary target (STRING);";
+    let properties = WriterProperties::builder().set_dictionary_enabled(false);
+    let mut content = encode_with_properties(fields, &["1,0 1,2 3,4"], properties.build());
+    let offset = memchr::memmem::find(&content, b"\x01\0\0\x002\x01\0\0\x004").unwrap();
+    content[offset] = 4;
+    let result = read_bytes(&content, &select_columns("1", "2"));
+    assert_refused(result, &["cannot read"]);
+}
+
+/// So no reader can refuse the changed file below and load every valid one.
+#[test]
+fn flipped_bit_of_an_id_gives_the_valid_file_of_another_id() {
+    let [content, other_content] = [0x5150, 0x5151]
+        .map(|id| encode_parquet(INTEGER_FIELDS, &[&format!("1,20000 2,{id} 3,30000")]));
+    let differences = content
+        .iter()
+        .zip(&other_content)
+        .map(|(a, b)| (a ^ b).count_ones());
+    assert_eq!(
+        (differences.sum::<u32>(), content.len()),
+        (1, other_content.len())
+    );
+}
+
 /// A known issue: without page checksums, the changed file is a valid one.
 #[test]
 #[should_panic(expected = "the changed id was loaded")]
