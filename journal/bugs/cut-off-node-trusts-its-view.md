@@ -23,3 +23,6 @@ Cheap queries of a recent epoch run during the confirmation, as those of `latest
 **Open.** The status, the metrics and the configuration still answer without a quorum, so such a node shows them to a revoked token, and the script still fails on `/v1/status`.
 A node that reaches no peer has the same disk and the same messages whether its peers have crashed, or have removed it and revoked the token. It must answer in the first case: the last metadata replica's
 metrics raise `GyreNoQuorum`, and the runbook starts with its status. `removed_node_refuses_its_status_to_a_revoked_token` is expected to fail.
+
+A second look found no remedy that keeps the status during an outage. The node has never heard of the revocation, so all that it shows of the cluster dates from a time when the token could read it; only its own process's metrics are newer.
+`isolated_node_on_an_old_disk_shows_no_result_to_a_revoked_token` covers the script's `--old-disk`.

@@ -267,6 +267,23 @@ mod tests {
 
     use super::*;
 
+    /// A deployment with a longer window writes such a snapshot, and a cancellation leaves its parts.
+    #[test]
+    fn later_snapshot_of_fewer_epochs_does_not_cover_a_deletion() {
+        let view = ClusterView {
+            input_snapshot: Some(crate::control::InputSnapshot {
+                id: 1,
+                next_epoch: 100,
+                last_part_epoch: 120,
+                ..Default::default()
+            }),
+            ..ClusterView::default()
+        };
+        let results = [(1, 100), (1, 101), (2, 100)]
+            .map(|(id, epoch)| view.is_covered_by_snapshot(id, epoch));
+        assert_eq!(results, [true, false, false]);
+    }
+
     #[test]
     fn attempt_of_release_0_4_0_is_read() {
         let fields = BTreeMap::from([

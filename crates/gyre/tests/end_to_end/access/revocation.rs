@@ -261,6 +261,27 @@ fn removed_node_refuses_its_status_to_a_revoked_token() {
     assert_ne!(reply.status, 200, "the revoked token has read the status");
 }
 
+/// The disk is from before the revocation, so the node shows its status, but nothing that needs a quorum.
+#[test]
+fn isolated_node_on_an_old_disk_shows_no_result_to_a_revoked_token() {
+    let (mut deployment, apis) = start_nodes();
+    let revoked_api = apis[0].with_token(REVOKED_TOKEN);
+    // A revocation, even of an unknown id, waits until each member has stored the current settings.
+    (apis[1].send_with_retries(Method::DELETE, "/v1/tokens/0000000000000000"))
+        .expect_error(404, "not_found");
+    let view_path = deployment.get_path("node-0/view");
+    let old_view = std::fs::read(&view_path).unwrap();
+    revoke_token(&apis[1]);
+    (0..3).for_each(|index| deployment.kill_node(index));
+    std::fs::write(view_path, old_view).unwrap();
+    deployment.start_node(0);
+    apis[0].get_with_retries("/v1/status").expect_json();
+    for path in ["latest", "0/accounts/1", "0/export"] {
+        let reply = revoked_api.get(&format!("/v1/epochs/{path}?allow_stale=true"));
+        reply.expect_error(503, "unavailable");
+    }
+}
+
 /// A node with an empty disk equals a new one, which must accept the tokens of its bundle.
 #[test]
 #[should_panic(expected = "the revoked token has activated the node")]
