@@ -12,8 +12,8 @@ use bytes::Bytes;
 use gyre_fs::{FileSystem, OsFileSystem};
 use gyre_log::{GroupImporter, ImportedLog, StateMachine};
 use gyre_protocol::control::{
-    ClusterView, DeletionEpochs, Deployment, EncodedSummary, InitialPlacement, InputSnapshot,
-    JobVersion, build_initial_view, find_binary,
+    AmbiguousTimes, ClusterView, DeletionEpochs, Deployment, EncodedSummary, InitialPlacement,
+    InputSnapshot, JobVersion, build_initial_view, find_binary,
 };
 use gyre_protocol::{ClusterConfig, Epoch, NodeHistory, NodeId, input};
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,8 @@ pub struct RetainedHistory {
     /// The earlier snapshots in the copied log may hold the accounts of these deletions.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     unerased_epochs: Option<DeletionEpochs>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    ambiguous_times: Vec<AmbiguousTimes>,
 }
 
 impl RetainedHistory {
@@ -57,6 +59,13 @@ impl RetainedHistory {
             job_versions: job_versions.to_vec(),
             first_exact_epoch: view.get_first_exact_epoch(),
             unerased_epochs: view.get_unerased_epochs(),
+            // A backup has no running times.
+            ambiguous_times: Vec::from_iter(view.ambiguous_times.iter().map(|&range| {
+                AmbiguousTimes {
+                    running_time_lag: None,
+                    ..range
+                }
+            })),
         }
     }
 
@@ -111,6 +120,7 @@ impl RetainedHistory {
             version: 1,
             oldest_epoch: self.oldest_epoch,
             pins: self.pins.clone(),
+            ambiguous_times: self.ambiguous_times.clone(),
             input_snapshot: self.input_snapshot,
             ..build_initial_view(cluster)
         };

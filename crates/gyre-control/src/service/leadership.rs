@@ -373,6 +373,9 @@ impl ControlService {
         if let Some(next_view) = leadership.settings_vote.plan_view(now, self.feed.view()) {
             return Ok(Some(next_view));
         }
+        if let Some(next_view) = self.plan_ambiguous_times(now) {
+            return Ok(Some(next_view));
+        }
         let state = self.describe_leader(now, leadership).ok_or(NotLeader)?;
         if let Some(epoch) = self.poll_expired_epoch(now, &mut leadership.max_age_checked_at)
             && epoch > state.view.oldest_epoch

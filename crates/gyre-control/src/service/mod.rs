@@ -1,5 +1,6 @@
 //! The Control service, which runs on every node.
 
+mod clock_regression;
 mod commands;
 mod commit_latency;
 mod formation;

@@ -325,6 +325,9 @@ impl ControlService {
             }
             ControlRequest::GetSummaryAt { time } => {
                 let view = Arc::clone(self.feed.view());
+                if let Err(error) = view.check_search_time(time) {
+                    return Some(Err(error));
+                }
                 let first_epoch = view.get_first_stored_epoch();
                 let summary = match self.feed.find_summary_at(time).filter(|_| is_feed_current) {
                     Some(summary) if summary.epoch >= first_epoch => Some(summary.clone()),

@@ -1,5 +1,6 @@
 //! The cluster view, and the messages and reports of the Control service.
 
+mod ambiguous_times;
 mod cluster_settings;
 mod deployment;
 mod erasure;
@@ -28,6 +29,7 @@ mod view;
 mod view_delta;
 mod witness_record;
 
+pub use ambiguous_times::{AmbiguousTimes, CLOCK_REGRESSION_TOLERANCE_MILLIS};
 pub use cluster_settings::{
     ClusterSettings, FirstJob, OptionSet, SettingValues, SettingsProposal, SettingsSource,
 };

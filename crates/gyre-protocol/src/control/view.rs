@@ -38,6 +38,9 @@ pub struct ClusterView {
     pub oldest_epoch: Epoch,
     /// The epochs that stay answerable even if they are before `oldest_epoch`.
     pub pins: BTreeSet<Epoch>,
+    /// The times that select no epoch.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub ambiguous_times: Vec<super::AmbiguousTimes>,
     /// The commands whose repetition must be recognized.
     pub past_commands: Arc<PastCommands>,
     /// What replaces the start of the input log. Without it, the log deletes nothing.

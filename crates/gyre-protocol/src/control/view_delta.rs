@@ -36,6 +36,8 @@ pub struct ViewDelta {
     pub oldest_epoch: Epoch,
     #[serde(skip_serializing_if = "is_default")]
     pub pins: BTreeSet<Epoch>,
+    #[serde(skip_serializing_if = "is_default")]
+    pub ambiguous_times: Vec<super::AmbiguousTimes>,
     /// `None` if they are unchanged.
     #[serde(skip_serializing_if = "is_default")]
     pub past_commands: Option<Arc<PastCommands>>,
@@ -106,6 +108,7 @@ impl ViewDelta {
             worker_count: Some(next.workers.len()).filter(|&it| it != base.workers.len()),
             oldest_epoch: next.oldest_epoch,
             pins: next.pins.clone(),
+            ambiguous_times: next.ambiguous_times.clone(),
             past_commands: (next.past_commands != base.past_commands)
                 .then(|| next.past_commands.clone()),
             input_snapshot: next.input_snapshot,
@@ -157,6 +160,7 @@ impl ViewDelta {
         }
         view.oldest_epoch = self.oldest_epoch;
         view.pins.clone_from(&self.pins);
+        view.ambiguous_times.clone_from(&self.ambiguous_times);
         if let Some(past_commands) = &self.past_commands {
             view.past_commands = Arc::clone(past_commands);
         }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use gyre_protocol::control::{ControlReply, EncodedSummary, NodeState};
+use gyre_protocol::control::{
+    ControlError, ControlReply, ControlRequest, EncodedSummary, NodeState,
+};
 use gyre_protocol::{Epoch, NodeId};
 
 use super::cluster::{Cluster, build_summary};
@@ -374,6 +376,56 @@ fn new_leader_keeps_the_running_time_since_the_last_summary() {
     cluster.run_for(Duration::from_secs(9));
     let leader = cluster.find_leader().unwrap();
     assert_eq!(cluster.get_view(leader).oldest_epoch, 1);
+}
+
+/// Returns the epoch that `time` selects, or `None` if the search is refused.
+fn search_epoch(cluster: &mut Cluster, time: u64) -> Option<Epoch> {
+    match cluster.call(NodeId(0), ControlRequest::GetSummaryAt { time }) {
+        Ok(ControlReply::Summaries(summaries)) => Some(summaries[0].epoch),
+        Err(ControlError::Invalid(message)) if message.contains("gone back") => None,
+        reply => panic!("expected a summary or a refusal, got {reply:?}"),
+    }
+}
+
+#[test]
+fn time_that_corrected_clocks_repeat_selects_no_epoch() {
+    for node_count in [1, 3] {
+        let mut cluster = Cluster::start(node_count);
+        let first_time = complete_epoch(&mut cluster, 1);
+        set_all_clock_errors(&mut cluster, 60);
+        restart_cluster(&mut cluster);
+        cluster.activate_nodes();
+        complete_epoch(&mut cluster, 2);
+        let second_time = cluster.get_true_time();
+        set_all_clock_errors(&mut cluster, 0);
+        cluster.run_for(Duration::from_secs(40));
+        let frozen_time = complete_epoch(&mut cluster, 3);
+        let third_time = cluster.get_true_time();
+        // The refusal lasts while sealed_at is frozen, and afterwards.
+        for _ in 0..2 {
+            let times = [first_time, second_time, third_time, frozen_time];
+            let epochs = times.map(|time| search_epoch(&mut cluster, time));
+            assert_eq!(epochs, [Some(1), None, None, Some(3)]);
+            cluster.run_for(Duration::from_secs(40));
+        }
+        assert_sealed_at_true_time(&mut cluster, 4);
+    }
+}
+
+#[test]
+fn times_select_epochs_again_after_the_correction_of_a_backward_step() {
+    let mut cluster = Cluster::start(3);
+    for epoch in 1..3 {
+        complete_epoch(&mut cluster, epoch);
+        cluster.run_for(Duration::from_secs(5));
+    }
+    let time = complete_epoch(&mut cluster, 3) - 1000;
+    set_all_clock_errors(&mut cluster, -MONTH_SECONDS);
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(search_epoch(&mut cluster, time), None);
+    set_all_clock_errors(&mut cluster, 0);
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(search_epoch(&mut cluster, time), Some(2));
 }
 
 /// A known issue: a start with wrong clocks equals one after an outage, and `sealed_at` never decreases.

@@ -75,6 +75,8 @@ fn summaries_are_committed_in_order_with_non_decreasing_times() {
 #[test]
 fn history_is_readable_from_any_node_after_power_loss_and_pruning() {
     let mut cluster = Cluster::start(16);
+    // No epoch may be sealed in the future, which would show that the clocks have gone back.
+    (0..7).for_each(|_| cluster.run_for(Duration::from_secs(43)));
     complete_epochs(&mut cluster, 1..3000, 7);
     restart_cluster(&mut cluster);
     cluster.run_until_announced(2999);
