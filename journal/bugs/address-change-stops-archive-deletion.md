@@ -15,3 +15,6 @@ The first nodes of a copied cluster have no such witnesses, so their markers sta
 **Tests:** `new_address_is_a_move_only_beside_members_that_have_stayed` and `confirmed_move_deletes_the_former_marker_once_and_only_on_the_same_machine`.
 
 **Cost.** A field in the view, and one small object per move. A single node that moves, or most members at once, still count as a copy.
+
+**Open.** `archive_is_pruned_after_a_change_of_address` moves a member while all nodes restart, and still fails as expected. Two causes fit, and were not told apart: the new address is committed before half of the members
+have reported, which lasts, or a deletion is refused in the 5 s before the former marker is deleted, which a retry ends. Confirming the move later would fix the first, if members that join afterwards do not count as witnesses.

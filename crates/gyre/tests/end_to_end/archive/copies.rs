@@ -141,7 +141,7 @@ fn clone_of_a_sole_member_deletes_no_object_after_a_join() {
     ));
 }
 
-/// A known issue: the marker of a member's former address equals that of a cloned disk's original.
+/// A known issue: a move counts only beside running members, and here all nodes start together.
 #[test]
 #[should_panic(expected = "the moved member counts as a copy")]
 fn archive_is_pruned_after_a_change_of_address() {
