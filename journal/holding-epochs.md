@@ -17,6 +17,28 @@ Requests exceeded that in two ways: their client read slowly, or their own cost 
 
 So no request literally holds its epoch. One whose own work outlasts it still fails, and its retry uses a rebuild.
 
+## Measurements
+
+One node with two workers, 20 million edges, 50,000 events/s and a window of 100 epochs, at a load average of about 100. Milliseconds, the median of three requests, or one if it took over 3 s. Wall time on that machine is noisy, so only large factors count.
+
+| Query | Latest epoch | Age 290, before | Age 290, after |
+|---|---|---|---|
+| 10,000 accounts | 105 | 6,288, or status 503 | 898 |
+| A page of 10,000 accounts of a view | 57 | Status 503 | 109 |
+| A group of 100,000 | 999 | Status 503 | 1,154 |
+| A page of groups | 2 | 496 | 106 |
+| Rank from two seeds | 104 | 699 | 984 |
+| 10,000 members | 303 | 227 | 755 |
+| One account, neighbors, seeds, communities, a path, a small group, default changes | 1 to 83 | 1 to 76 | 1 to 62 |
+| Every changed rank, 13 MB | 285 | Status 202 | 3,870 |
+| Export of results | 3,249 | 5,756 | 6,581 |
+| Export of edges | 16,876 | Status 202 | Status 202 |
+
+With 200,000 edges, no query took over 0.6 s at age 290. Rank and members have no change that concerns their age.
+
+- **Ranks of many accounts** decoded one segment of the history per account and epoch. They are now requested in the order of their indexes, and a request is bounded by the segments that they span.
+- **Changed ranks** got 202, because the 2 s wait for a shared read took the epoch past age 300. Without that wait they were cut off after 7 s, since a page had 56 rows. Pages now have that same bound by segments.
+
 ## The spool
 
 A download runs at its client's speed until five checks, 100 ms apart, have found the client busy. So a short or a fast one touches no disk.

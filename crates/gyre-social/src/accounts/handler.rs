@@ -19,9 +19,6 @@ const EXPORT_INDEX_COUNT: usize = 4096;
 /// The number of edges in one export reply at most.
 const EXPORT_EDGE_COUNT: usize = 1 << 16;
 
-/// The number of segments of the rank history that one request decodes at most.
-const MAX_DECODED_SEGMENT_COUNT: usize = 1 << 14;
-
 /// Answers queries from one worker's graph store, ranks and communities.
 #[derive(Clone)]
 pub struct AccountHandler {
@@ -64,11 +61,7 @@ impl QueryHandler for AccountHandler {
                 let epoch = get_epoch()?;
                 let mut indexes =
                     graph.find_indexes(&accounts[..accounts.len().min(MAX_LOOKUP_COUNT / 2)]);
-                while indexes.len() > 1
-                    && ranks.count_decoded_segments(epoch, &indexes) > MAX_DECODED_SEGMENT_COUNT
-                {
-                    indexes.truncate(indexes.len() * 3 / 4);
-                }
+                indexes.truncate(ranks.limit_lookups(epoch, &indexes, |&index| index));
                 encode(&get_values(
                     graph,
                     ranks,

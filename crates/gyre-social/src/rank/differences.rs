@@ -8,8 +8,11 @@ use crate::accounts::Chunk;
 /// The most changes that one page decodes.
 const MAX_VISITED_CHANGE_COUNT: usize = 1 << 17;
 
-/// Bounds the product of a page's rows and the epochs that each must undo.
+/// The most ranks that are looked up together.
 const MAX_LOOKUP_COUNT: usize = 1 << 14;
+
+/// Bounds the product of a page's rows and the epochs that each must undo.
+const MAX_UNDO_COUNT: usize = 1 << 18;
 
 /// The rank of the account at a local `index` before and after an epoch.
 #[derive(Clone, Copy, Debug)]
@@ -48,16 +51,20 @@ impl RankResults {
             return Chunk::default();
         };
         let mut changes = changes.iterate_from(start_index);
-        let selected: Vec<_> = (changes.by_ref().take(MAX_VISITED_CHANGE_COUNT))
+        let max_length = MAX_UNDO_COUNT / (1 + self.history.count_epochs_after(epoch));
+        let mut selected: Vec<_> = (changes.by_ref().take(MAX_VISITED_CHANGE_COUNT))
             .filter(|change| change.difference.unsigned_abs() >= min_change)
-            .take(MAX_LOOKUP_COUNT / (1 + self.history.count_epochs_after(epoch)))
+            .take(max_length.min(MAX_LOOKUP_COUNT))
             .collect();
+        let length = self.limit_lookups(epoch, &selected, |change| Some(change.index));
+        let next_change = selected.get(length).copied().or_else(|| changes.next());
+        selected.truncate(length);
         let ranks = self.look_up_ranks(epoch, selected.iter().map(|change| change.index));
         let rows = (selected.iter().zip(ranks)).map(|(change, (index, units))| RankDifference {
             index,
             previous_units: units.wrapping_sub(change.difference as u64),
             units,
         });
-        (rows.collect(), changes.next().map(|change| change.index))
+        (rows.collect(), next_change.map(|change| change.index))
     }
 }

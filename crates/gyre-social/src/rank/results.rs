@@ -24,6 +24,9 @@ use super::top::{RankedAccount, TopCandidates};
 use crate::graph::Graph;
 use crate::state::PREFETCH_DISTANCE;
 
+/// The number of segments of the history that one request decodes at most.
+const MAX_DECODED_SEGMENT_COUNT: usize = 1 << 14;
+
 const BLOCKS_TABLE: u8 = 0;
 const HISTORY_TABLE: u8 = 1;
 const FIRST_SHADOW_TABLE: u8 = 2;
@@ -268,18 +271,25 @@ impl RankResults {
         self.history.count_epochs_after(epoch)
     }
 
-    /// Returns the most segments that [`Self::look_up_ranks`] decodes for `indexes`.
-    pub fn count_decoded_segments(&self, epoch: Epoch, indexes: &[Option<u32>]) -> usize {
-        let Some((&first_index, &last_index)) = indexes.iter().flatten().minmax().into_option()
-        else {
-            return 0;
-        };
-        let later_changes = self.history.iterate_after(epoch);
-        (later_changes.map(|it| {
-            it.count_segments(first_index, last_index)
-                .min(indexes.len())
-        }))
-        .sum()
+    /// Returns how many of the leading `items`, at least one, a request may pass to
+    /// [`Self::look_up_ranks`]. `get_index` returns the local index of an item that has one.
+    pub fn limit_lookups<T>(
+        &self,
+        epoch: Epoch,
+        mut items: &[T],
+        get_index: impl Fn(&T) -> Option<u32>,
+    ) -> usize {
+        while items.len() > 1
+            && let Some((first, last)) = items.iter().filter_map(&get_index).minmax().into_option()
+        {
+            let segment_counts = (self.history.iterate_after(epoch))
+                .map(|changes| changes.count_segments(first, last).min(items.len()));
+            if segment_counts.sum::<usize>() <= MAX_DECODED_SEGMENT_COUNT {
+                break;
+            }
+            items = &items[..items.len() * 3 / 4];
+        }
+        items.len()
     }
 
     /// Returns each of the local `indexes`, which must not descend, with its `rank_units` at the

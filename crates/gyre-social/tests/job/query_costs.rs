@@ -110,7 +110,7 @@ fn ranks_of_many_accounts_in_an_old_epoch_take_few_requests() {
 }
 
 #[test]
-fn scattered_accounts_of_an_old_epoch_share_the_segments_of_a_long_rank_history() {
+fn lookups_and_changes_of_an_old_epoch_share_the_segments_of_a_long_rank_history() {
     const ACCOUNT_COUNT: u64 = 50_000;
     let mut settings = JobSettings::default();
     (settings.rank.iterations, settings.rank.units_per_seed) = (1, Some(1 << 40));
@@ -132,4 +132,15 @@ fn scattered_accounts_of_an_old_epoch_share_the_segments_of_a_long_rank_history(
     assert_eq!(rows.unwrap(), expected);
     let request_count = transport.1.take().len();
     assert!(request_count <= 10, "request_count is {request_count}");
+
+    let selection = ChangeSelection {
+        results: vec!["rank".to_owned()],
+        min_rank_change: Some(1),
+    };
+    let reserve_bytes = |_| std::future::ready(Ok((MoveCache::default(), ())));
+    let changes = stream_changes(&transport, 1, &selection, reserve_bytes);
+    let rows = block_on(changes.try_concat()).unwrap();
+    assert_eq!(rows.len() as u64, ACCOUNT_COUNT);
+    let request_count = transport.1.take().len();
+    assert!(request_count <= 40, "request_count is {request_count}");
 }
