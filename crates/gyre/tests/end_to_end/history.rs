@@ -193,11 +193,6 @@ fn graph_that_fits_no_single_node_is_rebuilt_pruned_and_survives_a_failure() {
     let expected = hash_exports(&api, 6);
     api.complete_epochs(EXPIRY_EPOCH_COUNT);
 
-    // The summary alone shows that this attempt cannot fit.
-    let reply = api.get_after_rebuild("/v1/epochs/1/seeds");
-    let message = reply.expect_error(507, "insufficient_memory");
-    assert!(message.contains("needs at least"), "{message}");
-
     let mut spares = vec![spawn_spare(3)];
     let message = api
         .get_after_rebuild("/v1/epochs/0/seeds")
@@ -234,6 +229,22 @@ fn graph_that_fits_no_single_node_is_rebuilt_pruned_and_survives_a_failure() {
         api.get_with_retries("/v1/epochs/6/seeds").status == 202
     });
     assert_eq!(hash_exports(&cluster.get_api(3), 6), expected);
+}
+
+#[test]
+fn rebuild_whose_summary_exceeds_the_budget_is_refused_before_it_reads_input() {
+    // These 1.2 million accounts need over 70 MB.
+    let edges: String = (0..600_000)
+        .map(|index| format!("{} {}\n", 2 * index, 2 * index + 1))
+        .collect();
+    let options = "--job job.toml --edges edges --set max_rebuild_bytes=60000000";
+    let cluster = Cluster::start_with_files(1, &[("job.toml", JOB), ("edges", &edges)], options);
+    let api = cluster.get_api(0);
+    api.wait_for_summary(0);
+    api.complete_epochs(EXPIRY_EPOCH_COUNT);
+    let reply = api.get_after_rebuild("/v1/epochs/0/seeds");
+    let message = reply.expect_error(507, "insufficient_memory");
+    assert!(message.contains("needs at least"), "{message}");
 }
 
 #[test]
