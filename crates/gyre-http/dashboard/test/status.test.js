@@ -1,12 +1,12 @@
 // The page tells an operator what the status reports, and what it reported before.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe, it } from "node:test";
 
-import { browser, fetchJson, openDashboard, origin, registerFixture } from "./fixture.js";
+import { browser, cluster, fetchJson, openDashboard, origin, registerFixture } from "./fixture.js";
 import { Cluster, GYRE_BINARY, SKIP_REASON, createPage, waitForText, waitUntil } from "./support.js";
 
 /** @type {BlockedOn} */
@@ -113,12 +113,14 @@ describe("status", { skip: SKIP_REASON }, () => {
     await waitForText(page, "#alerts", /^Node 2 is down/);
   });
 
-  it("tells the stop of a drained node from a crash", async (test) => {
+  it("tells the stop and the restart of a drained node from a crash", async (test) => {
     execFileSync(GYRE_BINARY, ["drain", "2", "--url", origin]);
     const nodePage = await createPage(test, browser, `http://${(await fetchJson("status")).nodes[2].http_address}`);
     await nodePage.goto("/");
     await waitForText(nodePage, "#node-counts", /1 drained/);
-    process.kill((await fetchJson("status")).nodes[2].pid, "SIGTERM");
+    const { pid } = (await fetchJson("status")).nodes[2];
+    const nodeArguments = readFileSync(`/proc/${pid}/cmdline`, "utf8").split("\0").slice(1, -1);
+    process.kill(pid, "SIGTERM");
     await waitUntil(async () => assert.equal((await fetchJson("status")).nodes[2].state, "down"));
     // This page has not seen the drain.
     const page = await openDashboard(test);
@@ -127,5 +129,23 @@ describe("status", { skip: SKIP_REASON }, () => {
     assert.match(await page.innerText("#node-counts"), /1 stopped/);
     assert.equal(await page.locator(".down").count(), 0);
     await waitForText(nodePage, "#alerts", /^Node 2 is unreachable after a drain request/);
+
+    // The page samples the status once per second, so this loop checks the replies in between.
+    const restartedNode = spawn("setpriv", ["--pdeathsig=KILL", GYRE_BINARY, ...nodeArguments], {
+      cwd: cluster.directory,
+      stdio: ["pipe", "ignore", "ignore"],
+    });
+    test.after(() => restartedNode.kill("SIGKILL"));
+    /** @type {Set<string>} */
+    const conditions = new Set();
+    await waitUntil(async () => {
+      /** @type {Status} */
+      const { nodes, blocked_on } = await fetchJson("status");
+      const isStopped = nodes[2].is_drain_requested && blocked_on.every(({ node }) => node !== 2);
+      conditions.add(nodes[2].state === "down" && isStopped ? "stopped" : nodes[2].state);
+      assert.equal(nodes[2].state, "up");
+    });
+    assert.deepEqual([...conditions], ["stopped", "up"]);
+    await waitForText(page, "#node-counts", /^3 up$/);
   });
 });

@@ -297,6 +297,10 @@ fn end_drains_of_restarted_nodes(draft: &mut Draft) {
         ) else {
             continue;
         };
+        // The drain explains the state `Down` until the restarted node is readmitted.
+        if info.state == NodeState::Down {
+            continue;
+        }
         // An earlier process, whose report may be delayed, has not seen the drain.
         if report.incarnation != drained && report.drained_incarnation == Some(drained) {
             info.drained_incarnation = None;
