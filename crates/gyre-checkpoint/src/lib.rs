@@ -15,6 +15,8 @@ mod disk_pressure;
 mod download;
 mod file_closer;
 mod generations;
+#[cfg(test)]
+mod job_tests;
 mod merge_policy;
 mod metrics;
 mod pacing;
