@@ -21,6 +21,8 @@ mod faults;
 mod full_disks;
 mod handle;
 #[cfg(test)]
+mod large_graphs;
+#[cfg(test)]
 mod layout_changes;
 #[cfg(test)]
 mod lost_partitions;

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 
+use bytes::Bytes;
 use gyre_protocol::input::{
     AppendRequest, BatchKind, LogError, LogRequest, LogResponse, ProducerSequence,
 };
@@ -185,22 +186,30 @@ pub fn prepare_padded_batch(
         .input
         .add_batch(batch.payload.clone(), predecessor);
     let request = AppendRequest {
-        kind: BatchKind::Events,
-        writer_id: None,
-        matches_any_writer: false,
-        is_sequence_used: false,
-        generation: None,
         producer,
-        is_initial: false,
-        is_removal: false,
-        seal_epoch: None,
-        event_count: batch.event_count,
-        payload: batch.payload,
+        ..create_request(batch.event_count, batch.payload)
     };
     PreparedBatch {
         id,
         marker: batch.marker,
         request,
+    }
+}
+
+/// Returns the request that appends `payload` as an anonymous batch.
+pub fn create_request(event_count: u32, payload: Bytes) -> AppendRequest {
+    AppendRequest {
+        kind: BatchKind::Events,
+        writer_id: None,
+        matches_any_writer: false,
+        is_sequence_used: false,
+        generation: None,
+        producer: None,
+        is_initial: false,
+        is_removal: false,
+        seal_epoch: None,
+        event_count,
+        payload,
     }
 }
 

@@ -83,6 +83,12 @@ pub fn set_block_handler(handler: impl Fn() + 'static) {
     BLOCK_HANDLER.with(|cell| _ = cell.set(Box::new(handler)));
 }
 
+/// Makes the next [`MemoryGuard::run`] on this thread behave as if an allocation had reached the
+/// pause level. It is for a simulation, which has no [`GuardedAllocator`].
+pub fn set_near_limit(is_near_limit: bool) {
+    IS_NEAR_LIMIT.set(is_near_limit);
+}
+
 /// A global allocator that keeps the workers of a node within its memory limit.
 ///
 /// It passes every request that fits to `A`. Other threads never wait, but their large blocks overflow too.

@@ -8,7 +8,7 @@ mod overflow;
 mod page_release;
 mod shared_budget;
 
-pub use guard::{GuardedAllocator, guard_mapping};
+pub use guard::{GuardedAllocator, guard_mapping, set_near_limit};
 pub use guard::{MemoryGuard, RETRY_INTERVAL, is_any_thread_blocked, set_block_handler};
 use overflow::get_overflow;
 pub use overflow::{AccessScope, Overflow, set_overflow};

@@ -81,6 +81,8 @@ pub struct Process {
     pub pruner: Pruner,
     /// The share of its memory that a fault makes the process use.
     pub min_memory_percent: u64,
+    /// Whether each step of a worker is followed by a measurement, which may pause it.
+    pub is_near_limit: bool,
     pub pending_requests: BTreeMap<RequestId, (Address, oneshot::Sender<Reply>)>,
 }
 

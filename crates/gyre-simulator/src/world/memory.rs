@@ -1,7 +1,7 @@
 //! The memory that a simulated node measures.
 //!
 //! Each generation's state has one size, which its workers share equally from their start. The
-//! allocator is not simulated, so no worker pauses or waits inside an allocation.
+//! allocator is not simulated, so a worker pauses only between steps, and never overflows.
 
 use std::cell::Cell;
 
@@ -33,6 +33,7 @@ pub fn measure_memory() -> Option<MemoryReading> {
 
 /// Makes [`measure_memory`] describe `process`, or return `None` without one.
 pub fn select_process(process: Option<&Process>) {
+    gyre_protocol::memory::set_near_limit(process.is_some_and(|process| process.is_near_limit));
     READING.set(process.map(|process| {
         let compute_state_bytes = |service: &ServiceId| {
             let ServiceId::Worker(worker) = service else {

@@ -242,6 +242,7 @@ impl World {
             complete_epoch: None,
             pruner: Pruner::default(),
             min_memory_percent: 0,
+            is_near_limit: false,
             pending_requests: BTreeMap::new(),
         });
         self.set_paused(index, false);
