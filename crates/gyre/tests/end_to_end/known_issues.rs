@@ -60,3 +60,30 @@ fn event_id_of_another_new_cluster_is_refused() {
         "the other cluster has resumed the subscription"
     );
 }
+
+/// Without a `writer_id`, a second writer's batch equals a retry of the first one's.
+#[test]
+#[should_panic(expected = "the second writer's batch is acknowledged but not saved")]
+fn equal_batch_of_a_second_writer_is_saved_or_refused() {
+    let cluster = Cluster::start(MANUAL_SEAL_JOB);
+    let apis = cluster.list_apis(2);
+    let message = r#"{"type":"message","source":1,"topics":["a"]}"#;
+    let path = "/v1/events?producer=shared&sequence=0";
+    apis[0].wait_until_healthy(3);
+    apis[0].post(path, message).expect_json();
+    let receipt_count = 1 + u64::from(apis[1].post(path, message).status == 200);
+    let summary = apis[0].complete_epoch();
+    assert_eq!(
+        summary["event_count"], receipt_count,
+        "the second writer's batch is acknowledged but not saved"
+    );
+}
+
+/// pandas writes this header for a frame without column names, and the file is also a valid list of two edges.
+#[test]
+#[should_panic(expected = "the header is loaded as an edge")]
+fn numeric_header_is_not_loaded_as_an_edge() {
+    let cluster = Cluster::start_with_files(1, &[("edges", "0 1\n7 8\n")], "--edges edges");
+    let summary = cluster.get_api(0).wait_for_summary(0);
+    assert_eq!(summary["edge_count"], 1, "the header is loaded as an edge");
+}

@@ -266,7 +266,9 @@ fn initial_load_of_pairs_completes_or_is_refused() {
 
 #[test]
 fn initial_load_of_a_chain_completes_or_is_refused() {
-    assert_load_completes_or_is_refused(NO_RESERVE_OPTION, |index| (index, index + 1));
+    for options in ["", NO_RESERVE_OPTION] {
+        assert_load_completes_or_is_refused(options, |index| (index, index + 1));
+    }
 }
 
 /// Sends 300,000 edges in epochs of 500, and asserts that none raises the peak of a small node from the

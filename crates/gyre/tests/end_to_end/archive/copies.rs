@@ -69,6 +69,17 @@ fn copied_cluster_deletes_no_object_until_it_is_the_only_user() {
     });
 }
 
+/// Completes epochs until some are archived, and returns the last one.
+fn archive_few_epochs(cluster: &Cluster, node_count: usize) -> u64 {
+    let api = cluster.get_api(0);
+    complete_epochs(&api, 1);
+    wait_until("an object", || {
+        api.complete_epoch();
+        cluster.sum_metric(node_count, "gyre_archive_uploaded_bytes_total") > 0
+    });
+    api.complete_epochs(5)
+}
+
 /// Archives a few epochs, stops the cluster, and runs its nodes again, node 0 at the address with index `node_count`.
 /// Returns the cluster, the processes of its nodes and the last epoch.
 fn restart_archived_cluster_with_new_address(
@@ -78,13 +89,7 @@ fn restart_archived_cluster_with_new_address(
     let options = "--set archive_object_bytes=65536 --set checkpoint_interval=1ms";
     let options = format!("{} {options}", bucket.up_options);
     let mut cluster = super::start_cluster_with_node_count(node_count, &options);
-    let api = cluster.get_api(0);
-    complete_epochs(&api, 1);
-    wait_until("an object", || {
-        api.complete_epoch();
-        cluster.sum_metric(node_count, "gyre_archive_uploaded_bytes_total") > 0
-    });
-    let last_epoch = api.complete_epochs(5);
+    let last_epoch = archive_few_epochs(&cluster, node_count);
     cluster.stop();
     let address = cluster.ports.get_address(node_count);
     let options = format!("--address {address} {}", bucket.variables);
@@ -150,4 +155,23 @@ fn archive_is_pruned_after_a_change_of_address() {
     let (cluster, nodes, epoch) = restart_archived_cluster_with_new_address(&bucket, 3);
     let is_refused = is_deletion_refused(&cluster, 3, &nodes, epoch, directory.path());
     assert!(!is_refused, "the moved member counts as a copy");
+}
+
+/// A known issue. The cluster stands for its exact clone, which has the same inodes, machine and addresses.
+#[test]
+#[should_panic(expected = "the clone has deleted an object of its stopped original")]
+fn exact_clone_keeps_the_objects_of_its_stopped_original() {
+    let directory = tempfile::tempdir().unwrap();
+    let bucket = Bucket::serve(directory.path().to_owned());
+    let options = "--set archive_object_bytes=65536 --set checkpoint_interval=1ms";
+    let mut cluster =
+        super::start_cluster_with_node_count(1, &format!("{} {options}", bucket.up_options));
+    let epoch = archive_few_epochs(&cluster, 1);
+    cluster.stop();
+    cluster.restart();
+    let nodes = std::slice::from_ref(&cluster.up);
+    assert!(
+        is_deletion_refused(&cluster, 0, nodes, epoch, directory.path()),
+        "the clone has deleted an object of its stopped original"
+    );
 }
