@@ -62,7 +62,7 @@ The contract is not part of the manual, so a row about it says which one the pro
 | X24 | Two nodes or one disk for a commit | The control plane's page now has the exception. |
 | X25 | A failure aborts an erasure's deployment | Fixed in the program: [an erasure has none](erasure-without-deployment.md). "A failed node" is now "one failure", since repeated ones abort a deployment. |
 | X26 | The runbook calls input safe beside `input_lost` | It now excepts that reason. |
-| X27 | 503 after four seconds, "not ten" | The changelog of 0.4.0 omits the queued query, which is a known issue. |
+| X27 | 503 after four seconds, "not ten" | Fixed in the program: a queued query times out too (`269b02c0`). |
 | X28 | A job's failure stops no node | The page now says that of a panic, and links to the crashes that end nodes. |
 | X29 | The charge for `delete_account` | Both sentences went with that charge (`af529f88`). |
 | X30 | `xz` | Only the tests need it, to unpack the stored clusters. The page on development now says so. |

@@ -229,6 +229,25 @@ fn isolated_node_refuses_its_status_to_a_revoked_token() {
     assert_ne!(reply.status, 200, "the revoked token has read the status");
 }
 
+/// The revocation has failed with `revocation_incomplete`, and the member cannot know of it.
+#[test]
+#[should_panic(expected = "the revoked token has read the status")]
+fn member_that_has_missed_a_revocation_refuses_its_status_to_that_token() {
+    let (mut deployment, apis) = start_nodes();
+    let revoked_api = apis[0].with_token(REVOKED_TOKEN);
+    revoked_api.get_with_retries("/v1/tokens").expect_json();
+    // A revocation, even of an unknown id, waits until each member has stored the current settings.
+    (apis[1].send_with_retries(Method::DELETE, "/v1/tokens/0000000000000000"))
+        .expect_error(404, "not_found");
+    deployment.kill_node(0);
+    revoke_token_without_node_0(&apis[1]);
+    (1..3).for_each(|index| deployment.kill_node(index));
+    deployment.start_node(0);
+    apis[0].get_with_retries("/v1/status").expect_json();
+    let reply = revoked_api.get("/v1/status");
+    assert_ne!(reply.status, 200, "the revoked token has read the status");
+}
+
 #[test]
 fn revocation_succeeds_once_the_missing_member_is_removed() {
     let (mut deployment, apis) = start_nodes();
