@@ -4,8 +4,8 @@
 
 **Cause.** Only names and words of event types were known, a column's first values were judged per part, and `--directed` skipped that judgment.
 
-**Fix.** A column that marks deletions must be unset in every row, under any option. Parquet's booleans and timestamps are judged by their statistics. A column that one part shows to hold types is checked in all parts, and also with `--directed`. Words for a deletion or a block count as such evidence.
+**Fix.** A column that marks deletions must be unset in every row, under any option. A second tester found further names, and that judging Parquet by its statistics refused files without any; the values are now read. A column that one part shows to hold types is checked in all parts, and also with `--directed`. Words for a deletion or a block count as such evidence.
 
 **Not fixable:** a column with an unknown name and only unknown words. It has the same bytes as a label.
 
-**Tests.** `deleted_row_is_refused_with_any_option`, `parquet_marks_are_read_from_their_statistics` and `type_column_of_one_part_is_one_in_all`, which was an expected failure.
+**Tests.** `deleted_row_is_refused_with_any_option`, `parquet_marks_may_be_booleans_or_times` and `type_column_of_one_part_is_one_in_all`, which was an expected failure.

@@ -249,7 +249,7 @@ impl<const N: usize> Columns<N> {
         Ok(indexes)
     }
 
-    /// Refuses `indexes` if bare names have selected what may be attributes, as in `user_id,friend_id,from,to`.
+    /// Refuses `indexes` if known names have selected what may be attributes, as in `user_id,friend_id,from,to`.
     fn check_named_indexes(&self, schema: &Schema, indexes: [usize; N]) -> Result<(), String> {
         let names = &schema.names;
         let is_bare = |&(column, index): &(&Column, usize)| {
@@ -262,11 +262,17 @@ impl<const N: usize> Columns<N> {
             schema.could_hold_ids.get(index) == Some(&true)
                 && !indexes.contains(&index)
                 && is_account_name(name)
-                && name.strip_suffix("id").is_some_and(|noun| !noun.is_empty())
+                && name != "id"
         }));
-        match (1..=candidates.len()).contains(&bare_count) {
+        // `source_id` and `followed_id` are from different pairs of names.
+        let follow_count = indexes
+            .iter()
+            .filter(|&&index| names.get(index).is_some_and(|it| it.starts_with("follow")))
+            .count();
+        let is_mixed = N > 1 && follow_count == 1 && self.0.iter().all(|it| !it.has_selector());
+        match (1..=candidates.len()).contains(&bare_count) || is_mixed && !candidates.is_empty() {
             true => Err(format!(
-                "{} could hold the ids too, because the header names the others without an id suffix",
+                "{} could hold the ids too, because a known name may be that of an attribute",
                 schema.describe_column(candidates[0].0)
             )),
             false => Ok(()),

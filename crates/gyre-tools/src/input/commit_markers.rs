@@ -1,23 +1,27 @@
 //! What the entries of a table's directory say about whether all of its parts are committed.
 
+use std::collections::HashSet;
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 
 /// A file `_committed_ID` of Databricks' commit protocol.
 #[derive(Deserialize)]
 struct CommitRecord {
+    added: Option<HashSet<String>>,
     #[serde(default)]
-    removed: Vec<String>,
+    removed: HashSet<String>,
 }
 
 /// Fails if a writer has left parts in `directory` that are not committed, or are superseded.
 pub(super) fn check_commit_markers(directory: &Path) -> Result<()> {
-    for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
-        let (path, name) = (entry.path(), entry.file_name());
-        let name = name.to_string_lossy();
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    let names =
+        Vec::from_iter(entries.map(|entry| entry.file_name().to_string_lossy().into_owned()));
+    for name in &names {
+        let path = directory.join(name);
         let is_uncommitted = match name.strip_prefix("_started_") {
             Some(id) => !directory.join(format!("_committed_{id}")).exists(),
             None => name == "_temporary" && has_files(&path),
@@ -28,17 +32,25 @@ pub(super) fn check_commit_markers(directory: &Path) -> Result<()> {
              delete this entry and that job's parts",
             path.display()
         );
-        if name.starts_with("_committed_") {
-            let text =
-                fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-            let record = serde_json::from_slice::<CommitRecord>(&text);
-            for part_name in record.map_or(Vec::new(), |record| record.removed) {
-                ensure!(
-                    !directory.join(&part_name).exists(),
-                    "{}: the part {part_name:?} is superseded, but still exists; delete it",
-                    path.display()
-                );
-            }
+        let Some(id) = name.strip_prefix("_committed_") else {
+            continue;
+        };
+        let text = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let Ok(CommitRecord { added, removed }) = serde_json::from_slice(&text) else {
+            continue;
+        };
+        let transaction = format!("-tid-{id}-");
+        let is_superseded = |name: &&String| {
+            removed.contains(*name)
+                || name.starts_with("part")
+                    && name.contains(&transaction)
+                    && added.as_ref().is_some_and(|added| !added.contains(*name))
+        };
+        if let Some(part_name) = names.iter().find(is_superseded) {
+            bail!(
+                "{}: the part {part_name:?} is superseded, but still exists; delete it",
+                path.display()
+            );
         }
     }
     Ok(())
@@ -49,7 +61,9 @@ pub(super) fn is_hive_transaction(directory: &Path) -> bool {
     let name = directory.file_name().unwrap_or_default().to_string_lossy();
     (["base_", "delta_", "delete_delta_"].iter())
         .filter_map(|prefix| name.strip_prefix(prefix)?.split('_').next())
-        .any(|id| id.len() == 7 && id.bytes().all(|byte| byte.is_ascii_digit()))
+        .any(|id| {
+            id.len() == 7 && id.starts_with('0') && id.bytes().all(|byte| byte.is_ascii_digit())
+        })
 }
 
 /// Returns whether `path` is, or may contain, anything but empty directories.

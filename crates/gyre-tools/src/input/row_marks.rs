@@ -1,11 +1,27 @@
 //! The columns that mark a row as deleted, such as `is_deleted`, `deleted_at` and `is_active`.
 
-/// The name of a deletion mark ends with one of these, optionally before a suffix.
-const DELETION_NAMES: [&str; 4] = ["deleted", "removed", "unfollowed", "tombstone"];
-const NAME_SUFFIXES: [&str; 7] = ["", "at", "on", "flag", "date", "time", "ts"];
+/// The name of a deletion mark is one of these, between a qualifier and suffixes. `tweets_deleted` is a count.
+const DELETION_NAMES: &str =
+    "deleted delete deletion removed removal unfollowed unfollow tombstone";
+/// What precedes the name ends with one of these, as in `_hoodie_is_deleted`.
+const NAME_QUALIFIERS: &str =
+    "is was has been soft marked row record edge follow date time fivetran sdc cdc";
+/// Each of them may follow, in this order.
+const NAME_SUFFIXES: [&str; 2] = ["at on flag datetime timestamp date time ts", "utc ms"];
 const ACTIVITY_NAMES: [&str; 3] = ["active", "isactive", "iscurrent"];
 
-const NULL_WORDS: [&str; 8] = ["", "null", "none", "nan", "nat", "na", "n/a", "\\n"];
+const NULL_WORDS: [&str; 10] = [
+    "",
+    "0000-00-00",
+    "0000-00-00 00:00:00",
+    "null",
+    "none",
+    "nan",
+    "nat",
+    "na",
+    "n/a",
+    "\\n",
+];
 const FALSE_WORDS: [&str; 6] = ["false", "f", "no", "n", "0", "0.0"];
 const TRUE_WORDS: [&str; 6] = ["true", "t", "yes", "y", "1", "1.0"];
 
@@ -21,8 +37,18 @@ pub(super) struct RowMark {
 impl RowMark {
     /// Returns the mark that the column with the normalized `name` holds.
     pub fn from_name(name: &str) -> Option<Self> {
-        let is_deletion = (NAME_SUFFIXES.iter().filter_map(|it| name.strip_suffix(it)))
-            .any(|stem| DELETION_NAMES.iter().any(|it| stem.ends_with(it)));
+        let mut stem = name;
+        for suffixes in NAME_SUFFIXES.iter().rev() {
+            // `deletion` ends with the suffix `on`.
+            let shorter_stem = suffixes.split(' ').find_map(|it| stem.strip_suffix(it));
+            stem = shorter_stem
+                .filter(|_| !stem.ends_with("deletion"))
+                .unwrap_or(stem);
+        }
+        let mut prefixes = (DELETION_NAMES.split(' ')).filter_map(|it| stem.strip_suffix(it));
+        let is_deletion = prefixes.any(|prefix| {
+            prefix.is_empty() || NAME_QUALIFIERS.split(' ').any(|it| prefix.ends_with(it))
+        });
         let live_value = ACTIVITY_NAMES.contains(&name);
         (is_deletion || live_value).then_some(Self { live_value })
     }

@@ -2,6 +2,7 @@
 
 mod batches;
 mod footer;
+mod marks;
 mod values;
 
 use std::fs::File;
@@ -11,12 +12,12 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, ensure};
 use parquet::basic::LogicalType;
 use parquet::file::reader::{FileReader, SerializedFileReader};
-use parquet::file::statistics::Statistics;
 use parquet::schema::types::ColumnDescPtr;
 use serde_json::Value as JsonValue;
 
 use self::batches::{RowBatch, RowCursor, SearchedColumn};
 use self::footer::{PandasIndex, list_pandas_indexes, open_reader};
+use self::marks::are_rows_live;
 use self::values::{ColumnValues, Value, ValueType, describe_type};
 use super::columns::{Columns, IdRow, SAMPLE_ROW_COUNT, Schema, could_be_ids, normalize_name};
 use super::edge_type::{TypeColumns, is_type_name};
@@ -177,7 +178,12 @@ impl<const N: usize> ParquetFile<N> {
             let descriptor = &self.get_descriptors()[index];
             let Some(value_type) = ValueType::from_column(descriptor) else {
                 ensure!(
-                    RowMark::from_name(name).is_none_or(|mark| self.are_rows_live(index, mark)),
+                    RowMark::from_name(name).is_none_or(|mark| are_rows_live(
+                        &self.reader,
+                        index,
+                        mark
+                    )
+                    .unwrap_or(false)),
                     "{}: {} may mark rows as deleted; {MARKED_ROW_REMEDY}",
                     self.name,
                     self.schema.describe_column(index),
@@ -216,20 +222,6 @@ impl<const N: usize> ParquetFile<N> {
             }
         }
         Ok(())
-    }
-
-    /// Returns whether the statistics of the column at `index` prove that its `mark` deletes no row.
-    fn are_rows_live(&self, index: usize, mark: RowMark) -> bool {
-        let is_null_type =
-            self.get_descriptors()[index].logical_type_ref() == Some(&LogicalType::Unknown);
-        is_null_type
-            || self.reader.metadata().row_groups().iter().all(|group| {
-                let statistics = group.column(index).statistics();
-                let null_count = statistics.and_then(Statistics::null_count_opt);
-                null_count.unwrap_or(0) == group.num_rows() as u64
-                    || matches!(statistics, Some(Statistics::Boolean(values))
-                    if [values.min_opt(), values.max_opt()] == [Some(&mark.live_value); 2])
-            })
     }
 
     /// Returns the first values of the column at `index`, or none if its type cannot hold ids.

@@ -24,6 +24,8 @@ fn known_name_of_an_attribute_selects_no_column() {
     for text in [
         "user_id,followed_id,source\n105,107,3\n",
         "user_id,friend_id,from,to\n205,207,1546300800,1577836800\n",
+        "user,followed,source\n105,107,3\n",
+        "user_id,followed_id,source_id\n105,107,3\n",
         "follower_id,user_id,following\n305,307,1\n",
     ] {
         assert_refused(read_rows(text), &["could hold the ids too"]);

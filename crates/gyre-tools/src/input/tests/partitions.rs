@@ -170,6 +170,15 @@ fn uncommitted_table_is_refused_at_every_depth() {
         assert_refused(read_table(&[(path, b"1,2\n")], &[path]), &[expected_cause]);
     }
     let files = [
+        ("_committed_5", &br#"{"added":["part-0-tid-5-b"]}"#[..]),
+        ("part-0-tid-5-a", b"1,2\n"),
+        ("part-0-tid-5-b", b"1,2\n"),
+    ];
+    assert_refused(
+        read_table(&files, &["."]),
+        &["\"part-0-tid-5-a\" is superseded"],
+    );
+    let files = [
         ("_temporary/other", &b"3,4\n"[..]),
         ("table/_started_1", b""),
         (

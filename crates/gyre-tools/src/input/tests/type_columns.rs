@@ -62,6 +62,10 @@ fn deleted_row_is_refused_with_any_option() {
         ("_fivetran_deleted", ["0", "1"]),
         ("deleted_at", ["NULL", "2026-01-01"]),
         ("is_active", ["t", "f"]),
+        ("deleted_at_utc", ["0000-00-00", "2026-01-01"]),
+        ("deletion_date", ["NaT", "2026-01-01"]),
+        ("unfollow_timestamp", ["0", "5"]),
+        ("is_delete", ["N", "Y"]),
     ] {
         for (content, directed) in
             (encode_tables(name, values).iter()).flat_map(|it| [(it, false), (it, true)])
@@ -79,7 +83,7 @@ fn deleted_row_is_refused_with_any_option() {
 }
 
 #[test]
-fn parquet_marks_are_read_from_their_statistics() {
+fn parquet_marks_may_be_booleans_or_times() {
     for (field, live_value, deleted_value) in [
         ("boolean is_deleted", "false", "true"),
         ("boolean is_active", "true", "false"),
@@ -119,6 +123,7 @@ fn additions_and_other_columns_need_no_option() {
         ("source_type", ["user", "page"]),
         ("is_deleted", ["False", "False"]),
         ("deleted_post_count", ["none", "many"]),
+        ("tweets_deleted", ["none", "many"]),
         ("dataset", ["twitter_followers", "twitter_followers"]),
     ] {
         for content in encode_tables(name, values) {
