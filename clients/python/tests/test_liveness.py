@@ -111,3 +111,22 @@ def test_reported_address_of_another_cluster_is_not_used(urls: list[str]) -> Non
         for history_id, timeout, expected_index in [("other", 0.5, None), (actual_id, 60, 1)]:
             prober.nodes.update_members(status_json, history_id)
             assert prober.find_healthy_node(0, timeout) == expected_index
+
+
+def test_no_request_takes_effect_on_another_cluster_at_a_member_address(
+    urls: list[str], timed_urls: list[str]
+) -> None:
+    with gyre.Client(urls[0]) as client, gyre.Client(timed_urls[0]) as other_client:
+        history_id = httpx.get(f"{urls[0]}/healthz", trust_env=False).headers["Gyre-History-Id"]
+        address = timed_urls[0].removeprefix("http://")
+        member = {"http_address": address, "state": "up", "role": "mixed"}
+        status_json = msgspec.json.encode({"has_quorum": True, "nodes": [member]})
+        client._transport.nodes.update_members(status_json, history_id)
+        client._transport.node_selection.index = 1
+        client.apply_view("moved-address", "in_degree > 0")
+        assert client._transport.node_selection.index == 0
+        try:
+            assert "moved-address" in [view.name for view in client.list_views()]
+            assert "moved-address" not in [view.name for view in other_client.list_views()]
+        finally:
+            client.drop_view("moved-address")

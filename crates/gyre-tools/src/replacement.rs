@@ -41,6 +41,12 @@ impl Replacement {
         })
     }
 
+    /// Makes the content that of the file `name` in the same directory.
+    pub fn with_file_name(mut self, name: &str) -> Self {
+        self.path.set_file_name(name);
+        self
+    }
+
     /// Gives the content its name, so that a power loss cannot leave a part of it there.
     pub fn persist(self) -> io::Result<()> {
         copy_permissions(&self.path, &self.file)?;

@@ -43,9 +43,8 @@ class NodeProber:
             response = self.http.get(self.nodes.urls[node_index] + PROBE_PATH, timeout=timeout)
         except (httpx.TransportError, RuntimeError):  # The latter if the client has been closed.
             return False
-        return response.status_code not in FAILURE_STATUSES and (
-            node_index < self.nodes.given_count
-            or response.headers.get(HISTORY_ID_HEADER) == self.nodes.member_history_id
+        return response.status_code not in FAILURE_STATUSES and not self.nodes.is_foreign(
+            node_index, response.headers.get(HISTORY_ID_HEADER)
         )
 
     def find_healthy_node(self, failed_index: int, timeout: float) -> int | None:

@@ -44,6 +44,14 @@ class NodeList:
             if index < self.given_count or self.urls[index] in self._member_urls
         ]
 
+    def get_required_history_id(self, node_index: int) -> str | None:
+        """Returns the history that the node must have, unless it is a given one."""
+        return self.member_history_id if node_index >= self.given_count else None
+
+    def is_foreign(self, node_index: int, history_id: str | None) -> bool:
+        """Returns whether a reply with `history_id` shows another server at a member's address."""
+        return self.get_required_history_id(node_index) not in (None, history_id)
+
     def claim_refresh(self) -> bool:
         """Returns whether the caller should request the status, for `update_members`."""
         now = time.monotonic()

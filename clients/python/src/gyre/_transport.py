@@ -143,7 +143,9 @@ class _Connections:
         with suppress(httpx.HTTPError, msgspec.DecodeError, RuntimeError):
             url = f"{nodes.urls[node_index]}/v1/status"
             response = self.prober.http.get(url, headers=self._headers).raise_for_status()
-            nodes.update_members(response.content, response.headers.get(HISTORY_ID_HEADER))
+            history_id = response.headers.get(HISTORY_ID_HEADER)
+            if not nodes.is_foreign(node_index, history_id):
+                nodes.update_members(response.content, history_id)
             # An open subscription may have had no other node so far.
             self.get_monitor(node_index).start_probes()
 
@@ -326,18 +328,22 @@ class Attempts:
     ) -> Iterator[httpx.Response]:
         """Yields the current node's successful reply, after any rebuild of an old epoch."""
         monitor = self._transport.get_connections().get_monitor(self._node_index)
+        nodes = self._transport.nodes
+        headers = {} if body is None else {"Content-Type": content_type}
+        if history_id := nodes.get_required_history_id(self._node_index):
+            headers[HISTORY_ID_HEADER] = history_id
         while True:
             self._attempt_start_time = time.monotonic()
             with (
                 monitor.watch_request(self),
                 self._transport.get_connections().http.stream(
                     method or ("GET" if body is None else "POST"),
-                    f"{self._transport.nodes.urls[self._node_index]}/v1/{path}",
+                    f"{nodes.urls[self._node_index]}/v1/{path}",
                     params={
                         key: value for key, value in (parameters or {}).items() if value is not None
                     },
                     content=body,
-                    headers={} if body is None else {"Content-Type": content_type},
+                    headers=headers,
                     timeout=httpx.Timeout(
                         timeout or self._transport.request_timeout,
                         connect=self._get_connect_timeout(),
@@ -345,6 +351,8 @@ class Attempts:
                     extensions={"trace": monitor.record_trace_event},
                 ) as response,
             ):
+                if nodes.is_foreign(self._node_index, response.headers.get(HISTORY_ID_HEADER)):
+                    raise TransientError("the address is no longer that of a member")
                 self._transport.history_pin.check_response(
                     response, self._transport.requires_history
                 )

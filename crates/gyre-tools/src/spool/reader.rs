@@ -159,13 +159,13 @@ impl FeedReader {
             Baseline::EmptyResults => client.open_changes_from_empty(epoch, selection).await?,
         };
         let reset_line = serde_json::to_string(&Change::Reset)? + "\n";
-        let (entry, mut content) = self.create_entry(baseline)?;
+        let mut content = self.create_content()?;
         while let Some(lines) = reader.read_lines().await? {
             let rows = lines.strip_prefix(&reset_line).filter(|_| !keeps_reset);
             (content.file.write_all(rows.unwrap_or(&lines).as_bytes()))
                 .with_context(|| self.describe_write_failure())?;
         }
-        self.add_entry(entry, content)
+        self.add_entry(baseline, content)
     }
 
     fn save_changes(&mut self, changes: &[Change]) -> Result<()> {
@@ -181,23 +181,19 @@ impl FeedReader {
             serde_json::to_writer(&mut lines, change)?;
             lines.push(b'\n');
         }
-        let (entry, mut content) = self.create_entry(Baseline::PreviousEpoch)?;
+        let mut content = self.create_content()?;
         (content.file.write_all(&lines)).with_context(|| self.describe_write_failure())?;
-        self.add_entry(entry, content)
+        self.add_entry(Baseline::PreviousEpoch, content)
     }
 
-    fn create_entry(&self, baseline: Baseline) -> Result<(SpoolEntry, Replacement)> {
+    fn create_content(&self) -> Result<Replacement> {
+        (self.spool.create_content()).with_context(|| self.describe_write_failure())
+    }
+
+    fn add_entry(&mut self, baseline: Baseline, content: Replacement) -> Result<()> {
         let epochs = self.entry_start..=self.next_epoch;
-        let entry = SpoolEntry { epochs, baseline };
-        let content = Replacement::new(&self.spool.get_path(&entry));
-        Ok((
-            entry,
-            content.with_context(|| self.describe_write_failure())?,
-        ))
-    }
-
-    fn add_entry(&mut self, entry: SpoolEntry, content: Replacement) -> Result<()> {
-        (self.spool.add_entry(&entry, content)).with_context(|| self.describe_write_failure())?;
+        let entry = (self.spool.add_entry(epochs, baseline, content))
+            .with_context(|| self.describe_write_failure())?;
         self.report_outcome(ReadOutcome::Spooled(entry));
         (self.entry_start, self.spooled_at) = (self.next_epoch, Instant::now());
         Ok(())

@@ -184,8 +184,10 @@ async fn post_entries(
                 Some(ReadOutcome::Unchanged(epoch)) => file.advance_past(epoch),
                 Some(ReadOutcome::Spooled(entry)) => {
                     let (epoch, path) = (*entry.epochs.end(), spool.get_path(&entry));
+                    let describe_failure = || format!("cannot read {}", path.display());
+                    spool.open_entry(&entry).with_context(describe_failure)?;
                     let result = receiver.post_epoch(epoch, entry.baseline, &path).await;
-                    result.with_context(|| format!("cannot read {}", path.display()))?;
+                    result.with_context(describe_failure)?;
                     file.advance_past(epoch);
                     file.save_position()?;
                     spool.delete_entry(&entry)?;

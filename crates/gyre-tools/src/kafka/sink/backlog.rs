@@ -58,12 +58,12 @@ impl Backlog {
         self.lock_state().first_uncommitted_epoch = Some(epoch);
     }
 
-    /// Returns `None` unless the spool has `epoch`.
+    /// Returns `None` unless the spool has `epoch` intact.
     pub fn open_epoch(&self, epoch: Epoch) -> Option<SpooledEpoch> {
         let state = self.lock_state();
         let spooled = state.spooled.as_ref()?;
-        let file = (spooled.entries.get(&epoch)?.as_ref())
-            .map(|entry| File::open(spooled.spool.get_path(entry)));
+        let file =
+            (spooled.entries.get(&epoch)?.as_ref()).map(|entry| spooled.spool.open_entry(entry));
         Some(SpooledEpoch {
             client: spooled.client.clone(),
             file: file.transpose().ok()?,

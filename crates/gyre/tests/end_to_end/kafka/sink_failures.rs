@@ -247,8 +247,8 @@ fn sink_catches_up_after_an_outage_although_no_rebuild_fits() {
         api.wait_for_summary(epoch);
         expected.push((epoch, get_changes(&api, epoch, "")));
         wait_until("the spooled epoch", || {
-            let suffix = format!("-{epoch}.changes");
-            (list_files(&directory).iter()).any(|path| path.to_str().unwrap().ends_with(&suffix))
+            let epoch_part = format!("-{epoch}.");
+            (list_files(&directory).iter()).any(|path| path.to_str().unwrap().contains(&epoch_part))
         });
     }
     // The node has cached the changes.
