@@ -390,6 +390,10 @@ mod tests {
                 instances.each_ref().map(|it| it.is_caught_up),
                 [true, true, false]
             );
+            assert_eq!(
+                instances.each_ref().map(|it| it.long_step_time.as_secs()),
+                [0, 0, 3]
+            );
             let explanations = instances.map(|it| it.wait?.explanation);
             assert_eq!(
                 explanations,
