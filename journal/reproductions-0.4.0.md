@@ -57,7 +57,7 @@ Blocks of ten seeds take these options in turn: none, `--deploy`, `--zones`, `--
 | `bca21887` | 104550000 | 2,000 | Two, both of the simulator's checks |
 
 **Seed 104550168** reports lost history, on both builds, but the simulator's check is at fault. On its only node, one sync takes 13 s between the proposal of a seal and its commit. The cluster counts `max_age`, 15 s, from `sealed_at`,
-which is the proposal. The check counts from the commit, and sees a prune after 3 s. It is unchanged, and should date a seal by its proposal.
+which is the proposal. The check counts from the commit, and sees a prune after 3 s. It is unchanged. That diagnosis [was wrong](bugs/clock-jumps.md): the check was right.
 
 **Seed 104551577**, with `--views --limits --investigate`, reports an unconfined recovery. A worker has lost one copy to a crash and the other to a corrupt run, so the rollback is the documented one.
 The check still counted a third copy that had moved away. It no longer does, and the seed passes; the other seeds did not run again.

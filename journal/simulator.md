@@ -136,3 +136,26 @@ takes 1,461,066 states and 34 s of CPU. That leaves out an old disk with entries
 overwritten, which the simulator's old-disk fault can produce. Neither model found a bug. Waiting for
 only one other member fails in eight steps: a leader is rolled back, asks the member that never heard
 of its term, and is elected in that term again.
+
+## Seeds after the speed work
+
+The check of confined recovery has none of its three former exceptions. The cells are the numbers of new seeds. Row n starts at the column's seed plus 10,000 n.
+
+| Options | `3e177327`, from 120000000 | `7ba0ecc3`, from 121000000 | `5f307fed`, from 122000000 |
+|---|---|---|---|
+| None | 600 | 120 | 90 |
+| `--deploy` | 300, **one failed** | 60 | 45 |
+| `--zones` | 250 | 50 | 37 |
+| `--limits` | 250 | 50 | 37 |
+| `--views` | 150 | 30 | 22 |
+| `--investigate` | 150 | 30 | 22 |
+| The last three together | 150 | 30 | 22 |
+| All five | 150 | Not finished | 22 |
+
+No seed lost data, answered wrongly or restored a healthy worker.
+
+**`--deploy --seed 120020164` is open.** Its 22nd deployment exceeds the 90 s for liveness, without a fault in that time. The candidate starts 685 epochs behind, and computes 9 to 10 a second
+while 3 complete, so it is 120 behind at the limit and would need about 18 s more. It is as slow while it coalesces, probably because each of that seed's frequent checkpoints ends a segment;
+that was not confirmed. The limit was not changed.
+
+Seed 104550168, the unexplained loss of history in 0.4.0, was a real bug and [is fixed](bugs/clock-jumps.md).
