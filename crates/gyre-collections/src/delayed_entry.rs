@@ -64,7 +64,7 @@ impl<T: Data, L: Time, F: Fn(&T) -> u32 + 'static> Operator for DelayedEntry<T, 
                      state is from Gyre 0.2.0, which kept such records; raise the job's \
                      with_version and start it with --upgrade, which recomputes the state"
                 ),
-                counter => self.delayed.get_mut(now.with_counter(counter)).push(update),
+                counter => (self.delayed.get_mut(now.with_counter(counter.into()))).push(update),
             }
         }
         self.delayed.request_notifications(context);

@@ -168,8 +168,7 @@ impl<T: Data, L: Time> Collection<T, L> {
     /// Like [`Self::enter`], but each record is present only from `select_iteration` of it on.
     ///
     /// Admitting the likely winners of a `min` first spares the loop from propagating the others.
-    /// Iterations without work cost nothing, so the gaps can be wide. The loop must converge before
-    /// iteration `u32::MAX`.
+    /// Iterations without work cost nothing, so the gaps can be wide.
     pub fn enter_at(
         &self,
         scope: &Loop<L>,
@@ -207,7 +206,7 @@ impl<T: Data, L: Time> Collection<T, Nested<L>> {
         let (output, updates) = builder.new_output();
         builder.build_stateless(move |context: &mut Context| {
             let updates = input.take(context);
-            if context.iteration().counter() < end_counter {
+            if context.iteration().counter() < u64::from(end_counter) {
                 output.send_all(updates);
             }
         });

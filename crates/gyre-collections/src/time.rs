@@ -14,10 +14,10 @@ pub trait Time: Record + Copy + Ord {
     const DEPTH: usize;
 
     /// Returns the counter of the loop at `index`, outermost first, or 0 from [`Self::DEPTH`] on.
-    fn get_counter(self, index: usize) -> u32;
+    fn get_counter(self, index: usize) -> u64;
 
     /// Returns the time whose counter at each index is `counter` of that index.
-    fn from_fn(counter: impl Fn(usize) -> u32) -> Self;
+    fn from_fn(counter: impl Fn(usize) -> u64) -> Self;
 }
 
 /// The scope outside all loops.
@@ -28,11 +28,11 @@ pub struct Root;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Nested<Outer = Root> {
     outer: Outer,
-    counter: u32,
+    counter: u64,
 }
 
 impl<Outer> Nested<Outer> {
-    pub(crate) fn with_counter(self, counter: u32) -> Self {
+    pub(crate) fn with_counter(self, counter: u64) -> Self {
         Self { counter, ..self }
     }
 }
@@ -41,12 +41,12 @@ impl Time for Root {
     const DEPTH: usize = 0;
 
     #[inline]
-    fn get_counter(self, _: usize) -> u32 {
+    fn get_counter(self, _: usize) -> u64 {
         0
     }
 
     #[inline]
-    fn from_fn(_: impl Fn(usize) -> u32) -> Self {
+    fn from_fn(_: impl Fn(usize) -> u64) -> Self {
         Self
     }
 }
@@ -55,7 +55,7 @@ impl<Outer: Time> Time for Nested<Outer> {
     const DEPTH: usize = Outer::DEPTH + 1;
 
     #[inline]
-    fn get_counter(self, index: usize) -> u32 {
+    fn get_counter(self, index: usize) -> u64 {
         if index == Outer::DEPTH {
             self.counter
         } else {
@@ -64,7 +64,7 @@ impl<Outer: Time> Time for Nested<Outer> {
     }
 
     #[inline]
-    fn from_fn(counter: impl Fn(usize) -> u32) -> Self {
+    fn from_fn(counter: impl Fn(usize) -> u64) -> Self {
         Self {
             counter: counter(Outer::DEPTH),
             outer: Outer::from_fn(counter),
@@ -126,7 +126,7 @@ impl<L: Time, T> DelayQueue<L, T> {
     /// Makes the operator run at every time that has items. Call it at the end of each run.
     pub(crate) fn request_notifications(&mut self, context: &mut Context) {
         for time in self.new_times.drain(..) {
-            let counters: [u32; MAX_LOOP_DEPTH] =
+            let counters: [u64; MAX_LOOP_DEPTH] =
                 std::array::from_fn(|index| time.get_counter(index));
             let iteration = Iteration::from_counters(&counters[..L::DEPTH]);
             context.notify_at(iteration.expect("new_loop limits the depth"));

@@ -3,7 +3,7 @@
 //! ```text
 //! payload = version:u8 length:varint progress section*
 //! progress = checkpoint:bool (frontier:[pointstamp] | link:varint iteration is_last:bool)
-//! section = channel:varint iteration length:u32le records
+//! section = channel:varint iteration (length:u32le | 0xffffffff length:u64le) records
 //! ```
 
 use bytes::Bytes;
@@ -18,6 +18,12 @@ use crate::{Epoch, Iteration, MAX_LOOP_DEPTH};
 
 const FORMAT_VERSION: u8 = 2;
 const LENGTH_BYTES: usize = size_of::<u32>();
+
+/// Replaces the length of a section that has at least this many bytes, and precedes 64 bits of it.
+const LONG_LENGTH_MARKER: u32 = u32::MAX;
+
+/// A longer payload takes its buffer along, instead of doubling the memory of the round.
+const MAX_SHARED_PAYLOAD_BYTES: usize = 1 << 30;
 
 /// Everything that one worker sends to one neighbor in one hop of one round, or one part of what
 /// it sends to a worker of another group.
@@ -127,27 +133,45 @@ impl HopWriter {
         write_records(buffers);
         for (buffer, &offset) in buffers.iter_mut().zip(&self.record_offsets) {
             let byte_count = buffer.len() - offset;
-            let length = u32::try_from(byte_count).unwrap_or_else(|_| {
-                panic!("byte_count {byte_count} of one round exceeds 4 GiB; use resume_next_round")
-            });
+            let length = u32::try_from(byte_count).unwrap_or(LONG_LENGTH_MARKER);
             buffer[offset - LENGTH_BYTES..offset].copy_from_slice(&length.to_le_bytes());
             if length == 0 {
                 buffer.truncate(offset - self.prefix.len());
+            } else if length == LONG_LENGTH_MARKER {
+                insert_long_length(buffer, offset);
             }
         }
     }
 
     /// Returns the payloads without spare capacity, since the driver retains them for seconds.
-    /// They share one allocation.
+    /// They share one allocation, except for those that are too long to copy.
     pub(crate) fn finish_payloads(&mut self) -> impl Iterator<Item = Bytes> {
         let buffers = &mut self.buffers[..self.line_length];
-        let mut bytes = Bytes::from(buffers.concat());
+        let is_shared = |buffer: &Vec<u8>| buffer.len() <= MAX_SHARED_PAYLOAD_BYTES;
+        let list_shared_buffers = || buffers.iter().filter(|buffer| is_shared(buffer));
+        let mut bytes = Vec::with_capacity(list_shared_buffers().map(Vec::len).sum());
+        list_shared_buffers().for_each(|buffer| bytes.extend_from_slice(buffer));
+        let mut bytes = Bytes::from(bytes);
         buffers.iter_mut().map(move |buffer| {
+            if !is_shared(buffer) {
+                return std::mem::take(buffer).into_boxed_slice().into();
+            }
             let payload = bytes.split_to(buffer.len());
             clear_buffer(buffer);
             payload
         })
     }
+}
+
+/// Inserts the length of the records from `offset` on before them.
+#[cold]
+fn insert_long_length(buffer: &mut Vec<u8>, offset: usize) {
+    let end = buffer.len();
+    let length = ((end - offset) as u64).to_le_bytes();
+    buffer.reserve_exact(length.len());
+    buffer.extend_from_slice(&length);
+    buffer.copy_within(offset..end, offset + length.len());
+    buffer[offset..][..length.len()].copy_from_slice(&length);
 }
 
 /// The encoded records of one channel at one iteration.
@@ -212,7 +236,10 @@ impl<'a> Payload<'a> {
         let mut decoder = Decoder::new(self.sections);
         let (channel, iteration) = (decoder.read_u32()? as usize, read_iteration(&mut decoder)?);
         self.sections = decoder.remainder();
-        let length = u32::from_le_bytes(take_array(&mut self.sections)?) as usize;
+        let length = match u32::from_le_bytes(take_array(&mut self.sections)?) {
+            LONG_LENGTH_MARKER => u64::from_le_bytes(take_array(&mut self.sections)?) as usize,
+            length => length as usize,
+        };
         let records = (self.sections.split_off(..length)).ok_or_else(|| {
             DecodeError::new(format!("section length {length} exceeds the batch"))
         })?;
@@ -232,7 +259,7 @@ fn read_iteration(decoder: &mut Decoder) -> Result<Iteration, DecodeError> {
     let counters = (iteration.counters.get_mut(..usize::from(depth)))
         .ok_or_else(|| DecodeError::new(format!("loop depth {depth} exceeds {MAX_LOOP_DEPTH}")))?;
     for counter in counters {
-        *counter = decoder.read_u32()?;
+        *counter = decoder.read_varint()?;
     }
     Ok(iteration)
 }

@@ -78,7 +78,7 @@ pub trait Operator: 'static {
 pub struct Context {
     timestamp: Timestamp,
     is_complete: bool,
-    pub(crate) upstream_iteration: Option<u32>,
+    pub(crate) upstream_iteration: Option<u64>,
     pub(crate) notifications: SmallVec<[Iteration; 1]>,
     pub(crate) is_in_bounded_loop: bool,
     pub(crate) resumes: bool,
@@ -129,7 +129,7 @@ impl Context {
 
     /// In an early run, returns the least unfinished iteration of the outermost loop that can still
     /// send input. It labels provisional results.
-    pub fn upstream_iteration(&self) -> Option<u32> {
+    pub fn upstream_iteration(&self) -> Option<u64> {
         self.upstream_iteration
     }
 

@@ -18,7 +18,7 @@ pub const MAX_LOOP_DEPTH: usize = 4;
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Iteration {
     /// Entries from index `depth` on are zero.
-    pub(crate) counters: [u32; MAX_LOOP_DEPTH],
+    pub(crate) counters: [u64; MAX_LOOP_DEPTH],
     pub(crate) depth: u8,
 }
 
@@ -35,7 +35,7 @@ impl Iteration {
     }
 
     /// Returns the iteration with these `counters`, or `None` beyond [`MAX_LOOP_DEPTH`].
-    pub fn from_counters(counters: &[u32]) -> Option<Self> {
+    pub fn from_counters(counters: &[u64]) -> Option<Self> {
         let mut iteration = Self::zero(counters.len() as u8);
         iteration
             .counters
@@ -45,12 +45,12 @@ impl Iteration {
     }
 
     /// Returns one counter per enclosing loop, outermost first.
-    pub fn counters(&self) -> &[u32] {
+    pub fn counters(&self) -> &[u64] {
         &self.counters[..usize::from(self.depth)]
     }
 
     /// Returns the innermost loop's counter, or 0 outside any loop.
-    pub fn counter(&self) -> u32 {
+    pub fn counter(&self) -> u64 {
         self.counters().last().copied().unwrap_or(0)
     }
 
@@ -59,7 +59,7 @@ impl Iteration {
     /// # Panics
     ///
     /// Panics outside any loop.
-    pub fn with_counter(mut self, counter: u32) -> Self {
+    pub fn with_counter(mut self, counter: u64) -> Self {
         assert!(
             self.depth > 0,
             "cannot set counter {counter} outside a loop"
@@ -76,7 +76,7 @@ impl Iteration {
     /// Returns whether every counter is at most the matching counter of `other`.
     #[inline]
     pub fn less_equal(&self, other: &Self) -> bool {
-        // Without an early exit, this is one vector comparison.
+        // Without an early exit, this has no branch.
         let pairs = self.counters.iter().zip(&other.counters);
         pairs.fold(true, |result, (left, right)| result & (left <= right))
     }
@@ -93,13 +93,7 @@ impl Iteration {
 impl Ord for Iteration {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        // One wide comparison avoids a branch per counter.
-        let pack = |iteration: &Self| {
-            let append = |packed: u128, &counter| packed << u32::BITS | u128::from(counter);
-            (iteration.counters.iter().fold(0, append), iteration.depth)
-        };
-        const { assert!(MAX_LOOP_DEPTH as u32 * u32::BITS <= u128::BITS) };
-        pack(self).cmp(&pack(other))
+        (self.counters, self.depth).cmp(&(other.counters, other.depth))
     }
 }
 

@@ -279,34 +279,71 @@ fn round_takes_a_bounded_number_of_link_bytes() {
     assert_eq!(count_rounds(1), count_rounds(1000) + 19);
 }
 
-/// Its encoding is 4 GiB of zeros, in pages that are mapped but never touched.
+/// Its encoding is 4 GiB of zeros, and then its value.
 #[derive(Clone, PartialEq)]
-struct LargeRecord;
+struct LargeRecord(u8);
 
 const LARGE_RECORD_BYTES: usize = 4 << 30;
 
 impl Message for LargeRecord {
     fn encode(&self, bytes: &mut Vec<u8>) {
-        let mut extended_bytes = vec![0; bytes.len() + LARGE_RECORD_BYTES];
+        // Unlike `resize`, this does not touch the pages.
+        let mut extended_bytes = vec![0; bytes.len() + LARGE_RECORD_BYTES + 1];
         extended_bytes[..bytes.len()].copy_from_slice(bytes);
+        *extended_bytes.last_mut().unwrap() = self.0;
         *bytes = extended_bytes;
     }
 
     fn decode(bytes: &mut &[u8]) -> Result<Self, DecodeError> {
-        *bytes = &bytes[LARGE_RECORD_BYTES..];
-        Ok(Self)
+        let value = bytes[LARGE_RECORD_BYTES];
+        *bytes = &bytes[LARGE_RECORD_BYTES + 1..];
+        Ok(Self(value))
     }
 }
 
-/// A known issue: the length of a batch's section has 32 bits.
 #[test]
-#[should_panic(expected = "of one round exceeds 4 GiB")]
 fn operator_can_send_4_gib_to_one_worker_in_one_round() {
+    static RECEIVED_SUM: AtomicU64 = AtomicU64::new(0);
     let job = job_from_fn(|dataflow| {
-        dataflow.input().map(|_| LargeRecord).send_to(|_| 1);
+        let records = dataflow.input().map(|_| LargeRecord(7)).send_to(|_| 1);
+        records.map(|it| RECEIVED_SUM.fetch_add(it.0.into(), Ordering::Relaxed));
     });
-    let mut worker = start_worker(&*job, 0, 2);
-    while worker.step().unwrap() {}
+    let mut workers = [0, 1].map(|index| start_worker(&*job, index, 2));
+    for index in [0, 1] {
+        while workers[index].step().unwrap() {}
+        while let Some(event) = workers[index].poll_event() {
+            if let WorkerEvent::Send(batch) = event {
+                workers[1 - index].handle_batch(batch).unwrap();
+            }
+        }
+    }
+    assert_eq!(RECEIVED_SUM.load(Ordering::Relaxed), 14);
+}
+
+#[test]
+fn loop_that_exhausts_its_counter_stops_with_the_remedy() {
+    let job = job_from_fn(|dataflow| {
+        let bytes = read_bytes(dataflow);
+        let scope = bytes.scope().new_loop("late");
+        let entered_bytes = bytes.enter(&scope);
+        let mut builder = scope.new_operator("notifier");
+        let input = builder.new_input(&entered_bytes);
+        builder.build(move |context: &mut Context| {
+            input.take(context);
+            context.notify_at(context.iteration().with_counter(u64::MAX));
+        });
+    });
+    let mut worker = start_worker(&*job, 0, 1);
+    let mut results = std::iter::repeat_with(|| worker.step());
+    let error = results
+        .find(|it| *it != Ok(true))
+        .unwrap()
+        .unwrap_err()
+        .to_string();
+    assert!(
+        error.contains("pass lower iterations to notify_at"),
+        "{error}"
+    );
 }
 
 /// Runs in epoch 0 only, and passes each of its checkpoints to a function.

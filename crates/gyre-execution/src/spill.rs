@@ -12,7 +12,7 @@ use bytes::Bytes;
 use gyre_protocol::checkpoint::format_origin;
 use gyre_protocol::{DiskBudget, Epoch, WorkerId, WriteClass};
 
-use gyre_fs::frame::{append_frame, split_frame};
+use gyre_fs::frame::{FrameError, HEADER_LENGTH, append_frame, split_frame};
 use gyre_fs::{File, FileSystem, corruption_error};
 
 const ROOT_DIRECTORY: &str = "batches";
@@ -58,12 +58,38 @@ pub fn list_spill_directories(file_system: &dyn FileSystem) -> io::Result<Vec<Pa
     Ok(names.iter().map(|name| root.join(name)).collect())
 }
 
-/// The checksummed frame that holds one spilled payload.
+/// The consecutive checksummed frames that hold one spilled payload.
 #[derive(Clone, Copy, Debug)]
 pub struct SpillLocation {
     segment: u32,
-    length: u32,
+    length: u64,
     offset: u64,
+}
+
+/// A longer payload has several frames, because a frame's length has 32 bits.
+const MAX_FRAME_PAYLOAD_LENGTH: usize = 1 << 30;
+
+/// Appends `payload` to `frames`, in at least one frame and at most `max_length` bytes per frame.
+fn append_frames(frames: &mut Vec<u8>, payload: &[u8], max_length: usize) {
+    let (first_part, remainder) = payload.split_at(payload.len().min(max_length));
+    for part in std::iter::once(first_part).chain(remainder.chunks(max_length)) {
+        append_frame(frames, part);
+    }
+}
+
+/// Verifies the `frames` of [`append_frames`], and joins their payloads in place.
+fn join_frames(mut frames: Vec<u8>) -> Result<Bytes, FrameError> {
+    let mut end = HEADER_LENGTH + split_frame(&frames)?.0.len();
+    let mut offset = end;
+    while offset < frames.len() {
+        let (start, length) = (
+            offset + HEADER_LENGTH,
+            split_frame(&frames[offset..])?.0.len(),
+        );
+        frames.copy_within(start..start + length, end);
+        (offset, end) = (start + length, end + length);
+    }
+    Ok(Bytes::from(frames).slice(HEADER_LENGTH..end))
 }
 
 struct Segment {
@@ -218,8 +244,8 @@ impl SpillFiles {
                 break;
             }
             let start = frames.len();
-            append_frame(&mut frames, payload);
-            let (offset, length) = (segment.length + start as u64, (frames.len() - start) as u32);
+            append_frames(&mut frames, payload, MAX_FRAME_PAYLOAD_LENGTH);
+            let (offset, length) = (segment.length + start as u64, (frames.len() - start) as u64);
             locations.push(SpillLocation {
                 segment: index,
                 length,
@@ -242,7 +268,7 @@ impl SpillFiles {
 
     /// Reads and verifies the payload at `location`.
     pub fn read_payload(&self, location: SpillLocation) -> io::Result<Bytes> {
-        self.read_frame(location)
+        self.read_frames(location)
             .inspect_err(|_| self.has_failed_read.set(true))
     }
 
@@ -251,11 +277,10 @@ impl SpillFiles {
         self.has_failed_read.get()
     }
 
-    fn read_frame(&self, location: SpillLocation) -> io::Result<Bytes> {
+    fn read_frames(&self, location: SpillLocation) -> io::Result<Bytes> {
         let Segment { file, path, .. } = &self.segments[&location.segment];
-        let frame = Bytes::from(file.read_range(location.offset, location.length as usize)?);
-        let (payload, _) = split_frame(&frame).map_err(|error| corruption_error(path, error))?;
-        Ok(frame.slice_ref(payload))
+        let frames = file.read_range(location.offset, location.length as usize)?;
+        join_frames(frames).map_err(|error| corruption_error(path, error))
     }
 
     /// Records that the payload at `location` will not be read again.
@@ -289,5 +314,21 @@ impl Drop for SpillFiles {
         (self.segments.values_mut()).for_each(|segment| segment.payload_count = 0);
         // Files that cannot be removed now are removed when the worker next starts on this node.
         let _ = self.remove_released_segments();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn payload_of_several_frames_is_joined_and_verified() {
+        for length in [0, 1, 10, 11, 30, 35] {
+            let (payload, mut frames) = (Vec::from_iter(0..length), Vec::new());
+            append_frames(&mut frames, &payload, 10);
+            assert_eq!(join_frames(frames.clone()), Ok(payload.into()));
+            *frames.last_mut().unwrap() ^= 1;
+            assert_eq!(join_frames(frames), Err(FrameError::ChecksumMismatch));
+        }
     }
 }

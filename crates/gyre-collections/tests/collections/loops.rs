@@ -193,26 +193,10 @@ fn list_halves_from(iteration: u32) -> Result<Vec<u8>, String> {
 }
 
 #[test]
-fn loop_that_exhausts_its_counter_stops_with_the_remedy() {
-    assert_eq!(list_halves_from(u32::MAX - 7), Ok(vec![0, 1, 2, 4, 8]));
-    for iteration in [u32::MAX - 1, u32::MAX] {
-        let error = list_halves_from(iteration).unwrap_err();
-        assert!(
-            error.contains("pass lower iterations to enter_at"),
-            "{error}"
-        );
-    }
-}
-
-/// A known issue: loop counters have 32 bits.
-#[test]
-#[should_panic(expected = "the loop has not reached its fixed point")]
 fn loop_converges_after_records_enter_at_the_last_iterations() {
-    assert_eq!(
-        list_halves_from(u32::MAX - 1),
-        Ok(vec![0, 1, 2, 4, 8]),
-        "the loop has not reached its fixed point"
-    );
+    for iteration in [u32::MAX - 7, u32::MAX - 1, u32::MAX] {
+        assert_eq!(list_halves_from(iteration), Ok(vec![0, 1, 2, 4, 8]));
+    }
 }
 
 fn enter_limited_loop(numbers: Collection<u32>) -> Collection<u32> {

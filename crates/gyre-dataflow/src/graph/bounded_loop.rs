@@ -19,16 +19,16 @@ pub(crate) struct Repetition {
 
 impl Repetition {
     pub(crate) fn get_first_iteration(&self) -> Option<Iteration> {
-        Iteration::from_counters(&[self.first]).filter(|_| self.first < self.end)
+        Iteration::from_counters(&[self.first.into()]).filter(|_| self.first < self.end)
     }
 
     pub(crate) fn count_iterations_after(&self, iteration: Iteration) -> u32 {
-        self.end.saturating_sub(iteration.counter() + 1) / self.stride
+        u64::from(self.end).saturating_sub(iteration.counter() + 1) as u32 / self.stride
     }
 
     pub(crate) fn get_next_iteration(&self, iteration: Iteration) -> Option<Iteration> {
-        let counter = iteration.counter() + self.stride;
-        (counter < self.end).then(|| iteration.with_counter(counter))
+        let counter = iteration.counter() + u64::from(self.stride);
+        (counter < u64::from(self.end)).then(|| iteration.with_counter(counter))
     }
 }
 
@@ -219,7 +219,7 @@ impl BoundedLoop {
             source: repetition.trigger,
             target: builder.location(),
             summary: PathSummary::between(0, 1)
-                .followed_by(&PathSummary::advance(1, repetition.first)),
+                .followed_by(&PathSummary::advance(1, repetition.first.into())),
             is_remote: false,
         });
         builder
@@ -256,7 +256,7 @@ impl BoundedLoop {
             }
             builder.build_stateless(move |context: &mut Context| {
                 let records = input.take(context);
-                if is_last == (context.iteration().counter() + 1 == end) {
+                if is_last == (context.iteration().counter() + 1 == u64::from(end)) {
                     output.send_all(records);
                 }
             });
@@ -322,7 +322,7 @@ impl<T: Message> BoundedFeedback<T> {
         });
         limiter.build_stateless(move |context: &mut Context| {
             let records = input.take(context);
-            if context.iteration().counter() + 1 < end {
+            if context.iteration().counter() + 1 < u64::from(end) {
                 limited_output.send_all(records);
             }
         });

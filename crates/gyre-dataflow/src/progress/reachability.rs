@@ -41,7 +41,7 @@ pub(crate) struct Reachability {
     has_remote_path: Vec<bool>,
     /// By source: the counter from which every limit of its loop drops its records, and the row
     /// without the paths through them. It saves the round that would find the loop empty.
-    final_rows: Vec<(u32, u32)>,
+    final_rows: Vec<(u64, u32)>,
 }
 
 impl Reachability {
@@ -94,7 +94,10 @@ impl Reachability {
         for (source, &depth) in depths.iter().enumerate().filter(|it| *it.1 > 0) {
             let find_final_counter = |limit: &LoopLimit| {
                 let distance = result.find_loop_distance(source, depth, limit.location)?;
-                Some((limit.location, limit.last_counter.saturating_sub(distance)))
+                Some((
+                    limit.location,
+                    u64::from(limit.last_counter).saturating_sub(distance),
+                ))
             };
             let (locations, counters): (Vec<_>, Vec<_>) =
                 limits.iter().filter_map(find_final_counter).unzip();
@@ -117,7 +120,7 @@ impl Reachability {
 
     /// Returns the least increase of the outermost counter from `location`, which lies inside `depth`
     /// loops, to `target`. Returns `None` unless there are paths and all stay in that loop.
-    fn find_loop_distance(&self, location: Location, depth: u8, target: Location) -> Option<u32> {
+    fn find_loop_distance(&self, location: Location, depth: u8, target: Location) -> Option<u64> {
         let summaries = [false, true].map(|it| self.get_summaries(location, target, it));
         let get_distance = |summary: &PathSummary| {
             (summary.stays_in_loop()).then(|| summary.apply(&Iteration::zero(depth)).counters[0])
@@ -169,7 +172,7 @@ impl Reachability {
         source: &Pointstamp,
         target: Location,
         is_remote: bool,
-    ) -> Option<[u32; MAX_LOOP_DEPTH]> {
+    ) -> Option<[u64; MAX_LOOP_DEPTH]> {
         (self
             .get_summaries(self.select_row(source), target, is_remote)
             .iter())

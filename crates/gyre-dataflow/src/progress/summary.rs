@@ -21,7 +21,7 @@ impl PathSummary {
     }
 
     /// Returns the summary of a path that adds `step` to the counter of the loop at `depth`.
-    pub(crate) fn advance(depth: u8, step: u32) -> Self {
+    pub(crate) fn advance(depth: u8, step: u64) -> Self {
         Self {
             retained_depth: depth,
             increments: Iteration::zero(depth).with_counter(step),
@@ -30,7 +30,7 @@ impl PathSummary {
 
     /// Returns the iteration at the end of the path for `iteration` at its start.
     ///
-    /// A counter saturates at `u32::MAX`, which no record or notification may have.
+    /// A counter saturates at `u64::MAX`, which no record or notification may have.
     #[inline]
     pub(crate) fn apply(&self, iteration: &Iteration) -> Iteration {
         let mut result = self.increments;

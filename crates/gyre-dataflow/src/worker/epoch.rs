@@ -359,7 +359,7 @@ impl EpochState {
         &self,
         location: Location,
         paths: &Reachability,
-    ) -> impl Iterator<Item = (&Pointstamp, [u32; MAX_LOOP_DEPTH])> {
+    ) -> impl Iterator<Item = (&Pointstamp, [u64; MAX_LOOP_DEPTH])> {
         let remote_sources = self.frontier.iter().map(|source| (source, true));
         let local_sources = self.pending.keys().map(|source| (source, false));
         remote_sources

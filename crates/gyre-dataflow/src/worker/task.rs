@@ -203,8 +203,8 @@ impl Worker {
 /// A pointstamp at the greatest counter would wait for its own feedback.
 fn assert_counter_in_range(iteration: Iteration) {
     assert!(
-        iteration.counter() < u32::MAX,
-        "a loop has reached iteration {iteration:?}, but must converge before u32::MAX; \
-         pass lower iterations to enter_at or notify_at"
+        iteration.counter() < u64::MAX,
+        "a loop has reached iteration {iteration:?}, but must converge before u64::MAX; \
+         pass lower iterations to notify_at"
     );
 }

@@ -155,7 +155,7 @@ fn build_stage(stage: &Stage, tokens: &Stream<Token>, regions: &[Scope]) -> Stre
             builder.run_eagerly();
             builder.build(move |context: &mut Context| {
                 for token in input.take(context) {
-                    let value = mix(token.value, context.iteration().counter().into());
+                    let value = mix(token.value, context.iteration().counter());
                     output.send(Token { value, ..token });
                 }
             });

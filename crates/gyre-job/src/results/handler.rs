@@ -63,7 +63,7 @@ impl ResultRequest {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Estimate<V> {
     pub epoch: Epoch,
-    pub iteration: Option<u32>,
+    pub iteration: Option<u64>,
     pub values: Vec<V>,
     pub is_truncated: bool,
 }

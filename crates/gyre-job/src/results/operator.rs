@@ -62,7 +62,7 @@ struct State<K, V> {
     /// The newest epoch that the table reflects, in whole or in part.
     newest_epoch: Epoch,
     /// The loop iteration that the table's pending changes have reached.
-    pending_iteration: Option<u32>,
+    pending_iteration: Option<u64>,
 }
 
 #[derive(Clone)]

@@ -92,7 +92,7 @@ pub struct ProvisionalValues {
     /// The newest epoch that has reached the key's worker.
     pub epoch: Epoch,
     /// The iteration that the estimate is from, or null if no loop is producing it.
-    pub iteration: Option<u32>,
+    pub iteration: Option<u64>,
     /// The result's name.
     pub result: String,
     /// The key.

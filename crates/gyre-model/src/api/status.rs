@@ -119,7 +119,7 @@ pub struct BlockedOn {
     /// The delayed epoch.
     pub epoch: Epoch,
     /// The iteration of that loop.
-    pub iteration: Option<u32>,
+    pub iteration: Option<u64>,
     /// The cause, such as `node_down`, `restoring` or `slow_machine`.
     pub reason: String,
     /// The job's own account of why the epoch takes long, if it gave one.

@@ -76,7 +76,7 @@ pub struct WorkerWait {
     /// The oldest epoch that the worker has not retired.
     pub epoch: Epoch,
     /// The innermost loop counter, if the epoch is inside a loop.
-    pub iteration: Option<u32>,
+    pub iteration: Option<u64>,
     /// The operator or loop that holds the epoch back, if known.
     pub operator: Option<String>,
     /// The job's own account of why the epoch takes long, if it gave one.

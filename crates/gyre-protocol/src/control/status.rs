@@ -134,7 +134,7 @@ pub struct BlockedOn {
     /// The epoch that is delayed.
     pub epoch: Epoch,
     /// The innermost loop counter, if known.
-    pub iteration: Option<u32>,
+    pub iteration: Option<u64>,
     /// The cause.
     pub reason: BlockReason,
     /// The job's own account of why the epoch takes long, if it gave one.

@@ -176,7 +176,8 @@ struct Propagate {
 }
 
 fn get_stage<'a>(stages: &'a mut BTreeMap<u32, Stage>, context: &Context) -> &'a mut Stage {
-    (stages.get_mut(&context.iteration().counter())).expect("the group runs this iteration")
+    (stages.get_mut(&(context.iteration().counter() as u32)))
+        .expect("the group runs this iteration")
 }
 
 impl Propagate {
@@ -247,7 +248,7 @@ impl Propagate {
         sources: &impl Sources,
         edits: Option<&EpochEdits>,
     ) {
-        let (epoch, iteration) = (context.epoch(), context.iteration().counter());
+        let (epoch, iteration) = (context.epoch(), context.iteration().counter() as u32);
         let stage = get_stage(&mut self.stages, context);
         let mut input = std::mem::take(&mut stage.inputs[usize::from(set.slot)]);
         let mut step = Step {
@@ -331,7 +332,7 @@ impl Operator for Propagate {
     }
 
     fn checkpoint(&mut self, iteration: Iteration, writer: &mut StateWriter) {
-        if let Some(stage) = self.stages.get_mut(&iteration.counter()) {
+        if let Some(stage) = self.stages.get_mut(&(iteration.counter() as u32)) {
             stage.masses.write(writer, 0);
         }
     }
@@ -343,7 +344,7 @@ impl Operator for Propagate {
         key: &[u8],
         value: &[u8],
     ) -> Result<(), DecodeError> {
-        let stage = (self.stages.get_mut(&iteration.counter())).ok_or_else(|| {
+        let stage = (self.stages.get_mut(&(iteration.counter() as u32))).ok_or_else(|| {
             DecodeError::new(format!("this group has no iteration {iteration:?}"))
         })?;
         let masses = stage.masses.get_or_create(slot);

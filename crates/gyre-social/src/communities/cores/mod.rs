@@ -178,7 +178,7 @@ struct CoreOperator {
 impl CoreOperator {
     fn get_stage(&mut self, iteration: Iteration) -> &mut Stage {
         let stages_per_core = self.parameters.core_depth + 2;
-        for counter in self.stages.len() as u32..=iteration.counter() {
+        for counter in self.stages.len() as u32..=iteration.counter() as u32 {
             let core = (counter / stages_per_core) as u8;
             self.stages
                 .push(Stage::new(core, Rule::new(counter % stages_per_core)));
