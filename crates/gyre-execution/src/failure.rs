@@ -177,9 +177,9 @@ impl FailureState {
         for crash in &settings.job_crashes {
             let epoch = match crash.phase {
                 JobPhase::Epoch(epoch) | JobPhase::Checkpoint(epoch) => epoch,
-                JobPhase::Query | JobPhase::Other => next_epoch,
+                JobPhase::Query | JobPhase::Validation(_) | JobPhase::Other => next_epoch,
             };
-            if crash.worker.generation != view.generation || epoch < next_epoch {
+            if crash.worker.map(|it| it.generation) != Some(view.generation) || epoch < next_epoch {
                 continue;
             }
             let failure = JobFailure {
@@ -344,7 +344,10 @@ mod tests {
                 index: 0,
             };
             let settings = Arc::new(Settings {
-                job_crashes: vec![JobCrash { worker, phase }],
+                job_crashes: vec![JobCrash {
+                    worker: Some(worker),
+                    phase,
+                }],
                 max_epochs_in_flight: MAX_EPOCHS_IN_FLIGHT,
                 ..Settings::default()
             });

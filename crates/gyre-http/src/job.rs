@@ -75,6 +75,27 @@ pub(crate) fn reject_event(error: impl std::error::Error) -> ApiError {
     )
 }
 
+/// Returns the number of `events` in `body`. A line that has crashed `node` is refused, so that the
+/// retries of its producer cause no further restart.
+pub(crate) fn count_job_events(
+    node: &NodeHandle,
+    events: gyre_model::JsonEvents,
+    body: &[u8],
+) -> Result<u32, ApiError> {
+    let crashes = &node.settings().job_crashes;
+    gyre_model::split_typed_lines(body).try_fold(0, |count, (line, line_number)| {
+        let phase = gyre_dataflow::JobPhase::Validation(xxhash_rust::xxh3::xxh3_64(line));
+        let result = match crashes.iter().find(|crash| crash.phase == phase) {
+            Some(crash) => Err(gyre_model::LineError {
+                line_number,
+                reason: format!("on this event, {crash}"),
+            }),
+            None => phase.run(|| events.check_line(line, line_number)),
+        };
+        result.map(|()| count + 1).map_err(reject_event)
+    })
+}
+
 /// Returns the memory that decoding `summary` and formatting it as JSON is assumed to take.
 pub(crate) fn estimate_render_bytes(summary: &EncodedSummary) -> usize {
     1024 + 16 * summary.payload.len()

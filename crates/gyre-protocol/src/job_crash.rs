@@ -1,4 +1,4 @@
-//! Stack overflows, aborts and invalid memory accesses in a job's code.
+//! Stack overflows, aborts, exits and invalid memory accesses in a job's code.
 //!
 //! They do not unwind, so the node restarts its process. The new process gets the crashes in its
 //! [`Settings`](crate::Settings), and treats each like a panic instead of repeating it.
@@ -18,34 +18,44 @@ thread_local! {
 /// Where a job's code has crashed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobCrash {
-    /// The worker that the code belongs to.
-    pub worker: WorkerId,
-    /// What that worker was doing.
+    /// The worker that the code belongs to, unless it ran for the HTTP server.
+    pub worker: Option<WorkerId>,
+    /// What the code was doing.
     pub phase: JobPhase,
 }
 
 impl JobCrash {
-    /// Describes a crash of the calling thread, if it is in a [`WorkerScope`]. A signal handler may call it.
+    /// Describes a crash of the calling thread, if it is in a [`WorkerScope`] or converts one of the
+    /// job's types. A signal handler may call it.
     pub fn from_current_thread() -> Option<Self> {
-        let phase = JobPhase::get_current();
-        CURRENT_WORKER.get().map(|worker| Self { worker, phase })
+        let (worker, phase) = (CURRENT_WORKER.get(), JobPhase::get_current());
+        let is_conversion = matches!(phase, JobPhase::Query | JobPhase::Validation(_));
+        (worker.is_some() || is_conversion).then_some(Self { worker, phase })
+    }
+
+    /// Returns whether the code belongs to a worker of a rebuild.
+    pub fn is_in_rebuild(&self) -> bool {
+        self.worker.is_some_and(|worker| worker.is_rebuild())
     }
 }
 
 impl fmt::Display for JobCrash {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let index = self.worker.index;
         write!(
             formatter,
-            "worker {index} overflowed its stack, aborted or accessed invalid memory "
+            "the job's code overflowed its stack, aborted, exited or accessed invalid memory "
         )?;
+        if let Some(worker) = self.worker {
+            write!(formatter, "on worker {} ", worker.index)?;
+        }
         match self.phase {
             JobPhase::Epoch(epoch) => write!(formatter, "in epoch {epoch}"),
             JobPhase::Checkpoint(epoch) => write!(formatter, "in the checkpoint of epoch {epoch}"),
             JobPhase::Query => write!(formatter, "in a query"),
+            JobPhase::Validation(_) => write!(formatter, "while it converted an event from JSON"),
             JobPhase::Other => write!(
                 formatter,
-                "while it built, restored or dropped its operators"
+                "while it built, restored or dropped its operators, or in a thread of its own"
             ),
         }
     }

@@ -15,6 +15,7 @@ pub mod execution;
 mod history;
 pub mod input;
 pub mod job_crash;
+pub mod job_threads;
 pub mod memory;
 mod message;
 pub mod metrics;

@@ -117,6 +117,8 @@ fn run_command<Tool: Subcommand, F: Future<Output = Result<()>>>(
         Command::Up(command) => process::run_async(None, command.run(application)),
         Command::Init(command) => command.run(application, None),
         Command::Node(command) => {
+            // The scope lasts through the exit handlers, which would else take the exit for the job's.
+            std::mem::forget(gyre_protocol::job_threads::SpawnScope::for_runtime());
             process::run_async(Some(node::MAX_SERVER_THREADS), command.run(application))
         }
         Command::Activate(command) => process::run_async(Some(1), command.run()),

@@ -76,6 +76,8 @@ pub fn configure_node_job(
     job_file: &str,
     may_differ: bool,
 ) -> Result<(Arc<ConfiguredJob>, FirstJob)> {
+    // The first run of the build function may start a thread pool.
+    let _scope = gyre_protocol::job_threads::SpawnScope::for_job();
     let error = match configure_stored_job(application, cluster, job_file) {
         Ok(job) => return Ok((job, FirstJob::Own)),
         Err(error) => error,

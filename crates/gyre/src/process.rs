@@ -140,6 +140,7 @@ pub fn restart_process(variables: &[(&str, &str)]) -> io::Error {
     change_signal_mask(libc::SIG_BLOCK, &RELOAD_SIGNALS.map(|(number, _)| number));
     IS_RESTARTING.store(true, Ordering::SeqCst);
     exit_if_restart_is_canceled();
+    let _scope = gyre_protocol::job_threads::SpawnScope::for_job();
     match create_self_command() {
         Ok(mut command) => command
             .args(std::env::args_os().skip(1))

@@ -18,8 +18,10 @@ pub enum JobPhase {
     Epoch(Epoch),
     /// It writes the checkpoint of this epoch.
     Checkpoint(Epoch),
-    /// It answers a query.
+    /// It answers a query, or converts its key or its reply.
     Query,
+    /// It converts the client's event with this hash from JSON, before that is saved.
+    Validation(u64),
     /// It builds, restores or drops the operators.
     Other,
 }
@@ -30,11 +32,22 @@ impl JobPhase {
         CURRENT_PHASE.get()
     }
 
+    /// Makes this the current phase while `function` runs.
+    pub fn run<T>(self, function: impl FnOnce() -> T) -> T {
+        struct OuterPhase(JobPhase);
+
+        impl Drop for OuterPhase {
+            fn drop(&mut self) {
+                CURRENT_PHASE.set(self.0);
+            }
+        }
+
+        let _outer_phase = OuterPhase(CURRENT_PHASE.replace(self));
+        function()
+    }
+
     /// Like [`catch_panic`], and makes this the current phase while `function` runs.
     pub fn catch_panic<T>(self, function: impl FnOnce() -> T) -> Result<T, String> {
-        let outer_phase = CURRENT_PHASE.replace(self);
-        let result = catch_panic(function);
-        CURRENT_PHASE.set(outer_phase);
-        result
+        self.run(|| catch_panic(function))
     }
 }

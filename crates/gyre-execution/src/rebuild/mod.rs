@@ -71,7 +71,7 @@ impl RebuildService {
     /// Creates the service for the worker `id` of a rebuild of `job`.
     pub fn new(context: ServiceContext, id: WorkerId, job: Arc<dyn Job>) -> Self {
         // Each attempt has another generation, so any rebuild may be the one that has crashed.
-        let crash = (context.settings.job_crashes.iter()).find(|it| it.worker.is_rebuild());
+        let crash = (context.settings.job_crashes.iter()).find(|it| it.is_in_rebuild());
         let state = crash.map_or(State::Starting(job), |crash| {
             State::Failed(RebuildError::Permanent(format!(
                 "node {} runs no rebuild until it is restarted, because in one, {crash}",

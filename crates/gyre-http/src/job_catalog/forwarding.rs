@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::{JobCatalog, check_new_job, get_window};
 use crate::ApiError;
 use crate::calls::{Call, Endpoint, call_node};
-use crate::job::reject_event;
+use crate::job::count_job_events;
 use crate::routes::find_invalid_lines;
 use crate::settings::wait_for_view;
 
@@ -159,7 +159,7 @@ impl JobCatalog {
             return Err(ApiError::new(ErrorCode::Unavailable, message));
         }
         let count_events = |body: &[u8]| match self.get_event_format() {
-            EventFormat::Json(events) => events.count_events(body).map_err(reject_event),
+            EventFormat::Json(events) => count_job_events(&self.node, events, body),
             EventFormat::Social => Err(ApiError::new(
                 ErrorCode::Internal,
                 "the job has no event type",

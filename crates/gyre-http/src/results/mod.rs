@@ -24,7 +24,7 @@ use utoipa_axum::routes;
 
 pub(crate) use self::subscription::SubscriptionEncoder;
 use crate::extract::Query;
-use crate::job::{convert_seal_time, reject_event};
+use crate::job::{convert_seal_time, count_job_events};
 use crate::settings::{JobParameters, find_job_settings};
 use crate::social::{self, SocialApi};
 use crate::{ApiError, EncodedBatch, EpochTracker, JobContext};
@@ -106,7 +106,7 @@ impl JobApi {
                 "the job accepts only JSON Lines, got the social job's {media_type}"
             )));
         }
-        let event_count = events.count_events(&body).map_err(reject_event)?;
+        let event_count = count_job_events(&self.context.node, events, &body)?;
         Ok(EncodedBatch::from_json_lines(body, event_count))
     }
 

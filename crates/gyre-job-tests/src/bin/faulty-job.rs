@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::path::Path;
-use std::sync::LazyLock;
+use std::sync::{LazyLock, Once};
 
 use gyre::dataflow::Context;
 use gyre::{Application, JobBuilder, Stream, upsert};
@@ -40,9 +40,11 @@ enum Event {
     Abort,
     /// Aborts the first process that reaches it, as a fault of the hardware would.
     AbortOnce,
-    /// Aborts the process from a thread of the job's own.
+    /// Aborts the process from a new thread, unless the file `fixed` exists.
     AbortInThread,
-    /// Exits the process.
+    /// Exits the process from the thread that `main` has started, unless the file `fixed` exists.
+    ExitInPool,
+    /// Exits the process, unless the file `fixed` exists.
     Exit,
     /// Aborts the process that converts it from JSON.
     AbortInConversion {
@@ -50,6 +52,8 @@ enum Event {
         value: u8,
     },
 }
+
+static EXIT_REQUEST: Once = Once::new();
 
 fn abort_conversion<'de, D: serde::Deserializer<'de>>(_: D) -> Result<u8, D::Error> {
     std::process::abort()
@@ -137,8 +141,15 @@ fn trigger_faults(events: &Stream<Event>) -> Stream<((u32, u32), i64)> {
                 Event::OverflowStack => recurse_until_fixed(),
                 Event::Abort if !Path::new("fixed").exists() => std::process::abort(),
                 Event::AbortOnce if File::create_new("aborted").is_ok() => std::process::abort(),
-                Event::AbortInThread => _ = std::thread::spawn(|| std::process::abort()).join(),
-                Event::Exit => std::process::exit(1),
+                Event::AbortInThread if !Path::new("fixed").exists() => {
+                    let builder = std::thread::Builder::new().name("helper".to_owned());
+                    _ = builder.spawn(|| std::process::abort()).unwrap().join();
+                }
+                Event::ExitInPool if !Path::new("fixed").exists() => {
+                    EXIT_REQUEST.call_once(|| {});
+                    block_forever();
+                }
+                Event::Exit if !Path::new("fixed").exists() => std::process::exit(1),
                 Event::Hang => block_forever(),
                 Event::Allocate => drop(std::hint::black_box(vec![0_u8; 300 << 20])),
                 Event::ExplainDelay => context.explain_delay("sorting".to_owned()),
@@ -165,5 +176,9 @@ fn block_forever() -> ! {
 }
 
 fn main() -> std::process::ExitCode {
+    std::thread::spawn(|| {
+        EXIT_REQUEST.wait();
+        std::process::exit(1)
+    });
     gyre::run(Application::new("faulty", build))
 }

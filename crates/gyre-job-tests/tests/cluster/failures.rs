@@ -84,10 +84,10 @@ fn assert_crash_stops_only_the_job(event_type: &str) {
         assert!(!output.contains("ended with"), "a node has ended: {output}");
         output.contains("restarting the process")
     });
-    assert_eq!(
-        wait_for_block(&api, "operator_failed")["epoch"],
-        failed_epoch
-    );
+    let entry = wait_for_block(&api, "operator_failed");
+    assert_eq!(entry["epoch"], failed_epoch);
+    let explanation = entry["explanation"].as_str().unwrap();
+    assert!(explanation.contains("the job's code"), "{explanation}");
     for index in 0..3 {
         let rows = cluster.get_api(index).get_rows("values", first_epoch);
         assert_eq!(rows, [("key".to_owned(), 7)]);
@@ -142,37 +142,47 @@ fn job_continues_after_a_crash_that_does_not_repeat() {
     assert_clean_shutdown(&mut cluster);
 }
 
-/// A known issue: an exit raises no signal.
 #[test]
-#[should_panic(expected = "a node has ended")]
 fn exit_in_an_operator_ends_no_node() {
-    assert_event_ends_no_node("exit");
+    assert_crash_stops_only_the_job("exit");
 }
 
-/// A known issue: nothing relates that thread to a worker.
 #[test]
-#[should_panic(expected = "a node has ended")]
 fn abort_in_a_thread_of_the_job_ends_no_node() {
-    assert_event_ends_no_node("abort_in_thread");
+    assert_crash_stops_only_the_job("abort_in_thread");
 }
 
-fn assert_event_ends_no_node(event_type: &str) {
-    let cluster = start_cluster("");
+#[test]
+fn exit_in_a_thread_pool_of_the_job_ends_no_node() {
+    assert_crash_stops_only_the_job("exit_in_pool");
+}
+
+#[test]
+fn crash_in_a_json_conversion_ends_no_node() {
+    let mut cluster = start_cluster("");
     let api = cluster.get_api(0);
-    let receipt = api.send_events("/v1/events", [json!({"type": event_type})]);
-    let seal_path = format!("/v1/epochs/seal?epoch={}", receipt["epoch"]);
-    // The quorum can be lost before the seal is answered.
-    let send_request = |method: &str, path: &str| {
-        Reply::try_receive(api.create_request(method.parse().unwrap(), path))
-    };
-    wait_until("a stopped job", || {
-        send_request("POST", &seal_path);
-        assert!(
-            !cluster.up.get_output().contains("ended with"),
-            "a node has ended"
-        );
-        send_request("GET", "/v1/status").is_some_and(|it| it.text.contains("operator_failed"))
+    let event = json!({"type": "abort_in_conversion", "value": 0});
+    let reply = wait_for("a refusal", || {
+        let output = cluster.up.get_output();
+        assert!(!output.contains("ended with"), "a node has ended: {output}");
+        let request = api.create_request("POST".parse().unwrap(), "/v1/events");
+        let body = format!("{}\n{event}", set_value("key", rand::random()));
+        Reply::try_receive(request.body(body)).filter(|reply| reply.status != 503)
     });
+    let message = reply.expect_error(400, "invalid_event");
+    assert!(
+        message.contains("line 2: on this event, the job's code"),
+        "{message}"
+    );
+    let epoch = send_epoch_with_retries(&api, set_value("key", 8));
+    assert_eq!(api.get_rows("values", epoch), [("key".to_owned(), 8)]);
+    cluster.stop();
+    let (_, output) = cluster.up.wait_for_exit();
+    assert_eq!(
+        output.matches("restarting the process").count(),
+        1,
+        "{output}"
+    );
 }
 
 #[test]

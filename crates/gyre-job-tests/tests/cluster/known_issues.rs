@@ -1,6 +1,6 @@
 //! Expected failures. Each test asserts the promised behavior for a known issue of users' jobs.
 
-use gyre_testing::{Cluster, MANUAL_SEAL_JOB, Reply, wait_for, wait_until};
+use gyre_testing::{Cluster, MANUAL_SEAL_JOB, wait_for};
 use serde_json::json;
 
 use crate::FAULTY_JOB;
@@ -41,22 +41,4 @@ fn nondeterministic_state_is_detected_before_it_affects_a_result() {
             "the differing state is undetected"
         );
     }
-}
-
-/// Events are validated on an HTTP thread, and only a crash on a worker's thread restarts the node.
-#[test]
-#[should_panic(expected = "the node has ended")]
-fn crash_in_a_json_conversion_ends_no_node() {
-    let cluster = Cluster::start_program(FAULTY_JOB, 3, MANUAL_SEAL_JOB);
-    let api = cluster.get_api(0);
-    let create_request = |method: &str, path| api.create_request(method.parse().unwrap(), path);
-    let event = json!({"type": "abort_in_conversion", "value": 0});
-    Reply::try_receive(create_request("POST", "/v1/events").body(event.to_string()));
-    wait_until("a status from the node that received the event", || {
-        assert!(
-            !cluster.up.get_output().contains("ended with"),
-            "the node has ended"
-        );
-        Reply::try_receive(create_request("GET", "/v1/status")).is_some_and(|it| it.status == 200)
-    });
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use gyre_collections::Data;
+use gyre_dataflow::JobPhase::Query;
 use gyre_dataflow::{Partitioner, QueryError};
 use gyre_model::api::ResultRow;
 use serde::de::DeserializeOwned;
@@ -51,10 +52,12 @@ pub(super) enum Converter {
 impl Converter {
     pub fn for_types<K: Data, V: Data>() -> Self {
         Self::Local(TypedFunctions {
-            parse_key: parse_key::<K>,
-            merge_pages: merge_pages::<K, V>,
-            decode_estimate: decode_estimate::<V>,
-            decode_changes: decode_changes::<K, V>,
+            parse_key: |text, partitioner| Query.run(|| parse_key::<K>(text, partitioner)),
+            merge_pages: |replies, partitioner, limit| {
+                Query.run(|| merge_pages::<K, V>(replies, partitioner, limit))
+            },
+            decode_estimate: |reply| Query.run(|| decode_estimate::<V>(reply)),
+            decode_changes: |reply| Query.run(|| decode_changes::<K, V>(reply)),
         })
     }
 

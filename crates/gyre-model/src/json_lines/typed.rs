@@ -18,16 +18,14 @@ pub enum EventFormat {
 /// Validates JSON Lines against an application's event type.
 #[derive(Clone, Copy, Debug)]
 pub struct JsonEvents {
-    count_events: fn(&[u8]) -> Result<u32, LineError>,
+    check_line: fn(&[u8], usize) -> Result<(), LineError>,
 }
 
 impl JsonEvents {
     /// Creates the validator of the event type `E`.
     pub fn new<E: DeserializeOwned>() -> Self {
         Self {
-            count_events: |body| {
-                parse_typed_lines::<E>(body).try_fold(0, |count, event| event.map(|_| count + 1))
-            },
+            check_line: |line, line_number| parse_typed_line::<E>(line, line_number).map(drop),
         }
     }
 
@@ -37,7 +35,18 @@ impl JsonEvents {
     ///
     /// Returns the first line that is not an event.
     pub fn count_events(&self, body: &[u8]) -> Result<u32, LineError> {
-        (self.count_events)(body)
+        split_typed_lines(body).try_fold(0, |count, (line, line_number)| {
+            self.check_line(line, line_number).map(|()| count + 1)
+        })
+    }
+
+    /// Checks an item of [`split_typed_lines`].
+    ///
+    /// # Errors
+    ///
+    /// Fails if `line` is not an event.
+    pub fn check_line(&self, line: &[u8], line_number: usize) -> Result<(), LineError> {
+        (self.check_line)(line, line_number)
     }
 }
 
@@ -52,10 +61,12 @@ pub fn split_typed_lines(body: &[u8]) -> impl Iterator<Item = (&[u8], usize)> {
 pub fn parse_typed_lines<E: DeserializeOwned>(
     body: &[u8],
 ) -> impl Iterator<Item = Result<E, LineError>> {
-    split_typed_lines(body).map(|(line, line_number)| {
-        serde_json::from_slice(line).map_err(|error| LineError {
-            line_number,
-            reason: describe_json_error(&error),
-        })
+    split_typed_lines(body).map(|(line, line_number)| parse_typed_line(line, line_number))
+}
+
+fn parse_typed_line<E: DeserializeOwned>(line: &[u8], line_number: usize) -> Result<E, LineError> {
+    serde_json::from_slice(line).map_err(|error| LineError {
+        line_number,
+        reason: describe_json_error(&error),
     })
 }

@@ -13,6 +13,7 @@ use gyre_dataflow::trace::{self, Span};
 use gyre_dataflow::{Epoch, Job};
 use gyre_protocol::control::{ClusterView, ControlMessage, DiskFault, WatchdogReport};
 use gyre_protocol::input::LogMessage;
+use gyre_protocol::job_threads::run_worker_thread;
 use gyre_protocol::memory::{is_any_thread_blocked, set_block_handler};
 use gyre_protocol::{
     Address, Delivery, Fatal, Message, Notice, Outbox, Output, ServiceContext, ServiceId,
@@ -251,12 +252,17 @@ impl Supervisor {
                             && is_worker_eligible(view, *node_id, worker.index, core_count)
                     })
                 };
-                let run = || self.run_service(id, mailbox, core_count == 1);
+                let run =
+                    || run_worker_thread(worker, || self.run_service(id, mailbox, core_count == 1));
                 return run_with_realtime_priority(WORKER_PRIORITY, is_eligible, run)?;
             }
             _ => {}
         }
-        self.run_service(id, mailbox, false)
+        let run = || self.run_service(id, mailbox, false);
+        match id {
+            ServiceId::Worker(worker) => run_worker_thread(worker, run),
+            _ => run(),
+        }
     }
 
     /// `blocks_network_stack` says that no packet leaves the machine while this thread computes.

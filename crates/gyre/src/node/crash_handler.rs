@@ -8,12 +8,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use gyre_dataflow::JobPhase;
 use gyre_protocol::job_crash::JobCrash;
+use gyre_protocol::job_threads::{is_job_thread, list_suspects};
 
 use crate::process::restart_process;
 
 const CRASHES_VARIABLE: &str = "GYRE_JOB_CRASHES";
 
-const CRASH_SIGNALS: [libc::c_int; 2] = [libc::SIGSEGV, libc::SIGABRT];
+const CRASH_SIGNALS: [libc::c_int; 4] = [libc::SIGSEGV, libc::SIGABRT, libc::SIGILL, libc::SIGFPE];
 
 /// The time after which the signal ends the process. The crashed thread may hold a lock that the restart needs.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
@@ -21,14 +22,18 @@ const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 /// The occurrences of one crash after which its workers stop.
 const MAX_CRASH_COUNT: usize = 2;
 
-/// The first crash in this process.
-static CRASH: OnceLock<JobCrash> = OnceLock::new();
+/// Bounds the length of the environment. Beyond it, the oldest crash on an event is forgotten.
+const MAX_REFUSED_EVENT_COUNT: usize = 256;
+
+/// The first crash in this process, or `None` if that was in a thread that the job has spawned.
+static CRASH: OnceLock<Option<JobCrash>> = OnceLock::new();
 
 /// The replaced action of each of [`CRASH_SIGNALS`], such as Rust's report of a stack overflow.
-static PREVIOUS_ACTIONS: OnceLock<[libc::sigaction; 2]> = OnceLock::new();
+static PREVIOUS_ACTIONS: OnceLock<[libc::sigaction; CRASH_SIGNALS.len()]> = OnceLock::new();
 
 /// Handles crashes from now on, and returns those that have recurred in the processes that this one
-/// has replaced. As with a panic, one retry rules out a fault of the hardware.
+/// has replaced. As with a panic, one retry rules out a fault of the hardware. An event whose
+/// conversion has crashed gets none, because its refusal stops nothing.
 pub(super) fn install_crash_handler() -> Result<Vec<JobCrash>> {
     let crashes: Vec<JobCrash> = match std::env::var(CRASHES_VARIABLE) {
         Ok(text) => serde_json::from_str(&text)
@@ -39,9 +44,16 @@ pub(super) fn install_crash_handler() -> Result<Vec<JobCrash>> {
     let builder = std::thread::Builder::new().name("crash-handler".to_owned());
     builder.spawn(|| restart_after_crash(known_crashes))?;
     PREVIOUS_ACTIONS.get_or_init(|| CRASH_SIGNALS.map(replace_action));
+    // SAFETY: `report_crash` does not unwind.
+    anyhow::ensure!(
+        unsafe { libc::atexit(report_crash) } == 0,
+        "cannot register an exit handler"
+    );
     // Each is returned once, because a worker that fails again within its limits is not restored.
-    let is_last_attempt =
-        |&index: &usize| count_occurrences(&crashes[index], &crashes[..=index]) == MAX_CRASH_COUNT;
+    let is_last_attempt = |&index: &usize| {
+        let crash = &crashes[index];
+        is_validation(crash) || count_occurrences(crash, &crashes[..=index]) == MAX_CRASH_COUNT
+    };
     let indexes = (0..crashes.len()).filter(is_last_attempt);
     Ok(indexes.map(|index| crashes[index]).collect())
 }
@@ -49,12 +61,17 @@ pub(super) fn install_crash_handler() -> Result<Vec<JobCrash>> {
 /// Counts the `crashes` of any worker in the same phase of the same job as `crash`.
 fn count_occurrences(crash: &JobCrash, crashes: &[JobCrash]) -> usize {
     // Each attempt at a rebuild has another generation.
-    let get_key =
-        |it: &JobCrash| (!it.worker.is_rebuild()).then_some((it.worker.generation, it.phase));
+    let get_key = |it: &JobCrash| {
+        (!it.is_in_rebuild()).then_some((it.worker.map(|worker| worker.generation), it.phase))
+    };
     crashes
         .iter()
         .filter(|it| get_key(it) == get_key(crash))
         .count()
+}
+
+fn is_validation(crash: &JobCrash) -> bool {
+    matches!(crash.phase, JobPhase::Validation(_))
 }
 
 fn replace_action(number: libc::c_int) -> libc::sigaction {
@@ -70,17 +87,24 @@ fn replace_action(number: libc::c_int) -> libc::sigaction {
     }
 }
 
-extern "C" fn handle_signal(number: libc::c_int) {
-    if let Some(crash) = JobCrash::from_current_thread() {
+/// Waits for the restart if the calling thread runs the job's code.
+extern "C" fn report_crash() {
+    let crash = JobCrash::from_current_thread();
+    if crash.is_some() || is_job_thread() {
         _ = CRASH.set(crash);
         std::thread::sleep(RESTART_TIMEOUT);
     }
-    let previous_action = &PREVIOUS_ACTIONS.wait()[usize::from(number == CRASH_SIGNALS[1])];
+}
+
+extern "C" fn handle_signal(number: libc::c_int) {
+    report_crash();
+    let index = CRASH_SIGNALS.iter().position(|&it| it == number);
+    let previous_action = &PREVIOUS_ACTIONS.wait()[index.unwrap_or(0)];
     // SAFETY: `sigaction` has returned `previous_action` for this signal.
     unsafe {
         libc::sigaction(number, previous_action, std::ptr::null_mut());
-        // A faulting instruction repeats its signal by itself.
-        if number == libc::SIGABRT {
+        // Rust's report of a stack overflow needs the faulting instruction to repeat its signal.
+        if number != libc::SIGSEGV {
             libc::raise(number);
         }
     }
@@ -88,17 +112,77 @@ extern "C" fn handle_signal(number: libc::c_int) {
 
 /// Runs on its own thread, because the new process would inherit a worker's priority and signal mask.
 fn restart_after_crash(mut crashes: Vec<JobCrash>) -> ! {
-    let crash = *CRASH.wait();
-    if count_occurrences(&crash, &crashes) >= MAX_CRASH_COUNT {
-        tracing::error!("stopping the node, because a restart has not prevented this: {crash}");
-    } else {
+    let mut suspects = (CRASH.wait()).map_or_else(list_suspects, |crash| vec![crash]);
+    if suspects.is_empty() {
+        let (worker, phase) = (None, JobPhase::Other);
+        suspects.push(JobCrash { worker, phase });
+    }
+    let crash = suspects[0];
+    if add_suspects(&mut crashes, &suspects) {
         tracing::error!("restarting the process: {crash}");
-        // A reader must not be able to stop the job.
-        crashes.extend((crash.phase != JobPhase::Query).then_some(crash));
         let text = serde_json::to_string(&crashes).expect("a crash is serializable");
         let error = restart_process(&[(CRASHES_VARIABLE, &text)]);
         tracing::error!("cannot restart: {error}");
+    } else {
+        tracing::error!("stopping the node, because a restart has not prevented this: {crash}");
     }
     crate::logging::flush_records();
-    std::process::exit(1)
+    // SAFETY: `_exit` has no preconditions. Unlike `exit`, it does not wait for a job's call of that.
+    unsafe { libc::_exit(1) }
+}
+
+/// Adds the `suspects` of one crash to `crashes`. Returns `false` if all were already being prevented.
+fn add_suspects(crashes: &mut Vec<JobCrash>, suspects: &[JobCrash]) -> bool {
+    let previous_count = crashes.len();
+    // A reader must not be able to stop the job.
+    let is_query = |crash: &JobCrash| crash.phase == JobPhase::Query;
+    for crash in suspects.iter().filter(|crash| !is_query(crash)) {
+        if count_occurrences(crash, crashes) < MAX_CRASH_COUNT
+            && count_occurrences(crash, &crashes[previous_count..]) == 0
+        {
+            crashes.push(*crash);
+        }
+    }
+    let must_restart = crashes.len() > previous_count || suspects.iter().any(is_query);
+    if crashes.iter().filter(|it| is_validation(it)).count() > MAX_REFUSED_EVENT_COUNT {
+        crashes.extract_if(.., |it| is_validation(it)).next();
+    }
+    must_restart
+}
+
+#[cfg(test)]
+mod tests {
+    use gyre_protocol::WorkerId;
+
+    use super::*;
+
+    #[test]
+    fn crash_with_several_suspects_counts_once() {
+        let suspects = [0, 1, 2].map(|index| JobCrash {
+            worker: Some(WorkerId {
+                generation: 0,
+                index,
+            }),
+            phase: JobPhase::Epoch(7),
+        });
+        let mut crashes = Vec::new();
+        let restarts = [(); 3].map(|()| add_suspects(&mut crashes, &suspects));
+        assert_eq!((restarts, crashes.len()), ([true, true, false], 2));
+    }
+
+    #[test]
+    fn clients_neither_end_the_node_nor_fill_its_environment() {
+        let mut crashes = Vec::new();
+        for phase in (0..1000).flat_map(|hash| [JobPhase::Query, JobPhase::Validation(hash)]) {
+            assert!(add_suspects(
+                &mut crashes,
+                &[JobCrash {
+                    worker: None,
+                    phase
+                }]
+            ));
+        }
+        assert_eq!(crashes.len(), MAX_REFUSED_EVENT_COUNT);
+        assert_eq!(crashes.last().unwrap().phase, JobPhase::Validation(999));
+    }
 }
