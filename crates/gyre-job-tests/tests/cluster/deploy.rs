@@ -1,6 +1,6 @@
 //! Deployments of a user's job.
 
-use gyre_testing::{Cluster, MANUAL_SEAL_JOB, run_program};
+use gyre_testing::{Cluster, MANUAL_SEAL_JOB, Process, run_program, wait_until};
 use serde_json::json;
 
 use crate::failures::wait_for_block;
@@ -124,10 +124,29 @@ fn count_worker_threads(task_directory: &str) -> usize {
     names.filter(|name| name.starts_with("worker-")).count()
 }
 
-/// A known issue: an allocator must not unwind, so only a restart ends a thread that waits inside it.
 #[test]
 #[cfg(target_os = "linux")]
-#[should_panic(expected = "the abort has restarted a node")]
+fn hung_candidate_leaves_its_node_healthy_after_the_abort() {
+    let options = "--set catch_up_timeout=20s --set failure_timeout=500ms";
+    let cluster = Cluster::start_program_with_options(FAULTY_JOB, 1, MANUAL_SEAL_JOB, options);
+    let api = cluster.get_api(0);
+    api.wait_for_summary(api.send_epoch([set_value("key", 7)]));
+    std::fs::write(cluster.path().join("block-restores"), "").unwrap();
+    let arguments = format!("deploy --group base=1 --url {}", api.url);
+    let mut deployment = Process::spawn_program(FAULTY_JOB.as_ref(), cluster.path(), &arguments);
+    wait_until("a stuck candidate", || api.get("/healthz").status == 503);
+    cluster.run_client(0, "deploy --cancel");
+    deployment.wait_for_exit();
+    wait_until("a live node", || api.get("/healthz").status == 200);
+    wait_until("a node that is up", || {
+        api.get_with_retries("/v1/status").expect_json()["nodes"][0]["state"] == "up"
+    });
+    let epoch = api.send_epoch([set_value("key", 8)]);
+    assert_eq!(api.get_rows("values", epoch), [("key".to_owned(), 8)]);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
 fn abort_of_a_candidate_that_waits_inside_an_allocation_restarts_no_node() {
     let options = format!(
         "--set memory_limit_bytes={} --set max_overflow_bytes=0",
@@ -136,8 +155,6 @@ fn abort_of_a_candidate_that_waits_inside_an_allocation_restarts_no_node() {
     let mut cluster = Cluster::start_program_with_options(FAULTY_JOB, 1, MANUAL_SEAL_JOB, &options);
     let api = cluster.get_api(0);
     api.wait_for_summary(api.send_epoch([set_value("key", 7)]));
-    let task_directory = format!("/proc/{}/task", cluster.get_pid(0));
-    let active_count = count_worker_threads(&task_directory);
     let job_file = format!(
         "{MANUAL_SEAL_JOB}\n[parameters]\nallocation_bytes = {}",
         300 << 20
@@ -146,12 +163,16 @@ fn abort_of_a_candidate_that_waits_inside_an_allocation_restarts_no_node() {
     let arguments = format!("deploy --job job.toml --url {}", api.url);
     let error = run_program(FAULTY_JOB.as_ref(), cluster.path(), &arguments).unwrap_err();
     assert!(error.contains("lacks the memory"), "{error}");
-    gyre_testing::wait_until("the end of the candidate's threads", || {
-        count_worker_threads(&task_directory) <= active_count
+    wait_until("a decision on the candidate's thread", || {
+        let output = cluster.up.get_output();
+        output.contains("abandoning a thread") || output.contains("restarting the process")
     });
-    // A running worker shows that a restart has ended.
-    api.get_with_retries("/v1/epochs/latest/results/values")
-        .expect_json();
+    let event = set_value("key", 8).to_string();
+    wait_until("accepted input", || {
+        api.post("/v1/events", &event).status == 200
+    });
+    let epoch = api.complete_epoch()["epoch"].as_u64().unwrap();
+    assert_eq!(api.get_rows("values", epoch), [("key".to_owned(), 8)]);
     cluster.stop();
     let (_, output) = cluster.up.wait_for_exit();
     assert!(

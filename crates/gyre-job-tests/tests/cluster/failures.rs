@@ -166,7 +166,7 @@ fn crash_in_a_json_conversion_ends_no_node() {
         let output = cluster.up.get_output();
         assert!(!output.contains("ended with"), "a node has ended: {output}");
         let request = api.create_request("POST".parse().unwrap(), "/v1/events");
-        let body = format!("{}\n{event}", set_value("key", rand::random()));
+        let body = format!("{}\n{event}", set_value("key", rand::random::<i64>()));
         Reply::try_receive(request.body(body)).filter(|reply| reply.status != 503)
     });
     let message = reply.expect_error(400, "invalid_event");

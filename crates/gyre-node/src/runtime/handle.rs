@@ -78,7 +78,7 @@ impl NodeHandle {
 
     /// Returns the services whose threads have work but have not run for ten failure timeouts.
     pub fn list_stuck_services(&self) -> Vec<ServiceId> {
-        self.supervisor.watchdog.list_stuck_services()
+        self.supervisor.list_stuck_services()
     }
 
     /// Returns the node's counters and gauges.

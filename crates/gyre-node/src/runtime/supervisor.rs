@@ -1,5 +1,6 @@
 //! The threads of a node's services.
 
+mod abandoned_workers;
 mod worker_starts;
 
 use std::collections::HashMap;
@@ -14,7 +15,7 @@ use gyre_dataflow::{Epoch, Job};
 use gyre_protocol::control::{ClusterView, ControlMessage, DiskFault, WatchdogReport};
 use gyre_protocol::input::LogMessage;
 use gyre_protocol::job_threads::run_worker_thread;
-use gyre_protocol::memory::{is_any_thread_blocked, set_block_handler};
+use gyre_protocol::memory::is_any_thread_blocked;
 use gyre_protocol::{
     Address, Delivery, Fatal, Message, Notice, Outbox, Output, ServiceContext, ServiceId,
 };
@@ -46,7 +47,9 @@ pub struct Supervisor {
     pub context: ServiceContext,
     pub view: watch::Sender<Option<Arc<ClusterView>>>,
     pub complete_epoch: watch::Sender<Option<Epoch>>,
-    pub watchdog: Watchdog,
+    /// The view by which workers were last stopped. It precedes the update of `view`.
+    stopping_view: Mutex<Option<Arc<ClusterView>>>,
+    watchdog: Watchdog,
     /// The last result of the [`DiskProbe`].
     is_disk_defective: AtomicBool,
     job: Arc<dyn Job>,
@@ -69,6 +72,7 @@ impl Supervisor {
             context,
             view: watch::Sender::new(None),
             complete_epoch: watch::Sender::new(None),
+            stopping_view: Mutex::default(),
             watchdog: Watchdog::default(),
             is_disk_defective: AtomicBool::new(false),
             job,
@@ -166,7 +170,7 @@ impl Supervisor {
 
     fn send_watchdog_report(self: &Arc<Self>) -> Result<(), Fatal> {
         self.watchdog.sample_threads();
-        let services = self.watchdog.list_stuck_services();
+        let services = self.list_stuck_services();
         let workers = services.iter().filter_map(|service| match service {
             ServiceId::Worker(id) => Some(id.index),
             _ => None,
@@ -194,19 +198,6 @@ impl Supervisor {
         self.dispatch_outbox(ServiceId::Control, &mut outbox, &mut dispatcher)?;
         dispatcher.flush();
         Ok(())
-    }
-
-    /// Makes the calling thread restart the process if it waits for memory although its `mailbox` is
-    /// closed. An allocator must not unwind, so nothing else frees the memory of a worker that moved.
-    fn restart_if_blocked_after_removal(&self, service: ServiceId, mailbox: Arc<Mailbox>) {
-        let router = Arc::downgrade(&self.router);
-        set_block_handler(move || {
-            if let Some(router) = router.upgrade().filter(|_| mailbox.is_closed()) {
-                router.stop_node(Fatal::with_restart(format_args!(
-                    "{service} has moved to another node while it waited for memory"
-                )));
-            }
-        });
     }
 
     /// Waits until all service threads have ended, unless one is waiting for memory.
@@ -388,7 +379,8 @@ impl Supervisor {
         }
     }
 
-    fn stop_removed_workers(&self, view: &ClusterView) {
+    fn stop_removed_workers(&self, view: &Arc<ClusterView>) {
+        *self.stopping_view.lock() = Some(Arc::clone(view));
         let workers = view.list_worker_services(self.router.node_id);
         for id in self.router.list_workers() {
             if !workers.contains(&id) {

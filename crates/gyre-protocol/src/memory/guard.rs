@@ -49,10 +49,11 @@ thread_local! {
     static LIMIT: Cell<Option<MemoryLimit>> = const { Cell::new(None) };
     /// Whether a measurement since the last [`MemoryGuard::run`] began was at the pause level.
     static IS_NEAR_LIMIT: Cell<bool> = const { Cell::new(false) };
-    static BLOCK_HANDLER: OnceCell<Box<dyn Fn()>> = const { OnceCell::new() };
+    static BLOCK_HANDLER: OnceCell<Box<dyn Fn(MemoryUsage) -> bool>> = const { OnceCell::new() };
 }
 
 static AWAITED_BYTES: AtomicU64 = AtomicU64::new(0);
+static BLOCKED_THREAD_COUNT: AtomicU64 = AtomicU64::new(0);
 
 /// Measures the usage, after releasing this thread's free pages if it is above the threshold.
 fn measure_after_release(limit: MemoryLimit) -> Option<MemoryUsage> {
@@ -75,11 +76,12 @@ pub(super) fn count_awaited_bytes() -> u64 {
 
 /// Returns whether a thread is waiting for memory inside an allocation. It cannot be joined.
 pub fn is_any_thread_blocked() -> bool {
-    count_awaited_bytes() > 0
+    BLOCKED_THREAD_COUNT.load(Ordering::Acquire) > 0
 }
 
-/// Makes this thread call `handler` periodically once an allocation has waited for a second.
-pub fn set_block_handler(handler: impl Fn() + 'static) {
+/// Makes this thread call `handler` periodically once an allocation has waited for a second. Once it
+/// returns `true`, nothing needs the allocation, so it no longer counts as awaited.
+pub fn set_block_handler(handler: impl Fn(MemoryUsage) -> bool + 'static) {
     BLOCK_HANDLER.with(|cell| _ = cell.set(Box::new(handler)));
 }
 
@@ -214,7 +216,7 @@ extern "C" fn select_memory(byte_count: u64, may_overflow: bool) -> bool {
         shared_budget::renew_budget(headroom);
         BUDGET_BYTES.set(MIN_BUDGET_BYTES as usize);
     };
-    let (mut retry_count, mut must_overflow) = (0, false);
+    let (mut retry_count, mut must_overflow, mut awaited_bytes) = (0, false, byte_count);
     while let Some(limit) = LIMIT.get()
         && let untouched_bytes = shared_budget::set_untouched_bytes(byte_count)
         && let Some(usage) = measure_after_release(limit)
@@ -251,15 +253,19 @@ extern "C" fn select_memory(byte_count: u64, may_overflow: bool) -> bool {
         shared_budget::clear_untouched_bytes();
         if retry_count == 0 {
             AWAITED_BYTES.fetch_add(byte_count, Ordering::Relaxed);
-        } else if retry_count >= HANDLER_RETRY_COUNT {
-            BLOCK_HANDLER.with(|cell| cell.get().map(|handler| handler()));
+            BLOCKED_THREAD_COUNT.fetch_add(1, Ordering::Release);
+        } else if retry_count >= HANDLER_RETRY_COUNT
+            && BLOCK_HANDLER.with(|cell| cell.get().is_some_and(|handler| handler(usage)))
+        {
+            AWAITED_BYTES.fetch_sub(std::mem::take(&mut awaited_bytes), Ordering::Relaxed);
         }
         retry_count += 1;
         let _scope = AccessScope::suspend();
         std::thread::sleep(RETRY_INTERVAL);
     }
     if retry_count > 0 {
-        AWAITED_BYTES.fetch_sub(byte_count, Ordering::Relaxed);
+        AWAITED_BYTES.fetch_sub(awaited_bytes, Ordering::Relaxed);
+        BLOCKED_THREAD_COUNT.fetch_sub(1, Ordering::Relaxed);
     }
     must_overflow
 }
