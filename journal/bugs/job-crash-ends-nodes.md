@@ -19,6 +19,19 @@ would fail on a full disk, and outlast a corrected binary. A count of failovers 
 **A regression.** At first, one crash stopped the job, so a transient fault needed an operator. An independent model tester of this fix found that with `single-crash-stops-job`.
 Test: `job_continues_after_a_crash_that_does_not_repeat`.
 
-**Open.** A job that calls `std::process::exit` still ends each node that runs it (`exit_in_an_operator_ends_no_node`, expected to fail).
-The same tester found that a crash outside a worker's thread does too: in a thread that the job has spawned (`abort_in_a_thread_of_the_job_ends_no_node`, expected to fail),
-or in a type's JSON conversion on an HTTP thread (`crash_in_a_json_conversion_ends_no_node`, expected to fail). Restarting after every crash would not stop the job, and would turn a node's own faults into endless restarts.
+## Exits, the job's own threads and JSON conversions
+
+The same tester found that these still ended one node after another. Restarting after every crash was rejected: it would not stop the job, and would turn a node's own faults into endless restarts.
+
+- **`exit`** raises no signal, but runs the `atexit` handlers on the calling thread. One of them now does what the signal handler does. `SIGILL` and `SIGFPE` are handled too; `SIGBUS` is not, because a failing disk under the overflow raises it.
+- **A thread of the job** inherits no thread-local cell, but it inherits the signal mask. The runtime's threads block `SIGURG`, and the workers, `main` and the first run of the build function do not (`job_threads.rs`).
+  After such a crash, that signal asks each worker for its phase, and those that run the job's code are the suspects. A thread's name is inherited too, but any pool replaces it.
+- **A conversion** on an HTTP thread has a phase of its own, with the hash of the event's line. The new process refuses that line with 400. Without that, the producer's retries would restart the node without end.
+
+**Tests.** `exit_in_an_operator_ends_no_node`, `abort_in_a_thread_of_the_job_ends_no_node` and `crash_in_a_json_conversion_ends_no_node` were expected failures.
+They and `exit_in_a_thread_pool_of_the_job_ends_no_node` now also require the status or the refusal, and later results.
+
+**Cost.** One hash per line of a user's events; not measured.
+
+**Open.** Each node learns of a crash only by repeating it. A crash in a query is never remembered, and neither it nor one in a conversion is in the status.
+`_exit` runs no handler. With several busy workers on a node, a thread's crash can be attributed to a neighboring epoch, or to a candidate beside the guilty job.
