@@ -21,9 +21,52 @@ pub(crate) const MAX_FAILED_HOST_COUNT: usize = 3;
 pub(crate) struct UnconfirmedHosts {
     /// The target and the time of the failover, by worker.
     failovers: BTreeMap<usize, (NodeId, Instant)>,
+    /// The target and the start of each failover that waits for the leader's connection, by worker.
+    postponed_failovers: BTreeMap<usize, (NodeId, Instant)>,
 }
 
 impl UnconfirmedHosts {
+    /// Returns the node to which `worker` may fail over now, given the `best_target`.
+    ///
+    /// A worker can crash a node in less time than a new connection takes, and that node would then
+    /// look as if it had failed before. So the failover waits for it, for up to `failure_timeout`.
+    pub fn select_target(
+        &mut self,
+        draft: &Draft,
+        worker: usize,
+        best_target: NodeId,
+    ) -> Option<NodeId> {
+        let (now, monitor) = (draft.state.now, draft.state.monitor);
+        let is_ready = |node| {
+            node == draft.state.leader
+                || monitor.is_connected(node)
+                || draft.view.workers[worker].copy == Some(node)
+        };
+        // A slow handshake makes its node a suspect, which must not pass the worker to a worse one.
+        let (target, started_at) = (self.postponed_failovers.remove(&worker))
+            .filter(|&(node, _)| {
+                draft.is_usable_host(node) && !monitor.is_refusing_connections(node)
+            })
+            .unwrap_or((best_target, now));
+        if is_ready(target) {
+            return Some(target);
+        }
+        if now - started_at < draft.settings.failure_timeout {
+            self.postponed_failovers
+                .insert(worker, (target, started_at));
+        } else if is_ready(best_target) || best_target == target {
+            return Some(best_target);
+        } else {
+            self.postponed_failovers.insert(worker, (best_target, now));
+        }
+        None
+    }
+
+    /// Ends the wait of [`Self::select_target`], because `worker` no longer needs a failover.
+    pub fn cancel_failover(&mut self, worker: usize) {
+        self.postponed_failovers.remove(&worker);
+    }
+
     /// Records that `worker` has a new primary. A copy that has reported needs no confirmation.
     pub fn record_failover(&mut self, draft: &Draft, worker: usize) {
         let target = draft.view.workers[worker].primary;
@@ -45,7 +88,8 @@ impl UnconfirmedHosts {
 
     /// Iterates over the nodes to probe, because a worker may crash one before its next report.
     pub fn iterate_probe_targets(&self, view: &ClusterView) -> impl Iterator<Item = NodeId> {
-        (self.failovers.values().map(|&(node, _)| node)).filter(|&node| view.is_live(node))
+        let failovers = (self.failovers.values()).chain(self.postponed_failovers.values());
+        (failovers.map(|&(node, _)| node)).filter(|&node| view.is_live(node))
     }
 
     /// Returns the primary of `worker` if it is down, and may have run the worker.

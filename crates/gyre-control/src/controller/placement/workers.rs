@@ -96,10 +96,11 @@ impl WorkerPlanner {
             if let Some(hosts) = find_crashed_hosts(&draft.view, worker) {
                 let live_host = hosts.iter().copied().find(|&it| draft.is_usable_host(it));
                 confine_worker(draft, worker, live_host);
+                self.unconfirmed_hosts.cancel_failover(worker);
                 continue;
             }
             let former_primary = draft.view.workers[worker].primary;
-            replace_failed_primary(draft, worker);
+            replace_failed_primary(draft, worker, &mut self.unconfirmed_hosts);
             if draft.view.workers[worker].primary != former_primary {
                 self.unconfirmed_hosts.record_failover(draft, worker);
             }
@@ -244,9 +245,10 @@ fn confine_worker(draft: &mut Draft, worker: usize, live_host: Option<NodeId>) {
     }
 }
 
-fn replace_failed_primary(draft: &mut Draft, worker: usize) {
+fn replace_failed_primary(draft: &mut Draft, worker: usize, hosts: &mut UnconfirmedHosts) {
     let placement = &draft.view.workers[worker];
     if draft.is_usable_host(placement.primary) {
+        hosts.cancel_failover(worker);
         return;
     }
     let holders = draft.view.committed_holders(worker);
@@ -268,7 +270,7 @@ fn replace_failed_primary(draft: &mut Draft, worker: usize) {
             )
         })
     });
-    let Some(target) = target else {
+    let Some(target) = target.and_then(|node| hosts.select_target(draft, worker, node)) else {
         return;
     };
     // The checkpoint needs a second copy anyway. Fetching it to the worker's final node saves the

@@ -204,6 +204,26 @@ fn worker_that_crashes_its_nodes_before_they_report_takes_down_only_three() {
 }
 
 #[test]
+fn worker_that_crashes_its_nodes_before_the_leader_connects_takes_down_only_three() {
+    let mut model = Model::start(9, 20, 9);
+    model.handshake_duration = Some(Duration::from_millis(300));
+    for _ in 0..6 {
+        stop_primary(&mut model);
+        model.run_until(|model| {
+            let is_confined =
+                crate::controller::health::crash_loops::find_crashed_hosts(&model.view, 4)
+                    .is_some();
+            is_confined || model.view.is_live(model.view.workers[4].primary)
+        });
+        model.silent_node = Some(model.view.workers[4].primary);
+        model.run_step();
+    }
+    assert_eq!(model.stopped_nodes.len(), 3);
+    let cause = model.get_status().blocked_on.remove(0);
+    assert_eq!(cause.reason, BlockReason::CrashLoop);
+}
+
+#[test]
 fn only_copy_of_a_checkpoint_is_awaited_before_the_log_is_replayed() {
     for does_holder_return in [true, false] {
         let mut model = Model::start(9, 3, 9);

@@ -132,6 +132,8 @@ pub struct Model {
     pub monitor: PeerMonitor,
     /// The time that the leader needs to notice the answer to a probe.
     pub pong_delay: Duration,
+    /// If it is set, the leader is connected to a node only after it has probed that for this long.
+    pub handshake_duration: Option<Duration>,
     sequence: u64,
 }
 
@@ -233,6 +235,7 @@ impl Model {
             ),
             monitor: PeerMonitor::new(leader, &settings),
             pong_delay: Duration::ZERO,
+            handshake_duration: None,
             layout,
             settings,
             sequence: 0,
@@ -352,7 +355,10 @@ impl Model {
             .filter(|&node| self.is_node_running(node))
             .collect::<Vec<_>>()
         {
-            if node != self.leader && !self.is_link_broken(node, self.leader) {
+            let probe_duration = self.monitor.get_unanswered_time(self.now, node);
+            if (self.handshake_duration).is_some_and(|duration| probe_duration <= duration) {
+                self.monitor.record_release(node);
+            } else if node != self.leader && !self.is_link_broken(node, self.leader) {
                 self.monitor.record_connect(self.now, node);
                 if self.monitor.get_unanswered_time(self.now, node) > self.pong_delay {
                     self.monitor.record_pong(self.now, node);
