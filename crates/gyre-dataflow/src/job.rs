@@ -74,6 +74,12 @@ pub trait Job: Send + Sync + 'static {
         None
     }
 
+    /// Returns the filters with which a replay from epoch 0 may drop the events that have expired by
+    /// its first exact epoch. No snapshot has verified them, so they must not rest on a declaration.
+    fn get_replay_filters(&self) -> Option<crate::EventFilters> {
+        self.get_snapshot_rule()?.filters
+    }
+
     /// Returns the variant of this job that continues from a snapshot of the input.
     ///
     /// The last epoch that the snapshot covers has its batches as input, with `event_count` 0, and

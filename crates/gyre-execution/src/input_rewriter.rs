@@ -30,7 +30,7 @@ impl InputRewriter {
     pub fn new(job: &dyn Job, plan: &ReplayPlan, point: Option<&ResumePoint>) -> Self {
         let rewriter = job.get_snapshot_rule().and_then(|rule| match point {
             Some(point) => Coalescer::new(&rule, point.first_exact_epoch).map(Self::Coalescing),
-            None => rule.filters.map(|filters| Self::Filtering {
+            None => job.get_replay_filters().map(|filters| Self::Filtering {
                 filters,
                 window_start: plan.window_start,
             }),

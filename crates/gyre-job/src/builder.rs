@@ -1,7 +1,9 @@
 //! What an application's `build` function declares.
 
 use std::any::Any;
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use gyre_collections::Data;
@@ -35,6 +37,8 @@ pub struct JobBuilder<'a> {
     pub(crate) results: Vec<PublishedResult>,
     /// `None` unless the dataflow has a base job's operators.
     pub(crate) base_streams: Option<Box<dyn Any>>,
+    /// Whether the application's own operators can see events, and not only the base job's results.
+    pub(crate) has_event_reader: Rc<Cell<bool>>,
     /// The first invalid declaration.
     pub(crate) error: Option<ConfigurationError>,
     /// Set if the job enables snapshots.
@@ -56,6 +60,7 @@ impl<'a> JobBuilder<'a> {
             omitted_values: BTreeMap::new(),
             results: Vec::new(),
             base_streams: None,
+            has_event_reader: Rc::default(),
             error: None,
             window_epochs: None,
             folding: None,
@@ -154,7 +159,19 @@ impl<'a> JobBuilder<'a> {
 
     /// Returns the worker's graph, for low-level operators, loops and regions.
     pub fn dataflow(&self) -> &'a Dataflow {
+        self.has_event_reader.set(true);
         self.dataflow
+    }
+
+    /// Returns the input, and a flag that the caller must set before it passes on any event of it.
+    #[doc(hidden)]
+    pub fn create_base_input(
+        &self,
+    ) -> (
+        gyre_dataflow::Stream<gyre_dataflow::InputBatch>,
+        Rc<Cell<bool>>,
+    ) {
+        (self.dataflow.input(), Rc::clone(&self.has_event_reader))
     }
 
     /// Takes the [`streams`](crate::BaseOperators::streams) of the base job. There are none while the

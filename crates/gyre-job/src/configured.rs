@@ -31,6 +31,7 @@ pub struct ConfiguredJob {
     results: Vec<ResultReader>,
     snapshot_rule: Option<SnapshotRule>,
     has_classifier: bool,
+    has_event_reader: bool,
     declared_window_epochs: Option<Epoch>,
     has_conflicting_snapshots: bool,
     overflowed_parameter: Option<String>,
@@ -118,6 +119,7 @@ impl Application {
             omitted_values: builder.omitted_values,
             has_conflicting_snapshots: builder.has_conflicting_snapshots,
             has_classifier: builder.classifier_id.is_some(),
+            has_event_reader: builder.has_event_reader.get(),
             declared_window_epochs: builder.window_epochs,
             base,
             application: self.clone(),
@@ -292,6 +294,12 @@ impl Job for ConfiguredJob {
 
     fn get_snapshot_rule(&self) -> Option<SnapshotRule> {
         self.snapshot_rule.clone()
+    }
+
+    fn get_replay_filters(&self) -> Option<gyre_dataflow::EventFilters> {
+        // No stream of the base job's results depends on an expiring event.
+        let base = self.base.as_ref().filter(|_| !self.has_event_reader)?;
+        base.as_job().get_replay_filters()
     }
 
     fn resume_from_snapshot(

@@ -1,6 +1,7 @@
 //! The social job as a base job, and its input and results as streams for additional results.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
+use std::rc::Rc;
 use std::sync::Arc;
 
 use gyre_collections::Data;
@@ -52,6 +53,8 @@ impl BaseJob for SocialBase {
 /// requested.
 pub struct Social {
     input: Stream<InputBatch>,
+    /// Unless it is set, a replay drops expired messages. So no stream of `results` may depend on messages.
+    has_event_reader: Rc<Cell<bool>>,
     /// `None` while the application's own operators are built in order to identify them.
     results: Option<ResultStreams>,
     follows: OnceCell<Stream<((AccountId, AccountId), i64)>>,
@@ -60,8 +63,10 @@ pub struct Social {
 
 impl Social {
     pub(crate) fn new(job: &mut JobBuilder) -> Self {
+        let (input, has_event_reader) = job.create_base_input();
         Self {
-            input: job.dataflow().input(),
+            input,
+            has_event_reader,
             results: job.take_base_streams(),
             follows: OnceCell::new(),
             seeds: OnceCell::new(),
@@ -85,6 +90,7 @@ impl Social {
 
     /// Returns the author and the topics of each message.
     pub fn messages(&self) -> Stream<(AccountId, Vec<String>)> {
+        self.has_event_reader.set(true);
         self.input.flat_map(|input| {
             let messages = open_batch(&input).messages();
             let copy_topic = |topic| String::from_utf8_lossy(topic).into_owned();
@@ -168,4 +174,25 @@ impl Social {
 fn open_batch(input: &InputBatch) -> EventBatch<'_> {
     EventBatch::new(&input.payload)
         .unwrap_or_else(|error| panic!("the batch at offset {} is invalid: {error}", input.offset))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replay_keeps_the_messages_of_an_extension_that_can_read_them() {
+        let has_filters = |build: fn(&Social, &mut JobBuilder)| {
+            let application = define_social_job().extend_base("test", move |job| {
+                let social = Social::new(job);
+                social.enable_snapshots(job, 1);
+                build(&social, job);
+            });
+            let job = application.configure(Default::default()).unwrap();
+            job.get_replay_filters().is_some()
+        };
+        assert!(has_filters(|social, _| _ = social.follows()));
+        assert!(!has_filters(|social, _| _ = social.messages()));
+        assert!(!has_filters(|_, job| _ = job.dataflow().input()));
+    }
 }

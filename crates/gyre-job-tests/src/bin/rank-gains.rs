@@ -10,6 +10,9 @@ fn main() -> std::process::ExitCode {
         if job.get_parameter("has_snapshots", true) {
             social.enable_snapshots(job, WINDOW_EPOCHS);
         }
+        if job.get_parameter("reads_messages", false) {
+            social.messages();
+        }
         let ranks = social.select_accounts(|account| Some(account.rank_units as i64));
         let ranks = Collection::from(ranks);
         let gains = if job.get_parameter("has_rank_window", true) {

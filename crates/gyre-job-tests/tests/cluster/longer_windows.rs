@@ -8,10 +8,10 @@ const MESSAGE_COUNT: usize = 10_000;
 
 /// Asserts that the workers of `program` do not process the messages that the deployment's
 /// candidate has skipped. The longer window may have no memory for them.
-fn assert_expired_messages_are_skipped(program: &str) {
+fn assert_expired_messages_are_skipped(program: &str, parameters: &str) {
     let format_job = |window_epochs| {
         format!(
-            "epochs.interval_ms = 20\nrank.iterations = 3\ntrending.window_epochs = {window_epochs}\n"
+            "epochs.interval_ms = 20\nrank.iterations = 3\ntrending.window_epochs = {window_epochs}\n{parameters}"
         )
     };
     let mut cluster = Cluster::start_program(program, 1, &format_job(2));
@@ -62,12 +62,18 @@ fn assert_expired_messages_are_skipped(program: &str) {
 
 #[test]
 fn built_in_job_is_recomputed_without_the_messages_before_its_window() {
-    assert_expired_messages_are_skipped(env!("CARGO_BIN_EXE_built-in-job"));
+    assert_expired_messages_are_skipped(env!("CARGO_BIN_EXE_built-in-job"), "");
 }
 
-/// An open bug: without a snapshot, a user's job runs over all input.
+#[test]
+fn extension_is_recomputed_without_the_messages_before_its_window() {
+    assert_expired_messages_are_skipped(env!("CARGO_BIN_EXE_rank-gains"), "");
+}
+
+/// An open bug: without a snapshot, a job that reads events runs over all input.
 #[test]
 #[should_panic(expected = "the workers have exchanged expired messages")]
-fn extension_is_recomputed_without_the_messages_before_its_window() {
-    assert_expired_messages_are_skipped(env!("CARGO_BIN_EXE_rank-gains"));
+fn reader_of_messages_is_recomputed_without_those_before_its_window() {
+    let parameters = "parameters.reads_messages = true";
+    assert_expired_messages_are_skipped(env!("CARGO_BIN_EXE_rank-gains"), parameters);
 }
