@@ -89,6 +89,7 @@ enum Command<Tool: Subcommand> {
 /// them all. Return the result from `main`.
 pub fn run(application: Application) -> ExitCode {
     process::prepare_process();
+    crate::shared_libraries::record_opened_libraries();
     let result = match application.event_format() {
         EventFormat::Social => run_command(&application, |tool: SocialCommand| {
             tool.run(create_extension_factory(&application))

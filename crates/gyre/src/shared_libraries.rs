@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result};
 use elf::ElfStream;
@@ -24,24 +25,77 @@ const RUNTIME_PREFIXES: [&str; 11] = [
     "libz.",
 ];
 
-/// Returns the loaded libraries that this process's executable links to, in order of name.
+/// The mappings before `main`, which include whatever a preloaded library has opened.
+static INITIAL_MAPPINGS: OnceLock<String> = OnceLock::new();
+
+/// The libraries that `main` has opened before it ran the command line.
+static OPENED_LIBRARIES: OnceLock<Vec<PathBuf>> = OnceLock::new();
+
+#[cfg(target_os = "linux")]
+#[used]
+// SAFETY: The function needs nothing that `main` initializes, and does not unwind.
+#[unsafe(link_section = ".init_array")]
+static RECORD_INITIAL_MAPPINGS: extern "C" fn() = {
+    extern "C" fn record_initial_mappings() {
+        _ = read_mappings().map(|mappings| INITIAL_MAPPINGS.set(mappings));
+    }
+    record_initial_mappings
+};
+
+fn read_mappings() -> std::io::Result<String> {
+    Ok(String::from_utf8_lossy(&std::fs::read("/proc/self/maps")?).into_owned())
+}
+
+fn list_loaded_paths(mappings: &str) -> BTreeSet<&Path> {
+    let code_mappings = mappings.lines().filter(|line| line.contains(" r-xp "));
+    (code_mappings.filter_map(|line| Some(line[line.find('/')?..].as_ref()))).collect()
+}
+
+/// Adds the libraries that `main` has opened so far to [`list_own_libraries`]. A later one cannot
+/// count, because the commands that identify a build run different parts of the job.
+pub fn record_opened_libraries() {
+    OPENED_LIBRARIES.get_or_init(|| {
+        let mappings = INITIAL_MAPPINGS.get().zip(read_mappings().ok());
+        mappings.map_or_else(Vec::new, |(initial, current)| {
+            list_opened_libraries(initial, &current)
+        })
+    });
+}
+
+/// Returns the files that only `mappings` has, in order of name, apart from the runtimes and from the
+/// modules that the C library loads for name services and character sets.
+fn list_opened_libraries(initial_mappings: &str, mappings: &str) -> Vec<PathBuf> {
+    let is_system_library = |path: &Path| {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        (RUNTIME_PREFIXES.iter().chain(&["libnss_"])).any(|it| name.starts_with(it))
+            || path.parent().is_some_and(|it| it.ends_with("gconv"))
+    };
+    let new_paths = &list_loaded_paths(mappings) - &list_loaded_paths(initial_mappings);
+    // The file of a library that is in memory alone, or was unpacked and deleted, cannot be hashed.
+    let mut paths = Vec::from_iter(
+        new_paths
+            .into_iter()
+            .filter(|it| !is_system_library(it) && it.exists()),
+    );
+    paths.sort_by_key(|path| path.file_name());
+    paths.into_iter().map(Path::to_owned).collect()
+}
+
+/// Returns the loaded libraries that this process's executable links to, in order of name, and then
+/// those of [`record_opened_libraries`].
 pub fn list_own_libraries() -> Result<Vec<PathBuf>> {
     if !cfg!(target_os = "linux") {
         return Ok(Vec::new());
     }
-    let mappings = std::fs::read("/proc/self/maps")?;
-    list_linked_libraries(
-        "/proc/self/exe".as_ref(),
-        &String::from_utf8_lossy(&mappings),
-    )
+    let mut paths = list_linked_libraries("/proc/self/exe".as_ref(), &read_mappings()?)?;
+    paths.extend(OPENED_LIBRARIES.get().into_iter().flatten().cloned());
+    Ok(paths)
 }
 
 /// Returns the files in `mappings` that `executable` needs directly or indirectly, apart from the
 /// runtimes. A preloaded library is none of them.
 fn list_linked_libraries(executable: &Path, mappings: &str) -> Result<Vec<PathBuf>> {
-    let code_mappings = mappings.lines().filter(|line| line.contains(" r-xp "));
-    let loaded_paths: BTreeSet<&Path> =
-        (code_mappings.filter_map(|line| Some(line[line.find('/')?..].as_ref()))).collect();
+    let loaded_paths = list_loaded_paths(mappings);
     let mut libraries = BTreeMap::new();
     let mut pending_names = read_dynamic_names(executable, DT_NEEDED)?;
     while let Some(name) = pending_names.pop() {
@@ -114,7 +168,27 @@ mod tests {
         assert!(list_linked_libraries(&executable, "").is_err());
     }
 
-    /// A documented assumption: a library that the job opens looks like one that a profiler has preloaded.
+    #[test]
+    fn library_that_main_has_opened_counts() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::write(directory.path().join("value.c"), "int value;").unwrap();
+        let paths = ["libplugin.so", "libnss_test.so"].map(|name| {
+            let mut command = gyre_testing::create_command("cc");
+            command
+                .args(["-shared", "value.c", "-o", name])
+                .current_dir(&directory);
+            assert!(command.status().unwrap().success());
+            let path = directory.path().join(name).canonicalize().unwrap();
+            let text = std::ffi::CString::new(path.to_str().unwrap()).unwrap();
+            // SAFETY: `text` is terminated, and the library has no initializer.
+            assert!(!unsafe { libc::dlopen(text.as_ptr(), libc::RTLD_NOW) }.is_null());
+            path
+        });
+        let (initial, current) = (INITIAL_MAPPINGS.get().unwrap(), read_mappings().unwrap());
+        assert_eq!(list_opened_libraries(initial, &current), paths[..1]);
+    }
+
+    /// A documented assumption: a library that an operator opens is loaded after the build is identified.
     #[test]
     #[should_panic(expected = "the opened library is not identified")]
     fn library_that_is_opened_at_run_time_counts() {
