@@ -76,7 +76,9 @@ impl Iteration {
     /// Returns whether every counter is at most the matching counter of `other`.
     #[inline]
     pub fn less_equal(&self, other: &Self) -> bool {
-        // Without an early exit, this has no branch.
+        if self.depth <= 1 {
+            return self.counters[0] <= other.counters[0];
+        }
         let pairs = self.counters.iter().zip(&other.counters);
         pairs.fold(true, |result, (left, right)| result & (left <= right))
     }
@@ -93,7 +95,13 @@ impl Iteration {
 impl Ord for Iteration {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        (self.counters, self.depth).cmp(&(other.counters, other.depth))
+        // Most iterations have at most one counter, and a comparison of arrays is a call.
+        self.counters[0]
+            .cmp(&other.counters[0])
+            .then_with(|| match self.depth | other.depth {
+                0 | 1 => self.depth.cmp(&other.depth),
+                _ => (self.counters, self.depth).cmp(&(other.counters, other.depth)),
+            })
     }
 }
 

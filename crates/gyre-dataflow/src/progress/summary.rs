@@ -1,6 +1,6 @@
 //! Path summaries: how loop counters change along a path of the dataflow graph.
 
-use crate::Iteration;
+use crate::{Iteration, MAX_LOOP_DEPTH};
 
 /// Keeps the outermost `retained_depth` counters, zeroes the others, and adds `increments`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,13 +34,9 @@ impl PathSummary {
     #[inline]
     pub(crate) fn apply(&self, iteration: &Iteration) -> Iteration {
         let mut result = self.increments;
-        for (index, (sum, counter)) in (0..).zip(result.counters.iter_mut().zip(iteration.counters))
-        {
-            *sum = sum.saturating_add(if index < self.retained_depth {
-                counter
-            } else {
-                0
-            });
+        for index in 0..usize::from(self.retained_depth).min(MAX_LOOP_DEPTH) {
+            result.counters[index] =
+                result.counters[index].saturating_add(iteration.counters[index]);
         }
         result
     }
