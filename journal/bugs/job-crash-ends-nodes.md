@@ -24,7 +24,7 @@ Test: `job_continues_after_a_crash_that_does_not_repeat`.
 The same tester found that these still ended one node after another. Restarting after every crash was rejected: it would not stop the job, and would turn a node's own faults into endless restarts.
 
 - **`exit`** raises no signal, but runs the `atexit` handlers on the calling thread. One of them now does what the signal handler does. `SIGILL` and `SIGFPE` are handled too; `SIGBUS` is not, because a failing disk under the overflow raises it.
-- **A thread of the job** inherits no thread-local cell, but it inherits the signal mask. The runtime's threads block `SIGURG`, and the workers, `main` and the first run of the build function do not (`job_threads.rs`).
+- **A thread of the job** inherits no thread-local cell, but it inherits the signal mask. The runtime's threads block `SIGWINCH`, and the workers, `main` and the first run of the build function do not (`job_threads.rs`).
   After such a crash, that signal asks each worker for its phase, and those that run the job's code are the suspects. A thread's name is inherited too, but any pool replaces it.
 - **A conversion** on an HTTP thread has a phase of its own, with the hash of the event's line. The new process refuses that line with 400. Without that, the producer's retries would restart the node without end.
 

@@ -13,7 +13,7 @@ use crate::WorkerId;
 use crate::job_crash::JobCrash;
 
 /// It is ignored by default, so neither blocking nor receiving it has another effect.
-const MARKER_SIGNAL: libc::c_int = libc::SIGURG;
+const MARKER_SIGNAL: libc::c_int = libc::SIGWINCH;
 
 /// The time that all workers have to report their phases.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
