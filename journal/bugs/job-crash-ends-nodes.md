@@ -28,10 +28,12 @@ The same tester found that these still ended one node after another. Restarting 
   After such a crash, that signal asks each worker for its phase, and those that run the job's code are the suspects. A thread's name is inherited too, but any pool replaces it.
 - **A conversion** on an HTTP thread has a phase of its own, with the hash of the event's line. The new process refuses that line with 400. Without that, the producer's retries would restart the node without end.
 
+A crash that stops no worker left no trace in the status, so each node now has `last_job_crash`.
+
 **Tests.** `exit_in_an_operator_ends_no_node`, `abort_in_a_thread_of_the_job_ends_no_node` and `crash_in_a_json_conversion_ends_no_node` were expected failures.
 They and `exit_in_a_thread_pool_of_the_job_ends_no_node` now also require the status or the refusal, and later results.
 
 **Cost.** One hash per line of a user's events; not measured.
 
-**Open.** Each node learns of a crash only by repeating it. A crash in a query is never remembered, and neither it nor one in a conversion is in the status.
+**Open.** Each node learns of a crash only by repeating it. A crash in a query is never remembered.
 `_exit` runs no handler. With several busy workers on a node, a thread's crash can be attributed to a neighboring epoch, or to a candidate beside the guilty job.

@@ -83,6 +83,7 @@ pub(super) struct Reporter {
     process_id: u32,
     descriptor: Option<gyre_protocol::NodeDescriptor>,
     job_build: Option<String>,
+    last_job_crash: Option<String>,
     next_sequence: u64,
     instances: BTreeMap<WorkerId, TrackedInstance>,
     rebuilds: BTreeMap<WorkerId, RebuildReport>,
@@ -107,6 +108,7 @@ impl Reporter {
             process_id: context.process_id,
             descriptor: context.settings.descriptor.clone(),
             job_build: context.settings.get_job_build().map(str::to_owned),
+            last_job_crash: context.settings.last_job_crash.clone(),
             next_sequence: 0,
             instances: BTreeMap::new(),
             rebuilds: BTreeMap::new(),
@@ -316,6 +318,7 @@ impl Reporter {
             process_id: self.process_id,
             software_version: env!("CARGO_PKG_VERSION").to_owned(),
             job_build: self.job_build.clone(),
+            last_job_crash: self.last_job_crash.clone(),
             committed_checkpoints: view.list_committed_checkpoints(),
             open_epoch: log.open_epoch,
             backlog_epoch_count: log

@@ -35,6 +35,9 @@ pub struct Settings {
     /// The crashes after which the process has restarted itself.
     #[serde(skip)]
     pub job_crashes: Vec<crate::job_crash::JobCrash>,
+    /// The description of the last crash, even if it prevents nothing.
+    #[serde(skip)]
+    pub last_job_crash: Option<String>,
     /// The time between heartbeats on an otherwise idle link.
     pub heartbeat_interval: Duration,
     /// The silence after which a node is marked down.
@@ -139,6 +142,7 @@ impl Default for Settings {
             max_rounds_per_epoch: 1_000_000,
             stop_on_job_failure: false,
             job_crashes: Vec::new(),
+            last_job_crash: None,
             heartbeat_interval: Duration::from_millis(200),
             failure_timeout: Duration::from_millis(1000),
             max_pending_bytes: 64 << 20,

@@ -435,6 +435,7 @@ fn describe_nodes(
                 incarnation: report.map(|report| report.incarnation),
                 version: report.map(|report| report.software_version.clone()),
                 job_build: info.job_build.clone(),
+                last_job_crash: report.and_then(|report| report.last_job_crash.clone()),
                 disk: report.and_then(|report| report.disk),
                 is_disk_full: report.is_some_and(|report| report.is_disk_full),
                 state: info.state,

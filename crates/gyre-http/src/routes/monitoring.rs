@@ -205,6 +205,7 @@ fn convert_node_status(node: control::NodeStatus) -> NodeStatus {
         pid: node.pid,
         version: node.version,
         job_build: node.job_build,
+        last_job_crash: node.last_job_crash,
     }
 }
 

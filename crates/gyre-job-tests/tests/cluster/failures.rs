@@ -174,6 +174,11 @@ fn crash_in_a_json_conversion_ends_no_node() {
         message.contains("line 2: on this event, the job's code"),
         "{message}"
     );
+    wait_until("a status that names the crash", || {
+        let status = api.get_with_retries("/v1/status").expect_json();
+        let crash = status["nodes"][0]["last_job_crash"].as_str();
+        crash.is_some_and(|it| it.contains("converted an event from JSON"))
+    });
     let epoch = send_epoch_with_retries(&api, set_value("key", 8));
     assert_eq!(api.get_rows("values", epoch), [("key".to_owned(), 8)]);
     cluster.stop();

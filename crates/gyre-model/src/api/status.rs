@@ -88,6 +88,9 @@ pub struct NodeStatus {
     /// The hash of its executable, if that contains a user's job.
     #[serde(default)]
     pub job_build: Option<String>,
+    /// The last crash of the job's code after which it has restarted itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_job_crash: Option<String>,
     /// The workers that it runs.
     pub workers: Vec<u32>,
     /// The workers of which it runs a second copy, permanently or for a move.

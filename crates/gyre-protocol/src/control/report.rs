@@ -298,6 +298,8 @@ pub struct NodeReport {
     pub software_version: String,
     /// See [`SettingsProposal::job_build`](super::SettingsProposal::job_build).
     pub job_build: Option<String>,
+    /// See [`Settings::last_job_crash`](crate::Settings::last_job_crash).
+    pub last_job_crash: Option<String>,
     /// The generation and the epoch of each committed checkpoint in the node's view.
     pub committed_checkpoints: Vec<(u64, Epoch)>,
     pub open_epoch: Option<Epoch>,

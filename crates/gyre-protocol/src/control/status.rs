@@ -68,6 +68,8 @@ pub struct NodeStatus {
     pub version: Option<String>,
     /// The build of a user's job in its executable.
     pub job_build: Option<String>,
+    /// The last crash of the job's code after which it has restarted itself.
+    pub last_job_crash: Option<String>,
     /// The space on its disk, as last reported.
     pub disk: Option<crate::DiskForecast>,
     /// Whether it has no disk space for checkpoints.

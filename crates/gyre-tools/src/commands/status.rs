@@ -109,6 +109,10 @@ fn format_status(status: &Status) -> String {
             status.node
         ));
     }
+    sections.extend(status.nodes.iter().filter_map(|node| {
+        let crash = escape_text(node.last_job_crash.as_ref()?);
+        Some(format!("Node {} has restarted: {crash}.", node.id))
+    }));
     let nodes = status.nodes.iter().map(|node| {
         [
             node.id.to_string(),

@@ -14,6 +14,9 @@ use crate::process::restart_process;
 
 const CRASHES_VARIABLE: &str = "GYRE_JOB_CRASHES";
 
+/// Holds the description of the last crash, for the status.
+pub(super) const LAST_CRASH_VARIABLE: &str = "GYRE_LAST_JOB_CRASH";
+
 const CRASH_SIGNALS: [libc::c_int; 4] = [libc::SIGSEGV, libc::SIGABRT, libc::SIGILL, libc::SIGFPE];
 
 /// The time after which the signal ends the process. The crashed thread may hold a lock that the restart needs.
@@ -121,7 +124,10 @@ fn restart_after_crash(mut crashes: Vec<JobCrash>) -> ! {
     if add_suspects(&mut crashes, &suspects) {
         tracing::error!("restarting the process: {crash}");
         let text = serde_json::to_string(&crashes).expect("a crash is serializable");
-        let error = restart_process(&[(CRASHES_VARIABLE, &text)]);
+        let error = restart_process(&[
+            (CRASHES_VARIABLE, &text),
+            (LAST_CRASH_VARIABLE, &crash.to_string()),
+        ]);
         tracing::error!("cannot restart: {error}");
     } else {
         tracing::error!("stopping the node, because a restart has not prevented this: {crash}");

@@ -261,6 +261,7 @@ impl NodeCommand {
 
         if !settings.stop_on_job_failure {
             settings.job_crashes = crash_handler::install_crash_handler()?;
+            settings.last_job_crash = std::env::var(crash_handler::LAST_CRASH_VARIABLE).ok();
         }
         crate::allocator::prepare_pages(settings.memory_limit_bytes, directory.path());
         // Every acknowledged write is already synced, so the process exits without joining the

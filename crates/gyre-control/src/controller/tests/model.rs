@@ -644,6 +644,7 @@ impl Model {
             process_id: 1,
             software_version: String::new(),
             job_build: self.job_builds.get(&node).cloned(),
+            last_job_crash: None,
             committed_checkpoints: view.list_committed_checkpoints(),
             open_epoch: (self.complete_epoch.map(|epoch| epoch + 5))
                 .or(self.awaits_load.then_some(0)),
