@@ -24,6 +24,10 @@ A new binary has no summary to reproduce. It replays the retained log, unless th
 **Cost:** one more rebuild of the window per change of a user's job, and a slower upgrade of a cluster with a long log. The built-in job is not checked.
 **Limit:** a check is evidence about one epoch. A declaration that only the new parameters or later input make false passes it.
 
+No check can close that gap over pruned input. Take two histories: in one, a user has had a tablet and then a phone, and in the other only the phone. Under the old job they have the same snapshot, and
+can have the same summaries, but a job that counts devices has different results. So the cluster must refuse both or accept both, and `--accept-snapshot` is that choice.
+Recording whether a snapshot has dropped any event would spare the option only where pruning has freed nothing; it was not built.
+
 These are alternating runs of `deploy --job` with `last-page`, on one node with two workers, in the test profile on a busy machine. Each started from a snapshot.
 
 | Input | Without the check, seconds | With it, seconds |

@@ -10,6 +10,9 @@ Raising `result_format_version` would have done the same, but also to every clus
 (`shared_libraries.rs`, with its tests). The C and C++ runtimes and zlib are left out, because they differ between hosts. Hashing every mapped file was rejected:
 preloaded allocators and name service modules would change the id. The id of a job without other libraries is the same hash as before.
 
-A library that an operator opens at run time is not covered. Like a file that it reads, that is I/O, which a deterministic operator may not depend on.
+**Plugins.** A library that `main` opens before `gyre::run` counts too (`library_that_main_has_opened_counts`). An initializer records the mappings before `main`, which tells it from one that a preloaded
+library has opened. Name service and character set modules are left out. That costs each command two reads of `/proc/self/maps`.
+
+A library that is opened later is not covered, because the commands that identify a build run different parts of the job. Like a file that it reads, that is I/O, which a deterministic operator may not depend on.
 
 **Cost.** One recomputation when a user's job leaves 0.1.0. An update of a linked library needs `--accept-build` or an upgrade. The new dependency is `elf`.

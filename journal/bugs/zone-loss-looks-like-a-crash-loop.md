@@ -14,5 +14,16 @@ failed under the worker, so it was confined to them, and no epoch completed whil
 The seed now completes 283 epochs instead of 9. Without the fix, `failovers_to_nodes_that_have_already_failed_are_no_crash_loop` fails.
 A deployment's candidate uses the same rule, but has no test of it.
 
-Two limits remain. The unconfirmed targets are in the leader's memory, so each election can count one such node per worker.
-And a node that its worker crashes before the leader's first connection to it succeeds is not counted, so a real loop can take more than three.
+One limit remains. The unconfirmed targets are in the leader's memory, so each election can count one such node per worker.
+
+## A loop that outran the leader's connection
+
+A node that its worker crashed before the leader's first connection to it was not counted, so a real loop could take any number of nodes (K54, from reading the code).
+A failover to a node without a copy now waits until the leader is connected to it. After `failure_timeout` it turns to the next best node, or proceeds if there is none.
+The target stays fixed meanwhile, because a slow handshake makes it a suspect, and the worker would go to a node without its checkpoint.
+
+Counting every target, and requiring a pong only before the third, was not built: a zone's loss and one more failure would then confine the worker.
+
+**Test.** `worker_that_crashes_its_nodes_before_the_leader_connects_takes_down_only_three`.
+
+**Cost.** Such a failover takes a handshake and up to a quarter of `heartbeat_interval` longer; not measured. A promotion of a copy does not wait.
