@@ -48,10 +48,8 @@ pub(super) fn install_crash_handler() -> Result<Vec<JobCrash>> {
     builder.spawn(|| restart_after_crash(known_crashes))?;
     PREVIOUS_ACTIONS.get_or_init(|| CRASH_SIGNALS.map(replace_action));
     // SAFETY: `report_crash` does not unwind.
-    anyhow::ensure!(
-        unsafe { libc::atexit(report_crash) } == 0,
-        "cannot register an exit handler"
-    );
+    let result = unsafe { libc::atexit(report_crash) };
+    anyhow::ensure!(result == 0, "cannot register an exit handler");
     // Each is returned once, because a worker that fails again within its limits is not restored.
     let is_last_attempt = |&index: &usize| {
         let crash = &crashes[index];
