@@ -30,14 +30,16 @@ def test_request_leaves_a_frozen_node_without_a_timeout(
 
 
 @contextmanager
-def run_mock_node(status: int, probe_delay: float = 0, reply_delay: float = 0) -> Iterator[str]:
-    """Yields the URL of a node that answers every request with `status`."""
+def run_mock_node(
+    status: int, probe_delay: float = 0, reply_delay: float = 0, headers: bytes = b""
+) -> Iterator[str]:
+    """Yields the URL of a node that answers every request with `status` and `headers`."""
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
             time.sleep(probe_delay if self.path.startswith("/healthz") else reply_delay)
             with suppress(OSError):
-                self.wfile.write(b"HTTP/1.0 %d Mock\r\n\r\n{}" % status)
+                self.wfile.write(b"HTTP/1.0 %d Mock\r\n%s\r\n{}" % (status, headers))
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=[0.02]).start()
@@ -130,3 +132,14 @@ def test_no_request_takes_effect_on_another_cluster_at_a_member_address(
             assert "moved-address" not in [view.name for view in other_client.list_views()]
         finally:
             client.drop_view("moved-address")
+
+
+def test_client_returns_from_a_member_that_refuses_its_token(urls: list[str]) -> None:
+    history_id = httpx.get(f"{urls[0]}/healthz", trust_env=False).headers["Gyre-History-Id"]
+    headers = f"Gyre-History-Id: {history_id}\r\n".encode()
+    with run_mock_node(401, headers=headers) as url, gyre.Client(urls[0]) as client:
+        member = {"http_address": url.removeprefix("http://"), "state": "up", "role": "mixed"}
+        status_json = msgspec.json.encode({"has_quorum": True, "nodes": [member]})
+        client._transport.nodes.update_members(status_json, history_id)
+        client._transport.node_selection.index = 1
+        assert client.get_snapshot().epoch == 0

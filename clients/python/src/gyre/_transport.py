@@ -353,6 +353,9 @@ class Attempts:
             ):
                 if nodes.is_foreign(self._node_index, response.headers.get(HISTORY_ID_HEADER)):
                     raise TransientError("the address is no longer that of a member")
+                # A given URL may be a proxy that adds the token.
+                if history_id and response.status_code == httpx.codes.UNAUTHORIZED:
+                    raise TransientError("a reported member needs another token")
                 self._transport.history_pin.check_response(
                     response, self._transport.requires_history
                 )
