@@ -5,8 +5,10 @@ use std::time::Duration;
 use gyre_log::partition::SnapshotSpace;
 use gyre_protocol::Instant;
 
-/// How long a lowered reserve outlasts its cause, for the deletion after a commit or for a retry to start.
+/// How long a lowered reserve outlasts its cause, for a retry to start.
 const GRACE_PERIOD: Duration = Duration::from_secs(3);
+/// The same for a written snapshot. The deletion of several gigabytes after its commit is paced.
+const DELETION_PERIOD: Duration = Duration::from_secs(30);
 
 /// A snapshot that the pruner has not committed yet, as one node sees it.
 #[derive(Clone, Copy)]
@@ -45,7 +47,11 @@ impl SnapshotReserve {
             }
         });
         if reserve_bytes < share_bytes {
-            self.lowered_reserve = Some((reserve_bytes, now + GRACE_PERIOD));
+            let period = match pending.is_some_and(|pending| pending.is_written) {
+                true => DELETION_PERIOD,
+                false => GRACE_PERIOD,
+            };
+            self.lowered_reserve = Some((reserve_bytes, now + period));
         }
         (self.lowered_reserve.filter(|&(_, expiry)| now < expiry))
             .map_or(reserve_bytes, |(byte_count, _)| {
@@ -91,7 +97,20 @@ mod tests {
     }
 
     #[test]
-    fn whole_reserve_returns_shortly_after_the_commit() {
+    fn reserve_stays_lowered_during_the_deletion_after_a_commit() {
+        let (mut reserve, now) = (SnapshotReserve::default(), Instant::ZERO);
+        let pending = PendingSnapshot {
+            is_written: true,
+            ..create_pending(100, 70)
+        };
+        reserve.update_reserve(now, 100, Some(pending));
+        let reserves =
+            [15, 30].map(|it| reserve.update_reserve(now + Duration::from_secs(it), 100, None));
+        assert_eq!(reserves, [30, 100]);
+    }
+
+    #[test]
+    fn whole_reserve_returns_shortly_after_an_abandoned_snapshot() {
         let (mut reserve, now) = (SnapshotReserve::default(), Instant::ZERO);
         reserve.update_reserve(now, 100, Some(create_pending(90, 150)));
         assert_eq!(

@@ -255,6 +255,14 @@ impl<'a> DiskSpace<'a> {
         })
     }
 
+    /// Returns the usable bytes per replica that `node` would have with one of `partition`.
+    pub fn project_share_bytes(&self, node: NodeId, partition: usize) -> i128 {
+        self.disks.get(&node).map_or(0, |disk| {
+            (disk.project_usable_bytes() - self.project_replica_bytes(disk, partition))
+                / (disk.replica_count + 1) as i128
+        })
+    }
+
     /// Returns whether a replica is leaving `node` or arriving on it.
     pub fn has_moving_replica(&self, node: NodeId) -> bool {
         (self.disks.get(&node)).is_some_and(|disk| {
@@ -265,13 +273,11 @@ impl<'a> DiskSpace<'a> {
     /// Returns whether `target` would accept input for much longer with the replica of `partition` than
     /// `source` does, if all replicas grow alike.
     pub fn improves_balance(&self, partition: usize, source: NodeId, target: NodeId) -> bool {
-        let Some((source, target)) = self.disks.get(&source).zip(self.disks.get(&target)) else {
+        let Some(source) = self.disks.get(&source) else {
             return false;
         };
-        let target_bytes =
-            target.project_usable_bytes() - self.project_replica_bytes(target, partition);
         let source_share = source.project_usable_bytes() as f64 / source.replica_count as f64;
-        target_bytes as f64 / (target.replica_count + 1) as f64
+        self.project_share_bytes(target, partition) as f64
             > source_share.max(0.0) * MIN_BALANCE_GAIN
     }
 

@@ -14,6 +14,7 @@
 //! delays no epoch, so the replica counts are evened out then.
 
 use std::cell::LazyCell;
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use gyre_protocol::NodeId;
@@ -267,7 +268,9 @@ impl ReplicaPlanner<'_> {
         draft.choose_live_node(&excluded, |node| {
             (
                 self.get_defects(draft, group, node, &others),
-                self.would_be_filling(group, node),
+                // Among filling disks, the one that lasts longest comes first.
+                (self.would_be_filling(group, node))
+                    .then(|| Reverse(self.space.project_share_bytes(node, group.report.partition))),
                 (draft.layout.has_dedicated_roles).then(|| draft.get_storage_cost(node)),
                 (group.get_cost)(node),
             )

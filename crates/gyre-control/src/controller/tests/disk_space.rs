@@ -150,6 +150,26 @@ fn new_cluster_shares_its_replicas_with_a_spare_before_the_load() {
 }
 
 #[test]
+fn lost_replicas_go_to_the_filling_disk_that_lasts_longest() {
+    let model = start_model(5, 0);
+    let partition = model.view.hosted_partitions(NodeId(0)).next().unwrap();
+    let replicas = model.view.partitions[partition].replicas.clone();
+    let candidates = Vec::from_iter((0..5).filter(|&id| !replicas.contains(&NodeId(id))));
+    for &largest in &candidates {
+        let mut model = start_model(5, 0);
+        set_capacities(&mut model, 0..5, 5);
+        set_capacities(&mut model, [largest], 6);
+        model.stopped_nodes.insert(NodeId(0));
+        let get_replicas = |model: &Model| model.view.partitions[partition].replicas.clone();
+        model.run_until(|model| !get_replicas(model).contains(&NodeId(0)));
+        assert!(
+            get_replicas(&model).contains(&NodeId(largest)),
+            "largest {largest}"
+        );
+    }
+}
+
+#[test]
 fn move_between_healthy_disks_leaves_the_redundancy_full() {
     let (mut model, [voter, learner]) = (start_model(3, 1), [2, 3].map(NodeId));
     model.stopped_copies = (0..3).map(|it| (it, [voter, learner])).collect();
