@@ -22,6 +22,7 @@ Bugs have [their own index](bugs/README.md).
 - [A sparse load that stays the same while it turns over](graph-shapes.md)
 - [A reference for 20 billion edges](reference-memory.md)
 - [Where the time goes at full size](time-table-0.5.0.md)
+- [Forty-five minutes at full size](long-run.md)
 
 ## Dataflow runtime
 
@@ -145,6 +146,8 @@ Bugs have [their own index](bugs/README.md).
 - [Erasing archived records without overwriting](archive-replacements.md)
 - [An erasure without a second state](erasure-without-deployment.md)
 - [The speed of a snapshot](snapshot-speed.md)
+- [Where a snapshot runs, and how fast](snapshot-placement.md)
+- [Requests that outlast their epochs](holding-epochs.md)
 
 ## Memory and limits
 
@@ -154,6 +157,7 @@ Bugs have [their own index](bugs/README.md).
 - [Readers, descriptors, stuck threads and resource limits](environment-limits.md)
 - [One disk budget per node](disk-budget.md)
 - [Memory beyond the limit comes from the disk](memory-overflow.md)
+- [A request fails before its node does](request-memory.md)
 
 ## Users' jobs
 
@@ -179,6 +183,7 @@ Bugs have [their own index](bugs/README.md).
 - [Rotating certificates](certificate-rotation.md)
 - [A revocation waits for every member](revocation-confirmation.md)
 - [Every part of an input is loaded, provably no edge, or refused](accounting-for-input.md)
+- [Long-running clients](long-running-clients.md)
 
 ## Kafka
 
@@ -214,3 +219,4 @@ Bugs have [their own index](bugs/README.md).
 - [Review of the changed tests](review-of-changed-tests.md)
 - [Conflicts between the manual, the contract and the code](manual-conflicts.md)
 - [Review of the tests that changed after 0.4.0](review-of-speed-tests.md)
+- [The tests that release 0.4.0 had weakened, or lacked](strict-tests.md)

@@ -38,6 +38,8 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [The archive was no longer pruned, or reported a false loss](marker-fakes-a-copy.md)
 - [An outdated copy of the bucket became the archive](outdated-copy-gets-archive-id.md)
 - [Two more rewrites trusted an unverified read](rewrites-of-unverified-bytes.md)
+- [A member's new address stopped all deletions in the archive](address-change-stops-archive-deletion.md)
+- [A restored member with an empty disk needed the backup](restored-member-needs-backup.md)
 
 ## Clients, commands and input files
 
@@ -78,6 +80,12 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [`webhook-sink` exited with 410 on an idle cluster](webhook-stops-on-idle-cluster.md)
 - [`gyre init` checked the retention for an empty graph](init-retention-ignores-edges.md)
 - [Partition directories `x=out` and `x=in` both loaded as follows](partition-values-are-not-types.md)
+- [Alerts stopped, or skipped epochs](alerts-stop-silently.md)
+- [Commands misreported their outcome](commands-misreport-their-outcome.md)
+- [Bugs in the fixes for long-running clients](sink-trusts-its-spool.md)
+- [Deleted rows loaded as edges](deleted-rows-load-as-edges.md)
+- [Uncommitted parts, attributes and a rewritten file loaded with status 0](uncommitted-parts-load.md)
+- [A corrupt Parquet page ended a load with a panic](corrupt-parquet-page-panics.md)
 
 ## Deployments and builds
 
@@ -106,6 +114,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [A deployment ignored a parameter's unserialized field](unserialized-parameter-is-not-deployed.md)
 - [`up --upgrade` canceled any deployment](up-upgrade-cancels-deployment.md)
 - [A candidate committed its first checkpoint on one node](candidate-commits-on-one-node.md)
+- [The thread of an aborted candidate harmed its node](aborted-candidate-keeps-its-thread.md)
 
 ## Disks, checkpoints and recovery
 
@@ -143,6 +152,11 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [Slow copies held a healthy one back, and the healthy node was blamed](waiting-copy-is-blamed.md)
 - [Placement misjudged nearly full disks](placement-misjudges-nearly-full-disks.md)
 - [A removed learner created and deleted its replica 45 times](removed-learner-is-recreated.md)
+- [The warning before a loss ignored checkpoints](loss-warning-ignores-checkpoints.md)
+- [A full checkpoint that did not fit was never tried again](full-checkpoint-is-not-retried.md)
+- [A spinning worker was not moved](spinning-worker-is-not-moved.md)
+- [A move between healthy disks read as `degraded`](optional-move-reads-as-degraded.md)
+- [Input was refused for seconds at a snapshot's commit](brief-refusal-at-a-snapshots-commit.md)
 
 ## History, snapshots and pruning
 
@@ -178,6 +192,14 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [A node that kept restarting prevented every snapshot](restarts-prevent-snapshots.md)
 - [A snapshot made the erasure count as overdue](deletion-scan-overtaken-by-snapshot.md)
 - [A pause or a restart made a replica forget the confirmed time](pause-forgets-confirmed-time.md)
+- [After a purge, a snapshot filled the disk for good](reserve-ignores-earlier-graph.md)
+- [Three snapshots at once filled the disks](obsolete-parts-fill-disks.md)
+- [An upgrade during a snapshot failed it, and blamed the job](upgrade-during-snapshot.md)
+- [The edge digest did not cover the stored lists](edge-digest-ignores-pairing.md)
+- [A prune during a switch of `rank.scale` left no epoch to resume from](prune-during-scale-switch.md)
+- [Queries by time selected wrong epochs while `sealed_at` was frozen](frozen-time-selects-wrong-epochs.md)
+- [An erasure could not fit at full size](erasure-never-fits-at-full-size.md)
+- [A rebuild showed no progress, failed late, and waited for snapshots](rebuild-looks-hung.md)
 
 ## Input and sealing
 
@@ -191,6 +213,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [A replica serves entries that Raft has discarded](replica-serves-discarded-entries.md)
 - [Accepted input waited for many seconds](overload-queues-input.md)
 - [A backlog stretched the trending window](backlog-stretches-window.md)
+- [A producer stayed on a slow node](producer-stays-on-slow-node.md)
 
 ## Kafka
 
@@ -210,6 +233,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [The Kafka sink hung after a short broker restart](sink-loses-its-brokers.md)
 - [The Kafka bridge took timestamps and a duration for proof of a key's order](kafka-timestamps-order-keys.md)
 - [The Kafka key proofs missed one reorder and stopped twice without need](kafka-key-proof-gaps.md)
+- [The Kafka sink stopped after a timeout](kafka-sink-stops-after-expiry.md)
 
 ## Membership and the metadata group
 
@@ -246,6 +270,8 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [One clock deleted history, froze `sealed_at`, or stopped checkpoints](clock-jumps.md)
 - [Late or foreign requests undid acknowledged ones](late-and-foreign-requests.md)
 - [An activation founded a second cluster](second-activation.md)
+- [A restart with two metadata replicas at new addresses never ended](moved-replicas-never-meet.md)
+- [Retried handshakes kept an overloaded start from ending](handshake-retries-overload-a-start.md)
 
 ## Memory and size limits
 
@@ -267,6 +293,10 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [A restore needed more memory than the running worker](restore-exceeds-running-worker.md)
 - [A lost copy of a small worker was never replaced](small-worker-makes-nodes-seem-full.md)
 - [The checkpoint after an overflow got the nodes killed](checkpoint-after-overflow-kills-nodes.md)
+- [A read could exceed a node's memory limit, or end it](requests-exceed-memory-limit.md)
+- [A restore rejected a valid checkpoint, and accepted a malformed one](valid-checkpoint-with-high-index-is-rejected.md)
+- [A node's resident memory could pass its limit](resident-memory-exceeds-limit.md)
+- [A checkpoint or a repair refused input from 60% of the memory limit](short-rise-refuses-input.md)
 
 ## Reads and monitoring
 
@@ -288,6 +318,11 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [Provisional values were impossible](impossible-provisional-values.md)
 - [Readers got another rule, table or range](readers-get-another-rule-or-range.md)
 - [Readers continued in another history](readers-of-another-history.md)
+- [Pages of a view at a recent epoch outlasted it](old-view-pages-are-short.md)
+- [A rank query in a dense ring exceeded its work limit](rank-query-counts-all-ties.md)
+- [A slow client's export was cut off](slow-client-outlasts-epoch.md)
+- [The query of a recent group needed the archive](group-query-needs-archive.md)
+- [The dashboard showed another epoch's groups, and lost definitions](dashboard-views-mislead.md)
 
 ## Tests
 
