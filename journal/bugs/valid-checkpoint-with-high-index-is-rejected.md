@@ -14,3 +14,6 @@ The widest arrays of a restore have 16 bytes per account, against 8 while runnin
 
 **Cost.** One record in each checkpoint after such a growth. `CheckpointReader::count_bytes` is removed. A checkpoint of release 0.4.0 lacks the record and has no limit, until the worker's next one.
 A malformed record can still take eight times the worker's largest array.
+
+**The first fix rejected other valid checkpoints,** as an independent model tester found: after 300 epochs of changing communities, one restart stopped the job. The restore indexes the history of all recent epochs in one array, which no running worker has.
+The limit now covers only growth to a length while records are read, and neither appended elements nor `finish_restore`. `restore_accepts_exactly_the_indexes_that_suit_the_former_arrays` has both cases.

@@ -98,5 +98,11 @@ pub fn assert_array_length<T>(length: usize) {
         size_of::<T>(),
         MAX_ARRAY_BYTES.get()
     );
+    record_array_length::<T>(length);
+}
+
+/// Like [`assert_array_length`], without the limit, for growth by elements that exist.
+pub(crate) fn record_array_length<T>(length: usize) {
+    let byte_count = length.saturating_mul(size_of::<T>()) as u64;
     RECENT_PEAK_BYTES.set(RECENT_PEAK_BYTES.get().max(byte_count));
 }

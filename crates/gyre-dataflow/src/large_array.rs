@@ -6,7 +6,7 @@ use std::ops::{Deref, DerefMut};
 use std::ptr::NonNull;
 use std::sync::OnceLock;
 
-use crate::growth::assert_array_length;
+use crate::growth::{assert_array_length, record_array_length};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// A smaller array lives in the global allocator.
@@ -47,7 +47,7 @@ fn report_event(event: MappingEvent) -> bool {
 ///
 /// # Panics
 ///
-/// A method that adds elements panics as [`assert_array_length`] does.
+/// [`Self::resize`] and [`Self::grow_to`] panic as [`assert_array_length`] does.
 pub struct LargeArray<T: Copy> {
     /// Dangling while `capacity_bytes` is 0. The first `length` elements are initialized.
     pointer: NonNull<T>,
@@ -115,7 +115,10 @@ impl<T: Copy> LargeArray<T> {
         if length <= self.length {
             return self.truncate(length);
         }
-        self.reserve_length(length);
+        if length > self.capacity() {
+            assert_array_length::<T>(length);
+            self.grow_capacity(length);
+        }
         for index in self.length..length {
             // SAFETY: `index` is below the capacity.
             unsafe { self.pointer.add(index).write(element) };
@@ -162,7 +165,7 @@ impl<T: Copy> LargeArray<T> {
 
     #[cold]
     fn grow_capacity(&mut self, length: usize) {
-        assert_array_length::<T>(length);
+        record_array_length::<T>(length);
         let layout = Layout::array::<T>(length).expect("length exceeds the address space");
         self.reallocate(round_capacity(
             layout.size() + self.get_spare_bytes(layout.size()),

@@ -431,13 +431,19 @@ impl Operator for SparseArray {
 
     fn restore(&mut self, _: Iteration, _: u8, _: &[u8], value: &[u8]) -> Result<(), DecodeError> {
         assert_array_length::<u64>(codec::decode(value)?);
+        // Neither this array nor the next one grows by a decoded index.
+        gyre_dataflow::LargeArray::default().extend_from_slice(&vec![0_u8; 17 << 20]);
         Ok(())
+    }
+
+    fn finish_restore(&mut self, _: gyre_dataflow::Epoch) {
+        assert_array_length::<u64>(1 << 40);
     }
 }
 
 #[test]
 fn restore_accepts_exactly_the_indexes_that_suit_the_former_arrays() {
-    for (byte, index, expected) in [(31, 1 << 31, true), (10, 1 << 24, false)] {
+    for (byte, index, expected) in [(31, 1 << 31, true), (10, 1, true), (10, 1 << 24, false)] {
         let job = job_from_fn(move |dataflow| {
             let bytes = read_bytes(dataflow);
             let mut builder = bytes.scope().new_operator("sparse");

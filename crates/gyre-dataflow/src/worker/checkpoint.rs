@@ -262,11 +262,13 @@ impl Stages {
                         self.stored_tables.entry(key).or_default().insert(id.table);
                     }
                 }
-                operator.finish_restore(epoch);
                 Ok::<_, io::Error>(())
             };
             limit_restored_arrays(&self.array_peak, || catch_panic(restore_operator))
                 .map_err(|message| reject(name, message))??;
+            // An index of all restored records may be far larger than any array of a running worker.
+            catch_panic(|| operator.finish_restore(epoch))
+                .map_err(|message| reject(name, message))?;
         }
         if let Some(id) = tables.first() {
             let message = format!("it has {id:?}, which this job lacks");
