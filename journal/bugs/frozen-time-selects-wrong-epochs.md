@@ -16,7 +16,7 @@ The [earlier objections](pause-forgets-confirmed-time.md) to a refusal do not ap
 | Refuse only while the latest `sealed_at` is in the future | The same times are answered wrongly afterwards |
 | Refuse a stored range | Chosen. It is safe whichever time was wrong. |
 
-Once the clocks reach the end of a range, it shrinks to the part that the cluster has run through on its [running clock](../running-time.md). So a mistaken backward step leaves a range as long as it lasted, plus 10 s.
+Once the clocks reach the end of a range, it loses the part that the leader has seen them skip, against its monotonic clock. So a mistaken backward step leaves a range as long as it lasted, plus 10 s.
 
 **Tests.** `time_that_corrected_clocks_repeat_selects_no_epoch` and `times_select_epochs_again_after_the_correction_of_a_backward_step`. The set-up of `history_is_readable_from_any_node_after_power_loss_and_pruning`
 sealed its epochs up to 300 s in the future, and now first lets that time pass.
@@ -24,4 +24,5 @@ sealed its epochs up to 300 s in the future, and now first lets that time pass.
 **Cost.** A new optional field of the view. While most clocks are behind, searches for the times that they repeat are refused too.
 
 **Open.** `sealed_at` itself, and so the freshness, stays wrong during the freeze: `sealed_at_recovers_from_a_start_with_all_clocks_ahead` is still expected to fail. Searches are wrong until the clocks are corrected.
-An outage during the freeze shortens the range by its length, because it equals a forward step.
+
+**A first version** measured the skipped part by the [running time](../running-time.md), so an outage passed for a step. An independent model tester got wrong epochs that way; `outage_does_not_shorten_the_times_that_select_no_epoch` covers it.

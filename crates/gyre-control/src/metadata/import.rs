@@ -62,7 +62,7 @@ impl RetainedHistory {
             // A backup has no running times.
             ambiguous_times: Vec::from_iter(view.ambiguous_times.iter().map(|&range| {
                 AmbiguousTimes {
-                    running_time_lag: None,
+                    is_open: false,
                     ..range
                 }
             })),

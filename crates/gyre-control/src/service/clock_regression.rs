@@ -8,19 +8,21 @@ use crate::cluster_clock::ClusterTime;
 
 impl ControlService {
     /// Returns the next view if the clocks have gone back behind the latest `sealed_at`, or have reached it again.
-    pub(super) fn plan_ambiguous_times(&self, now: Instant) -> Option<ClusterView> {
+    pub(super) fn plan_ambiguous_times(&mut self, now: Instant) -> Option<ClusterView> {
         let view = self.feed.view();
         let ClusterTime::Confirmed { latest: time, .. } = self.get_cluster_time(now, now)? else {
             return None;
         };
-        let running_time = self.running_clock.get_running_time()?;
+        let expected_time = (self.last_confirmed_time)
+            .map(|(sampled_at, last_time)| last_time + (now - sampled_at).as_millis() as u64);
         for (index, range) in view.ambiguous_times.iter().enumerate() {
-            if let Some(closed_range) = range.close_range(time, running_time) {
+            if let Some(closed_range) = range.close_range(time, expected_time) {
                 let mut next_view = ClusterView::clone(view);
                 next_view.ambiguous_times[index] = closed_range;
                 return Some(next_view);
             }
         }
+        self.last_confirmed_time = Some((now, time));
         let end = self.feed.latest_summary()?.sealed_at;
         let is_recorded = (view.ambiguous_times.iter()).any(|range| {
             range.start <= time + CLOCK_REGRESSION_TOLERANCE_MILLIS && range.end >= end
@@ -33,7 +35,7 @@ impl ControlService {
         next_view.add_ambiguous_times(AmbiguousTimes {
             start: record.map_or(0, |record| record.sealed_at + 1),
             end,
-            running_time_lag: Some(time as i64 - running_time as i64),
+            is_open: true,
         });
         Some(next_view)
     }

@@ -80,6 +80,8 @@ pub struct ControlService {
     commit_latency: CommitLatencyMonitor,
     cluster_clock: ClusterClock,
     running_clock: RunningClock,
+    /// When this process has last led with a confirmed time, and that time.
+    last_confirmed_time: Option<(Instant, u64)>,
     polled_at: Instant,
     seal_times: SealTimes,
     /// Whether any leader has seen the whole cluster running since this process started.
@@ -144,6 +146,7 @@ impl ControlService {
             commit_latency: CommitLatencyMonitor::default(),
             cluster_clock: ClusterClock::default(),
             running_clock: RunningClock::default(),
+            last_confirmed_time: None,
             polled_at: Instant::ZERO,
             seal_times: SealTimes::default(),
             has_cluster_started: false,

@@ -21,8 +21,8 @@ pub struct AmbiguousTimes {
     pub start: u64,
     /// The exclusive end, which is the frozen `sealed_at` until the clocks reach it.
     pub end: u64,
-    /// Until then, the clocks' time minus the running time when they went back.
-    pub running_time_lag: Option<i64>,
+    /// Whether they have yet to reach it.
+    pub is_open: bool,
 }
 
 impl ClusterView {
@@ -46,22 +46,22 @@ impl ClusterView {
             let oldest = ranges.remove(0);
             ranges[0].start = ranges[0].start.min(oldest.start);
             ranges[0].end = ranges[0].end.max(oldest.end);
-            ranges[0].running_time_lag = None;
+            ranges[0].is_open = false;
         }
     }
 }
 
 impl AmbiguousTimes {
-    /// Returns the final range if the clocks, which show `time` at `running_time`, have just reached its end.
+    /// Returns the final range if the clocks, which show `time`, have just reached its end. Without a step
+    /// they would show `expected_time`, if that is known.
     ///
-    /// It keeps only the part that the cluster has run through. The clocks have skipped the rest, which
-    /// shows that they were behind, and that the former times were right.
-    pub fn close_range(self, time: u64, running_time: u64) -> Option<Self> {
-        let lag = self.running_time_lag.filter(|_| time >= self.end)?;
-        let reached_time = running_time.saturating_add_signed(lag);
-        Some(Self {
+    /// It omits the part that they have skipped, which shows that they were behind, and that the former
+    /// times were right.
+    pub fn close_range(self, time: u64, expected_time: Option<u64>) -> Option<Self> {
+        let reached_time = expected_time.unwrap_or(time);
+        (self.is_open && time >= self.end).then_some(Self {
             end: (reached_time + CLOCK_REGRESSION_TOLERANCE_MILLIS).min(self.end),
-            running_time_lag: None,
+            is_open: false,
             ..self
         })
     }

@@ -413,6 +413,24 @@ fn time_that_corrected_clocks_repeat_selects_no_epoch() {
 }
 
 #[test]
+fn outage_does_not_shorten_the_times_that_select_no_epoch() {
+    let mut cluster = Cluster::start(3);
+    complete_epoch(&mut cluster, 1);
+    set_all_clock_errors(&mut cluster, 70);
+    restart_cluster(&mut cluster);
+    cluster.activate_nodes();
+    let frozen_time = complete_epoch(&mut cluster, 2);
+    set_all_clock_errors(&mut cluster, 0);
+    cluster.run_for(Duration::from_secs(15));
+    complete_epoch(&mut cluster, 3);
+    (0..3).for_each(|id| cluster.cut_power(NodeId(id)));
+    cluster.run_for(Duration::from_secs(35));
+    (0..3).for_each(|id| cluster.start_node(NodeId(id)));
+    cluster.run_for(Duration::from_secs(40));
+    assert_eq!(search_epoch(&mut cluster, frozen_time - 2000), None);
+}
+
+#[test]
 fn times_select_epochs_again_after_the_correction_of_a_backward_step() {
     let mut cluster = Cluster::start(3);
     for epoch in 1..3 {
