@@ -1,11 +1,12 @@
 //! The columns that mark a row as deleted, such as `is_deleted`, `deleted_at` and `is_active`.
 
-/// The name of a deletion mark is one of these, between a qualifier and suffixes. `tweets_deleted` is a count.
+/// The name of a deletion mark is one of these, between any prefix and suffixes.
 const DELETION_NAMES: &str =
     "deleted delete deletion removed removal unfollowed unfollow tombstone";
-/// What precedes the name ends with one of these, as in `_hoodie_is_deleted`.
-const NAME_QUALIFIERS: &str =
-    "is was has been soft marked row record edge follow date time fivetran sdc cdc";
+/// After a plural or one of these, it is the name of a count, as in `tweets_deleted`.
+const COUNT_WORDS: [&str; 3] = ["num", "count", "total"];
+/// These end like a plural.
+const SINGULAR_WORDS: [&str; 4] = ["is", "was", "has", "status"];
 /// Each of them may follow, in this order.
 const NAME_SUFFIXES: [&str; 2] = ["at on flag datetime timestamp date time ts", "utc ms"];
 const ACTIVITY_NAMES: [&str; 3] = ["active", "isactive", "iscurrent"];
@@ -47,7 +48,10 @@ impl RowMark {
         }
         let mut prefixes = (DELETION_NAMES.split(' ')).filter_map(|it| stem.strip_suffix(it));
         let is_deletion = prefixes.any(|prefix| {
-            prefix.is_empty() || NAME_QUALIFIERS.split(' ').any(|it| prefix.ends_with(it))
+            let ends_with_any = |words: &[&str]| words.iter().any(|it| prefix.ends_with(it));
+            let is_plural =
+                prefix.ends_with('s') && prefix != "ts" && !ends_with_any(&SINGULAR_WORDS);
+            stem != name || !is_plural && !COUNT_WORDS.contains(&prefix)
         });
         let live_value = ACTIVITY_NAMES.contains(&name);
         (is_deletion || live_value).then_some(Self { live_value })

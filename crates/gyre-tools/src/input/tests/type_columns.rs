@@ -66,6 +66,9 @@ fn deleted_row_is_refused_with_any_option() {
         ("deletion_date", ["NaT", "2026-01-01"]),
         ("unfollow_timestamp", ["0", "5"]),
         ("is_delete", ["N", "Y"]),
+        ("account_deleted", ["0", "1"]),
+        ("follows_deleted_at", ["0", "1"]),
+        ("_hoodie_is_deleted", ["false", "true"]),
     ] {
         for (content, directed) in
             (encode_tables(name, values).iter()).flat_map(|it| [(it, false), (it, true)])
