@@ -323,6 +323,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [A slow client's export was cut off](slow-client-outlasts-epoch.md)
 - [The query of a recent group needed the archive](group-query-needs-archive.md)
 - [The dashboard showed another epoch's groups, and lost definitions](dashboard-views-mislead.md)
+- [A stopping node could answer a subscriber with 500](stopping-node-answers-500.md)
 
 ## Tests
 

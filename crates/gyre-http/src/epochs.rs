@@ -86,10 +86,10 @@ impl EpochTracker {
         let is_announced = |recent: &VecDeque<EncodedSummary>| {
             recent.back().is_some_and(|last| last.epoch >= epoch)
         };
-        receiver
-            .wait_for(is_announced)
-            .await
-            .expect("the sender outlives its receivers");
+        // The sender ends only with the runtime, which is about to drop this task too.
+        if receiver.wait_for(is_announced).await.is_err() {
+            std::future::pending().await
+        }
     }
 
     /// Returns the oldest epoch that has not been pruned.

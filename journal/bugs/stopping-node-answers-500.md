@@ -1,0 +1,7 @@
+# A stopping node could answer a subscriber with 500
+
+**Found** by `subscription_and_page_cursor_fail_after_a_restore_but_not_after_a_restart`, once, on a busy machine.
+
+**Cause.** At the shutdown, the task that follows the announcements was dropped before a request that waited for one. The request panicked, and its client took the 500 as final.
+
+**Fix.** The request waits until it is dropped too, so the client sees a closed connection and retries. The race has no test of its own.
