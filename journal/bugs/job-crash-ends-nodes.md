@@ -35,5 +35,25 @@ They and `exit_in_a_thread_pool_of_the_job_ends_no_node` now also require the st
 
 **Cost.** One hash per line of a user's events; not measured.
 
-**Open.** Each node learns of a crash only by repeating it. A crash in a query is never remembered.
+## Deployments
+
+An independent tester of that fix found these.
+
+- **A crash in a candidate's unjoined thread stopped the active job.** All workers were idle, so each generation got the crash, and two crashes stopped both.
+  A crash without an epoch now counts only for the newest generation that it has not stopped yet. If the active job is the cause, the deployment is aborted first, which costs two more restarts.
+  Tests: `crash_in_a_detached_thread_of_a_candidate_aborts_only_its_deployment` and `crashes_without_an_epoch_stop_the_candidate_before_the_active_job`.
+- **Two such crashes stopped the job even if they were weeks apart.** A single one is now forgotten once a process has run for an hour. The cost is that a crash which always takes longer restarts the node each time.
+  Test: `only_a_single_crash_without_an_epoch_expires`.
+- **One `deploy --job` ended every node if the build function exited or overflowed its stack for the new parameters.** The check ran on an HTTP thread outside any phase, and the command retried on each node.
+  It now has a phase with the hash of the job file, which the new process refuses with 400. Each node that the command reaches still restarts once; in one run, all three did so within 70 ms.
+  Tests: `exit_in_the_build_function_refuses_the_deployment` and `stack_overflow_in_the_build_function_refuses_the_deployment`.
+
+## Open
+
+A thread that a JSON conversion, or the build function in a deployment's check, spawns inherits the HTTP thread's mask, so its crash ends the node, and a retry ends the next one.
+Unblocking the marker there would attribute the crash to the workers, so a client could stop the job. Probing the HTTP threads too would refuse unrelated events that were being converted when a worker's thread crashed.
+Neither was built. `crash_in_a_thread_of_a_json_conversion_ends_no_node` is an expected failure.
+
+Each node learns of a crash only by repeating it. A crash in a query is never remembered.
 `_exit` runs no handler. With several busy workers on a node, a thread's crash can be attributed to a neighboring epoch, or to a candidate beside the guilty job.
+Conversely, a candidate's thread that crashes twice while the active job computes one epoch stops that job.

@@ -177,7 +177,10 @@ impl FailureState {
         for crash in &settings.job_crashes {
             let epoch = match crash.phase {
                 JobPhase::Epoch(epoch) | JobPhase::Checkpoint(epoch) => epoch,
-                JobPhase::Query | JobPhase::Validation(_) | JobPhase::Other => next_epoch,
+                JobPhase::Query
+                | JobPhase::Validation(_)
+                | JobPhase::Configuration(_)
+                | JobPhase::Other => next_epoch,
             };
             if crash.worker.map(|it| it.generation) != Some(view.generation) || epoch < next_epoch {
                 continue;

@@ -25,12 +25,15 @@ pub struct JobCrash {
 }
 
 impl JobCrash {
-    /// Describes a crash of the calling thread, if it is in a [`WorkerScope`] or converts one of the
-    /// job's types. A signal handler may call it.
+    /// Describes a crash of the calling thread, if it is in a [`WorkerScope`] or runs the job's
+    /// code for a client. A signal handler may call it.
     pub fn from_current_thread() -> Option<Self> {
         let (worker, phase) = (CURRENT_WORKER.get(), JobPhase::get_current());
-        let is_conversion = matches!(phase, JobPhase::Query | JobPhase::Validation(_));
-        (worker.is_some() || is_conversion).then_some(Self { worker, phase })
+        let is_for_client = matches!(
+            phase,
+            JobPhase::Query | JobPhase::Validation(_) | JobPhase::Configuration(_)
+        );
+        (worker.is_some() || is_for_client).then_some(Self { worker, phase })
     }
 
     /// Returns whether the code belongs to a worker of a rebuild.
@@ -53,6 +56,9 @@ impl fmt::Display for JobCrash {
             JobPhase::Checkpoint(epoch) => write!(formatter, "in the checkpoint of epoch {epoch}"),
             JobPhase::Query => write!(formatter, "in a query"),
             JobPhase::Validation(_) => write!(formatter, "while it converted an event from JSON"),
+            JobPhase::Configuration(_) => {
+                write!(formatter, "while it built the graph for a job file")
+            }
             JobPhase::Other => write!(
                 formatter,
                 "while it built, restored or dropped its operators, or in a thread of its own"

@@ -154,10 +154,17 @@ fn select_suspects(workers: &[(WorkerId, Option<JobPhase>)]) -> Vec<JobCrash> {
         Some(JobPhase::Other) => 1,
         Some(JobPhase::Epoch(_) | JobPhase::Checkpoint(_)) => 2,
         // A reader must not be able to stop the job.
-        Some(JobPhase::Query | JobPhase::Validation(_)) => 3,
+        Some(JobPhase::Query | JobPhase::Validation(_) | JobPhase::Configuration(_)) => 3,
     };
-    let max_rank = workers.iter().map(|it| get_rank(it.1)).max();
-    (workers.iter().filter(|it| Some(get_rank(it.1)) == max_rank))
+    // Any message puts a worker in `Other`, so that phase does not rule out another generation.
+    let is_outranked = |&(worker, phase): &(WorkerId, Option<JobPhase>)| {
+        workers.iter().any(|&(other_worker, other_phase)| {
+            get_rank(other_phase) > get_rank(phase)
+                && (other_phase != Some(JobPhase::Other)
+                    || other_worker.generation == worker.generation)
+        })
+    };
+    (workers.iter().filter(|it| !is_outranked(it)))
         .map(|&(worker, phase)| JobCrash {
             worker: Some(worker),
             phase: phase.unwrap_or(JobPhase::Other),
@@ -199,5 +206,16 @@ mod tests {
             let actual = Vec::from_iter(suspects.map(|it| (it.worker.unwrap().index, it.phase)));
             assert_eq!(actual, expected);
         }
+    }
+
+    #[test]
+    fn idle_candidate_is_a_suspect_while_the_active_worker_handles_a_message() {
+        let [active, candidate] = [0, 1].map(|generation| WorkerId {
+            generation,
+            index: 0,
+        });
+        let suspects = select_suspects(&[(active, Some(JobPhase::Other)), (candidate, None)]);
+        let workers = Vec::from_iter(suspects.iter().filter_map(|it| it.worker));
+        assert_eq!(workers, [active, candidate]);
     }
 }

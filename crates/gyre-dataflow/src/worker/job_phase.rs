@@ -22,6 +22,8 @@ pub enum JobPhase {
     Query,
     /// It converts the client's event with this hash from JSON, before that is saved.
     Validation(u64),
+    /// It builds the graph for the job file with this hash, before that is deployed.
+    Configuration(u64),
     /// It builds, restores or drops the operators.
     Other,
 }

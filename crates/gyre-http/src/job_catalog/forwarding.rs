@@ -182,17 +182,36 @@ impl JobCatalog {
                 is_built_in,
                 job_file,
                 layout,
-            } => {
-                let job = self.configure_own_job(is_built_in, &job_file)?;
-                (layout.check_regions(&*job))
-                    .map_err(|error| ApiError::invalid_request(format!("group {error}")))?;
-                encode_reply(JobDescription {
-                    identity: job.identity(),
-                    window_epochs: get_window(&job),
-                    can_coalesce: job.snapshot_rule().is_some_and(|it| it.filters.is_some()),
-                    limit_error: check_new_job(&job).err(),
-                })
-            }
+            } => encode_reply(self.describe_own_job(is_built_in, &job_file, &layout)?),
+        })
+    }
+
+    /// Answers [`JobRequest::Describe`]. A `job_file` that has crashed this node is refused, so that the
+    /// retries of its deployment cause no further restart.
+    fn describe_own_job(
+        &self,
+        is_built_in: bool,
+        job_file: &str,
+        layout: &WorkerLayout,
+    ) -> Result<JobDescription, ApiError> {
+        let hash = xxhash_rust::xxh3::xxh3_64_with_seed(job_file.as_bytes(), is_built_in.into());
+        let phase = gyre_dataflow::JobPhase::Configuration(hash);
+        let crashes = &self.node.settings().job_crashes;
+        if let Some(crash) = crashes.iter().find(|crash| crash.phase == phase) {
+            return Err(ApiError::invalid_request(format!(
+                "with these settings, {crash}"
+            )));
+        }
+        phase.run(|| {
+            let job = self.configure_own_job(is_built_in, job_file)?;
+            (layout.check_regions(&*job))
+                .map_err(|error| ApiError::invalid_request(format!("group {error}")))?;
+            Ok(JobDescription {
+                identity: job.identity(),
+                window_epochs: get_window(&job),
+                can_coalesce: job.snapshot_rule().is_some_and(|it| it.filters.is_some()),
+                limit_error: check_new_job(&job).err(),
+            })
         })
     }
 }

@@ -51,6 +51,11 @@ enum Event {
         #[serde(deserialize_with = "abort_conversion")]
         value: u8,
     },
+    /// Aborts the process that converts it from JSON, from a new thread.
+    AbortInConversionThread {
+        #[serde(deserialize_with = "abort_conversion_in_thread")]
+        value: u8,
+    },
 }
 
 static EXIT_REQUEST: Once = Once::new();
@@ -59,12 +64,15 @@ fn abort_conversion<'de, D: serde::Deserializer<'de>>(_: D) -> Result<u8, D::Err
     std::process::abort()
 }
 
+fn abort_conversion_in_thread<'de, D: serde::Deserializer<'de>>(_: D) -> Result<u8, D::Error> {
+    Ok(std::thread::spawn(|| std::process::abort()).join().unwrap())
+}
+
 fn build(events: Stream<Event>, job: &mut JobBuilder) {
     // This stands for a checkpoint that takes long to load.
     let thread = std::thread::current();
-    if thread.name().is_some_and(|it| it.starts_with("worker"))
-        && Path::new("block-restores").exists()
-    {
+    let is_worker = thread.name().is_some_and(|it| it.starts_with("worker"));
+    if is_worker && Path::new("block-restores").exists() {
         File::create("restoring").unwrap();
         // The file is empty, or holds the duration of the load in seconds.
         match std::fs::read_to_string("block-restores").unwrap().parse() {
@@ -73,6 +81,13 @@ fn build(events: Stream<Event>, job: &mut JobBuilder) {
         }
     }
     let scale: i64 = job.get_parameter("scale", 1);
+    let crash_mode: String = job.get_parameter("crash_mode", String::new());
+    match crash_mode.as_str() {
+        "exit_in_build" => std::process::exit(1),
+        "overflow_in_build" => recurse_until_fixed(),
+        "abort_in_detached_thread" if is_worker => abort_in_detached_thread(),
+        _ => {}
+    }
     let assignments = events.flat_map(move |event| match event {
         Event::Set { key, value } => Some((
             key,
@@ -159,6 +174,18 @@ fn trigger_faults(events: &Stream<Event>) -> Stream<((u32, u32), i64)> {
         }
     });
     process_ids
+}
+
+/// Aborts once the calling worker is idle. The first caller blocks instead, so that its deployment
+/// cannot take over before the others crash.
+fn abort_in_detached_thread() {
+    if File::create_new("blocked").is_ok() {
+        block_forever();
+    }
+    std::thread::spawn(|| {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        std::process::abort()
+    });
 }
 
 fn recurse_until_fixed() {

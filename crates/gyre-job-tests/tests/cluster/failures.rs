@@ -190,19 +190,45 @@ fn crash_in_a_json_conversion_ends_no_node() {
     );
 }
 
-#[test]
-fn stack_overflow_of_a_candidate_aborts_only_its_deployment() {
+/// Asserts that the deployment of `job_file` fails with `expected_error`, and that the job continues.
+fn assert_only_deployment_fails(job_file: &str, expected_error: &str) {
     let mut cluster = start_cluster("");
     let api = cluster.get_api(0);
     api.wait_for_summary(api.send_epoch([set_value("key", 7)]));
-    let job_file = format!("parameters.allocation_bytes = {}", i64::MAX);
     std::fs::write(cluster.path().join("new.toml"), job_file).unwrap();
     let arguments = format!("deploy --job new.toml --url {}", api.url);
     let error = run_program(FAULTY_JOB.as_ref(), cluster.path(), &arguments).unwrap_err();
-    assert!(error.contains("abort"), "{error}");
+    assert!(error.contains(expected_error), "{error}");
     let epoch = send_epoch_with_retries(&api, set_value("key", 8));
     assert_eq!(api.get_rows("values", epoch), [("key".to_owned(), 8)]);
     assert_clean_shutdown(&mut cluster);
+}
+
+#[test]
+fn stack_overflow_of_a_candidate_aborts_only_its_deployment() {
+    let job_file = format!("parameters.allocation_bytes = {}", i64::MAX);
+    assert_only_deployment_fails(&job_file, "abort");
+}
+
+#[test]
+fn crash_in_a_detached_thread_of_a_candidate_aborts_only_its_deployment() {
+    assert_only_deployment_fails(
+        "parameters.crash_mode = 'abort_in_detached_thread'",
+        "abort",
+    );
+}
+
+#[test]
+fn exit_in_the_build_function_refuses_the_deployment() {
+    assert_only_deployment_fails("parameters.crash_mode = 'exit_in_build'", "built the graph");
+}
+
+#[test]
+fn stack_overflow_in_the_build_function_refuses_the_deployment() {
+    assert_only_deployment_fails(
+        "parameters.crash_mode = 'overflow_in_build'",
+        "built the graph",
+    );
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! They travel in the environment, so a restart by the operator forgets them.
 
 use std::sync::OnceLock;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use gyre_dataflow::JobPhase;
@@ -25,7 +25,11 @@ const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 /// The occurrences of one crash after which its workers stop.
 const MAX_CRASH_COUNT: usize = 2;
 
-/// Bounds the length of the environment. Beyond it, the oldest crash on an event is forgotten.
+/// The uptime after which a crash in [`JobPhase::Other`] is not a repetition of an earlier one.
+const CRASH_EXPIRY: Duration = Duration::from_secs(3600);
+
+/// Bounds the length of the environment. Beyond it, the oldest crash on an event or a job file is
+/// forgotten.
 const MAX_REFUSED_EVENT_COUNT: usize = 256;
 
 /// The first crash in this process, or `None` if that was in a thread that the job has spawned.
@@ -35,8 +39,8 @@ static CRASH: OnceLock<Option<JobCrash>> = OnceLock::new();
 static PREVIOUS_ACTIONS: OnceLock<[libc::sigaction; CRASH_SIGNALS.len()]> = OnceLock::new();
 
 /// Handles crashes from now on, and returns those that have recurred in the processes that this one
-/// has replaced. As with a panic, one retry rules out a fault of the hardware. An event whose
-/// conversion has crashed gets none, because its refusal stops nothing.
+/// has replaced. As with a panic, one retry rules out a fault of the hardware. An event or a job
+/// file whose validation has crashed gets none, because its refusal stops nothing.
 pub(super) fn install_crash_handler() -> Result<Vec<JobCrash>> {
     let crashes: Vec<JobCrash> = match std::env::var(CRASHES_VARIABLE) {
         Ok(text) => serde_json::from_str(&text)
@@ -72,7 +76,10 @@ fn count_occurrences(crash: &JobCrash, crashes: &[JobCrash]) -> usize {
 }
 
 fn is_validation(crash: &JobCrash) -> bool {
-    matches!(crash.phase, JobPhase::Validation(_))
+    matches!(
+        crash.phase,
+        JobPhase::Validation(_) | JobPhase::Configuration(_)
+    )
 }
 
 fn replace_action(number: libc::c_int) -> libc::sigaction {
@@ -113,11 +120,14 @@ extern "C" fn handle_signal(number: libc::c_int) {
 
 /// Runs on its own thread, because the new process would inherit a worker's priority and signal mask.
 fn restart_after_crash(mut crashes: Vec<JobCrash>) -> ! {
+    let start_time = Instant::now();
     let mut suspects = (CRASH.wait()).map_or_else(list_suspects, |crash| vec![crash]);
     if suspects.is_empty() {
         let (worker, phase) = (None, JobPhase::Other);
         suspects.push(JobCrash { worker, phase });
     }
+    remove_expired_crashes(&mut crashes, start_time.elapsed());
+    retain_newest_generation(&mut suspects, &crashes);
     let crash = suspects[0];
     if add_suspects(&mut crashes, &suspects) {
         tracing::error!("restarting the process: {crash}");
@@ -133,6 +143,29 @@ fn restart_after_crash(mut crashes: Vec<JobCrash>) -> ! {
     crate::logging::flush_records();
     // SAFETY: `_exit` has no preconditions. Unlike `exit`, it does not wait for a job's call of that.
     unsafe { libc::_exit(1) }
+}
+
+/// Forgets the `crashes` without an epoch that have not recurred, if `uptime` exceeds [`CRASH_EXPIRY`].
+fn remove_expired_crashes(crashes: &mut Vec<JobCrash>, uptime: Duration) {
+    if uptime > CRASH_EXPIRY {
+        let all_crashes = crashes.clone();
+        crashes.retain(|it| {
+            it.phase != JobPhase::Other || count_occurrences(it, &all_crashes) >= MAX_CRASH_COUNT
+        });
+    }
+}
+
+/// Reduces `suspects` without an epoch to the newest generation that `crashes` has not stopped.
+///
+/// A candidate thus fails before the active job does. If the latter is the cause, it crashes again.
+fn retain_newest_generation(suspects: &mut Vec<JobCrash>, crashes: &[JobCrash]) {
+    let get_generation = |crash: &JobCrash| crash.worker.map(|worker| worker.generation);
+    let is_running = |crash: &&JobCrash| count_occurrences(crash, crashes) < MAX_CRASH_COUNT;
+    if suspects.iter().all(|it| it.phase == JobPhase::Other)
+        && let Some(generation) = suspects.iter().filter(is_running).map(get_generation).max()
+    {
+        suspects.retain(|it| get_generation(it) == generation);
+    }
 }
 
 /// Adds the `suspects` of one crash to `crashes`. Returns `false` if all were already being prevented.
@@ -172,6 +205,38 @@ mod tests {
         let mut crashes = Vec::new();
         let restarts = [(); 3].map(|()| add_suspects(&mut crashes, &suspects));
         assert_eq!((restarts, crashes.len()), ([true, true, false], 2));
+    }
+
+    fn create_crash(generation: u64, phase: JobPhase) -> JobCrash {
+        let worker = Some(WorkerId {
+            generation,
+            index: 0,
+        });
+        JobCrash { worker, phase }
+    }
+
+    #[test]
+    fn crashes_without_an_epoch_stop_the_candidate_before_the_active_job() {
+        let [active, candidate] = [0, 1].map(|it| create_crash(it, JobPhase::Other));
+        let mut crashes = Vec::new();
+        let restarts = [(); 5].map(|()| {
+            let mut suspects = vec![active, candidate];
+            retain_newest_generation(&mut suspects, &crashes);
+            add_suspects(&mut crashes, &suspects)
+        });
+        assert_eq!(restarts, [true, true, true, true, false]);
+        assert_eq!(crashes, [candidate, candidate, active, active]);
+    }
+
+    #[test]
+    fn only_a_single_crash_without_an_epoch_expires() {
+        let [single, repeated] = [0, 1].map(|it| create_crash(it, JobPhase::Other));
+        let in_epoch = create_crash(0, JobPhase::Epoch(7));
+        let mut crashes = vec![single, repeated, repeated, in_epoch];
+        remove_expired_crashes(&mut crashes, CRASH_EXPIRY / 2);
+        assert_eq!(crashes.len(), 4);
+        remove_expired_crashes(&mut crashes, CRASH_EXPIRY * 2);
+        assert_eq!(crashes, [repeated, repeated, in_epoch]);
     }
 
     #[test]
