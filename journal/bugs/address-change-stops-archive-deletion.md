@@ -17,4 +17,4 @@ The first nodes of a copied cluster have no such witnesses, so their markers sta
 **Cost.** A field in the view, and one small object per move. A single node that moves, or most members at once, still count as a copy.
 
 **Open.** `archive_is_pruned_after_a_change_of_address` moves a member while all nodes restart, and still fails as expected. Two causes fit, and were not told apart: the new address is committed before half of the members
-have reported, which lasts, or a deletion is refused in the 5 s before the former marker is deleted, which a retry ends. Confirming the move later would fix the first, if members that join afterwards do not count as witnesses.
+have reported, which lasts, or a deletion is refused in the 5 s before the former marker is deleted, which a retry ends. An independent model tester then saw the marker stay for good whenever node 0 had moved, which fits the first. Two moves within 5 s also leave one. Confirming the move later would fix the first, if members that join afterwards do not count as witnesses.

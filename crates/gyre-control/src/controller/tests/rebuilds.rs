@@ -323,6 +323,8 @@ fn snapshot_of_the_pruner_precedes_queued_rebuilds() {
         rebuild.attempt.as_ref().unwrap().generation
     };
     assert!(get_generation(goal) < get_generation(create_goal(2)));
+    let rebuild = model.view.find_rebuild(goal, 0).unwrap();
+    assert_eq!(rebuild.stage, RebuildStage::Running);
 }
 
 #[test]
