@@ -1,7 +1,7 @@
 //! Relates a crash in a thread that the job has spawned to the workers of the node.
 //!
 //! A thread inherits no thread-local cell, but it does inherit the signal mask. The runtime's threads
-//! therefore block [`MARKER_SIGNAL`], except while the job's code may spawn threads from them.
+//! therefore block `MARKER_SIGNAL`, except while the job's code may spawn threads from them.
 
 use std::cell::Cell;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
