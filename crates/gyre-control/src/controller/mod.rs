@@ -116,6 +116,8 @@ pub(super) struct Controller {
     rollouts: RolloutPlanner,
     /// See [`admission::memory::plan_input_limits`].
     shared_at: BTreeMap<NodeId, Instant>,
+    /// See [`admission::memory::plan_input_limits`].
+    below_threshold_since: Option<Instant>,
     is_handover_requested: bool,
     /// The replica whose disk has no space for the next summary, and the start of that wait.
     metadata_space_wait: Option<(NodeId, Instant)>,
@@ -153,6 +155,7 @@ impl Controller {
             rebuilds: RebuildPlanner::default(),
             rollouts: RolloutPlanner::new(now, 0),
             shared_at: BTreeMap::new(),
+            below_threshold_since: None,
             is_handover_requested: false,
             metadata_space_wait: None,
         }
@@ -242,6 +245,7 @@ impl Controller {
         admission::memory::plan_input_limits(
             &mut draft,
             &mut self.shared_at,
+            &mut self.below_threshold_since,
             &mut self.failover_reserve,
         );
         if self.liveness.has_started() {

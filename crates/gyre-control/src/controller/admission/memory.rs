@@ -16,6 +16,10 @@ use crate::controller::draft::Draft;
 /// How long the reports of a node may still include the memory of a deployment that has left it.
 const RELEASE_DELAY: Duration = Duration::from_secs(3);
 
+/// How long a shortage lasts while its node stays between [`RESUME_PERCENT`] and all of its threshold.
+/// Fragmentation can keep an idle node there forever.
+const RESUME_DELAY: Duration = Duration::from_secs(10);
+
 /// The peak memory per byte of input in the worst known case: edges between new accounts, which form
 /// pairs or one long chain, take up to 900 bytes each.
 const MAX_BYTES_PER_INPUT_BYTE: u64 = 60;
@@ -30,10 +34,12 @@ const MIN_GATHERED_BYTES: u64 = 128 << 20;
 const GATHERED_DIVISOR: u64 = 5;
 
 /// `shared_at` holds when each node last ran two deployments. The inactive one leaves before the
-/// node's memory is short, so its usage must not stop the input.
+/// node's memory is short, so its usage must not stop the input. `below_threshold_since` holds
+/// since when the node of the view's shortage has been below its threshold.
 pub(crate) fn plan_input_limits(
     draft: &mut Draft,
     shared_at: &mut BTreeMap<NodeId, Instant>,
+    below_threshold_since: &mut Option<Instant>,
     reserve: &mut FailoverReserve,
 ) {
     let (now, view) = (draft.state.now, &draft.view);
@@ -45,7 +51,12 @@ pub(crate) fn plan_input_limits(
         estimate_pending_bytes_per_worker(draft, |instance| instance.base_bytes_per_event);
     let key_bytes = load_size.estimate_key_bytes() / count_input_shares(draft);
     let pending_bytes_per_worker = event_bytes.max(event_bytes / 2 + key_bytes);
-    update_shortage(draft, shared_at, pending_bytes_per_worker);
+    update_shortage(
+        draft,
+        shared_at,
+        below_threshold_since,
+        pending_bytes_per_worker,
+    );
     update_max_pending_bytes(draft);
     update_job_refusal(draft, &load_size);
     update_disk_refusal(draft, shared_at, pending_bytes_per_worker);
@@ -199,6 +210,7 @@ fn estimate_pending_bytes_per_worker(
 fn update_shortage(
     draft: &mut Draft,
     shared_at: &BTreeMap<NodeId, Instant>,
+    below_threshold_since: &mut Option<Instant>,
     pending_bytes_per_worker: u64,
 ) {
     let now = draft.state.now;
@@ -213,11 +225,15 @@ fn update_shortage(
                 limit_bytes: usage.limit_bytes,
             })
     };
+    let is_below_threshold =
+        (draft.view.memory_shortage).is_some_and(|it| find_shortage(it.node, 100).is_none());
+    *below_threshold_since = is_below_threshold.then(|| below_threshold_since.unwrap_or(now));
+    let is_delay_over = below_threshold_since.is_some_and(|time| now - time >= RESUME_DELAY);
     // The figures stay as first recorded, so that a shortage costs one view and not one per step.
     let lasting_shortage = draft.view.memory_shortage.filter(|shortage| {
         let is_unreported = draft.view.is_live(shortage.node)
             && draft.observations.get_report(now, shortage.node).is_none();
-        is_unreported || find_shortage(shortage.node, RESUME_PERCENT).is_some()
+        is_unreported || (!is_delay_over && find_shortage(shortage.node, RESUME_PERCENT).is_some())
     });
     draft.view.memory_shortage = lasting_shortage.or_else(|| {
         draft

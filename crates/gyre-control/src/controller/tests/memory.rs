@@ -19,6 +19,28 @@ fn input_stops_at_the_threshold_and_resumes_well_below_it() {
 }
 
 #[test]
+fn input_resumes_after_ten_seconds_just_below_the_threshold() {
+    let mut model = Model::start(4, 0, 4);
+    for (mebibytes, second_count, is_refused) in [
+        (800, 20, true),
+        (790, 8, true),
+        (800, 1, true),
+        (790, 8, true),
+        (790, 3, false),
+        (800, 1, true),
+        (790, 8, true),
+    ] {
+        model.resident_bytes.insert(NodeId(2), mebibytes << 20);
+        model.run_for_seconds(second_count);
+        let has_shortage = model.view.memory_shortage.is_some();
+        assert_eq!(
+            has_shortage, is_refused,
+            "{second_count} s at {mebibytes} MiB"
+        );
+    }
+}
+
+#[test]
 fn input_stops_while_the_job_refuses_it_on_any_worker() {
     let mut model = Model::start(4, 0, 4);
     model.refusal_reasons.insert(2, "full".to_owned());
