@@ -59,7 +59,7 @@ The view took nodes to 185% with the overflow, and the deletion of a hub to 116%
 - The fixed 16 MiB for the moves of collected changes helped to take a node of 135 MB from 77% to 100%. That share now follows the limit.
 
 Of seeds 0 to 11, seed 8 still fails, in its one run. After its topics had expired, a node with a limit of 104 MB kept 83 MB for 1,500 epochs, and refused input; restored, it had 72 MB.
-The cause is probably [fragmentation](memory-limit.md#a-refusal-that-outlasted-its-flood). No fix was tried.
+[Later measurements](bugs/refusal-outlasts-its-cause.md) found sparse pages of the overflow, and large live blocks.
 
 ## Attempts at what remains
 

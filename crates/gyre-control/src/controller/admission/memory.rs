@@ -17,7 +17,7 @@ use crate::controller::draft::Draft;
 const RELEASE_DELAY: Duration = Duration::from_secs(3);
 
 /// How long a shortage lasts while its node stays between [`RESUME_PERCENT`] and all of its threshold.
-/// Fragmentation can keep an idle node there forever.
+/// Memory that a peak has left behind can keep an idle node there forever.
 const RESUME_DELAY: Duration = Duration::from_secs(10);
 
 /// The peak memory per byte of input in the worst known case: edges between new accounts, which form
