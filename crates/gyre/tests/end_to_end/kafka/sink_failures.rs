@@ -251,6 +251,11 @@ fn sink_catches_up_after_an_outage_although_no_rebuild_fits() {
             (list_files(&directory).iter()).any(|path| path.to_str().unwrap().contains(&epoch_part))
         });
     }
+    // A replay from an earlier checkpoint would pass through the first epoch again.
+    wait_until("a recent checkpoint", || {
+        let status = api.get_with_retries("/v1/status").expect_json();
+        status["checkpoint_epoch"].as_u64() >= Some(expected[0].0 + EXPIRY_EPOCH_COUNT)
+    });
     // The node has cached the changes.
     cluster.stop();
     cluster.restart();
