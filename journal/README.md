@@ -220,3 +220,4 @@ Bugs have [their own index](bugs/README.md).
 - [Conflicts between the manual, the contract and the code](manual-conflicts.md)
 - [Review of the tests that changed after 0.4.0](review-of-speed-tests.md)
 - [The tests that release 0.4.0 had weakened, or lacked](strict-tests.md)
+- [The reproductions of 0.4.0's bugs](reproductions-0.5.0.md)

@@ -25,7 +25,7 @@ Both had 14 machines with workers, seven spares and four clients. An account was
 | Events shed in all | 2.0% | 1.0% |
 | Freshness p50 / p99 in all | 0.54 / 38 s | 0.38 / 8.5 s, and 0.34 / 1.83 s before the erasure |
 | `gyre prune --erase` | Failed: no space for the full checkpoints | Erased all live members in 340 s, and rightly failed for the lost one |
-| A pinned epoch, 400 before the latest | Not ready after 3.5 minutes, when I removed the pin | OLD_EPOCH |
+| A pinned epoch, 400 before the latest | Not ready after 3.5 minutes, when I removed the pin | **507 after 14 minutes** |
 | The last epoch equals the reference | Yes | VERIFIED |
 
 `gyre verify` also reports the epochs of the extra account, whose event counts differ by exactly its events.
@@ -48,6 +48,7 @@ My pin also delayed the third snapshot by about two minutes.
 - **An erasure forces a snapshot at once.** Its parts stay in the log for a window and `max_age`, beside two others. The disks then stayed short, so three more snapshots followed early, and each freed little.
   The deleted account had left the log before, so that snapshot was not needed for it. Forcing one only if the pruned input still holds a deletion would avoid it; snapshots outside the log would end the kind.
 - **An old epoch takes longer than `max_age` to rebuild,** so it needs a pin, and a pin holds the log. In the second run the rebuild started over after 3.5 minutes, because a spare with 8.9 GB for it was too small.
+  The retry replayed the window at under five epochs a second on the idle cluster, and failed halfway on a machine that had workers and 3.7 GB for it. Its steps [overlap](holding-epochs.md) since, but that has not run at this size.
 - The refusal at minute 20 has [two fixes](bugs/brief-refusal-at-a-snapshots-commit.md), which have not run at this size.
 - No cluster runs this load indefinitely, because its graph grows by a quarter per hour. The mix 10/10/80 would not, and was not run.
 
@@ -59,7 +60,7 @@ Fifteen machines alternated, with a new seed and load per run. All use the same 
 |---|---|---|---|---|---|
 | `3e177327` with [producers that follow](bugs/producer-stays-on-slow-node.md) | 0.30 / 0.55 | 0.81 / 1.21 | 2.5 / 4.5 | 4.5 | Yes |
 | 0.4.0 | 0.59 / 1.01 | 0.91 / 1.51 | 2.9 / 4.6 | 4.5 | Not checked |
-| The first build again | 0.29 / 0.59 | 0.96 / 1.97 | 2.5 / 8.0 | 4.5 | GNEW2 |
+| The first build again | 0.29 / 0.59 | 0.96 / 1.97 | 2.5 / 8.0 | 4.5 | Yes |
 | 0.4.0 | 0.56 / 0.74 | 1.13 / 2.52 | 3.2 / 5.6 | 4.5 | Not checked |
 | `d8b1e167`, with the [stricter limit](pending-time.md#a-mild-overload) | 0.40 / 0.62 | 0.89 / 1.32; 0.83 / 1.38 | 1.9 / 3.4 | 3.8 | Yes |
 | The same run, with all leaders beside the primaries | 0.37 / 0.73 | 0.87 / 1.43; 1.29 / 2.33 | 2.1 / 3.3 | 3.2 | Yes |
