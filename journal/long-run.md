@@ -26,7 +26,7 @@ Both had 14 machines with workers, seven spares and four clients. An account was
 | Freshness p50 / p99 in all | 0.54 / 38 s | 0.38 / 8.5 s, and 0.34 / 1.83 s before the erasure |
 | `gyre prune --erase` | Failed: no space for the full checkpoints | Erased all live members in 340 s, and rightly failed for the lost one |
 | A pinned epoch, 400 before the latest | Not ready after 3.5 minutes, when I removed the pin | **507 after 14 minutes** |
-| The last epoch equals the reference | Yes | VERIFIED |
+| The last epoch equals the reference | Yes | Yes |
 
 `gyre verify` also reports the epochs of the extra account, whose event counts differ by exactly its events.
 

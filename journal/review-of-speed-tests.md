@@ -48,3 +48,21 @@ No loss of data was found in the diffs of early commits, checkpoint transfers, s
 ## Since the review
 
 The former limits of `slow_epochs…` on three nodes are a test again, which is expected to fail, and a known issue. The other weakened tests remain as listed.
+
+## The later fixes
+
+Four independent model testers read the tests that the later fixes had changed. They ran none against the former code.
+
+| Test | Verdict |
+|---|---|
+| `snapshot_of_the_pruner_precedes_queued_rebuilds` | Had lost its assertion of `Running`, which is restored |
+| The overflow's unit test | Stricter, but no longer checks the copied bytes |
+| `download_whose_epoch_expires_ends_with_an_error_and_without_its_end_marker` | The same assertions, but it depends on the disk's free space staying within 30% |
+| `sink_continues_after_its_transaction_has_expired` | Stricter assertions, in a scenario in which the timeout really elapses |
+| `abort_of_a_candidate_that_waits_inside_an_allocation_restarts_no_node` | No longer requires the thread to end, which another expected failure covers |
+| `history_is_readable_from_any_node_after_power_loss_and_pruning` | No longer covers a `sealed_at` in the future |
+| The slow-disk test | Stricter. Its ignored expected failure is gone, although one seed has an unexplained gap of 401 ms. |
+| The others | As strict as before |
+
+**Not reviewed:** the test of full nodes failed on its fourth rule, which is an [open bug](bugs/refusal-outlasts-its-cause.md). Its ordinary form now accepts a lasting refusal by a state of 60% instead of 70%, and the strict form is ignored, because it fails only in some runs.
+The test of the Kafka sink's outage now waits for a recent checkpoint before its restart. It had once got an answer where it expects 507, probably during the replay.
