@@ -65,4 +65,5 @@ Four independent model testers read the tests that the later fixes had changed. 
 | The others | As strict as before |
 
 **Not reviewed:** the test of full nodes failed on its fourth rule, which is an [open bug](bugs/refusal-outlasts-its-cause.md). Its ordinary form now accepts a lasting refusal by a state of 60% instead of 70%, and the strict form is ignored, because it fails only in some runs.
-The test of the Kafka sink's outage now waits for a recent checkpoint before its restart. It had once got an answer where it expects 507, probably during the replay.
+Two new tests failed only on a quiet machine, and got another set-up with the same assertions. The test of the Kafka sink's outage now starts with two edges, because the rebuild of an empty graph ended before its memory was measured;
+my first guess, a replay from an old checkpoint, was wrong. `topics_of_a_group_are_counted_only_if_they_fit` now waits until its input's buffers are freed. They had left the node at up to 74% of its limit, and the reads then took it to 80%.

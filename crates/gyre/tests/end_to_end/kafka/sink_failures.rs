@@ -221,8 +221,13 @@ fn sink_with_an_expired_transaction_does_not_fence_its_successor() {
 
 #[test]
 fn sink_catches_up_after_an_outage_although_no_rebuild_fits() {
-    let options = "--job job.toml --set max_rebuild_bytes=1";
-    let mut cluster = Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], options);
+    // The rebuild of an empty graph can end before its memory is measured.
+    let options = "--job job.toml --edges edges --set max_rebuild_bytes=1";
+    let files = [
+        ("job.toml", MANUAL_SEAL_JOB),
+        ("edges", "5000 5001\n5002 5003\n"),
+    ];
+    let mut cluster = Cluster::start_with_files(1, &files, options);
     let (api, broker) = (cluster.get_api(0), FakeBroker::start());
     let directory = cluster.path().join("temporary");
     std::fs::create_dir(&directory).unwrap();
@@ -251,11 +256,6 @@ fn sink_catches_up_after_an_outage_although_no_rebuild_fits() {
             (list_files(&directory).iter()).any(|path| path.to_str().unwrap().contains(&epoch_part))
         });
     }
-    // A replay from an earlier checkpoint would pass through the first epoch again.
-    wait_until("a recent checkpoint", || {
-        let status = api.get_with_retries("/v1/status").expect_json();
-        status["checkpoint_epoch"].as_u64() >= Some(expected[0].0 + EXPIRY_EPOCH_COUNT)
-    });
     // The node has cached the changes.
     cluster.stop();
     cluster.restart();

@@ -5,7 +5,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use crate::memory::{LIMIT_BYTES, read_process_bytes, send_batch};
-use crate::support::{Api, Cluster, Reply, wait_for};
+use crate::support::{Api, Cluster, Reply, wait_for, wait_until};
 
 /// Starts a node that can have no overflow, so that only the budget of requests bounds their memory.
 fn start_node(job: &str) -> (Cluster, Api) {
@@ -78,6 +78,10 @@ fn topics_of_a_group_are_counted_only_if_they_fit() {
     });
     save_events(&api, messages, 200);
 
+    // The state takes 55% of the limit, but the buffers of its input can take another 20% for seconds.
+    wait_until("the release of the input's buffers", || {
+        read_process_bytes(cluster.get_pid(0), "VmRSS:") < LIMIT_BYTES / 5 * 3
+    });
     let path = "/v1/epochs/latest/views/rings/groups";
     assert_read_is_refused(&cluster, || api.get(&format!("{path}/1000")));
     let group = api.get_with_retries(&format!("{path}/0")).expect_json();
