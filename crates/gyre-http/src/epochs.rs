@@ -82,14 +82,7 @@ impl EpochTracker {
 
     /// Waits until `epoch` has been announced to this node.
     pub async fn wait_until_announced(&self, epoch: Epoch) {
-        let mut receiver = self.recent_summaries.clone();
-        let is_announced = |recent: &VecDeque<EncodedSummary>| {
-            recent.back().is_some_and(|last| last.epoch >= epoch)
-        };
-        // The sender ends only with the runtime, which is about to drop this task too.
-        if receiver.wait_for(is_announced).await.is_err() {
-            std::future::pending().await
-        }
+        wait_for_summary(self.recent_summaries.clone(), epoch).await;
     }
 
     /// Returns the oldest epoch that has not been pruned.
@@ -263,6 +256,19 @@ pub(crate) fn create_no_epoch_error() -> ApiError {
     ApiError::new(ErrorCode::EpochNotComplete, "epoch 0 is not complete yet")
 }
 
+/// Waits until `recent_summaries` ends at `epoch` or later.
+async fn wait_for_summary(
+    mut recent_summaries: watch::Receiver<VecDeque<EncodedSummary>>,
+    epoch: Epoch,
+) {
+    let is_announced =
+        |recent: &VecDeque<EncodedSummary>| recent.back().is_some_and(|last| last.epoch >= epoch);
+    // The sender ends only with the runtime, which is about to drop this task too.
+    if recent_summaries.wait_for(is_announced).await.is_err() {
+        std::future::pending().await
+    }
+}
+
 async fn follow_announcements(
     node: NodeHandle,
     sender: watch::Sender<VecDeque<EncodedSummary>>,
@@ -308,5 +314,22 @@ async fn follow_announcements(
             let kept_count = limit_summaries(newest_summaries, |summary| &summary.payload).count();
             recent.drain(..recent.len() - kept_count);
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use super::*;
+
+    /// A panic would reach the client as a final 500, and a return as an announcement.
+    #[test]
+    fn wait_for_an_announcement_stays_pending_while_the_node_stops() {
+        let (sender, receiver) = watch::channel(VecDeque::new());
+        let mut wait = pin!(wait_for_summary(receiver, 0));
+        assert!(wait.as_mut().now_or_never().is_none());
+        drop(sender);
+        assert!(wait.now_or_never().is_none());
     }
 }

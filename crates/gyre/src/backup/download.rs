@@ -228,9 +228,78 @@ impl<'a> Download<'a> {
 
 #[cfg(test)]
 mod tests {
+    use axum::routing::get;
     use gyre_client::ClientConfig;
+    use gyre_control::RetainedHistory;
+    use gyre_model::Epoch;
+    use gyre_protocol::control::{ClusterView, JobVersion, StateReset};
+    use gyre_protocol::testing::build_cluster;
+    use serde_json::json;
 
     use super::*;
+
+    async fn start_server(router: axum::Router) -> Client {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, router).into_future());
+        Client::new(ClientConfig::new([url])).unwrap()
+    }
+
+    /// Serves a cluster with the job `version`, whose partitions were captured in `open_epoch`, and
+    /// which has since completed `complete_epoch`.
+    fn create_router(
+        version: JobVersion,
+        open_epoch: Epoch,
+        complete_epoch: Epoch,
+    ) -> axum::Router {
+        let cluster = json!(ClusterDescription {
+            cluster: build_cluster(1, 0, 1),
+            access: Default::default(),
+            job_file: String::new(),
+            binaries: Vec::new(),
+            certificates: None,
+        });
+        let mut description = json!(HistoryDescription {
+            software_version: env!("CARGO_PKG_VERSION").to_owned(),
+            complete_epoch: Some(complete_epoch),
+            history: RetainedHistory::from_view(&ClusterView::default()),
+            settings: Default::default(),
+        });
+        description["history"]["job_versions"] = json!([version]);
+        // These are the fields of a `CapturedState`.
+        let state = postcard::to_vec(&(open_epoch, 0_u64, Bytes::new())).unwrap();
+        axum::Router::new()
+            .route("/v1/cluster", get(cluster.to_string()))
+            .route("/v1/backup/history", get(description.to_string()))
+            .route("/v1/backup/partitions/{partition}/state", get(state))
+    }
+
+    #[tokio::test]
+    async fn capture_is_repeated_if_it_lacks_the_complete_first_epoch_of_a_reset() {
+        for (has_reset, open_epoch, complete_epoch, expected_epoch) in [
+            (true, 10, 10, None),
+            (true, 11, 11, Some(10)),
+            (true, 10, 9, Some(9)),
+            (false, 10, 10, Some(9)),
+        ] {
+            let key = "scale_epoch".to_owned();
+            let version = JobVersion {
+                first_epoch: 10,
+                job_file: String::new(),
+                identity: Vec::new(),
+                binary_index: 0,
+                window_epochs: 5,
+                state_reset: has_reset.then_some(StateReset { key, epoch: 7 }),
+            };
+            let client = start_server(create_router(version, open_epoch, complete_epoch)).await;
+            let capture = Download::new(&client, u64::MAX).capture_cluster().await;
+            assert_eq!(
+                (capture.unwrap()).map(|(manifest, _)| manifest.complete_epoch.unwrap()),
+                expected_epoch,
+                "has_reset {has_reset}, open_epoch {open_epoch}, complete_epoch {complete_epoch}"
+            );
+        }
+    }
 
     #[tokio::test]
     async fn rate_limit_delays_no_first_request() {
@@ -240,10 +309,7 @@ mod tests {
             sender.send_modify(|count| *count += 1);
             vec![0_u8; 3600]
         });
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let url = format!("http://{}", listener.local_addr().unwrap());
-        tokio::spawn(axum::serve(listener, router).into_future());
-        let client = Client::new(ClientConfig::new([url])).unwrap();
+        let client = start_server(router).await;
         let download = Download::new(&client, 1);
         let requests = (0..stream_count).map(|_| download.fetch_value::<u8>(&client, "/page"));
         tokio::select! {

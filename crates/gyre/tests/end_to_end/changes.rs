@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gyre_model::api::{Change, ExportLine};
 use gyre_model::{AccountId, TopicCount};
+use gyre_protocol::control::RECENT_EPOCH_COUNT;
 use serde_json::{Value, json};
 
 use crate::queries::EXAMPLE_EPOCH_1;
@@ -182,13 +183,41 @@ fn feed_that_resumes_on_another_node_turns_one_export_into_a_later_one() {
     assert_eq!(mirror, Mirror::export(&apis[2], last_epoch));
 }
 
-#[test]
-fn client_downloads_the_changes_that_exceed_an_event() {
+/// Starts a node whose epoch 0 has more changes than a `complete` event holds.
+fn start_with_large_epoch() -> Cluster {
     let edges: String = (0..50_000)
         .map(|index| format!("{index} {}\n", index % 7))
         .collect();
     let files = [("edges", edges.as_str()), ("job.toml", MANUAL_SEAL_JOB)];
-    let cluster = Cluster::start_with_files(1, &files, "--edges edges --job job.toml");
+    Cluster::start_with_files(1, &files, "--edges edges --job job.toml")
+}
+
+#[test]
+fn large_changes_of_an_epoch_that_expires_during_the_request_need_no_replay() {
+    let cluster = start_with_large_epoch();
+    let api = cluster.get_api(0);
+    assert_eq!(api.complete_epochs(RECENT_EPOCH_COUNT), RECENT_EPOCH_COUNT);
+    let get_query_times = || {
+        let metrics = api.get("/metrics").expect_text();
+        let lines = (metrics.lines()).filter(|it| it.starts_with("gyre_worker_query_seconds"));
+        String::from_iter(lines)
+    };
+    let idle_query_times = get_query_times();
+    assert_ne!(idle_query_times, "");
+    let reply = std::thread::scope(|scope| {
+        let download = scope.spawn(|| api.get("/v1/epochs/0/changes"));
+        // A sleep between the polls could outlast the first read.
+        while get_query_times() == idle_query_times && !download.is_finished() {}
+        api.complete_epochs(1);
+        download.join().unwrap()
+    });
+    assert_eq!(reply.status, 200);
+    assert_eq!(reply.expect_json_lines().pop(), Some(json!({"end": true})));
+}
+
+#[test]
+fn client_downloads_the_changes_that_exceed_an_event() {
+    let cluster = start_with_large_epoch();
     let api = cluster.get_api(0);
     let event = api.subscribe("changes=true", None).next().unwrap().data;
     assert_eq!(
