@@ -327,6 +327,22 @@ mod tests {
     use super::*;
     use crate::testing::build_delta;
 
+    /// Passes `request` of a local worker to the `service` of node 0.
+    fn send_request(
+        service: &mut StoreService,
+        now: Instant,
+        (generation, worker): (u64, usize),
+        request: LocalRequest,
+        outbox: &mut Outbox,
+    ) {
+        let message = StoreMessage {
+            worker,
+            generation,
+            body: StoreBody::Local(request),
+        };
+        (service.handle_message(now, Address::store(NodeId(0)), message.into(), outbox)).unwrap();
+    }
+
     /// Saves `delta` for each of the `worker_count` workers of a sole node.
     fn save_deltas(file_system: Arc<dyn FileSystem>, worker_count: usize, delta: &StateDelta) {
         let (cluster, node) = (Arc::new(build_cluster(1, 0, worker_count)), NodeId(0));
@@ -343,17 +359,11 @@ mod tests {
         for is_open in [false, true] {
             for worker in 0..worker_count {
                 let delta = delta.clone();
-                let body = StoreBody::Local(match is_open {
+                let request = match is_open {
                     false => LocalRequest::Open { session },
                     true => LocalRequest::Save { session, delta },
-                });
-                let message = StoreMessage {
-                    worker,
-                    generation,
-                    body,
                 };
-                (service.handle_message(now, Address::store(node), message.into(), outbox))
-                    .unwrap();
+                send_request(&mut service, now, (generation, worker), request, outbox);
             }
             while service.poll(now, outbox).unwrap() == Some(now) {}
         }
@@ -401,20 +411,13 @@ mod tests {
             let now = Instant::ZERO + Duration::from_secs(60) * epoch.unwrap_or(0) as u32;
             (service.handle_notice(now, Notice::View(Arc::new(view.clone())), outbox)).unwrap();
             for worker in 0..3 {
-                let body =
-                    StoreBody::Local(epoch.map_or(LocalRequest::Open { session }, |epoch| {
-                        let mut delta = build_delta(epoch, [(0, vec![0], Some(vec![0]))]);
-                        (delta.previous_epoch)
-                            .take_if(|_| due_workers.last().unwrap().contains(&worker));
-                        LocalRequest::Save { session, delta }
-                    }));
-                let message = StoreMessage {
-                    worker,
-                    generation,
-                    body,
-                };
-                (service.handle_message(now, Address::store(node), message.into(), outbox))
-                    .unwrap();
+                let request = epoch.map_or(LocalRequest::Open { session }, |epoch| {
+                    let mut delta = build_delta(epoch, [(0, vec![0], Some(vec![0]))]);
+                    (delta.previous_epoch)
+                        .take_if(|_| due_workers.last().unwrap().contains(&worker));
+                    LocalRequest::Save { session, delta }
+                });
+                send_request(&mut service, now, (generation, worker), request, outbox);
             }
             while service.poll(now, outbox).unwrap() == Some(now) {}
             let list_due_worker = |output| match output {

@@ -6,8 +6,8 @@ use futures::TryStreamExt;
 use futures::executor::block_on;
 use gyre_dataflow::testing::TestCluster;
 use gyre_dataflow::{Epoch, Partitioner, QueryError, QueryTransport};
-use gyre_model::api::ChangeSelection;
-use gyre_model::{Event, JobSettings, mix};
+use gyre_model::api::{AccountRow, ChangeSelection};
+use gyre_model::{AccountId, Event, JobSettings, mix};
 use gyre_social::{MoveCache, Reader, stream_changes};
 
 use crate::fixture::{Fixture, add_seed, follow, unfollow};
@@ -89,6 +89,14 @@ fn changes_of_many_splits_send_each_transition_once_and_reserve_their_memory() {
     );
 }
 
+/// Returns the rows of `accounts` in epoch 0, and the number of requests that they took.
+fn look_up_first_epoch(fixture: &Fixture, accounts: &[AccountId]) -> (Vec<AccountRow>, usize) {
+    let transport = RecordingTransport(&fixture.cluster, RefCell::default());
+    let total_rank_units = fixture.get_summary(0).total_rank_units;
+    let rows = block_on(Reader::new(&transport).get_accounts(0, accounts, total_rank_units));
+    (rows.unwrap(), transport.1.take().len())
+}
+
 #[test]
 fn ranks_of_many_accounts_in_an_old_epoch_take_few_requests() {
     let mut fixture = Fixture::new(&JobSettings::default(), &[1], 0);
@@ -101,11 +109,8 @@ fn ranks_of_many_accounts_in_an_old_epoch_take_few_requests() {
         fixture.push_unchecked_epoch(&[follow(0, 500 + id)]);
     }
     fixture.cluster.run_until_complete();
-    let transport = RecordingTransport(&fixture.cluster, RefCell::default());
-    let total_rank_units = fixture.get_summary(0).total_rank_units;
-    let rows = block_on(Reader::new(&transport).get_accounts(0, &accounts, total_rank_units));
-    assert_eq!(rows.unwrap(), expected);
-    let request_count = transport.1.take().len();
+    let (rows, request_count) = look_up_first_epoch(&fixture, &accounts);
+    assert_eq!(rows, expected);
     assert!(request_count <= 5, "request_count is {request_count}");
 }
 
@@ -126,11 +131,8 @@ fn lookups_and_changes_of_an_old_epoch_share_the_segments_of_a_long_rank_history
         fixture.push_unchecked_epoch(&[follow(0, 2 * ACCOUNT_COUNT + index)]);
     }
     fixture.cluster.run_until_complete();
-    let transport = RecordingTransport(&fixture.cluster, RefCell::default());
-    let total_rank_units = fixture.get_summary(0).total_rank_units;
-    let rows = block_on(Reader::new(&transport).get_accounts(0, &accounts, total_rank_units));
-    assert_eq!(rows.unwrap(), expected);
-    let request_count = transport.1.take().len();
+    let (rows, request_count) = look_up_first_epoch(&fixture, &accounts);
+    assert_eq!(rows, expected);
     assert!(request_count <= 10, "request_count is {request_count}");
 
     let selection = ChangeSelection {
@@ -138,6 +140,7 @@ fn lookups_and_changes_of_an_old_epoch_share_the_segments_of_a_long_rank_history
         min_rank_change: Some(1),
     };
     let reserve_bytes = |_| std::future::ready(Ok((MoveCache::default(), ())));
+    let transport = RecordingTransport(&fixture.cluster, RefCell::default());
     let changes = stream_changes(&transport, 1, &selection, reserve_bytes);
     let rows = block_on(changes.try_concat()).unwrap();
     assert_eq!(rows.len() as u64, ACCOUNT_COUNT);

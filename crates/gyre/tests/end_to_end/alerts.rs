@@ -73,16 +73,8 @@ fn commands_continue_after_all_their_nodes_are_replaced() {
         api.wait_for_summary(api.complete_epochs(1))["edge_count"] == 1
     });
 
-    let _nodes = [1, 2, 3].map(|index| {
-        let node = cluster.spawn_node(index, &format!("--join {address}"));
-        cluster.get_api(index).wait_until_ready();
-        node
-    });
+    let _nodes = replace_only_node(&mut cluster);
     let api = cluster.get_api(1);
-    api.wait_until_healthy(4);
-    cluster.run_client(1, "drain 0");
-    cluster.run_client(1, "remove 0");
-    cluster.up.wait_for_output("node-0 ended");
     send_follow(2);
     assert!(sender.wait().unwrap().success());
     wait_for_bodies(&receiver, api.complete_epochs(1));

@@ -11,16 +11,8 @@ fn bridge_continues_after_its_only_node_is_replaced() {
     broker.lock_state().partitions[0].append_events(0, 0..5);
     let _bridge = spawn_bridge(&cluster, &broker.format_options(), &options);
     wait_for_cursor(&cluster, 0, 5);
-    let _nodes = [1, 2, 3].map(|index| {
-        let node = cluster.spawn_node(index, &format!("--join {}", cluster.ports.get_address(0)));
-        cluster.get_api(index).wait_until_ready();
-        node
-    });
+    let _nodes = replace_only_node(&mut cluster);
     let api = cluster.get_api(1);
-    api.wait_until_healthy(4);
-    cluster.run_client(1, "drain 0");
-    cluster.run_client(1, "remove 0");
-    cluster.up.wait_for_output("node-0 ended");
     broker.lock_state().partitions[0].append_events(0, 5..10);
     wait_until("the cursor", || {
         let producer = api

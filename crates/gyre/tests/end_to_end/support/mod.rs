@@ -24,3 +24,17 @@ pub fn count_segment_bytes(directory: &std::path::Path) -> u64 {
         .map(|metadata| metadata.len())
         .sum()
 }
+
+/// Adds nodes 1 to 3 to a `cluster` of one node, and removes node 0. Returns the new processes.
+pub fn replace_only_node(cluster: &mut Cluster) -> [Process; 3] {
+    let nodes = [1, 2, 3].map(|index| {
+        let node = cluster.spawn_node(index, &format!("--join {}", cluster.ports.get_address(0)));
+        cluster.get_api(index).wait_until_ready();
+        node
+    });
+    cluster.get_api(1).wait_until_healthy(4);
+    cluster.run_client(1, "drain 0");
+    cluster.run_client(1, "remove 0");
+    cluster.up.wait_for_output("node-0 ended");
+    nodes
+}
