@@ -26,3 +26,6 @@ sealed its epochs up to 300 s in the future, and now first lets that time pass.
 **Open.** `sealed_at` itself, and so the freshness, stays wrong during the freeze: `sealed_at_recovers_from_a_start_with_all_clocks_ahead` is still expected to fail. Searches are wrong until the clocks are corrected.
 
 **A first version** measured the skipped part by the [running time](../running-time.md), so an outage passed for a step. An independent model tester got wrong epochs that way; `outage_does_not_shorten_the_times_that_select_no_epoch` covers it.
+
+**A second gap,** found by another independent model tester: all clocks went back by an hour for 40 s. The stored range held the times that they showed meanwhile, but not the true ones, which then selected the last epoch of the freeze.
+If the clocks pass a range's end by over 10 s at once, the skipped times now form a range too. `true_time_during_a_backward_step_selects_no_epoch` failed without that.

@@ -19,6 +19,9 @@ impl ControlService {
             if let Some(closed_range) = range.close_range(time, expected_time) {
                 let mut next_view = ClusterView::clone(view);
                 next_view.ambiguous_times[index] = closed_range;
+                if let Some(skipped_times) = range.find_skipped_times(time) {
+                    next_view.add_ambiguous_times(skipped_times);
+                }
                 return Some(next_view);
             }
         }

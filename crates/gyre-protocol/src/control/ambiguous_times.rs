@@ -38,7 +38,7 @@ impl ClusterView {
         }
     }
 
-    /// Adds `range`, which ends at the latest `sealed_at`.
+    /// Adds `range`, which ends no earlier than the others.
     pub fn add_ambiguous_times(&mut self, range: AmbiguousTimes) {
         let ranges = &mut self.ambiguous_times;
         ranges.push(range);
@@ -63,6 +63,16 @@ impl AmbiguousTimes {
             end: (reached_time + CLOCK_REGRESSION_TOLERANCE_MILLIS).min(self.end),
             is_open: false,
             ..self
+        })
+    }
+
+    /// Returns the times that the clocks have skipped after the end, if they now show `time`. Epochs with the
+    /// frozen `sealed_at` may have been sealed at any of them.
+    pub fn find_skipped_times(self, time: u64) -> Option<Self> {
+        (time > self.end + CLOCK_REGRESSION_TOLERANCE_MILLIS).then_some(Self {
+            start: self.end,
+            end: time,
+            is_open: false,
         })
     }
 }

@@ -446,6 +446,22 @@ fn times_select_epochs_again_after_the_correction_of_a_backward_step() {
     assert_eq!(search_epoch(&mut cluster, time), Some(2));
 }
 
+#[test]
+fn true_time_during_a_backward_step_selects_no_epoch() {
+    let mut cluster = Cluster::start(3);
+    complete_epoch(&mut cluster, 1);
+    set_all_clock_errors(&mut cluster, -MONTH_SECONDS);
+    cluster.run_for(Duration::from_secs(5));
+    let time = cluster.get_true_time();
+    cluster.run_for(Duration::from_secs(15));
+    complete_epoch(&mut cluster, 2);
+    set_all_clock_errors(&mut cluster, 0);
+    cluster.run_for(Duration::from_secs(5));
+    let later_time = complete_epoch(&mut cluster, 3);
+    let epochs = [time, later_time].map(|time| search_epoch(&mut cluster, time));
+    assert_eq!(epochs, [None, Some(3)]);
+}
+
 /// A known issue: a start with wrong clocks equals one after an outage, and `sealed_at` never decreases.
 #[test]
 #[should_panic(expected = "epoch 3 has sealed_at")]
