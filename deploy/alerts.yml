@@ -10,7 +10,7 @@ groups:
         annotations:
           summary: No node has a complete epoch that was sealed in the last 10 seconds.
 
-      # A node that has restarted without a quorum, or cannot be scraped, exports no cluster metrics.
+      # A node without a quorum refuses a read token, or may export no cluster metrics.
       - alert: GyreNoQuorum
         expr: max by (job) (gyre_cluster_has_quorum) == 0 or count by (job) (up{job=~"gyre.*"}) unless max by (job) (gyre_cluster_has_quorum)
         for: 30s

@@ -43,4 +43,12 @@ The first version answered a producer's deletion with `unavailable`, which `reco
 With tokens, a write takes one more quorum read, which concurrent requests share. Its latency was not measured. Without a metadata quorum, writes get 503, and so do reads without
 `allow_stale=true`. `DeclareLost` has a new field; no stored format changed.
 
-A request that was whole and confirmed before the revocation may still finish after it. A node that is cut off still shows its status and its stale results to the token.
+A request that was whole and confirmed before the revocation may still finish after it.
+
+## A removed node, or one with an old disk
+
+An independent model tester found that such a node, cut off, still showed its status to a token after a successful revocation (`0.4.0/leads/revoked-token-reads-from-removed-node`).
+Stale results, the status, the metrics and the configuration now need the quorum read too, [except for a recovery token](../revocation-confirmation.md#only-recovery-tokens-need-no-quorum).
+
+`removed_node_refuses_its_status_to_a_revoked_token` and `member_that_has_missed_a_revocation_refuses_its_status_to_that_token` were expected failures.
+`isolated_node_on_an_old_disk_shows_nothing_to_a_revoked_token` covers the old disk.

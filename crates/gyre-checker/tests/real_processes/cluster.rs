@@ -232,7 +232,7 @@ impl LocalCluster {
 
     /// Returns the first sample of the metric `name` on `node`.
     pub fn read_metric(&self, node: usize, name: &str) -> Option<u64> {
-        let token = std::fs::read_to_string(self.get_path("bundle/client/read.token")).unwrap();
+        let token = std::fs::read_to_string(self.get_path("bundle/client/admin.token")).unwrap();
         let mut command = self.build_command("curl");
         command.args([
             "--cacert",

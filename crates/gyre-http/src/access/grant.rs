@@ -11,11 +11,13 @@ use axum::http::header;
 use axum::middleware::Next;
 use axum::response::Response;
 use axum::{BoxError, Extension};
+use futures::future::try_join;
 use futures::{FutureExt, StreamExt};
+use gyre_model::api::ErrorCode;
 use gyre_node::NodeHandle;
 use gyre_protocol::control::ClusterSettings;
 
-use super::local_token::is_unregistered_local_token;
+use super::local_token::{is_recovery_token, is_unregistered_local_token};
 use super::policy::{Confirmation, get_confirmation};
 use super::{
     check_allowed_origin, create_refusal_converter, create_unconfirmed_error,
@@ -54,6 +56,21 @@ impl AccessGrant {
         }
         let settings = self.node.read_cluster_settings().await;
         self.check_settings(&*settings.map_err(|_| create_unconfirmed_error("access"))?)
+    }
+
+    /// Like [`Self::confirm_validity`], but a recovery token needs no quorum. Nor does any token of the
+    /// bundle on a node without settings, which has nothing to show but its wait for an activation.
+    async fn confirm_unless_recovery(&self) -> Result<(), ApiError> {
+        if (self.token_key.as_ref()).is_some_and(|key| is_recovery_token(&self.node, key))
+            || self.node.find_cluster_settings().await?.0.is_none()
+        {
+            return Ok(());
+        }
+        let message = "this node reaches no metadata quorum, so it cannot rule out a revocation of the \
+                       bearer token; use another node, or the admin token of the bundle or of \
+                       --admin-token-file, which needs no quorum";
+        let settings = self.node.read_cluster_settings().await;
+        self.check_settings(&*settings.map_err(|_| ApiError::new(ErrorCode::Unavailable, message))?)
     }
 
     fn is_revocable(&self) -> bool {
@@ -125,9 +142,12 @@ pub(crate) async fn enforce_revocations(
                 return Ok(next.run(request).await);
             }
             Confirmation::Never => grant.run_until_revoked(next.run(request)).await?,
+            Confirmation::UnlessRecovery => {
+                let read = try_join(grant.confirm_unless_recovery(), next.run(request).map(Ok));
+                grant.run_until_revoked(read).await??.1
+            }
             Confirmation::BeforeReply => {
-                let read = next.run(request).map(Ok);
-                let read = futures::future::try_join(grant.confirm_validity(), read);
+                let read = try_join(grant.confirm_validity(), next.run(request).map(Ok));
                 grant.run_until_revoked(read).await??.1
             }
         };

@@ -13,6 +13,9 @@ use crate::TokenScope;
 pub(super) enum Confirmation {
     /// The request only reads, and is answered without a quorum.
     Never,
+    /// The request reads what an outage's diagnosis needs. It is answered without a quorum for a
+    /// recovery token, and confirmed like [`Self::BeforeReply`] for any other.
+    UnlessRecovery,
     /// The request only reads, so its handler runs during the confirmation.
     BeforeReply,
     BeforeHandler,
@@ -76,19 +79,15 @@ pub(super) fn get_confirmation(
     }
     let describes_cluster = matches!(
         route,
-        "/v1/status"
-            | "/metrics"
-            | "/v1/activation"
-            | "/v1/cluster"
-            | "/v1/job"
-            | "/v1/deployments"
-            | "/v1/pins"
-            | "/v1/membership-fence"
+        "/v1/status" | "/metrics" | "/v1/cluster" | "/v1/job" | "/v1/deployments" | "/v1/pins"
     );
     let parameters = Query::<StalenessParameters>::try_from_uri(uri);
     let allows_stale = parameters.is_ok_and(|parameters| parameters.allow_stale);
-    match describes_cluster || allows_stale && !has_token {
-        true => Confirmation::Never,
-        false => Confirmation::BeforeReply,
+    match route {
+        // An activation or a removal with any admin token needs their replies.
+        "/v1/activation" | "/v1/membership-fence" => Confirmation::Never,
+        _ if !has_token && (describes_cluster || allows_stale) => Confirmation::Never,
+        _ if describes_cluster => Confirmation::UnlessRecovery,
+        _ => Confirmation::BeforeReply,
     }
 }

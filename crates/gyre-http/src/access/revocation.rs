@@ -1,4 +1,4 @@
-//! Confirms that every member has a revocation, because a node shows its status without a quorum.
+//! Confirms that every member has a revocation, because a recovery token needs no quorum.
 
 use futures::future::join_all;
 use gyre_dataflow::codec::encode;
@@ -67,7 +67,7 @@ pub(crate) async fn confirm_revocation(
     }
     let message = format!(
         "token {token_id} is revoked on the reachable nodes, but nodes [{}] have not confirmed \
-         that, and may show it their status; reconnect or remove them, and repeat the revocation",
+         that, and may still accept it; reconnect or remove them, and repeat the revocation",
         unconfirmed_members.join(", ")
     );
     Err(ApiError::new(ErrorCode::RevocationIncomplete, message))

@@ -112,6 +112,8 @@ async fn may_stop_node(server: &Server) -> Result<bool, ApiError> {
 }
 
 /// Get the state of the cluster. It answers without a quorum too.
+///
+/// A cluster with tokens then requires the admin token of its bundle or of `--admin-token-file`.
 #[utoipa::path(
     get, path = "/v1/status", tag = "operations",
     responses((status = 200, description = "The state of the cluster.", body = Status)),

@@ -73,9 +73,13 @@ fn node_with_an_old_or_empty_disk_adopts_the_retention_and_the_tokens() {
 
     (0..3).for_each(|index| deployment.kill_node(index));
     deployment.start_node(0);
-    let status = api.with_token(&new_token).get_with_retries("/v1/status");
+    let status = api.get_with_retries("/v1/status");
     assert_eq!(status.expect_json()["has_quorum"], false);
-    (api.with_token(&revoked_token).get("/v1/status")).expect_error(503, "unavailable");
+    // Only a token that the disk has stored gets as far as the quorum read.
+    for (token, is_stored) in [(&new_token, true), (&revoked_token, false)] {
+        let message = (api.with_token(token).get("/v1/status")).expect_error(503, "unavailable");
+        assert_eq!(message.contains("a revocation"), is_stored, "{message}");
+    }
     api.get("/v1/cluster").expect_error(503, "unavailable");
 }
 

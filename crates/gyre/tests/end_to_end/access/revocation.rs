@@ -8,14 +8,35 @@ use reqwest::Method;
 
 use super::{FOLLOW, spawn_deployment};
 use crate::support::{
-    Api, Deployment, MANUAL_SEAL_JOB, Reply, open_connection, pause_process, read_status, run_gyre,
-    send_signal, wait_for, wait_until,
+    Api, Deployment, MANUAL_SEAL_JOB, Process, Reply, open_connection, pause_process, read_status,
+    run_gyre, send_signal, wait_for, wait_until,
 };
 
 /// The time that a node gets to admit requests. A slower node refuses them just as well.
 const ADMISSION_DELAY: Duration = Duration::from_millis(500);
 
 const REVOKED_TOKEN: &str = "0123456789abcdef0123456789abcdef";
+
+const DIAGNOSIS_PATHS: [&str; 6] = [
+    "/v1/status",
+    "/metrics",
+    "/v1/cluster",
+    "/v1/job",
+    "/v1/deployments",
+    "/v1/pins",
+];
+
+/// Asserts that each of `paths` gets 503. The requests wait for a quorum concurrently.
+fn assert_unconfirmed(api: &Api, paths: &[&str]) {
+    let replies = std::thread::scope(|scope| {
+        let requests = Vec::from_iter(paths.iter().map(|path| scope.spawn(|| api.get(path))));
+        Vec::from_iter(requests.into_iter().map(|it| it.join().unwrap()))
+    });
+    for (path, reply) in paths.iter().zip(replies) {
+        assert_ne!(reply.status, 200, "the token has read {path}");
+        reply.expect_error(503, "unavailable");
+    }
+}
 
 fn format_creation_path(token: &str) -> String {
     let hash = gyre_http::hash_token(token);
@@ -53,6 +74,25 @@ fn revoke_token_without_node_0(api: &Api) {
         reply.text.contains("nodes [0]").then_some(reply)
     })
     .expect_error(503, "revocation_incomplete");
+}
+
+fn revoke_admin_token_of_bundle(deployment: &Deployment, api: &Api) {
+    let hash = gyre_http::hash_token(&deployment.read_token("admin"));
+    let path = format!("/v1/tokens/{}", &hash[..gyre_http::TOKEN_ID_LENGTH]);
+    (api.send_with_retries(Method::DELETE, &path)).expect_json();
+}
+
+/// A revocation, even of an unknown id, waits until each member has stored the current settings.
+fn wait_for_stored_settings(api: &Api) {
+    (api.send_with_retries(Method::DELETE, "/v1/tokens/0000000000000000"))
+        .expect_error(404, "not_found");
+}
+
+/// Leaves node 0, which must be down, running without any peer.
+fn restart_node_0_alone(deployment: &mut Deployment, api: &Api) {
+    (1..3).for_each(|index| deployment.kill_node(index));
+    deployment.start_node(0);
+    api.get_with_retries("/v1/status").expect_json();
 }
 
 fn remove_node_0(api: &Api) {
@@ -166,7 +206,7 @@ fn revocation_refuses_the_requests_that_are_waiting() {
 
 /// Such a node cannot tell whether it has been removed, and the token revoked afterwards.
 #[test]
-fn node_without_a_metadata_quorum_shows_a_token_only_its_status() {
+fn node_without_a_metadata_quorum_shows_only_its_status_to_the_admin_token_of_its_bundle() {
     let job_file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&job_file, MANUAL_SEAL_JOB).unwrap();
     let options = format!("--spares 3 --job {}", job_file.path().display());
@@ -201,9 +241,10 @@ fn node_without_a_metadata_quorum_shows_a_token_only_its_status() {
     });
     assert_eq!(api.get("/v1/status").expect_json()["has_quorum"], false);
     api.get("/metrics").expect_text();
+    let read_api = api.with_token(&deployment.read_token("read"));
+    assert_unconfirmed(&read_api, &["/v1/status", "/metrics"]);
 }
 
-/// The status needs no quorum, so the node checks only its own list of tokens.
 #[test]
 fn isolated_node_refuses_its_status_to_a_revoked_token() {
     let (mut deployment, apis) = start_nodes();
@@ -231,21 +272,15 @@ fn isolated_node_refuses_its_status_to_a_revoked_token() {
 
 /// The revocation has failed with `revocation_incomplete`, and the member cannot know of it.
 #[test]
-#[should_panic(expected = "the revoked token has read the status")]
 fn member_that_has_missed_a_revocation_refuses_its_status_to_that_token() {
     let (mut deployment, apis) = start_nodes();
     let revoked_api = apis[0].with_token(REVOKED_TOKEN);
     revoked_api.get_with_retries("/v1/tokens").expect_json();
-    // A revocation, even of an unknown id, waits until each member has stored the current settings.
-    (apis[1].send_with_retries(Method::DELETE, "/v1/tokens/0000000000000000"))
-        .expect_error(404, "not_found");
+    wait_for_stored_settings(&apis[1]);
     deployment.kill_node(0);
     revoke_token_without_node_0(&apis[1]);
-    (1..3).for_each(|index| deployment.kill_node(index));
-    deployment.start_node(0);
-    apis[0].get_with_retries("/v1/status").expect_json();
-    let reply = revoked_api.get("/v1/status");
-    assert_ne!(reply.status, 200, "the revoked token has read the status");
+    restart_node_0_alone(&mut deployment, &apis[0]);
+    assert_unconfirmed(&revoked_api, &DIAGNOSIS_PATHS);
 }
 
 #[test]
@@ -260,34 +295,26 @@ fn revocation_succeeds_once_the_missing_member_is_removed() {
         .expect_error(404, "not_found");
 }
 
-/// The status must answer without a quorum, and the node cannot tell its removal from an outage.
+/// The node cannot tell its removal from an outage.
 #[test]
-#[should_panic(expected = "the revoked token has read the status")]
 fn removed_node_refuses_its_status_to_a_revoked_token() {
     let (mut deployment, apis) = start_nodes();
     let revoked_api = apis[0].with_token(REVOKED_TOKEN);
     revoked_api.get_with_retries("/v1/tokens").expect_json();
-    // A revocation, even of an unknown id, waits until each member has stored the current settings.
-    (apis[1].send_with_retries(Method::DELETE, "/v1/tokens/0000000000000000"))
-        .expect_error(404, "not_found");
+    wait_for_stored_settings(&apis[1]);
     deployment.kill_node(0);
     remove_node_0(&apis[1]);
     revoke_token(&apis[1]);
-    (1..3).for_each(|index| deployment.kill_node(index));
-    deployment.start_node(0);
-    apis[0].get_with_retries("/v1/status").expect_json();
-    let reply = revoked_api.get("/v1/status");
-    assert_ne!(reply.status, 200, "the revoked token has read the status");
+    restart_node_0_alone(&mut deployment, &apis[0]);
+    assert_unconfirmed(&revoked_api, &DIAGNOSIS_PATHS);
 }
 
-/// The disk is from before the revocation, so the node shows its status, but nothing that needs a quorum.
+/// The disk is from before the revocation.
 #[test]
-fn isolated_node_on_an_old_disk_shows_no_result_to_a_revoked_token() {
+fn isolated_node_on_an_old_disk_shows_nothing_to_a_revoked_token() {
     let (mut deployment, apis) = start_nodes();
     let revoked_api = apis[0].with_token(REVOKED_TOKEN);
-    // A revocation, even of an unknown id, waits until each member has stored the current settings.
-    (apis[1].send_with_retries(Method::DELETE, "/v1/tokens/0000000000000000"))
-        .expect_error(404, "not_found");
+    wait_for_stored_settings(&apis[1]);
     let view_path = deployment.get_path("node-0/view");
     let old_view = std::fs::read(&view_path).unwrap();
     revoke_token(&apis[1]);
@@ -299,6 +326,39 @@ fn isolated_node_on_an_old_disk_shows_no_result_to_a_revoked_token() {
         let reply = revoked_api.get(&format!("/v1/epochs/{path}?allow_stale=true"));
         reply.expect_error(503, "unavailable");
     }
+    assert_unconfirmed(&revoked_api, &DIAGNOSIS_PATHS);
+}
+
+#[test]
+fn token_of_the_admin_token_file_reads_the_status_without_a_quorum() {
+    let (mut deployment, apis) = start_nodes();
+    wait_for_stored_settings(&apis[1]);
+    (0..3).for_each(|index| deployment.kill_node(index));
+    std::fs::write(deployment.get_path("local.token"), REVOKED_TOKEN).unwrap();
+    let arguments = "node --data-dir node-0 --admin-token-file local.token";
+    let _node = Process::spawn(&deployment.get_path(""), arguments);
+    let status = (apis[0].with_token(REVOKED_TOKEN)).get_with_retries("/v1/status");
+    assert_eq!(status.expect_json()["has_quorum"], false);
+}
+
+/// A known issue: that token needs no quorum, and the node cannot know of its revocation.
+#[test]
+#[should_panic(expected = "the token has read /v1/status")]
+fn removed_node_refuses_its_status_to_the_revoked_admin_token_of_its_bundle() {
+    let (mut deployment, apis) = start_nodes();
+    let other_api = apis[1].with_token(REVOKED_TOKEN);
+    wait_for_stored_settings(&other_api);
+    deployment.kill_node(0);
+    remove_node_0(&other_api);
+    revoke_admin_token_of_bundle(&deployment, &other_api);
+    (1..3).for_each(|index| deployment.kill_node(index));
+    deployment.start_node(0);
+    let stored_api = apis[0].with_token(REVOKED_TOKEN);
+    stored_api.get_with_retries("/v1/activation").expect_json();
+    wait_until("the end of the node's first wait for a quorum", || {
+        stored_api.get("/v1/status").text.contains("a revocation")
+    });
+    assert_unconfirmed(&apis[0], &["/v1/status"]);
 }
 
 /// A node with an empty disk equals a new one, which must accept the tokens of its bundle.
@@ -306,10 +366,7 @@ fn isolated_node_on_an_old_disk_shows_no_result_to_a_revoked_token() {
 #[should_panic(expected = "the revoked token has activated the node")]
 fn wiped_node_refuses_an_activation_to_a_revoked_token_of_its_bundle() {
     let (mut deployment, apis) = start_nodes();
-    let hash = gyre_http::hash_token(deployment.read_token("admin").trim());
-    let path = format!("/v1/tokens/{}", &hash[..gyre_http::TOKEN_ID_LENGTH]);
-    let other_api = apis[1].with_token(REVOKED_TOKEN);
-    (other_api.send_with_retries(Method::DELETE, &path)).expect_json();
+    revoke_admin_token_of_bundle(&deployment, &apis[1].with_token(REVOKED_TOKEN));
     (1..3).for_each(|index| deployment.kill_node(index));
     deployment.wipe_node(0);
     deployment.start_node(0);
