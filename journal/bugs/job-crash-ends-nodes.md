@@ -48,12 +48,25 @@ An independent tester of that fix found these.
   It now has a phase with the hash of the job file, which the new process refuses with 400. Each node that the command reaches still restarts once; in one run, all three did so within 70 ms.
   Tests: `exit_in_the_build_function_refuses_the_deployment` and `stack_overflow_in_the_build_function_refuses_the_deployment`.
 
+## The threads of requests, and of a candidate beside a busy job
+
+**A thread that a JSON conversion or a deployment's check spawned ended its node,** and a retry ended the next one. It inherited the HTTP thread's mask, and so counted as the runtime's.
+Unblocking the marker there would have attributed the crash to the workers, so a client could have stopped the job.
+
+The mask of a second signal, `SIGURG`, now marks the threads that the job's code spawns for a client (`spawn_scope.rs`). Their crash restarts the node, and its suspects are only the requests that are running the job's code.
+A valid event may be among those, so an event is refused after it has been a suspect twice. A job file is refused at once. A crash in a query's conversion is not remembered.
+
+**A candidate's thread that crashed twice during one epoch of the active job stopped that job.** An independent model tester showed it under load. A worker in an epoch outranked an idle one of any generation.
+Phases now rank the workers of one generation only. If several generations remain, the newest running one gets the crash, without an epoch. If the active job is the cause, that costs the deployment and two more restarts.
+A generation in the signal mask would be exact for a thread of its own, but wrong for a pool that the active job has started and the candidate uses, so it was not built.
+
+**Tests.** `crash_in_a_thread_of_a_json_conversion_ends_no_node` was an expected failure. `crash_in_a_thread_of_the_build_function_refuses_the_deployment` and
+`crashes_of_a_candidates_thread_do_not_stop_the_epoch_of_the_active_job` are new.
+
+**Cost.** Four system calls and two locks per batch of a user's events; not measured.
+
 ## Open
 
-A thread that a JSON conversion, or the build function in a deployment's check, spawns inherits the HTTP thread's mask, so its crash ends the node, and a retry ends the next one.
-Unblocking the marker there would attribute the crash to the workers, so a client could stop the job. Probing the HTTP threads too would refuse unrelated events that were being converted when a worker's thread crashed.
-Neither was built. `crash_in_a_thread_of_a_json_conversion_ends_no_node` is an expected failure.
-
-Each node learns of a crash only by repeating it. A crash in a query is never remembered.
-`_exit` runs no handler. With several busy workers on a node, a thread's crash can be attributed to a neighboring epoch, or to a candidate beside the guilty job.
-Conversely, a candidate's thread that crashes twice while the active job computes one epoch stops that job.
+Each node learns of a crash only by repeating it. A crash in a query is never remembered. `_exit` runs no handler.
+With several busy workers on a node, a thread's crash can be attributed to a neighboring epoch.
+A pool's threads keep the origin of the code that started it: a conversion's crash in a pool of `main` counts for the workers, and an operator's crash in a pool that a conversion has started is not counted.

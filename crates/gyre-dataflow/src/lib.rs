@@ -93,6 +93,6 @@ pub use state::{
 pub use stored_outputs::StoredOutputs;
 pub use timestamp::{Epoch, Iteration, MAX_LOOP_DEPTH, Timestamp};
 pub use worker::{
-    EpochProgress, FrontierElement, JobPhase, MAX_EPOCHS_IN_FLIGHT, Waiting, Worker, WorkerConfig,
-    WorkerError, WorkerEvent, WorkerStatistics, catch_panic,
+    EpochProgress, FrontierElement, JobPhase, MAX_EPOCHS_IN_FLIGHT, SpawnOrigin, SpawnScope,
+    Waiting, Worker, WorkerConfig, WorkerError, WorkerEvent, WorkerStatistics, catch_panic,
 };

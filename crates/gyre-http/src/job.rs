@@ -8,6 +8,7 @@ use gyre_model::api::ErrorCode;
 use gyre_node::NodeHandle;
 use gyre_protocol::control::EncodedSummary;
 use gyre_protocol::control::KeySketch;
+use gyre_protocol::job_threads::run_for_client;
 use jiff::Timestamp;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -83,7 +84,7 @@ pub(crate) fn count_job_events(
     body: &[u8],
 ) -> Result<u32, ApiError> {
     let crashes = &node.settings().job_crashes;
-    gyre_model::split_typed_lines(body).try_fold(0, |count, (line, line_number)| {
+    let count_line = |count, (line, line_number)| {
         let phase = gyre_dataflow::JobPhase::Validation(xxhash_rust::xxh3::xxh3_64(line));
         let result = match crashes.iter().find(|crash| crash.phase == phase) {
             Some(crash) => Err(gyre_model::LineError {
@@ -93,7 +94,8 @@ pub(crate) fn count_job_events(
             None => phase.run(|| events.check_line(line, line_number)),
         };
         result.map(|()| count + 1).map_err(reject_event)
-    })
+    };
+    run_for_client(|| gyre_model::split_typed_lines(body).try_fold(0, count_line))
 }
 
 /// Returns the memory that decoding `summary` and formatting it as JSON is assumed to take.

@@ -1,90 +1,58 @@
-//! Relates a crash in a thread that the job has spawned to the workers of the node.
-//!
-//! A thread inherits no thread-local cell, but it does inherit the signal mask. The runtime's threads
-//! therefore block `MARKER_SIGNAL`, except while the job's code may spawn threads from them.
+//! Relates a crash in a thread that the job has spawned to the workers of the node, or to its
+//! clients' requests. The thread's [`SpawnOrigin`] selects between the two.
 
 use std::cell::Cell;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
-use gyre_dataflow::JobPhase;
+use gyre_dataflow::{JobPhase, SpawnOrigin, SpawnScope};
 
 use crate::WorkerId;
 use crate::job_crash::JobCrash;
 
-/// It is ignored by default, so neither blocking nor receiving it has another effect.
-const MARKER_SIGNAL: libc::c_int = libc::SIGWINCH;
-
-/// The time that all workers have to report their phases.
+/// The time that all threads have to report their phases.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
-struct WorkerThread {
-    worker: WorkerId,
+/// A thread of the runtime that runs the job's code.
+struct ThreadEntry {
+    /// `None` if it does so for a client.
+    worker: Option<WorkerId>,
     /// The `pthread_t`, which is a pointer on some systems.
     thread: usize,
     /// What a crash of this thread would have been when it was probed.
     probe_reply: OnceLock<Option<JobCrash>>,
 }
 
-static WORKER_THREADS: Mutex<Vec<Arc<WorkerThread>>> = Mutex::new(Vec::new());
+static THREAD_ENTRIES: Mutex<Vec<Arc<ThreadEntry>>> = Mutex::new(Vec::new());
 
 thread_local! {
-    /// Null, or the calling thread's entry of [`WORKER_THREADS`].
-    static OWN_ENTRY: Cell<*const WorkerThread> = const { Cell::new(std::ptr::null()) };
+    /// Null, or the calling thread's entry of [`THREAD_ENTRIES`].
+    static OWN_ENTRY: Cell<*const ThreadEntry> = const { Cell::new(std::ptr::null()) };
 }
 
-/// Declares whether the threads that the calling thread spawns belong to the job, until it is dropped.
-#[must_use]
-pub struct SpawnScope {
-    was_blocked: bool,
-}
-
-impl SpawnScope {
-    /// Starts a scope whose new threads belong to the job, as do those of a new process.
-    pub fn for_job() -> Self {
-        let was_blocked = change_marker(Some(false));
-        Self { was_blocked }
+/// Returns the code that has spawned the calling thread. A signal handler may call it.
+pub fn get_thread_origin() -> SpawnOrigin {
+    match OWN_ENTRY.get().is_null() {
+        true => SpawnOrigin::get_current(),
+        false => SpawnOrigin::Runtime,
     }
-
-    /// Starts a scope whose new threads belong to the runtime.
-    pub fn for_runtime() -> Self {
-        let was_blocked = change_marker(Some(true));
-        Self { was_blocked }
-    }
-}
-
-impl Drop for SpawnScope {
-    fn drop(&mut self) {
-        change_marker(Some(self.was_blocked));
-    }
-}
-
-/// Applies `must_block`, if it is given, to the marker. Returns whether that was blocked before.
-fn change_marker(must_block: Option<bool>) -> bool {
-    let operation = match must_block {
-        Some(true) => libc::SIG_BLOCK,
-        _ => libc::SIG_UNBLOCK,
-    };
-    // SAFETY: Both sets are initialized before they are read, and outlive the calls.
-    unsafe {
-        let [mut signals, mut previous_signals]: [libc::sigset_t; 2] = std::mem::zeroed();
-        libc::sigemptyset(&raw mut signals);
-        if must_block.is_some() {
-            libc::sigaddset(&raw mut signals, MARKER_SIGNAL);
-        }
-        libc::pthread_sigmask(operation, &raw const signals, &raw mut previous_signals);
-        libc::sigismember(&raw const previous_signals, MARKER_SIGNAL) == 1
-    }
-}
-
-/// Returns whether the job has spawned the calling thread. A signal handler may call it.
-pub fn is_job_thread() -> bool {
-    OWN_ENTRY.get().is_null() && !change_marker(None)
 }
 
 /// Calls `run` as the thread of `worker`, which [`list_suspects`] probes.
 pub fn run_worker_thread<T>(worker: WorkerId, run: impl FnOnce() -> T) -> T {
-    struct Registration(Arc<WorkerThread>);
+    run_registered(Some(worker), SpawnOrigin::Job, run)
+}
+
+/// Calls `run`, which runs the job's code for a client. [`list_suspects`] probes the thread meanwhile.
+pub fn run_for_client<T>(run: impl FnOnce() -> T) -> T {
+    match OWN_ENTRY.get().is_null() {
+        true => run_registered(None, SpawnOrigin::Client, run),
+        false => run(),
+    }
+}
+
+fn run_registered<T>(worker: Option<WorkerId>, origin: SpawnOrigin, run: impl FnOnce() -> T) -> T {
+    struct Registration(Arc<ThreadEntry>);
 
     impl Drop for Registration {
         fn drop(&mut self) {
@@ -93,7 +61,7 @@ pub fn run_worker_thread<T>(worker: WorkerId, run: impl FnOnce() -> T) -> T {
         }
     }
 
-    let registration = Registration(Arc::new(WorkerThread {
+    let registration = Registration(Arc::new(ThreadEntry {
         worker,
         // SAFETY: `pthread_self` has no preconditions.
         thread: unsafe { libc::pthread_self() } as usize,
@@ -101,12 +69,12 @@ pub fn run_worker_thread<T>(worker: WorkerId, run: impl FnOnce() -> T) -> T {
     }));
     OWN_ENTRY.set(Arc::as_ptr(&registration.0));
     lock_threads().push(Arc::clone(&registration.0));
-    let _scope = SpawnScope::for_job();
+    let _scope = SpawnScope::enter(origin);
     run()
 }
 
-fn lock_threads() -> std::sync::MutexGuard<'static, Vec<Arc<WorkerThread>>> {
-    (WORKER_THREADS.lock()).unwrap_or_else(PoisonError::into_inner)
+fn lock_threads() -> std::sync::MutexGuard<'static, Vec<Arc<ThreadEntry>>> {
+    (THREAD_ENTRIES.lock()).unwrap_or_else(PoisonError::into_inner)
 }
 
 extern "C" fn answer_probe(_: libc::c_int) {
@@ -116,35 +84,34 @@ extern "C" fn answer_probe(_: libc::c_int) {
     }
 }
 
-/// Returns the workers for which a crashed thread of the job most likely worked. Call it only once.
-pub fn list_suspects() -> Vec<JobCrash> {
-    let (entries, deadline) = (lock_threads(), Instant::now() + PROBE_TIMEOUT);
+/// Returns the workers or the requests for which a crashed thread with `origin` most likely worked.
+/// Call it only once.
+pub fn list_suspects(origin: SpawnOrigin) -> Vec<JobCrash> {
+    let (all_entries, deadline) = (lock_threads(), Instant::now() + PROBE_TIMEOUT);
+    let is_for_client = origin == SpawnOrigin::Client;
+    let entries =
+        Vec::from_iter((all_entries.iter()).filter(|it| it.worker.is_none() == is_for_client));
     // SAFETY: A zeroed action is valid, and the handler neither allocates nor waits. No listed thread
-    // can end while `entries` is locked.
+    // can end while `all_entries` is locked.
     unsafe {
         let mut action: libc::sigaction = std::mem::zeroed();
         action.sa_sigaction = answer_probe as *const () as libc::sighandler_t;
         action.sa_flags = libc::SA_RESTART;
-        libc::sigaction(MARKER_SIGNAL, &raw const action, std::ptr::null_mut());
-        for entry in &*entries {
-            libc::pthread_kill(entry.thread as libc::pthread_t, MARKER_SIGNAL);
+        let signal = SpawnOrigin::JOB_SIGNAL;
+        libc::sigaction(signal, &raw const action, std::ptr::null_mut());
+        for entry in &entries {
+            libc::pthread_kill(entry.thread as libc::pthread_t, signal);
         }
     }
     while entries.iter().any(|it| it.probe_reply.get().is_none()) && Instant::now() < deadline {
         std::thread::sleep(Duration::from_millis(1));
     }
-    let read_reply = |entry: &Arc<WorkerThread>| {
-        (
-            entry.worker,
-            entry
-                .probe_reply
-                .get()
-                .copied()
-                .flatten()
-                .map(|it| it.phase),
-        )
-    };
-    select_suspects(&Vec::from_iter(entries.iter().map(read_reply)))
+    let replies = (entries.iter()).map(|it| (it.worker, it.probe_reply.get().copied().flatten()));
+    if is_for_client {
+        return replies.filter_map(|(_, crash)| crash).collect();
+    }
+    let workers = replies.filter_map(|(worker, crash)| Some((worker?, crash.map(|it| it.phase))));
+    select_suspects(&Vec::from_iter(workers))
 }
 
 /// Selects from `workers`, whose phase is `None` if they are idle.
@@ -153,14 +120,14 @@ fn select_suspects(workers: &[(WorkerId, Option<JobPhase>)]) -> Vec<JobCrash> {
         None => 0,
         Some(JobPhase::Other) => 1,
         Some(JobPhase::Epoch(_) | JobPhase::Checkpoint(_)) => 2,
-        // A reader must not be able to stop the job.
         Some(JobPhase::Query | JobPhase::Validation(_) | JobPhase::Configuration(_)) => 3,
     };
-    // Any message puts a worker in `Other`, so that phase does not rule out another generation.
+    // A busy worker does not rule out the detached thread of another generation. A query does,
+    // because a reader must not be able to stop the job.
     let is_outranked = |&(worker, phase): &(WorkerId, Option<JobPhase>)| {
         workers.iter().any(|&(other_worker, other_phase)| {
             get_rank(other_phase) > get_rank(phase)
-                && (other_phase != Some(JobPhase::Other)
+                && (other_phase == Some(JobPhase::Query)
                     || other_worker.generation == worker.generation)
         })
     };
@@ -177,17 +144,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_descendants_of_a_worker_belong_to_the_job() {
-        let test_child = || std::thread::spawn(is_job_thread).join().unwrap();
+    fn only_descendants_of_a_worker_or_a_request_belong_to_the_job() {
+        use SpawnOrigin::{Client, Job, Runtime};
+
+        let test_child = || std::thread::spawn(get_thread_origin).join().unwrap();
         let test_grandchild = || std::thread::spawn(test_child).join().unwrap();
-        let test_threads = || [is_job_thread(), test_child(), test_grandchild()];
-        let _scope = SpawnScope::for_runtime();
+        let test_threads = || [get_thread_origin(), test_child(), test_grandchild()];
+        let _scope = SpawnScope::enter(Runtime);
         let worker = WorkerId {
             generation: 0,
             index: 0,
         };
-        assert_eq!(run_worker_thread(worker, test_threads), [false, true, true]);
-        assert_eq!(test_threads(), [false; 3]);
+        assert_eq!(run_worker_thread(worker, test_threads), [Runtime, Job, Job]);
+        assert_eq!(run_for_client(test_threads), [Runtime, Client, Client]);
+        assert_eq!(test_threads(), [Runtime; 3]);
     }
 
     #[test]
@@ -209,13 +179,15 @@ mod tests {
     }
 
     #[test]
-    fn idle_candidate_is_a_suspect_while_the_active_worker_handles_a_message() {
+    fn idle_candidate_is_a_suspect_while_the_active_worker_is_busy() {
         let [active, candidate] = [0, 1].map(|generation| WorkerId {
             generation,
             index: 0,
         });
-        let suspects = select_suspects(&[(active, Some(JobPhase::Other)), (candidate, None)]);
-        let workers = Vec::from_iter(suspects.iter().filter_map(|it| it.worker));
-        assert_eq!(workers, [active, candidate]);
+        for phase in [JobPhase::Other, JobPhase::Epoch(4)] {
+            let suspects = select_suspects(&[(active, Some(phase)), (candidate, None)]);
+            let workers = Vec::from_iter(suspects.iter().filter_map(|it| it.worker));
+            assert_eq!(workers, [active, candidate]);
+        }
     }
 }

@@ -9,6 +9,7 @@ use crate::Application;
 use crate::extension_replay::create_extension_factory;
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use gyre_dataflow::{SpawnOrigin, SpawnScope};
 use gyre_model::EventFormat;
 use gyre_tools::{JobCommand, SocialCommand, print_outcome};
 
@@ -119,7 +120,7 @@ fn run_command<Tool: Subcommand, F: Future<Output = Result<()>>>(
         Command::Init(command) => command.run(application, None),
         Command::Node(command) => {
             // The scope lasts through the exit handlers, which would else take the exit for the job's.
-            std::mem::forget(gyre_protocol::job_threads::SpawnScope::for_runtime());
+            std::mem::forget(SpawnScope::enter(SpawnOrigin::Runtime));
             process::run_async(Some(node::MAX_SERVER_THREADS), command.run(application))
         }
         Command::Activate(command) => process::run_async(Some(1), command.run()),

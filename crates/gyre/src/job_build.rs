@@ -5,6 +5,7 @@ use std::io::{self, BufReader};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use gyre_dataflow::{SpawnOrigin, SpawnScope};
 use gyre_job::{Application, ConfiguredJob, list_result_names};
 use gyre_model::api::BUILT_IN_BUILD;
 use gyre_model::{EventFormat, JobSettings};
@@ -77,7 +78,7 @@ pub fn configure_node_job(
     may_differ: bool,
 ) -> Result<(Arc<ConfiguredJob>, FirstJob)> {
     // The first run of the build function may start a thread pool.
-    let _scope = gyre_protocol::job_threads::SpawnScope::for_job();
+    let _scope = SpawnScope::enter(SpawnOrigin::Job);
     let error = match configure_stored_job(application, cluster, job_file) {
         Ok(job) => return Ok((job, FirstJob::Own)),
         Err(error) => error,

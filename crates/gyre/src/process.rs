@@ -7,6 +7,7 @@ use std::process::Command;
 use std::sync::Once;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use gyre_dataflow::{SpawnOrigin, SpawnScope};
 use tokio::signal::unix::{SignalKind, signal};
 
 const STOP_SIGNALS: [libc::c_int; 2] = [libc::SIGINT, libc::SIGTERM];
@@ -140,7 +141,7 @@ pub fn restart_process(variables: &[(&str, &str)]) -> io::Error {
     change_signal_mask(libc::SIG_BLOCK, &RELOAD_SIGNALS.map(|(number, _)| number));
     IS_RESTARTING.store(true, Ordering::SeqCst);
     exit_if_restart_is_canceled();
-    let _scope = gyre_protocol::job_threads::SpawnScope::for_job();
+    let _scope = SpawnScope::enter(SpawnOrigin::Job);
     match create_self_command() {
         Ok(mut command) => command
             .args(std::env::args_os().skip(1))

@@ -9,6 +9,7 @@ mod job_phase;
 mod link;
 mod round;
 mod segment;
+mod spawn_scope;
 mod status;
 mod task;
 
@@ -23,6 +24,7 @@ use inbox::Inbox;
 pub use job_phase::JobPhase;
 use link::LinkInbox;
 use segment::SegmentAgreement;
+pub use spawn_scope::{SpawnOrigin, SpawnScope};
 pub use status::{EpochProgress, FrontierElement, Waiting, WorkerStatistics};
 
 use crate::batch::HopWriter;

@@ -9,6 +9,7 @@ use gyre_job::Conversion;
 use gyre_model::api::ErrorCode;
 use gyre_model::{Epoch, EventFormat};
 use gyre_protocol::control::ClusterView;
+use gyre_protocol::job_threads::run_for_client;
 use gyre_protocol::{Lane, NodeId};
 use rand::seq::SliceRandom;
 use serde::de::DeserializeOwned;
@@ -202,7 +203,7 @@ impl JobCatalog {
                 "with these settings, {crash}"
             )));
         }
-        phase.run(|| {
+        let describe_job = || {
             let job = self.configure_own_job(is_built_in, job_file)?;
             (layout.check_regions(&*job))
                 .map_err(|error| ApiError::invalid_request(format!("group {error}")))?;
@@ -212,7 +213,8 @@ impl JobCatalog {
                 can_coalesce: job.snapshot_rule().is_some_and(|it| it.filters.is_some()),
                 limit_error: check_new_job(&job).err(),
             })
-        })
+        };
+        run_for_client(|| phase.run(describe_job))
     }
 }
 

@@ -16,6 +16,7 @@ use gyre_model::api::ErrorCode;
 use gyre_model::{Epoch, EventFormat, JobSettings};
 use gyre_node::NodeHandle;
 use gyre_protocol::control::ClusterView;
+use gyre_protocol::job_threads::run_for_client;
 use parking_lot::Mutex;
 
 pub(crate) use self::forwarding::{JobDescription, JobRequest};
@@ -153,7 +154,7 @@ impl JobCatalog {
         {
             return Ok(Arc::clone(job));
         }
-        let job = (self.first_job.configure_version(is_built_in, job_file))
+        let job = run_for_client(|| self.first_job.configure_version(is_built_in, job_file))
             .map_err(ApiError::invalid_request)?;
         jobs.push_front((is_built_in, job_file.to_owned(), Arc::clone(&job)));
         jobs.truncate(CACHE_CAPACITY);

@@ -22,6 +22,8 @@ enum Event {
     Undecodable,
     /// Never returns.
     Hang,
+    /// Returns once the file `released` exists.
+    WaitForRelease,
     /// Blocks all workers of the first node that processes it.
     HangOnce,
     /// Makes the job refuse further input.
@@ -60,6 +62,9 @@ enum Event {
 
 static EXIT_REQUEST: Once = Once::new();
 
+/// Is complete once a worker of this process has reached [`Event::WaitForRelease`].
+static RELEASE_WAIT: Once = Once::new();
+
 fn abort_conversion<'de, D: serde::Deserializer<'de>>(_: D) -> Result<u8, D::Error> {
     std::process::abort()
 }
@@ -85,7 +90,12 @@ fn build(events: Stream<Event>, job: &mut JobBuilder) {
     match crash_mode.as_str() {
         "exit_in_build" => std::process::exit(1),
         "overflow_in_build" => recurse_until_fixed(),
+        "abort_in_build_thread" => _ = std::thread::spawn(|| std::process::abort()).join(),
         "abort_in_detached_thread" if is_worker => abort_in_detached_thread(),
+        "abort_beside_release_wait" if is_worker => drop(std::thread::spawn(|| {
+            RELEASE_WAIT.wait();
+            std::process::abort()
+        })),
         _ => {}
     }
     let assignments = events.flat_map(move |event| match event {
@@ -166,6 +176,7 @@ fn trigger_faults(events: &Stream<Event>) -> Stream<((u32, u32), i64)> {
                 }
                 Event::Exit if !Path::new("fixed").exists() => std::process::exit(1),
                 Event::Hang => block_forever(),
+                Event::WaitForRelease => wait_for_release(),
                 Event::Allocate => drop(std::hint::black_box(vec![0_u8; 300 << 20])),
                 Event::ExplainDelay => context.explain_delay("sorting".to_owned()),
                 Event::Full => context.refuse_input("the job is full".to_owned()),
@@ -186,6 +197,13 @@ fn abort_in_detached_thread() {
         std::thread::sleep(std::time::Duration::from_millis(100));
         std::process::abort()
     });
+}
+
+fn wait_for_release() {
+    RELEASE_WAIT.call_once(|| {});
+    while !Path::new("released").exists() {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
 }
 
 fn recurse_until_fixed() {

@@ -157,11 +157,11 @@ fn exit_in_a_thread_pool_of_the_job_ends_no_node() {
     assert_crash_stops_only_the_job("exit_in_pool");
 }
 
-#[test]
-fn crash_in_a_json_conversion_ends_no_node() {
+/// Asserts that an event of `event_type` is refused after `expected_restart_count` restarts.
+fn assert_conversion_is_refused(event_type: &str, expected_restart_count: usize) {
     let mut cluster = start_cluster("");
     let api = cluster.get_api(0);
-    let event = json!({"type": "abort_in_conversion", "value": 0});
+    let event = json!({"type": event_type, "value": 0});
     let reply = wait_for("a refusal", || {
         let output = cluster.up.get_output();
         assert!(!output.contains("ended with"), "a node has ended: {output}");
@@ -185,9 +185,20 @@ fn crash_in_a_json_conversion_ends_no_node() {
     let (_, output) = cluster.up.wait_for_exit();
     assert_eq!(
         output.matches("restarting the process").count(),
-        1,
+        expected_restart_count,
         "{output}"
     );
+}
+
+#[test]
+fn crash_in_a_json_conversion_ends_no_node() {
+    assert_conversion_is_refused("abort_in_conversion", 1);
+}
+
+/// The event is only a suspect of the first crash, so it crashes the node once more.
+#[test]
+fn crash_in_a_thread_of_a_json_conversion_ends_no_node() {
+    assert_conversion_is_refused("abort_in_conversion_thread", 2);
 }
 
 /// Asserts that the deployment of `job_file` fails with `expected_error`, and that the job continues.
@@ -199,6 +210,7 @@ fn assert_only_deployment_fails(job_file: &str, expected_error: &str) {
     let arguments = format!("deploy --job new.toml --url {}", api.url);
     let error = run_program(FAULTY_JOB.as_ref(), cluster.path(), &arguments).unwrap_err();
     assert!(error.contains(expected_error), "{error}");
+    cluster.up.wait_for_output("restarting the process");
     let epoch = send_epoch_with_retries(&api, set_value("key", 8));
     assert_eq!(api.get_rows("values", epoch), [("key".to_owned(), 8)]);
     assert_clean_shutdown(&mut cluster);
@@ -216,6 +228,36 @@ fn crash_in_a_detached_thread_of_a_candidate_aborts_only_its_deployment() {
         "parameters.crash_mode = 'abort_in_detached_thread'",
         "abort",
     );
+}
+
+#[test]
+fn crashes_of_a_candidates_thread_do_not_stop_the_epoch_of_the_active_job() {
+    let mut cluster = Cluster::start_program(FAULTY_JOB, 1, MANUAL_SEAL_JOB);
+    let api = cluster.get_api(0);
+    let epoch = api.send_epoch([json!({"type": "wait_for_release"}), set_value("key", 7)]);
+    let job_file = "parameters.crash_mode = 'abort_beside_release_wait'";
+    std::fs::write(cluster.path().join("new.toml"), job_file).unwrap();
+    let arguments = format!("deploy --job new.toml --url {}", api.url);
+    let error = run_program(FAULTY_JOB.as_ref(), cluster.path(), &arguments).unwrap_err();
+    assert!(
+        error.contains("failed: on node 0, the job's code"),
+        "{error}"
+    );
+    std::fs::write(cluster.path().join("released"), "").unwrap();
+    wait_until("the completion of the epoch", || {
+        let status = api.get_with_retries("/v1/status").expect_json();
+        let causes = status["blocked_on"].to_string();
+        assert!(!causes.contains("operator_failed"), "{causes}");
+        status["complete_epoch"] == epoch
+    });
+    assert_eq!(api.get_rows("values", epoch), [("key".to_owned(), 7)]);
+    assert_clean_shutdown(&mut cluster);
+}
+
+#[test]
+fn crash_in_a_thread_of_the_build_function_refuses_the_deployment() {
+    let job_file = "parameters.crash_mode = 'abort_in_build_thread'";
+    assert_only_deployment_fails(job_file, "built the graph");
 }
 
 #[test]

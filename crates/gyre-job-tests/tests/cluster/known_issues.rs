@@ -1,6 +1,6 @@
 //! Expected failures. Each test asserts the promised behavior for a known issue of users' jobs.
 
-use gyre_testing::{Cluster, MANUAL_SEAL_JOB, Reply, wait_for, wait_until};
+use gyre_testing::{Cluster, MANUAL_SEAL_JOB, wait_for};
 use serde_json::json;
 
 use crate::FAULTY_JOB;
@@ -41,19 +41,4 @@ fn nondeterministic_state_is_detected_before_it_affects_a_result() {
             "the differing state is undetected"
         );
     }
-}
-
-/// A thread that an HTTP thread spawns inherits the runtime's signal mask.
-#[test]
-#[should_panic(expected = "a node has ended")]
-fn crash_in_a_thread_of_a_json_conversion_ends_no_node() {
-    let cluster = Cluster::start_program(FAULTY_JOB, 3, MANUAL_SEAL_JOB);
-    let api = cluster.get_api(0);
-    let event = json!({"type": "abort_in_conversion_thread", "value": 0});
-    wait_until("a refusal", || {
-        let output = cluster.up.get_output();
-        assert!(!output.contains("ended with"), "a node has ended: {output}");
-        let request = api.create_request("POST".parse().unwrap(), "/v1/events");
-        Reply::try_receive(request.body(event.to_string())).is_some_and(|reply| reply.status == 400)
-    });
 }

@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use gyre_collections::Data;
-use gyre_dataflow::JobPhase::Query;
-use gyre_dataflow::{Partitioner, QueryError};
+use gyre_dataflow::{JobPhase, Partitioner, QueryError, SpawnOrigin, SpawnScope};
 use gyre_model::api::ResultRow;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -52,12 +51,12 @@ pub(super) enum Converter {
 impl Converter {
     pub fn for_types<K: Data, V: Data>() -> Self {
         Self::Local(TypedFunctions {
-            parse_key: |text, partitioner| Query.run(|| parse_key::<K>(text, partitioner)),
+            parse_key: |text, partitioner| run_query_step(|| parse_key::<K>(text, partitioner)),
             merge_pages: |replies, partitioner, limit| {
-                Query.run(|| merge_pages::<K, V>(replies, partitioner, limit))
+                run_query_step(|| merge_pages::<K, V>(replies, partitioner, limit))
             },
-            decode_estimate: |reply| Query.run(|| decode_estimate::<V>(reply)),
-            decode_changes: |reply| Query.run(|| decode_changes::<K, V>(reply)),
+            decode_estimate: |reply| run_query_step(|| decode_estimate::<V>(reply)),
+            decode_changes: |reply| run_query_step(|| decode_changes::<K, V>(reply)),
         })
     }
 
@@ -134,6 +133,14 @@ impl Converter {
         };
         Ok(json.expect("the outcome consists of JSON and numbers"))
     }
+}
+
+/// Calls `step`, which runs the job's code, so that a crash in it or in its threads is a reader's.
+fn run_query_step<T>(step: impl FnOnce() -> T) -> T {
+    JobPhase::Query.run(|| {
+        let _scope = SpawnScope::enter(SpawnOrigin::Client);
+        step()
+    })
 }
 
 async fn call_remote<T: DeserializeOwned>(

@@ -6,9 +6,9 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use gyre_dataflow::JobPhase;
+use gyre_dataflow::{JobPhase, SpawnOrigin};
 use gyre_protocol::job_crash::JobCrash;
-use gyre_protocol::job_threads::{is_job_thread, list_suspects};
+use gyre_protocol::job_threads::{get_thread_origin, list_suspects};
 
 use crate::process::restart_process;
 
@@ -22,7 +22,7 @@ const CRASH_SIGNALS: [libc::c_int; 4] = [libc::SIGSEGV, libc::SIGABRT, libc::SIG
 /// The time after which the signal ends the process. The crashed thread may hold a lock that the restart needs.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The occurrences of one crash after which its workers stop.
+/// The occurrences of one crash after which its workers stop, or its event is refused.
 const MAX_CRASH_COUNT: usize = 2;
 
 /// The uptime after which a crash in [`JobPhase::Other`] is not a repetition of an earlier one.
@@ -30,17 +30,26 @@ const CRASH_EXPIRY: Duration = Duration::from_secs(3600);
 
 /// Bounds the length of the environment. Beyond it, the oldest crash on an event or a job file is
 /// forgotten.
-const MAX_REFUSED_EVENT_COUNT: usize = 256;
+const MAX_VALIDATION_CRASH_COUNT: usize = 512;
 
-/// The first crash in this process, or `None` if that was in a thread that the job has spawned.
-static CRASH: OnceLock<Option<JobCrash>> = OnceLock::new();
+/// What a crashed thread knows of itself.
+#[derive(Clone, Copy)]
+enum CrashReport {
+    /// It belongs to the runtime, and was running the job's code.
+    Exact(JobCrash),
+    /// The job's code has spawned it, so its purpose must be inferred.
+    Spawned(SpawnOrigin),
+}
+
+/// The first crash in this process.
+static CRASH: OnceLock<CrashReport> = OnceLock::new();
 
 /// The replaced action of each of [`CRASH_SIGNALS`], such as Rust's report of a stack overflow.
 static PREVIOUS_ACTIONS: OnceLock<[libc::sigaction; CRASH_SIGNALS.len()]> = OnceLock::new();
 
 /// Handles crashes from now on, and returns those that have recurred in the processes that this one
-/// has replaced. As with a panic, one retry rules out a fault of the hardware. An event or a job
-/// file whose validation has crashed gets none, because its refusal stops nothing.
+/// has replaced. As with a panic, one retry rules out a fault of the hardware. A job file whose
+/// check has crashed gets none, because its refusal stops nothing.
 pub(super) fn install_crash_handler() -> Result<Vec<JobCrash>> {
     let crashes: Vec<JobCrash> = match std::env::var(CRASHES_VARIABLE) {
         Ok(text) => serde_json::from_str(&text)
@@ -57,7 +66,8 @@ pub(super) fn install_crash_handler() -> Result<Vec<JobCrash>> {
     // Each is returned once, because a worker that fails again within its limits is not restored.
     let is_last_attempt = |&index: &usize| {
         let crash = &crashes[index];
-        is_validation(crash) || count_occurrences(crash, &crashes[..=index]) == MAX_CRASH_COUNT
+        matches!(crash.phase, JobPhase::Configuration(_))
+            || count_occurrences(crash, &crashes[..=index]) == MAX_CRASH_COUNT
     };
     let indexes = (0..crashes.len()).filter(is_last_attempt);
     Ok(indexes.map(|index| crashes[index]).collect())
@@ -97,11 +107,13 @@ fn replace_action(number: libc::c_int) -> libc::sigaction {
 
 /// Waits for the restart if the calling thread runs the job's code.
 extern "C" fn report_crash() {
-    let crash = JobCrash::from_current_thread();
-    if crash.is_some() || is_job_thread() {
-        _ = CRASH.set(crash);
-        std::thread::sleep(RESTART_TIMEOUT);
-    }
+    let report = match (JobCrash::from_current_thread(), get_thread_origin()) {
+        (Some(crash), _) => CrashReport::Exact(crash),
+        (None, SpawnOrigin::Runtime) => return,
+        (None, origin) => CrashReport::Spawned(origin),
+    };
+    _ = CRASH.set(report);
+    std::thread::sleep(RESTART_TIMEOUT);
 }
 
 extern "C" fn handle_signal(number: libc::c_int) {
@@ -121,7 +133,11 @@ extern "C" fn handle_signal(number: libc::c_int) {
 /// Runs on its own thread, because the new process would inherit a worker's priority and signal mask.
 fn restart_after_crash(mut crashes: Vec<JobCrash>) -> ! {
     let start_time = Instant::now();
-    let mut suspects = (CRASH.wait()).map_or_else(list_suspects, |crash| vec![crash]);
+    let report = *CRASH.wait();
+    let mut suspects = match report {
+        CrashReport::Exact(crash) => vec![crash],
+        CrashReport::Spawned(origin) => list_suspects(origin),
+    };
     if suspects.is_empty() {
         let (worker, phase) = (None, JobPhase::Other);
         suspects.push(JobCrash { worker, phase });
@@ -129,7 +145,7 @@ fn restart_after_crash(mut crashes: Vec<JobCrash>) -> ! {
     remove_expired_crashes(&mut crashes, start_time.elapsed());
     retain_newest_generation(&mut suspects, &crashes);
     let crash = suspects[0];
-    if add_suspects(&mut crashes, &suspects) {
+    if record_crash(&mut crashes, report, &suspects) {
         tracing::error!("restarting the process: {crash}");
         let text = serde_json::to_string(&crashes).expect("a crash is serializable");
         let error = restart_process(&[
@@ -155,16 +171,39 @@ fn remove_expired_crashes(crashes: &mut Vec<JobCrash>, uptime: Duration) {
     }
 }
 
-/// Reduces `suspects` without an epoch to the newest generation that `crashes` has not stopped.
+/// Reduces `suspects` to the newest generation that `crashes` has not stopped.
 ///
 /// A candidate thus fails before the active job does. If the latter is the cause, it crashes again.
+/// Such a crash has no epoch, because a candidate that catches up is in another one each time.
 fn retain_newest_generation(suspects: &mut Vec<JobCrash>, crashes: &[JobCrash]) {
     let get_generation = |crash: &JobCrash| crash.worker.map(|worker| worker.generation);
-    let is_running = |crash: &&JobCrash| count_occurrences(crash, crashes) < MAX_CRASH_COUNT;
-    if suspects.iter().all(|it| it.phase == JobPhase::Other)
-        && let Some(generation) = suspects.iter().filter(is_running).map(get_generation).max()
-    {
+    let is_running = |&&crash: &&JobCrash| {
+        [crash.phase, JobPhase::Other]
+            .into_iter()
+            .all(|phase| count_occurrences(&JobCrash { phase, ..crash }, crashes) < MAX_CRASH_COUNT)
+    };
+    if let Some(generation) = suspects.iter().filter(is_running).map(get_generation).max() {
+        let previous_count = suspects.len();
         suspects.retain(|it| get_generation(it) == generation);
+        if suspects.len() < previous_count {
+            let counted_crashes = suspects.iter_mut().filter(|it| it.phase != JobPhase::Query);
+            counted_crashes.for_each(|crash| crash.phase = JobPhase::Other);
+        }
+    }
+}
+
+/// Adds the `suspects` of `report` to `crashes`. Returns whether the node restarts, or else ends.
+fn record_crash(crashes: &mut Vec<JobCrash>, report: CrashReport, suspects: &[JobCrash]) -> bool {
+    let is_new = add_suspects(crashes, suspects);
+    match report {
+        // Only an inferred event needs a retry, because a valid one may have been converted meanwhile.
+        CrashReport::Exact(crash) if matches!(crash.phase, JobPhase::Validation(_)) => {
+            add_suspects(crashes, suspects);
+            is_new
+        }
+        // Only a further request repeats the crash, and a client must not be able to end the node.
+        CrashReport::Spawned(SpawnOrigin::Client) => true,
+        _ => is_new,
     }
 }
 
@@ -181,7 +220,7 @@ fn add_suspects(crashes: &mut Vec<JobCrash>, suspects: &[JobCrash]) -> bool {
         }
     }
     let must_restart = crashes.len() > previous_count || suspects.iter().any(is_query);
-    if crashes.iter().filter(|it| is_validation(it)).count() > MAX_REFUSED_EVENT_COUNT {
+    while crashes.iter().filter(|it| is_validation(it)).count() > MAX_VALIDATION_CRASH_COUNT {
         crashes.extract_if(.., |it| is_validation(it)).next();
     }
     must_restart
@@ -229,6 +268,33 @@ mod tests {
     }
 
     #[test]
+    fn crashes_in_different_epochs_stop_the_candidate_beside_a_busy_job() {
+        let mut crashes = Vec::new();
+        for epoch in [3, 4] {
+            let mut suspects = [0, 1]
+                .map(|it| create_crash(it, JobPhase::Epoch(epoch)))
+                .to_vec();
+            retain_newest_generation(&mut suspects, &crashes);
+            add_suspects(&mut crashes, &suspects);
+        }
+        assert_eq!(crashes, [create_crash(1, JobPhase::Other); 2]);
+    }
+
+    #[test]
+    fn inferred_event_needs_two_crashes_and_an_exact_one_needs_one() {
+        let (worker, phase) = (None, JobPhase::Validation(7));
+        let crash = JobCrash { worker, phase };
+        for (report, expected_count) in [
+            (CrashReport::Spawned(SpawnOrigin::Client), 1),
+            (CrashReport::Exact(crash), MAX_CRASH_COUNT),
+        ] {
+            let mut crashes = Vec::new();
+            assert!(record_crash(&mut crashes, report, &[crash]));
+            assert_eq!(count_occurrences(&crash, &crashes), expected_count);
+        }
+    }
+
+    #[test]
     fn only_a_single_crash_without_an_epoch_expires() {
         let [single, repeated] = [0, 1].map(|it| create_crash(it, JobPhase::Other));
         let in_epoch = create_crash(0, JobPhase::Epoch(7));
@@ -251,7 +317,7 @@ mod tests {
                 }]
             ));
         }
-        assert_eq!(crashes.len(), MAX_REFUSED_EVENT_COUNT);
+        assert_eq!(crashes.len(), MAX_VALIDATION_CRASH_COUNT);
         assert_eq!(crashes.last().unwrap().phase, JobPhase::Validation(999));
     }
 }
