@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use jiff::Timestamp;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval};
@@ -21,10 +21,11 @@ use super::merge::{MergeStep, RecordMerger};
 use super::merge_state::{KeyProof, MergeState, update_state, wait_for_other_proof};
 use super::messages::{print_message, print_warning};
 use super::monitor::TopicMonitor;
-use super::partition::{Destination, PartitionWriter};
+use super::partition::{Destination, PartitionWriter, retry_request};
 use super::scheduler::{PartitionScheduler, SCHEDULER_INTERVAL};
 use super::topic::{TopicReader, get_offset};
 use super::unproven_keys::{explain_unproven_key, read_unproven_keys};
+use super::unsealed_keys::UnsealedKeys;
 use super::writers::Writers;
 use super::{KafkaArgs, StartPosition};
 use crate::shard::Shard;
@@ -35,10 +36,9 @@ const DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
 const END_OFFSETS_INTERVAL: Duration = Duration::from_millis(20);
 /// The time between two checks of the partitions that a merge waits for.
 const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// The keys that a merge remembers, if epochs last at most [`MAX_SHORT_EPOCH_INTERVAL`]. Otherwise a
-/// barrier costs more than the memory that it frees.
+/// The keys that a merge remembers, if [`Destination::has_short_epochs`]. Otherwise a barrier costs
+/// more than the memory that it frees.
 const MAX_KEY_COUNT: usize = 1_500_000;
-const MAX_SHORT_EPOCH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Why [`Copier::run`] has returned.
 #[derive(Clone, Copy, PartialEq)]
@@ -56,6 +56,8 @@ pub(super) struct Copier<'a> {
     reader: TopicReader<'a>,
     /// It exists during a merge, and with `--until-end` up to the end offsets.
     merger: Option<RecordMerger>,
+    /// Is empty after the first barrier.
+    unsealed_keys: UnsealedKeys,
     /// It pauses partitions only while no merge does.
     scheduler: PartitionScheduler,
     state: MergeState,
@@ -99,6 +101,12 @@ impl<'a> Copier<'a> {
         }
         let monitor = &destination.monitor;
         let all_cursors = initialize_cursors(&mut writers, consumer, monitor, args.start).await?;
+        let mut sealed_epoch_count = None;
+        if !destination.has_short_epochs() {
+            let epochs = retry_request!(destination.cluster.client.get_log_epochs())?;
+            (writers.iter_mut()).for_each(|writer| writer.set_open_epoch(epochs.open_epoch));
+            sealed_epoch_count = Some(epochs.sealed_epoch_count);
+        }
 
         let shard = if is_merging { Shard::WHOLE } else { args.shard };
         let is_copied = |index: i32| shard.owns(index as u64);
@@ -108,16 +116,25 @@ impl<'a> Copier<'a> {
         let writers = (0..).zip(writers).filter(|&(index, _)| is_copied(index));
         let mut writers =
             Writers::spawn(Arc::clone(&destination), writers.collect(), partition_count);
-        let mut keys = None;
+        let (mut keys, mut unsealed_keys) = (None, UnsealedKeys::default());
         if is_merging {
-            if (cursors.values()).any(|cursor| cursor.last_record.is_some() && !cursor.is_keyless) {
-                // No writer can have stopped, because none has received a record.
-                writers.pass_barrier().await?;
+            if cursors.values().any(Cursor::may_follow_key) {
+                // A growth moves keys of a partitioner, so they need a barrier anyway.
+                let sealed_epoch_count =
+                    sealed_epoch_count.filter(|_| state.former_proof.is_none());
+                let read = OptionFuture::from(sealed_epoch_count.map(|count| {
+                    UnsealedKeys::read_from_topic(args, consumer, &destination, &cursors, count)
+                }));
+                match read.await {
+                    Some(Ok(saved_keys)) => unsealed_keys = saved_keys,
+                    // No writer can have stopped, because none has received a record.
+                    _ => _ = writers.pass_barrier().await?,
+                }
             }
             let trusts_timestamps = args.has_assumption(Assumption::OrderedTimestamps);
-            let max_key_count = match destination.epoch_interval {
-                Some(interval) if interval <= MAX_SHORT_EPOCH_INTERVAL => MAX_KEY_COUNT,
-                _ => usize::MAX,
+            let max_key_count = match destination.has_short_epochs() {
+                true => MAX_KEY_COUNT,
+                false => usize::MAX,
             };
             let keys = keys.insert(KeyTable::new(
                 partition_count,
@@ -146,6 +163,7 @@ impl<'a> Copier<'a> {
             reader: TopicReader::open(args, consumer, lookups, &cursors)?,
             merger: (is_merging || args.until_end)
                 .then(|| RecordMerger::new(keys, all_cursors.values(), args.until_end)),
+            unsealed_keys,
             scheduler: PartitionScheduler::new(Instant::now()),
             state,
             key_proof,
@@ -270,7 +288,16 @@ impl<'a> Copier<'a> {
         }
         while let Some(merger) = &mut self.merger {
             match merger.take_step() {
-                MergeStep::Save(index, record) => self.writers.queue_record(index, record).await?,
+                MergeStep::Save(index, record) => {
+                    let keys = &self.unsealed_keys;
+                    if !keys.is_empty()
+                        && (record.get_ordering_key()).is_some_and(|key| keys.has_moved(key, index))
+                        && !self.pass_barrier().await?
+                    {
+                        return Ok(ControlFlow::Break(()));
+                    }
+                    self.writers.queue_record(index, record).await?;
+                }
                 MergeStep::Unproven {
                     partition,
                     offset,
@@ -279,7 +306,7 @@ impl<'a> Copier<'a> {
                 MergeStep::Barrier => {
                     // A restart must not find the key in two partitions.
                     self.update_cursors().await?;
-                    if !self.writers.pass_barrier().await? {
+                    if !self.pass_barrier().await? {
                         return Ok(ControlFlow::Break(()));
                     }
                 }
@@ -336,6 +363,15 @@ impl<'a> Copier<'a> {
         )
     }
 
+    /// See [`Writers::pass_barrier`].
+    async fn pass_barrier(&mut self) -> Result<bool> {
+        let has_passed = self.writers.pass_barrier().await?;
+        if has_passed {
+            self.unsealed_keys = UnsealedKeys::default();
+        }
+        Ok(has_passed)
+    }
+
     async fn update_cursors(&mut self) -> Result<()> {
         let updates = self.merger.as_mut().map(RecordMerger::take_cursor_updates);
         for (index, record) in updates.into_iter().flatten() {
@@ -366,7 +402,8 @@ impl<'a> Copier<'a> {
         else {
             return Ok(ControlFlow::Continue(()));
         };
-        if !needs_barrier || self.writers.pass_barrier().await? {
+        let needs_barrier = needs_barrier || !self.unsealed_keys.matches_partitioner(partitioner);
+        if !needs_barrier || self.pass_barrier().await? {
             let end_merge = |state: &mut MergeState| {
                 // Another bridge may have seen more partitions.
                 if state.partition_count == self.partition_count {

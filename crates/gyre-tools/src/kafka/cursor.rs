@@ -1,6 +1,7 @@
 //! The position of a Kafka partition, as it is saved with each batch.
 
 use anyhow::{Result, bail};
+use gyre_model::Epoch;
 use rdkafka::Message;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -28,6 +29,44 @@ pub(super) struct Cursor {
     /// Whether it is known that no saved record has a key.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_keyless: bool,
+    /// The last earlier position of each of the two latest epochs, oldest first. Only a bridge with
+    /// long epochs saves them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub epoch_bounds: Vec<EpochBound>,
+}
+
+impl Cursor {
+    /// Returns whether a saved record before this position may have a key.
+    pub fn may_follow_key(&self) -> bool {
+        self.last_record.is_some() && !self.is_keyless
+    }
+
+    /// Returns the [`Self::epoch_bounds`] of the next cursor. No record before this one is saved in
+    /// a later epoch than `max_epoch`, if that is known.
+    pub fn extend_epoch_bounds(&self, max_epoch: Option<Epoch>) -> Vec<EpochBound> {
+        let max_epoch = match max_epoch {
+            _ if self.is_keyless => None,
+            None => return self.epoch_bounds.clone(),
+            known_epoch => known_epoch,
+        };
+        let older_bound = (self.epoch_bounds.iter()).rfind(|bound| bound.max_epoch < max_epoch);
+        let bound = EpochBound {
+            next_offset: self.next_offset,
+            last_record: self.last_record,
+            max_epoch,
+        };
+        older_bound.copied().into_iter().chain([bound]).collect()
+    }
+}
+
+/// States that no record with a key before `next_offset` is saved in a later epoch than `max_epoch`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct EpochBound {
+    pub next_offset: i64,
+    /// The [`Cursor::last_record`] at `next_offset`.
+    pub last_record: Option<Fingerprint>,
+    /// `None` if there is no such record.
+    pub max_epoch: Option<Epoch>,
 }
 
 /// Identifies a record of a partition.
@@ -91,5 +130,24 @@ mod tests {
             ..Cursor::default()
         };
         assert_eq!(serde_json::to_string(&cursor).unwrap(), text);
+    }
+
+    #[test]
+    fn epoch_bounds_are_the_last_known_positions_of_two_epochs() {
+        let mut cursor = Cursor::default();
+        for (max_epoch, expected) in [
+            (Some(1), vec![(0, None)]),
+            (Some(1), vec![(0, None), (1, Some(1))]),
+            (Some(1), vec![(0, None), (2, Some(1))]),
+            (None, vec![(0, None), (2, Some(1))]),
+            (Some(5), vec![(2, Some(1)), (4, Some(5))]),
+        ] {
+            cursor.is_keyless = cursor.next_offset == 0;
+            cursor.epoch_bounds = cursor.extend_epoch_bounds(max_epoch);
+            cursor.next_offset += 1;
+            let bounds = cursor.epoch_bounds.iter();
+            let actual = Vec::from_iter(bounds.map(|it| (it.next_offset, it.max_epoch)));
+            assert_eq!(actual, expected);
+        }
     }
 }

@@ -28,6 +28,7 @@ mod scheduler;
 pub(crate) mod sink;
 mod topic;
 mod unproven_keys;
+mod unsealed_keys;
 mod writers;
 
 use std::path::PathBuf;

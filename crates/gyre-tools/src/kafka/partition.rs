@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use gyre_client::{ClientError, EventBatch, Producer};
+use gyre_model::Epoch;
 use gyre_model::api::ErrorCode;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{Instant, sleep};
@@ -22,6 +23,8 @@ use crate::output::escape_text;
 
 /// A writer releases the memory of its records at the latest after saving this much of it.
 const MAX_UNRELEASED_BYTES: usize = 8 * TARGET_BATCH_BYTES;
+
+const MAX_SHORT_EPOCH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Consecutive records of one partition.
 pub(super) struct RecordChunk {
@@ -56,10 +59,19 @@ pub(super) struct Destination {
     pub progress: Arc<Progress>,
 }
 
+impl Destination {
+    /// Returns whether the wait for a seal is short, and seals no epoch of the user.
+    pub fn has_short_epochs(&self) -> bool {
+        (self.epoch_interval).is_some_and(|interval| interval <= MAX_SHORT_EPOCH_INTERVAL)
+    }
+}
+
 pub(super) struct PartitionWriter {
     destination: Arc<Destination>,
     partition: i32,
     producer: Producer,
+    /// No batch up to the cursor of `producer` has a later epoch. `None` if that is unknown.
+    max_epoch: Option<Epoch>,
     /// The records that follow the cursor, in order of offset.
     pending: VecDeque<Record>,
     /// The chunks that are not saved. The records of the first ones have moved to `pending`.
@@ -90,6 +102,7 @@ impl PartitionWriter {
             destination,
             partition,
             producer,
+            max_epoch: None,
             pending: VecDeque::new(),
             chunks: VecDeque::new(),
         };
@@ -108,6 +121,11 @@ impl PartitionWriter {
         let Destination { topic, monitor, .. } = &*self.destination;
         check_topic_id(topic, cursor.topic_id.as_deref(), monitor.topic_id())?;
         Ok(Some(cursor))
+    }
+
+    /// Records `open_epoch`, which was requested after this writer last loaded its cursor.
+    pub fn set_open_epoch(&mut self, open_epoch: Epoch) {
+        self.max_epoch = Some(open_epoch);
     }
 
     fn publish_cursor(&self) -> Result<()> {
@@ -229,6 +247,10 @@ impl PartitionWriter {
             min_timestamp: (previous.min_timestamp).filter(|&time| timestamp < Some(time)),
             unproven_record: last.unproven_record,
             is_keyless: previous.is_keyless && records.all(|record| record.key.is_none()),
+            epoch_bounds: match self.destination.has_short_epochs() {
+                true => Vec::new(),
+                false => previous.extend_epoch_bounds(self.max_epoch),
+            },
         };
         let events = self.create_event_batch(body, cursor)?;
         match self.send_batch(&events).await {
@@ -256,7 +278,10 @@ impl PartitionWriter {
     /// Saves `batch`, or reloads the cursor if some other batch has taken its sequence.
     async fn send_batch(&mut self, batch: &EventBatch) -> Result<()> {
         match retry_request!(self.producer.send(batch)) {
-            Ok(receipt) => self.destination.progress.record_receipt(receipt),
+            Ok(receipt) => {
+                self.max_epoch = Some(receipt.epoch);
+                self.destination.progress.record_receipt(receipt);
+            }
             Err(error) if is_sequence_taken(&error) => {
                 print_warning(format_args!(
                     "another process has advanced producer {:?}; continuing from its cursor",
@@ -274,6 +299,7 @@ impl PartitionWriter {
     async fn reload_producer(&mut self) -> Result<()> {
         let client = self.producer.client();
         self.producer = retry_request!(client.open_producer(self.producer.name()))?;
+        self.max_epoch = None;
         self.publish_cursor()
     }
 

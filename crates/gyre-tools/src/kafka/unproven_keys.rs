@@ -15,7 +15,8 @@ use super::topic::{TopicReader, get_offset};
 use super::{KafkaArgs, StartPosition};
 
 /// Reads each partition from the [`Cursor::unproven_record`] of its entry in `cursors`, or with
-/// `reads_all` from its start, and adds the keys to `keys`. The records must be in sealed epochs.
+/// `reads_all` from its start, and adds the keys to `keys`. That may forget a key without a barrier,
+/// so the records must be in sealed epochs or in an [`UnsealedKeys`](super::unsealed_keys::UnsealedKeys).
 pub(super) async fn read_unproven_keys(
     args: &KafkaArgs,
     consumer: TopicConsumer,
@@ -53,8 +54,25 @@ pub(super) async fn read_unproven_keys(
             end_offsets.insert(index, end_offset);
         }
     }
+    let add_key = |key: &[u8], index, offset| match keys.add_key(key, index) {
+        KeyCheck::Unproven(reason) => Err(explain_unproven_key(args, index, offset, &reason)),
+        _ => Ok(()),
+    };
+    read_keys(args, consumer, destination, &starts, end_offsets, add_key).await
+}
+
+/// Calls `add_key` with the key, the partition and the offset of each record from `starts` up to
+/// `end_offsets`. Those ranges must not be empty.
+pub(super) async fn read_keys(
+    args: &KafkaArgs,
+    consumer: TopicConsumer,
+    destination: &Arc<Destination>,
+    starts: &BTreeMap<i32, Cursor>,
+    mut end_offsets: Offsets,
+    mut add_key: impl FnMut(&[u8], i32, i64) -> Result<()>,
+) -> Result<()> {
     let lookups = OffsetLookups::new(consumer, Arc::clone(destination));
-    let mut reader = TopicReader::open(args, consumer, lookups, &starts)?;
+    let mut reader = TopicReader::open(args, consumer, lookups, starts)?;
     while !end_offsets.is_empty() {
         let (event, partition_count) = (reader.receive_event().await?, end_offsets.len());
         reader.handle_events(event).await?;
@@ -63,9 +81,8 @@ pub(super) async fn read_unproven_keys(
             if let Some(key) = record
                 .get_ordering_key()
                 .filter(|_| record.offset < end_offset)
-                && let KeyCheck::Unproven(reason) = keys.add_key(key, index)
             {
-                bail!(explain_unproven_key(args, index, record.offset, &reason));
+                add_key(key, index, record.offset)?;
             }
             if record.offset + 1 >= end_offset {
                 end_offsets.remove(&index);

@@ -218,7 +218,7 @@ fn key_that_moves_between_the_end_offsets_of_two_partitions_keeps_its_order() {
     }
 }
 
-fn get_open_epoch(cluster: &Cluster) -> u64 {
+pub fn get_open_epoch(cluster: &Cluster) -> u64 {
     let log = cluster.get_api(0).get_with_retries("/v1/log").expect_json();
     log["open_epoch"].as_u64().unwrap()
 }
@@ -254,13 +254,44 @@ fn first_until_end_run_does_not_seal_for_unmoved_keys() {
 }
 
 #[test]
-#[should_panic(expected = "the second run has sealed an epoch")]
 fn restarted_bridge_does_not_seal_for_unmoved_keys() {
     assert_eq!(
         copy_unmoved_keys(2),
         1,
         "the second run has sealed an epoch"
     );
+}
+
+#[test]
+fn restarted_bridge_seals_only_if_a_key_of_the_open_epoch_has_moved() {
+    let (broker, cluster) = (FakeBroker::start(), Cluster::start(MANUAL_SEAL_JOB));
+    (broker.lock_state().partitions).resize_with(3, Default::default);
+    let copy_record = |partition: usize, key, number| {
+        broker.lock_state().partitions[partition].append_keyed_event(key, number, number as i64);
+        run_to_end(&cluster, &broker.format_options(), "").unwrap();
+        get_open_epoch(&cluster)
+    };
+    assert_eq!([copy_record(1, 7, 0), copy_record(1, 8, 0)], [1, 1]);
+    cluster.get_api(0).complete_epochs(1);
+    // The bridge knows the epochs of all but its last batch, which holds key 8.
+    assert_eq!([copy_record(2, 7, 1), copy_record(2, 9, 0)], [2, 2]);
+    assert_eq!(copy_record(0, 7, 2), 3);
+    assert_eq!(read_saved_offsets(&cluster)[&7], [0, 1, 2]);
+}
+
+#[test]
+fn restarted_bridge_seals_if_kafka_has_deleted_keys_of_the_open_epoch() {
+    let (broker, cluster) = (FakeBroker::start(), Cluster::start(MANUAL_SEAL_JOB));
+    (broker.lock_state().partitions).resize_with(2, Default::default);
+    for key in [7, 8] {
+        broker.lock_state().partitions[1].append_keyed_event(key, 0, 0);
+    }
+    run_to_end(&cluster, &broker.format_options(), "").unwrap();
+    broker.lock_state().partitions[1].truncate_to(1..2);
+    broker.lock_state().partitions[0].append_keyed_event(7, 1, 1);
+    run_to_end(&cluster, &broker.format_options(), "").unwrap();
+    assert_eq!(get_open_epoch(&cluster), 2);
+    assert_eq!(read_saved_offsets(&cluster)[&7], [0, 1]);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use serde_json::json;
 use super::bridge::*;
 use super::fake_broker::{BrokerState, FakeBroker};
 use super::key_order::{
-    ASSUMPTION, KEY_COUNT, assert_keys_in_order, produce_round, wait_until_saved,
+    ASSUMPTION, KEY_COUNT, assert_keys_in_order, get_open_epoch, produce_round, wait_until_saved,
 };
 use crate::support::*;
 
@@ -168,6 +168,18 @@ fn late_producer_with_the_former_partition_count_stops_every_run() {
     produce_hashed_round(&mut broker.lock_state(), 4, 2);
     run_to_end(&cluster, &broker.format_options(), "").unwrap();
     assert_keys_in_order(&cluster, 0..3);
+}
+
+#[test]
+fn partitioner_waits_for_the_seal_of_a_misplaced_key_of_an_earlier_run() {
+    let (broker, cluster) = (start_broker(2), Cluster::start(MANUAL_SEAL_JOB));
+    let partition = 1 - crc_fast::crc32_iso_hdlc(b"1000") as usize % 2;
+    broker.lock_state().partitions[partition].append_keyed_event(1000, 0, 0);
+    run_to_end(&cluster, &broker.format_options(), "").unwrap();
+    produce_hashed_round(&mut broker.lock_state(), 2, 0);
+    run_to_end(&cluster, &broker.format_options(), "").unwrap();
+    wait_for_partitioner(&cluster);
+    assert_eq!(get_open_epoch(&cluster), 2);
 }
 
 /// A known issue: the bridge does not know that the key has no other record.
