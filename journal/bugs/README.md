@@ -340,6 +340,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [A job with a `HashSet` parameter could not start](hash-set-parameter.md)
 - [`iterate_times` returned records of later iterations](iterate-times-limit.md)
 - [A stack overflow or an abort in a job ended one node after another](job-crash-ends-nodes.md)
+- [A build function that never returned froze the API of every node](hung-build-function-freezes-api.md)
 - [An error of a job or a candidate ended its node, and spread by failover](job-errors-end-nodes.md)
 - [A join in a loop copied a value for each delayed match](join-copies-delayed-values.md)
 - [A join passed pairs that never exist to closures](join-emits-nonexistent-pair.md)

@@ -25,6 +25,10 @@ use crate::settings::wait_for_view;
 /// The number of nodes to which one request is passed before it fails.
 const MAX_ATTEMPT_COUNT: usize = 3;
 
+/// The time that the retry of a deployment waits for the build function of an earlier attempt. That may
+/// never return, and each waiting retry holds a thread.
+const BUILD_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// Together these outlast the detection of a failed node.
 const FORWARDING_ATTEMPT_COUNT: usize = 20;
 const FORWARDING_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -176,7 +180,7 @@ impl JobCatalog {
                 index,
                 conversion,
             } => {
-                let job = self.configure_own_job(false, &job_file)?;
+                let job = self.configure_own_job(false, &job_file, None)?;
                 encode_reply(job.results()[index].convert(conversion))
             }
             JobRequest::Describe {
@@ -204,7 +208,7 @@ impl JobCatalog {
             )));
         }
         let describe_job = || {
-            let job = self.configure_own_job(is_built_in, job_file)?;
+            let job = self.configure_own_job(is_built_in, job_file, Some(BUILD_WAIT_TIMEOUT))?;
             (layout.check_regions(&*job))
                 .map_err(|error| ApiError::invalid_request(format!("group {error}")))?;
             Ok(JobDescription {

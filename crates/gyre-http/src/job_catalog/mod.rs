@@ -7,6 +7,7 @@ mod forwarding;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use gyre_dataflow::codec::encode;
@@ -25,6 +26,9 @@ use crate::calls::CallRouter;
 
 /// The number of configured jobs that a node keeps.
 const CACHE_CAPACITY: usize = 8;
+
+/// A job once it is configured. The lock is held while its build function runs, which can take any time.
+type JobSlot = Arc<Mutex<Option<Arc<ConfiguredJob>>>>;
 
 /// Checks the limits of `job` that apply only to a new cluster or job version, so that existing ones
 /// still open.
@@ -46,8 +50,8 @@ pub(crate) struct JobCatalog {
     first_job_file: String,
     /// Stands for the current view until the node has reached the metadata group.
     stored_view: Arc<ClusterView>,
-    /// By whether the job is the built-in one, and by job file. The most recent is first.
-    configured_jobs: Mutex<VecDeque<(bool, String, Arc<ConfiguredJob>)>>,
+    /// By whether the job is the built-in one, and by job file. The most recently used is first.
+    configured_jobs: Mutex<VecDeque<(bool, String, JobSlot)>>,
 }
 
 impl JobCatalog {
@@ -141,24 +145,44 @@ impl JobCatalog {
         self.configure_own_job(
             self.is_built_in(view, version),
             self.get_job_file(view, version),
+            None,
         )
     }
 
+    fn get_job_slot(&self, is_built_in: bool, job_file: &str) -> JobSlot {
+        let mut slots = self.configured_jobs.lock();
+        let index = (slots.iter()).position(|it| (it.0, &*it.1) == (is_built_in, job_file));
+        let entry = (index.and_then(|index| slots.remove(index)))
+            .unwrap_or_else(|| (is_built_in, job_file.to_owned(), JobSlot::default()));
+        let slot = Arc::clone(&entry.2);
+        slots.push_front(entry);
+        slots.truncate(CACHE_CAPACITY);
+        slot
+    }
+
+    /// Fails if another thread still configures the same job after `timeout`.
     fn configure_own_job(
         &self,
         is_built_in: bool,
         job_file: &str,
+        timeout: Option<Duration>,
     ) -> Result<Arc<ConfiguredJob>, ApiError> {
-        let mut jobs = self.configured_jobs.lock();
-        if let Some((.., job)) = (jobs.iter()).find(|it| (it.0, &*it.1) == (is_built_in, job_file))
-        {
+        let slot = self.get_job_slot(is_built_in, job_file);
+        let cached_job = timeout.map_or_else(|| Some(slot.lock()), |it| slot.try_lock_for(it));
+        let mut cached_job = cached_job.ok_or_else(|| {
+            let message = format!(
+                "the job's build function has not returned for these settings on node {}; if it never \
+                 does, correct them, and restart that node to end its thread",
+                self.node.node_id()
+            );
+            ApiError::new(ErrorCode::Unavailable, message)
+        })?;
+        if let Some(job) = &*cached_job {
             return Ok(Arc::clone(job));
         }
         let job = run_for_client(|| self.first_job.configure_version(is_built_in, job_file))
             .map_err(ApiError::invalid_request)?;
-        jobs.push_front((is_built_in, job_file.to_owned(), Arc::clone(&job)));
-        jobs.truncate(CACHE_CAPACITY);
-        Ok(job)
+        Ok(Arc::clone(cached_job.insert(job)))
     }
 
     /// Returns the named results of `epoch`. [`Epoch::MAX`] selects the active version.

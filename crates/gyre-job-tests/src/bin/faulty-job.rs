@@ -89,6 +89,10 @@ fn build(events: Stream<Event>, job: &mut JobBuilder) {
     let crash_mode: String = job.get_parameter("crash_mode", String::new());
     match crash_mode.as_str() {
         "exit_in_build" => std::process::exit(1),
+        "hang_in_build" => {
+            File::create("building").unwrap();
+            block_forever()
+        }
         "overflow_in_build" => recurse_until_fixed(),
         "abort_in_build_thread" => _ = std::thread::spawn(|| std::process::abort()).join(),
         "abort_in_detached_thread" if is_worker => abort_in_detached_thread(),

@@ -93,6 +93,30 @@ fn candidate_that_hangs_is_aborted() {
     }
 }
 
+#[test]
+fn build_function_that_never_returns_blocks_only_its_deployment() {
+    let cluster = Cluster::start_program(FAULTY_JOB, 1, MANUAL_SEAL_JOB);
+    let api = cluster.get_api(0);
+    let format_arguments = |job_file: &str| {
+        std::fs::write(cluster.path().join("new.toml"), job_file).unwrap();
+        format!("deploy --job new.toml --url {}", api.url)
+    };
+    let run_deployment =
+        |arguments: &str| run_program(FAULTY_JOB.as_ref(), cluster.path(), arguments);
+    let arguments = format_arguments("parameters.crash_mode = 'hang_in_build'");
+    let process = Process::spawn_program(FAULTY_JOB.as_ref(), cluster.path(), &arguments);
+    wait_until("the build function", || {
+        cluster.path().join("building").exists()
+    });
+    drop(process);
+
+    let epoch = api.send_epoch([set_value("key", 7)]);
+    assert_eq!(api.get_rows("values", epoch), [("key".to_owned(), 7)]);
+    let error = run_deployment(&format!("{arguments} --retry-timeout 3s")).unwrap_err();
+    assert!(error.contains("build function has not returned"), "{error}");
+    run_deployment(&format_arguments("parameters.scale = 2")).unwrap();
+}
+
 /// A known issue: nothing can interrupt the job's code.
 #[test]
 #[cfg(target_os = "linux")]
