@@ -7,6 +7,7 @@
 **Fix.** A column that marks deletions must be unset in every row, under any option. A second tester found further names, and that judging Parquet by its statistics refused files without any; the values are now read. A column that one part shows to hold types is checked in all parts, and also with `--directed`. Words for a deletion or a block count as such evidence.
 
 To spare counts such as `tweets_deleted`, one version accepted only known prefixes, and so loaded `account_deleted`; a third tester found that. Now only a plural or a word such as `num` exempts a name.
+A fourth found warehouse names such as `sys_deleted`, `deleted_yn`, `del_flag` and `active_flag`, which are now known too.
 
 **Not fixable:** a column with an unknown name and only unknown words. It has the same bytes as a label.
 

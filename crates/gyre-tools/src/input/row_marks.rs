@@ -6,10 +6,16 @@ const DELETION_NAMES: &str =
 /// After a plural or one of these, it is the name of a count, as in `tweets_deleted`.
 const COUNT_WORDS: [&str; 3] = ["num", "count", "total"];
 /// These end like a plural.
-const SINGULAR_WORDS: [&str; 4] = ["is", "was", "has", "status"];
+const SINGULAR_WORDS: [&str; 6] = ["is", "was", "has", "status", "sys", "ss"];
 /// Each of them may follow, in this order.
-const NAME_SUFFIXES: [&str; 2] = ["at on flag datetime timestamp date time ts", "utc ms"];
-const ACTIVITY_NAMES: [&str; 3] = ["active", "isactive", "iscurrent"];
+const NAME_SUFFIXES: [&str; 2] = [
+    "at on by row flag flg ind yn datetime timestamp date time dt ts",
+    "utc ms",
+];
+/// These take no prefix, because words such as `model` end like them.
+const SHORT_DELETION_NAMES: [&str; 2] = ["del", "isdel"];
+/// They take no suffix of a time, because `active_at` marks nothing.
+const ACTIVITY_NAMES: &str = "active activeflag activeflg activeind activeyn iscurrent";
 
 const NULL_WORDS: [&str; 10] = [
     "",
@@ -53,8 +59,10 @@ impl RowMark {
                 prefix.ends_with('s') && prefix != "ts" && !ends_with_any(&SINGULAR_WORDS);
             stem != name || !is_plural && !COUNT_WORDS.contains(&prefix)
         });
-        let live_value = ACTIVITY_NAMES.contains(&name);
-        (is_deletion || live_value).then_some(Self { live_value })
+        let live_value =
+            name.ends_with("isactive") || ACTIVITY_NAMES.split(' ').any(|it| it == name);
+        (is_deletion || SHORT_DELETION_NAMES.contains(&stem) || live_value)
+            .then_some(Self { live_value })
     }
 
     /// Returns whether a row with `field` is known not to be deleted.

@@ -69,6 +69,15 @@ fn deleted_row_is_refused_with_any_option() {
         ("account_deleted", ["0", "1"]),
         ("follows_deleted_at", ["0", "1"]),
         ("_hoodie_is_deleted", ["false", "true"]),
+        ("sys_deleted", ["false", "true"]),
+        ("address_deleted", ["0", "1"]),
+        ("deleted_yn", ["N", "Y"]),
+        ("deleted_dt", ["NULL", "2026-01-01"]),
+        ("is_deleted_row", ["false", "true"]),
+        ("del_flag", ["0", "1"]),
+        ("is_del", ["0", "1"]),
+        ("active_flag", ["Y", "N"]),
+        ("user_is_active", ["true", "false"]),
     ] {
         for (content, directed) in
             (encode_tables(name, values).iter()).flat_map(|it| [(it, false), (it, true)])
@@ -126,6 +135,8 @@ fn additions_and_other_columns_need_no_option() {
         ("source_type", ["user", "page"]),
         ("is_deleted", ["False", "False"]),
         ("deleted_post_count", ["none", "many"]),
+        ("model", ["none", "many"]),
+        ("active_at", ["today", "never"]),
         ("tweets_deleted", ["none", "many"]),
         ("dataset", ["twitter_followers", "twitter_followers"]),
     ] {
