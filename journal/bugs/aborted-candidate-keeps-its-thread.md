@@ -18,4 +18,7 @@ An abandoned thread is not reported as stuck, and its allocation no longer count
 **Tests.** `hung_candidate_leaves_its_node_healthy_after_the_abort`, and `abort_of_a_candidate_that_waits_inside_an_allocation_restarts_no_node`.
 The latter waited for the thread's end, which only a restart could bring. It now waits for the node's decision, and also requires that input is accepted and computed.
 
+**Before the abort.** An independent model tester saw a hung candidate make four of five nodes `slow`, which moved all active workers to the fifth. The watchdog reported a stuck worker's index without its generation.
+It now reports only the active generation's, and `catch_up_timeout` ends the deployment. Test: `hung_candidate_is_not_taken_for_an_active_worker`.
+
 **Open.** The thread and its memory remain (`abort_ends_the_thread_of_a_hung_candidate`, expected to fail). Freeing them takes a process per job.

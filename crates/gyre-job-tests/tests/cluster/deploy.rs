@@ -1,6 +1,6 @@
 //! Deployments of a user's job.
 
-use gyre_testing::{Cluster, MANUAL_SEAL_JOB, Process, run_program, wait_until};
+use gyre_testing::{Cluster, MANUAL_SEAL_JOB, Process, run_program, wait_for, wait_until};
 use serde_json::json;
 
 use crate::failures::wait_for_block;
@@ -146,6 +146,27 @@ fn count_worker_threads(task_directory: &str) -> usize {
         .flatten();
     let names = tasks.filter_map(|task| std::fs::read_to_string(task.path().join("comm")).ok());
     names.filter(|name| name.starts_with("worker-")).count()
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn hung_candidate_is_not_taken_for_an_active_worker() {
+    let options = "--set failure_timeout=500ms";
+    let cluster = Cluster::start_program_with_options(FAULTY_JOB, 3, MANUAL_SEAL_JOB, options);
+    let apis = [0, 1, 2].map(|index| cluster.get_api(index));
+    apis[0].wait_until_healthy(3);
+    std::fs::write(cluster.path().join("block-restores"), "").unwrap();
+    let arguments = format!("deploy --group base=1 --copies 1 --url {}", apis[0].url);
+    let _deployment = Process::spawn_program(FAULTY_JOB.as_ref(), cluster.path(), &arguments);
+    let stuck_index = wait_for("a stuck candidate", || {
+        (apis.iter()).position(|api| api.get("/healthz").status == 503)
+    });
+    // The watchdog reports once per `failure_timeout`.
+    for _ in 0..20 {
+        let status = apis[0].get_with_retries("/v1/status").expect_json();
+        assert_ne!(status["nodes"][stuck_index]["state"], "slow");
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
 }
 
 #[test]

@@ -171,8 +171,10 @@ impl Supervisor {
     fn send_watchdog_report(self: &Arc<Self>) -> Result<(), Fatal> {
         self.watchdog.sample_threads();
         let services = self.list_stuck_services();
+        // The code of a candidate or a rebuild can hang on every node, which says nothing about those.
+        let generation = self.view.borrow().as_ref().map(|view| view.generation);
         let workers = services.iter().filter_map(|service| match service {
-            ServiceId::Worker(id) => Some(id.index),
+            ServiceId::Worker(id) if Some(id.generation) == generation => Some(id.index),
             _ => None,
         });
         let disk_fault = if services.contains(&ServiceId::Log) {
