@@ -42,3 +42,11 @@ A tab-aligned file in which another row has as many tabs and both ids stays refu
 
 **A headerless adjacency list of equal degrees, or a first column of arbitrary keys,** has the same bytes as an edge list with weights or times, which the contract
 requires to load without options. No reader can refuse one and accept the other. It has a test that is expected to fail.
+
+## A header in a comment, or with another width
+
+An independent model tester found that `user_id,follower_id`, which is refused as a header, loaded every edge reversed if it was a comment, or if a trailing separator gave it or the rows another width.
+Only a title with the rows' field count was judged by its names. Above a table without a header, every line that lists the names of ids now is. Such a line still selects nothing, because it may be prose.
+A first row after a re-encoded byte order mark, which was dropped as a title, is refused too.
+
+Tests: `ambiguous_header_is_refused_in_a_comment_or_with_another_width` and `first_row_after_a_reencoded_byte_order_mark_is_no_title`.

@@ -133,6 +133,9 @@ impl<const N: usize> Layout<N> {
             if !is_known_header {
                 layout.check_column_order(row)?;
             }
+            if N > 1 && layout.schema.names.is_empty() && !layout.declarations.defines_columns() {
+                layout.check_unused_header(row)?;
+            }
         }
         if layout.schema.names.is_empty() && !layout.declarations.defines_columns() {
             check_digit_groups(layout.separator, first_row)?;

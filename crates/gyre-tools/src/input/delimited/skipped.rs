@@ -3,6 +3,10 @@
 use super::fields::{Row, RowError, Separator, Syntax, parse_id, split_rows};
 use super::layout::Layout;
 use super::preamble::split_names;
+use crate::input::columns::Schema;
+
+/// A byte order mark that was read as Latin-1 and saved as UTF-8.
+const REENCODED_BYTE_ORDER_MARK: &str = "\u{ef}\u{bb}\u{bf}";
 
 const COMMENT_OR_ROW: &str = "the line may be a comment or a row; pass --comments true to skip such \
                               lines, or --comments false to load them";
@@ -46,7 +50,10 @@ impl<const N: usize> Layout<N> {
         let is_row = match (row.is_comment, is_among_rows && !self.indexes.contains(&0)) {
             (true, true) => count_ids(self.separator, row) >= N,
             (true, false) => self.parse_ids(&fields).is_ok(),
-            (false, _) => self.has_ids(row),
+            (false, _) => {
+                let text = row.text.strip_prefix(REENCODED_BYTE_ORDER_MARK.as_bytes());
+                self.has_ids(text.map_or(row, |text| Row { text, ..row }))
+            }
         };
         if is_row {
             return Err(reject_skipped_row(row));
@@ -89,6 +96,37 @@ impl<const N: usize> Layout<N> {
         {
             let cause = "this line may be a header with another order of columns";
             return Err(row.reject(self.columns.suggest_options(cause)));
+        }
+        Ok(())
+    }
+
+    /// Refuses a title or a comment above a table without a header, if it lists names that would be
+    /// refused as the header or would select other columns.
+    pub fn check_unused_header(&self, row: Row) -> Result<(), RowError> {
+        let text = row.get_comment().unwrap_or(row.text).trim_ascii();
+        let field_count = self.schema.could_hold_ids.len();
+        for separator in Separator::ALL {
+            let mut names = split_names(separator, text);
+            while names.pop_if(|name| name.is_empty()).is_some() {}
+            let is_id_name = |name: &String| self.columns.is_id_name(name);
+            // Spaces also separate the words of prose, and those of one name.
+            let has_id_names = match separator.matches(b' ') {
+                true => names.len() <= field_count && names.iter().all(is_id_name),
+                false => names.iter().any(is_id_name),
+            };
+            let is_name = |field: &[u8]| !field.trim_ascii().iter().any(|it| b" :<>".contains(it));
+            if names.len() < 2 || !has_id_names || !separator.split_fields(text).all(is_name) {
+                continue;
+            }
+            names.resize(names.len().max(field_count), String::new());
+            let schema = Schema {
+                names,
+                ..self.schema.clone()
+            };
+            if self.columns.select_indexes(&schema) != Ok(self.indexes) {
+                let cause = "this line may be a header, by whose names the ids may be elsewhere";
+                return Err(row.reject(self.columns.suggest_options(cause)));
+            }
         }
         Ok(())
     }

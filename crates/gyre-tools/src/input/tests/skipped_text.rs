@@ -161,3 +161,42 @@ fn row_of_sums_is_not_an_edge() {
         assert_eq!(read_with(last_row).unwrap().len(), 100_001);
     }
 }
+
+#[test]
+fn ambiguous_header_is_refused_in_a_comment_or_with_another_width() {
+    for text in [
+        "user_id,follower_id\n12,11,\n",
+        "user_id,follower_id,\n12,11\n",
+        "user_id,follower_id\n12,11,2027-01-01\n",
+        "user_id,follower_id\n12\t11\n",
+        "# user_id,follower_id\n12,11\n",
+        "# user_id follower_id\n12 11\n",
+    ] {
+        assert_refused(
+            read_edges(text, &EdgeListArgs::default()),
+            &["--source-column"],
+        );
+        let edges = read_edges(text, &select_columns("2", "1"));
+        assert_eq!(edges, Ok(vec![(11, 12)]), "{text}");
+    }
+    for title in [
+        "# user_id,friend_id",
+        "# source,target,weight",
+        "# node1 node2",
+        "# user graph",
+        "# Source:\tTwitter",
+        "# users, follows and more",
+    ] {
+        let edges = read_edges(&format!("{title}\n12,11\n"), &EdgeListArgs::default());
+        assert_eq!(edges, Ok(vec![(12, 11)]), "{title}");
+    }
+}
+
+#[test]
+fn first_row_after_a_reencoded_byte_order_mark_is_no_title() {
+    let text = "\u{ef}\u{bb}\u{bf}11 12 0.5\n13 14 0.5\n";
+    assert_refused(
+        read_edges(text, &EdgeListArgs::default()),
+        &["a title or a row"],
+    );
+}
