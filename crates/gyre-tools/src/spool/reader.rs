@@ -24,6 +24,9 @@ const EMPTY_ENTRY_INTERVAL: Duration = Duration::from_secs(5);
 
 const SPACE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
+const REPLACED_BINARY_REMEDY: &str = "to skip that binary's epochs, use a new position file or topic, and \
+    pass the next of `job_epochs` in GET /v1/deployments as --from-epoch; its changes begin with a reset";
+
 /// What the reader has done with an epoch.
 pub(crate) enum ReadOutcome {
     Spooled(SpoolEntry),
@@ -85,6 +88,9 @@ impl FeedReader {
             };
             match error.downcast_ref::<ClientError>() {
                 Some(cause) if cause.is_transient() => backoff.wait_after(&error).await,
+                Some(cause) if cause.code() == Some(ErrorCode::JobVersionUnavailable) => {
+                    anyhow::bail!("{error:#}; {REPLACED_BINARY_REMEDY}")
+                }
                 _ => return Err(error),
             }
         }
