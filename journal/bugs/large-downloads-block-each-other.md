@@ -24,4 +24,14 @@ compares the rows from shared moves with the reference.
 ## Later
 
 If the moves of *different* epochs did not fit together, their downloads still took turns at their clients' speed. Now a slow one [continues from the disk](../holding-epochs.md#the-spool),
-and `slow_download_does_not_delay_that_of_another_large_epoch` passes. Downloads of events with batches above 1 MiB still take turns, one batch at a time.
+and `slow_download_does_not_delay_that_of_another_large_epoch` passes.
+
+## Large batches of events
+
+Downloads of events with batches above 1 MiB took turns within one share, 1/32 of the memory limit, even on an empty node. A batch now borrows spare memory if the share is taken, as a request's body does.
+The 16 downloads of a node bound that at 256 MiB. Test: `large_batches_wait_for_each_other_only_beyond_the_spare_memory`.
+
+Without spare memory they still take turns: `slow_scan_of_a_large_batch_delays_no_other_without_spare_memory` is expected to fail. Two remedies were rejected by reasoning:
+
+- **The spool** would write up to 50 times a batch's bytes as JSON, and fails a download when other writers need the space. A backup of a filling node would then fail instead of waiting.
+- **Dropping the batch for a waiter** means reading 16 MiB again for each part that the slow client takes.

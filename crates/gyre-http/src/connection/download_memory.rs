@@ -62,17 +62,27 @@ impl DownloadMemory {
         }
     }
 
-    /// Waits, in order of arrival, until `byte_count` bytes are free, and meanwhile closes the
-    /// connections that hold some and do not read. The caller must hold no others.
+    /// Takes `byte_count` bytes from the share or the spare memory. Otherwise it waits, in order of
+    /// arrival, until the share has them, and meanwhile closes the connections that hold some and do
+    /// not read. The caller must hold no others.
     ///
     /// The bytes are those of one batch. Their number is bounded, so a batch above the share is held
-    /// while no other is, and a full node can still be backed up.
+    /// while no other has any of it, and a full node can still be backed up.
     pub async fn hold_bytes(self, byte_count: usize) -> Option<HeldBytes> {
         if byte_count < MIN_HELD_BYTES {
             return None;
         }
-        let byte_count = byte_count.min(self.pool.share_bytes);
-        let held_bytes = self.hold_allocation(Arc::default(), byte_count, STALL_TIMEOUT);
+        let (mut permit, share_bytes) = (self.pool.create_permit(), self.pool.share_bytes);
+        let is_granted = self
+            .pool
+            .try_take_share(&mut permit, byte_count.min(share_bytes))
+            || self.pool.try_borrow(&mut permit, byte_count);
+        let allocation = Arc::new(Allocation {
+            moves: MoveCache::default(),
+            permit: OnceCell::new_with(is_granted.then_some(permit)),
+        });
+        let byte_count = byte_count.min(share_bytes);
+        let held_bytes = self.hold_allocation(allocation, byte_count, STALL_TIMEOUT);
         Some(held_bytes.await.expect("byte_count is within the share"))
     }
 
@@ -178,6 +188,18 @@ mod tests {
             let result = create_memory(spare_mebibytes).hold_moves((0, 1), 5 << 20);
             assert_eq!(result.await.is_ok(), expected);
         }
+    }
+
+    /// Returns how many of four batches that each fill the share are held without a wait.
+    fn count_held_batches(spare_mebibytes: u64) -> usize {
+        let memory = create_memory(spare_mebibytes);
+        let batches = [(); 4].map(|()| memory.clone().hold_bytes(LIMIT_BYTES).now_or_never());
+        batches.iter().flatten().count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn large_batches_wait_for_each_other_only_beyond_the_spare_memory() {
+        assert_eq!([0, 2, 9].map(count_held_batches), [1, 3, 4]);
     }
 
     #[tokio::test(start_paused = true)]

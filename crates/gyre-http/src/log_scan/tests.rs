@@ -125,6 +125,18 @@ async fn paused_scans_hold_a_page_per_partition_and_share_the_memory_for_large_b
     }
 }
 
+/// A known issue: a scan keeps its batch in memory for as long as its client takes.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the scan waits for the slow one")]
+async fn slow_scan_of_a_large_batch_delays_no_other_without_spare_memory() {
+    let (usage, budget) = (Arc::default(), create_budget(16 << 20));
+    let mut slow_scan = open_scan(&[16 << 20], &usage, &budget).await;
+    let _batch = slow_scan.read_batch().await.unwrap();
+    let mut scan = open_scan(&[16 << 20], &usage, &budget).await;
+    let result = timeout(Duration::from_secs(10), scan.read_batch()).await;
+    assert!(result.is_ok(), "the scan waits for the slow one");
+}
+
 #[tokio::test(start_paused = true)]
 async fn reads_of_canceled_scans_count_until_they_end() {
     let (usage, budget) = (Arc::<Usage>::default(), create_budget(32 << 20));
