@@ -46,3 +46,18 @@ together with a misplaced key in that moment.
 A partition that every broker hides is now noticed with `CreateTime` too, and at once if it moves a key between old partitions under a known partitioner. If it does not, and its timestamps
 are later than the saved ones, its bytes equal those of a later growth: `hidden_partition_with_later_timestamps_keeps_the_order_or_stops_the_bridge` is expected to fail.
 So is [a misplaced record that matches the count after a growth](bugs/kafka-key-proof-gaps.md).
+
+## The needless stops
+
+**A second partitioner with its own keys.** I built a merge that begins at the misplaced key instead of the stop, and reads the whole topic's keys first, as for an unfinished merge of 0.4.0.
+`new_key_of_a_second_partitioner_does_not_stop_the_bridge` then passed, but the attempt was discarded:
+
+- It reordered a key silently once retention had deleted that key's later record, which another shard had saved. The retained records then equal those of a new key.
+  `misplaced_key_stops_the_bridge_although_its_later_record_is_deleted` shows that, and stays as a test.
+- For a producer with a former partition count it advised `--assume ordered-timestamps`, although the later record was saved already.
+
+Requiring an undeleted topic would be right for one bridge, but excludes every topic that has run for longer than its retention.
+
+**Two growths within one backlog.** Accepting each count in between was not built. By calculation, from 12 to 24 partitions about half of all misplaced records would match one of them, against one in 24 now.
+
+Both need the same proof: the keys that any shard has saved since the misplaced record was appended. That takes rounds across shards, and a fence that stops them before a merge reads their cursors.

@@ -194,6 +194,19 @@ fn new_key_of_a_second_partitioner_does_not_stop_the_bridge() {
     run_to_end(&cluster, &broker.format_options(), "").unwrap();
 }
 
+/// The retained records equal those of a new key from a second partitioner.
+#[test]
+fn misplaced_key_stops_the_bridge_although_its_later_record_is_deleted() {
+    let (broker, cluster) = grow_with_misplaced_key(2);
+    broker.lock_state().partitions.pop();
+    let run_shard = || run_to_end(&cluster, &broker.format_options(), "--shard 0/2");
+    let end_offset = broker.lock_state().partitions[0].get_end_offset(false);
+    broker.lock_state().partitions[0].append_blank_records(1, 1);
+    run_shard().unwrap();
+    broker.lock_state().partitions[0].truncate_to(end_offset..end_offset + 1);
+    expect_stop_of_every_run(&cluster, &broker, "is not where the Crc32 partitioner");
+}
+
 #[test]
 fn empty_key_of_librdkafka_may_be_in_every_partition() {
     let (broker, cluster) = (start_broker(2), Cluster::start(""));
