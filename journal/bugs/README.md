@@ -40,6 +40,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [Two more rewrites trusted an unverified read](rewrites-of-unverified-bytes.md)
 - [A member's new address stopped all deletions in the archive](address-change-stops-archive-deletion.md)
 - [A restored member with an empty disk needed the backup](restored-member-needs-backup.md)
+- [The upgrade steps from 0.4.0 had gaps](upgrade-steps-of-0.5.0.md)
 
 ## Clients, commands and input files
 
