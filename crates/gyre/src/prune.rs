@@ -5,7 +5,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use gyre_client::{Client, Method};
 use gyre_model::Epoch;
-use gyre_model::api::{EarlierSnapshot, ErasureProgress, PruneProgress, Retention, SnapshotState};
+use gyre_model::api::{
+    EarlierSnapshot, ErasureProgress, PruneProgress, Retention, SnapshotForcing, SnapshotState,
+};
 use gyre_tools::{ConnectionArgs, print_outcome};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -49,7 +51,11 @@ impl PruneCommand {
                 "The pinned epochs {pins:?} remain. No disk space is freed from epoch {first_pin} on."
             ))?;
         }
-        wait_for_snapshot(&client, oldest_epoch, self.erase).await?;
+        let forcing = match self.erase {
+            true => SnapshotForcing::ForErasure,
+            false => SnapshotForcing::Never,
+        };
+        wait_for_snapshot(&client, oldest_epoch, forcing).await?;
         if self.erase {
             let progress = erase_files(&client, oldest_epoch).await?;
             let epoch = progress.before_epoch;
@@ -91,7 +97,7 @@ async fn erase_earlier_snapshot(client: &Client, snapshot: EarlierSnapshot) -> R
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    let first_log_epoch = wait_for_snapshot(client, retry_epoch, true).await?;
+    let first_log_epoch = wait_for_snapshot(client, retry_epoch, SnapshotForcing::Always).await?;
     ensure!(
         first_log_epoch > part_epoch,
         "the log keeps an earlier snapshot in epoch {part_epoch}"
@@ -123,14 +129,19 @@ async fn erase_files(client: &Client, oldest_epoch: Epoch) -> Result<ErasureProg
 }
 
 /// Waits until the cluster has freed as much input before `oldest_epoch` as it can, and reports the outcome.
-/// If `is_forced`, any amount is freed, and the wait includes that for a further epoch.
+/// Unless `forcing` is `Never`, the wait includes that for a further epoch or for disk space.
 /// Returns the first epoch of the log.
-async fn wait_for_snapshot(client: &Client, oldest_epoch: Epoch, is_forced: bool) -> Result<Epoch> {
-    let (method, path) = match is_forced {
-        true => (Method::POST, "/v1/prune/snapshot"),
-        false => (Method::GET, "/v1/prune"),
+async fn wait_for_snapshot(
+    client: &Client,
+    oldest_epoch: Epoch,
+    forcing: SnapshotForcing,
+) -> Result<Epoch> {
+    let (method, prefix) = match forcing {
+        SnapshotForcing::Never => (Method::GET, "/v1/prune?"),
+        SnapshotForcing::ForErasure => (Method::POST, "/v1/prune/snapshot?for_erasure=true&"),
+        SnapshotForcing::Always => (Method::POST, "/v1/prune/snapshot?"),
     };
-    let path = format!("{path}?before_epoch={oldest_epoch}");
+    let path = format!("{prefix}before_epoch={oldest_epoch}");
     let mut last_reason = None;
     loop {
         let progress: PruneProgress = client.request(method.clone(), &path).await?;
@@ -149,7 +160,8 @@ async fn wait_for_snapshot(client: &Client, oldest_epoch: Epoch, is_forced: bool
             ))?;
             last_reason = Some(reason);
         }
-        let is_waiting = is_forced && progress.snapshot == SnapshotState::Waiting;
+        let is_waiting =
+            forcing != SnapshotForcing::Never && progress.snapshot == SnapshotState::Waiting;
         if progress.snapshot != SnapshotState::Running && !is_waiting {
             let epoch = progress.first_log_epoch;
             print_outcome(format_args!(

@@ -27,6 +27,10 @@ const SPACE_DIVISOR: u64 = 2;
 /// A nearly full disk makes a snapshot due that lowers the log by its size divided by this.
 const MIN_GAIN_DIVISOR: u64 = 8;
 
+/// The free space, in snapshots, that an extra one needs besides the input until the next. It covers its parts,
+/// its temporary files, and the input while both snapshots are written and the second waits for those parts.
+const EXTRA_SNAPSHOT_FACTOR: u64 = 3;
+
 /// The snapshot with which an attempt continues.
 pub(super) enum SnapshotChoice {
     New {
@@ -161,31 +165,59 @@ impl Decision {
             self.measure_expired_input(required_bytes.max(2 * break_even_bytes), progress)?;
         (progress.requested_epoch).take_if(|epoch| !next_epochs.contains(epoch));
         // A requested snapshot continues, since its parts already take space.
-        let is_requested = progress.requested_epoch.is_some();
-        if !is_forced && !is_requested {
-            if size.event_bytes < required_bytes && !self.is_space_needed(size, break_even_bytes)? {
-                return stop_idle(format!(
-                    "it is less than the {required_bytes} bytes that are worth a new snapshot"
-                ));
-            }
-            if size.event_bytes < 2 * break_even_bytes && self.should_await_parts(size)? {
-                return stop_idle(
-                    "the next snapshot waits until it also replaces the parts of the last one",
-                );
-            }
-        }
-        if !is_requested
-            && size.count_bytes() < break_even_bytes
-            && let Some(node) = self.find_node_without_space(break_even_bytes)?
-        {
+        if progress.requested_epoch.is_none() {
             let last_part_epoch = view.input_snapshot.unwrap_or_default().last_part_epoch;
-            return stop_idle(format!(
-                "a new snapshot may be larger, and the disk of node {node} is nearly full; prune the epochs before {}",
-                last_part_epoch.saturating_add(window_epochs)
-            ));
+            let expiry_epoch = last_part_epoch.saturating_add(window_epochs);
+            let may_wait =
+                is_forced && break_even_bytes > 0 && view.will_prune_before(expiry_epoch);
+            let stop_waiting = |node: NodeId| {
+                Err(PruneOutcome::Waiting(format!(
+                    "the disk of node {node} has no space for an extra snapshot, so the next one waits, at most until max_age has pruned the epochs before {expiry_epoch}"
+                ))
+                .into())
+            };
+            if let Some(reason) = self.find_delay_reason(size, required_bytes, break_even_bytes)? {
+                if !is_forced {
+                    return stop_idle(reason);
+                }
+                // This is the input between two regular snapshots, √(RS).
+                let period_bytes = (required_bytes as f64 * size.event_bytes as f64).sqrt() as u64;
+                let extra_bytes = EXTRA_SNAPSHOT_FACTOR * break_even_bytes + period_bytes;
+                if may_wait && let Some(node) = self.find_node_without_space(extra_bytes)? {
+                    return stop_waiting(node);
+                }
+            }
+            if size.count_bytes() < break_even_bytes
+                && let Some(node) = self.find_node_without_space(break_even_bytes)?
+            {
+                return match may_wait {
+                    true => stop_waiting(node),
+                    false => stop_idle(format!(
+                        "a new snapshot may be larger, and the disk of node {node} is nearly full; prune the epochs before {expiry_epoch}"
+                    )),
+                };
+            }
         }
         let next_epoch = *progress.requested_epoch.get_or_insert(next_epoch);
         Ok(SnapshotChoice::New { next_epoch })
+    }
+
+    /// Returns why no snapshot is due for the expired input of `size`, unless one is.
+    fn find_delay_reason(
+        &self,
+        size: InputSize,
+        required_bytes: u64,
+        break_even_bytes: u64,
+    ) -> Result<Option<String>, Stop> {
+        if size.event_bytes < required_bytes && !self.is_space_needed(size, break_even_bytes)? {
+            return Ok(Some(format!(
+                "it is less than the {required_bytes} bytes that are worth a new snapshot"
+            )));
+        }
+        let awaits_parts =
+            size.event_bytes < 2 * break_even_bytes && self.should_await_parts(size)?;
+        let reason = "the next snapshot waits until it also replaces the parts of the last one";
+        Ok(awaits_parts.then(|| reason.to_owned()))
     }
 
     /// Deletes the summaries before `epoch`, with which no later snapshot of the built-in job is compared.

@@ -5,15 +5,16 @@
 //! erasure_interval ─► snapshot ─► files ─► the prune of earlier snapshots ─► snapshot ─► files
 //! ```
 //!
-//! The last three steps are needed only if retained epochs hold an earlier snapshot.
+//! The first snapshot is needed only if the committed one precedes a deletion, and the last three steps
+//! only if retained epochs hold an earlier snapshot.
 
 use std::time::Duration;
 
 use gyre_dataflow::{EXPIRY_INTERVAL, HISTORY_EPOCHS};
-use gyre_protocol::Epoch;
 use gyre_protocol::control::{
     ClusterView, ErasureCommand, MAX_DELTA_BASE_AGE, compute_erasure_bound, get_window_start,
 };
+use gyre_protocol::{ClusterId, Epoch};
 
 /// What the pruner does next about the deleted accounts.
 #[derive(Debug, PartialEq, Eq)]
@@ -68,17 +69,40 @@ pub fn plan_erasure(
     }
     let retry_epoch = (erasure.retained_snapshot)
         .map(|snapshot| snapshot.last_part_epoch.saturating_add(window_epochs));
-    let due_epoch = attempt_epoch.max(retry_epoch.filter(|&epoch| epoch <= first_stored_epoch));
-    match (due_epoch, retry_epoch) {
-        (Some(epoch), _) if view.get_first_log_epoch() < get_window_start(epoch, window_epochs) => {
-            ErasureStep::ForceSnapshot(epoch)
-        }
+    let due_retry_epoch = retry_epoch.filter(|&epoch| epoch <= first_stored_epoch);
+    let snapshot_epoch = attempt_epoch
+        .and_then(|epoch| find_snapshot_epoch(view, epoch, window_epochs))
+        .max(due_retry_epoch.filter(|&epoch| needs_snapshot(view, epoch, window_epochs)));
+    if let Some(epoch) = snapshot_epoch {
+        return ErasureStep::ForceSnapshot(epoch);
+    }
+    match (attempt_epoch.max(due_retry_epoch), retry_epoch) {
         (Some(epoch), _) => ErasureStep::EraseFiles(epoch),
         (None, Some(epoch)) if !view.will_prune_before(epoch) => ErasureStep::Blocked(format!(
             "the log holds an earlier snapshot; prune and unpin the epochs before {epoch}"
         )),
         (None, _) => ErasureStep::Idle,
     }
+}
+
+/// Returns whether the log holds input that only the epochs before `first_stored_epoch` need.
+fn needs_snapshot(view: &ClusterView, first_stored_epoch: Epoch, window_epochs: Epoch) -> bool {
+    view.get_first_log_epoch() < get_window_start(first_stored_epoch, window_epochs)
+}
+
+/// Returns the epoch for which a snapshot must be [forced](super::Pruner::force_snapshot) in order to erase
+/// the recorded deletions that are due at `first_stored_epoch`, or `None` if the committed one suffices.
+///
+/// It is the lowest such epoch, so a snapshot that is being written can still suffice.
+pub fn find_snapshot_epoch(
+    view: &ClusterView,
+    first_stored_epoch: Epoch,
+    window_epochs: Epoch,
+) -> Option<Epoch> {
+    let bound = compute_erasure_bound(first_stored_epoch, window_epochs);
+    let epochs = (view.get_unerased_epochs()).filter(|epochs| epochs.first < bound)?;
+    let epoch = first_stored_epoch.min(epochs.last + window_epochs + MAX_DELTA_BASE_AGE);
+    needs_snapshot(view, epoch, window_epochs).then_some(epoch)
 }
 
 /// What the files of every member must reach for an erasure to succeed.
@@ -134,22 +158,43 @@ impl ErasureTarget {
         )
     }
 
+    /// Returns `before_epoch`, raised past the scanned epochs without a deletion that no snapshot has replaced.
+    pub fn find_covered_bound(&self, view: &ClusterView, window_epochs: Epoch) -> Epoch {
+        let later_epochs = (view.get_unerased_epochs()).filter(|it| it.last >= self.before_epoch);
+        compute_erasure_bound(self.first_summary_epoch, window_epochs)
+            .min(view.get_first_unscanned_epoch())
+            .min(later_epochs.map_or(Epoch::MAX, |epochs| epochs.first))
+            .max(self.before_epoch)
+    }
+
     fn covers_deletion(&self, view: &ClusterView) -> bool {
         (view.get_unerased_epochs()).is_some_and(|epochs| epochs.first < self.before_epoch)
     }
 
     /// Returns the last retained epoch with a part of a snapshot that may hold a covered account, given
     /// the [`snapshot_parts`](gyre_protocol::input::LogErasure::snapshot_parts) of all members.
+    ///
+    /// Without a pending deletion, only pruned parts count. Release 0.4.0 may have recorded an erasure despite them.
     pub fn find_part_epoch(
         &self,
         view: &ClusterView,
+        window_epochs: Epoch,
+        cluster_id: ClusterId,
         snapshot_parts: impl IntoIterator<Item = (u64, Epoch)>,
     ) -> Option<Epoch> {
+        let next_snapshot_id = (view.find_uncommitted_snapshot(cluster_id))
+            .filter(|snapshot| snapshot.next_epoch >= self.before_epoch)
+            .and_then(|snapshot| snapshot.id);
+        let end_epoch = match self.covers_deletion(view) {
+            true => Epoch::MAX,
+            false => get_window_start(self.first_summary_epoch, window_epochs),
+        };
         (snapshot_parts.into_iter())
+            .filter(|&(id, _)| Some(id) != next_snapshot_id)
             .filter(|&(id, _)| !view.is_covered_by_snapshot(id, self.before_epoch))
             .map(|(_, epoch)| epoch)
+            .filter(|epoch| (self.first_log_epoch..end_epoch).contains(epoch))
             .max()
-            .filter(|&epoch| epoch >= self.first_log_epoch && self.covers_deletion(view))
     }
 
     /// Returns the command that records that all members and the archive have reached this target, if it

@@ -23,7 +23,7 @@ use gyre_protocol::{Epoch, Instant, NodeId};
 use serde::{Deserialize, Serialize};
 
 use self::attempt::Attempt;
-pub use self::erasure::{ErasureStep, ErasureTarget, plan_erasure};
+pub use self::erasure::{ErasureStep, ErasureTarget, find_snapshot_epoch, plan_erasure};
 use self::progress::{SnapshotProgress, Stop};
 
 const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
@@ -207,6 +207,7 @@ impl Pruner {
     }
 
     /// Replaces the input that only epochs before `first_stored_epoch` need, even if that frees little space.
+    /// With `max_age`, disks that lack space for an extra snapshot delay it until one is due anyway.
     pub fn force_snapshot(&mut self, first_stored_epoch: Epoch) {
         if first_stored_epoch > self.progress.forced_epoch {
             (self.progress.forced_epoch, self.last_attempt) = (first_stored_epoch, None);

@@ -98,6 +98,16 @@ const SNAPSHOT_BYTES: u64 = 14_000_000_000;
 /// minutes. The current one ends at epoch 10,000, and its parts are in `part_epochs`. `obsolete_bytes` of
 /// parts have expired, and every disk has `usable_bytes` for a whole copy of the log.
 fn find_start_epoch(part_epochs: [Epoch; 2], obsolete_bytes: u64, usable_bytes: u64) -> Epoch {
+    find_forced_start_epoch(part_epochs, obsolete_bytes, usable_bytes, 0)
+}
+
+/// Like [`find_start_epoch`], after a snapshot has been forced for `forced_epoch`.
+fn find_forced_start_epoch(
+    part_epochs: [Epoch; 2],
+    obsolete_bytes: u64,
+    usable_bytes: u64,
+    forced_epoch: Epoch,
+) -> Epoch {
     let [first_part_epoch, last_part_epoch] = part_epochs;
     let mut view = build_initial_view(&build_cluster(3, 0, 1));
     view.settings = Some(Arc::new(ClusterSettings {
@@ -132,6 +142,7 @@ fn find_start_epoch(part_epochs: [Epoch; 2], obsolete_bytes: u64, usable_bytes: 
             Decision::new(Arc::new(view.clone())),
             SnapshotProgress::default(),
         );
+        progress.forced_epoch = forced_epoch;
         let part_count = next_epoch.clamp(first_part_epoch, last_part_epoch) - first_part_epoch;
         let size = InputSize {
             event_bytes: (next_epoch - 10_000) * EPOCH_BYTES,
@@ -141,7 +152,11 @@ fn find_start_epoch(part_epochs: [Epoch; 2], obsolete_bytes: u64, usable_bytes: 
         loop {
             let action = match decision.choose_snapshot(Some(next_epoch + 4200), &mut progress) {
                 Ok(choice) => return matches!(choice, SnapshotChoice::New { .. }),
-                Err(Stop::End(_)) => return false,
+                Err(Stop::End(outcome)) => {
+                    let is_waiting = matches!(outcome, Ok(PruneOutcome::Waiting(_)));
+                    assert_eq!(is_waiting, forced_epoch > 0, "{outcome:?}");
+                    return false;
+                }
                 Err(Stop::Action(action)) => *action,
             };
             decision.handle_reply(match action {
@@ -177,4 +192,15 @@ fn nearly_full_disk_starts_a_snapshot_once_obsolete_parts_make_it_free_space() {
         11_500
     );
     assert_eq!(find_start_epoch(part_epochs, 0, 5_000_000_000), 15_600);
+}
+
+#[test]
+fn forced_snapshot_waits_for_the_regular_one_unless_an_extra_one_fits() {
+    let find_epoch = |part_epochs, snapshot_count: u64| {
+        find_forced_start_epoch(part_epochs, 0, snapshot_count * SNAPSHOT_BYTES, 13_099)
+    };
+    assert_eq!(find_epoch([14_750, 15_550], 2), 15_600);
+    assert_eq!(find_epoch([14_750, 15_550], 5), 10_100);
+    // This one deletes the parts of the current snapshot, so it is not an extra one.
+    assert_eq!(find_epoch([10_010, 10_050], 1), 10_100);
 }

@@ -111,7 +111,8 @@ impl HistoryAccess {
         epoch: Epoch,
         state: &mut DriverState,
     ) -> Result<Progress, PruneError> {
-        if state.forced_epoch < epoch {
+        // If `max_age` keeps pruning, the pruner itself waits for space.
+        if state.forced_epoch < epoch && !view.will_prune_before(Epoch::MAX) {
             // The parts, and as much in temporary files.
             let estimate = self.estimate_snapshot_bytes().await.unwrap_or(0);
             let partition_bytes = 2 * estimate / view.partitions.len() as u64;

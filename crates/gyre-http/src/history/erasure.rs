@@ -152,7 +152,8 @@ impl HistoryAccess {
         let snapshot_parts = replies
             .into_iter()
             .flat_map(|reply| reply.log.snapshot_parts);
-        let part_epoch = target.find_part_epoch(&view, snapshot_parts);
+        let cluster_id = self.node.cluster().cluster_id;
+        let part_epoch = target.find_part_epoch(&view, window_epochs, cluster_id, snapshot_parts);
         if waiting_for.is_none()
             && exceptions.is_empty()
             && let Some(command) = target.plan_record(&view, part_epoch)
@@ -170,7 +171,7 @@ impl HistoryAccess {
         });
         Ok(ErasureProgress {
             waiting_for,
-            before_epoch: target.before_epoch,
+            before_epoch: target.find_covered_bound(&view, window_epochs),
             exceptions,
             earlier_snapshot,
         })

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use gyre_control::pruner::{
     InputSize, PruneAction, PruneError, PruneOutcome, PruneReply, Pruner, find_pruner,
+    find_snapshot_epoch,
 };
 use gyre_dataflow::codec::encode;
-use gyre_model::api::{ErrorCode, PruneProgress, SnapshotState};
+use gyre_model::api::{ErrorCode, PruneProgress, SnapshotForcing, SnapshotState};
 use gyre_model::{Epoch, EventBatch, EventFormat};
 use gyre_protocol::Instant;
-use gyre_protocol::control::{ClusterView, DeletionEpochs};
+use gyre_protocol::control::{ClusterView, DeletionEpochs, compute_erasure_bound};
 use gyre_protocol::input::{BatchKind, ReadRequest, SavedBatch};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,8 @@ enum Request {
     ForceSnapshot(Epoch),
     /// Returns why the erasure is overdue. It goes to the pruner.
     GetErasureIssue,
+    /// Like `ForceSnapshot`, if the erasure of a deleted account needs that.
+    PrepareErasure(Epoch),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -101,6 +104,7 @@ impl HistoryAccess {
                         history.prune_state.pruner.lock().force_snapshot(epoch);
                         encode(&history.describe_attempts(epoch))
                     }
+                    Request::PrepareErasure(epoch) => encode(&history.prepare_erasure(epoch).await),
                     Request::RetrySnapshot => {
                         history.prune_state.pruner.lock().discard_failed_attempt();
                         encode(&Ok::<_, ApiError>(()))
@@ -156,11 +160,11 @@ impl HistoryAccess {
     }
 
     /// Returns how far the cluster has got in freeing the input of the epochs that were pruned
-    /// before the call, and that precede `before_epoch`. If `is_forced`, any amount is worth a snapshot.
+    /// before the call, and that precede `before_epoch`.
     pub async fn get_prune_progress(
         &self,
         before_epoch: Epoch,
-        is_forced: bool,
+        forcing: SnapshotForcing,
     ) -> Result<PruneProgress, ApiError> {
         // After this linearizable read, the view has every committed prune.
         self.node.get_latest(false).await?;
@@ -169,11 +173,44 @@ impl HistoryAccess {
             ApiError::new(ErrorCode::Unavailable, "no metadata replica is reachable")
         })?;
         let epoch = view.get_first_stored_epoch().min(before_epoch);
-        let request = match is_forced {
-            true => Request::ForceSnapshot(epoch),
-            false => Request::GetPruneProgress(epoch),
+        let request = match forcing {
+            SnapshotForcing::Never => Request::GetPruneProgress(epoch),
+            SnapshotForcing::ForErasure => Request::PrepareErasure(epoch),
+            SnapshotForcing::Always => Request::ForceSnapshot(epoch),
         };
         call_node(&self.node, pruner, &request).await
+    }
+
+    /// Forces a snapshot if the log may hold a deletion that is due at `first_stored_epoch`. The returned
+    /// progress is not idle while that is unknown.
+    async fn prepare_erasure(&self, first_stored_epoch: Epoch) -> Result<PruneProgress, ApiError> {
+        let view = self.get_pruner_view()?;
+        if view.iterate_stored_user_jobs().next().is_some() {
+            (self.prune_state.pruner.lock()).force_snapshot(first_stored_epoch);
+            return self.describe_attempts(first_stored_epoch);
+        }
+        let window_epochs = self.find_longest_window(&view).await?;
+        let view = self.get_pruner_view()?;
+        let is_scanned = view.get_first_unscanned_epoch()
+            >= compute_erasure_bound(first_stored_epoch, window_epochs);
+        let forced_epoch = match !is_scanned && self.prune_state.scan_failure.lock().is_some() {
+            true => Some(first_stored_epoch),
+            false => find_snapshot_epoch(&view, first_stored_epoch, window_epochs),
+        };
+        if let Some(epoch) = forced_epoch {
+            self.prune_state.pruner.lock().force_snapshot(epoch);
+        }
+        let mut progress = self.describe_attempts(first_stored_epoch)?;
+        if progress.snapshot == SnapshotState::Idle {
+            match forced_epoch {
+                Some(_) if progress.reason.is_some() => progress.snapshot = SnapshotState::Failed,
+                None if !is_scanned => {
+                    (progress.snapshot, progress.reason) = (SnapshotState::Running, None);
+                }
+                _ => {}
+            }
+        }
+        Ok(progress)
     }
 
     /// Returns the current view, or a 503 error if another node prunes according to it.

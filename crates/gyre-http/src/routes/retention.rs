@@ -5,7 +5,9 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::{Extension, Json};
 use gyre_model::Epoch;
-use gyre_model::api::{ErasureProgress, ErrorCode, ErrorReply, PruneProgress, Retention};
+use gyre_model::api::{
+    ErasureProgress, ErrorCode, ErrorReply, PruneProgress, Retention, SnapshotForcing,
+};
 use gyre_protocol::control::{AdminCommand, ClusterView, CommandFence};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -128,26 +130,35 @@ pub(super) async fn get_prune_progress(
     let before_epoch = parameters.before_epoch.unwrap_or(Epoch::MAX);
     server
         .history
-        .get_prune_progress(before_epoch, false)
+        .get_prune_progress(before_epoch, SnapshotForcing::Never)
         .await
         .map(Json)
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct SnapshotParameters {
+    /// The first epoch to keep. It must be complete.
+    before_epoch: Epoch,
+    /// Force the snapshot only if the erasure of a deleted account needs it.
+    for_erasure: Option<bool>,
+}
+
 /// Replace the input of the pruned epochs by a snapshot, however little space that frees.
 #[utoipa::path(
-    post, path = "/v1/prune/snapshot", tag = "history", params(PruneParameters),
+    post, path = "/v1/prune/snapshot", tag = "history", params(SnapshotParameters),
     responses((status = 200, description = "The state of the snapshot. Repeat the request while it is running.", body = PruneProgress)),
 )]
 pub(super) async fn force_snapshot(
     State(server): State<Arc<Server>>,
-    Query(PruneParameters { before_epoch }): Query<PruneParameters>,
+    Query(parameters): Query<SnapshotParameters>,
 ) -> Result<Json<PruneProgress>, ApiError> {
-    Ok(Json(
-        server
-            .history
-            .get_prune_progress(before_epoch, true)
-            .await?,
-    ))
+    let forcing = match parameters.for_erasure {
+        Some(true) => SnapshotForcing::ForErasure,
+        _ => SnapshotForcing::Always,
+    };
+    let progress = (server.history).get_prune_progress(parameters.before_epoch, forcing);
+    Ok(Json(progress.await?))
 }
 
 /// Remove the replaced input and the pruned summaries from every file of the live members.

@@ -101,6 +101,17 @@ pub enum SnapshotState {
     Failed,
 }
 
+/// When a snapshot replaces pruned input although that frees little space.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SnapshotForcing {
+    /// Only input that is worth a snapshot is replaced.
+    Never,
+    /// If the erasure of a deleted account needs it.
+    ForErasure,
+    /// Any amount is replaced.
+    Always,
+}
+
 /// How far the members have got in removing pruned input and summaries from their files.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ErasureProgress {

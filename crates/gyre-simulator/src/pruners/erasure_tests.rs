@@ -118,7 +118,8 @@ async fn erase_files(
             .extend(results.filter_map(|(partition, it)| it.is_ok().then_some(partition)));
     }
     is_finished &= erased_partitions.len() == view.partitions.len();
-    let part_epoch = target.find_part_epoch(&view, snapshot_parts);
+    let cluster_id = handle.world().cluster.cluster_id;
+    let part_epoch = target.find_part_epoch(&view, window_epochs, cluster_id, snapshot_parts);
     target
         .plan_record(&view, part_epoch)
         .filter(|_| is_finished)

@@ -186,6 +186,46 @@ fn erased_account_is_in_no_stored_file() {
     );
 }
 
+#[test]
+fn erasure_writes_no_snapshot_if_the_last_one_follows_the_deletion() {
+    let mut cluster = start_cluster("");
+    let api = cluster.get_api(0);
+    api.complete_epoch();
+    cluster.run_client(1, "send deletion.jsonl");
+    let snapshot_epoch = api.complete_epochs(140);
+    commit_snapshot(&cluster, snapshot_epoch);
+    let epoch = api.complete_epochs(20);
+    let output = run_prune(&cluster, &format!("--before-epoch {epoch} --erase")).unwrap();
+    let expected = format!("deleted before epoch {} are erased", epoch - 2 - 128);
+    assert!(output.contains(&expected), "{output}");
+    let retention = api.get_with_retries("/v1/pins").expect_json();
+    assert_eq!(retention["first_log_epoch"], snapshot_epoch - 2);
+    assert!(retention["first_unerased_epoch"].is_null(), "{retention}");
+    cluster.stop();
+    let entries = find_stored_account(cluster.path(), DELETED_ACCOUNT, DELETED_TOPIC);
+    assert_eq!(entries, BTreeSet::new());
+}
+
+/// They may hold an account whose erasure release 0.4.0 has recorded.
+#[test]
+fn erasure_removes_pruned_parts_of_an_earlier_snapshot_without_a_pending_deletion() {
+    let cluster = start_cluster("");
+    let api = cluster.get_api(0);
+    let [first_epoch, second_epoch] = [(); 2].map(|()| api.complete_epochs(5));
+    commit_snapshot(&cluster, first_epoch);
+    run_prune(&cluster, &format!("--before-epoch {second_epoch}")).unwrap();
+    let path = format!("/v1/prune/snapshot?before_epoch={second_epoch}");
+    wait_until("the second snapshot", || {
+        api.complete_epoch();
+        let progress = api.send_with_retries(Method::POST, &path).expect_json();
+        progress["first_log_epoch"] == second_epoch - 2
+    });
+    let epoch = api.complete_epochs(5);
+    run_prune(&cluster, &format!("--before-epoch {epoch} --erase")).unwrap();
+    let retention = api.get_with_retries("/v1/pins").expect_json();
+    assert_eq!(retention["first_log_epoch"], epoch - 2);
+}
+
 /// Returns a cluster whose snapshot holds the deleted account, and an epoch that precedes its parts and
 /// follows the deletion by more than the window and 128.
 fn start_cluster_with_late_snapshot() -> (Cluster, u64) {

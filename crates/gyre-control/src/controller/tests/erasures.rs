@@ -101,6 +101,7 @@ fn blocked_attempt_is_replaced_by_one_for_the_later_epochs() {
     let step = plan_step_after_block(&model, 2 * INTERVAL_MS);
     assert_eq!(step, ErasureStep::EraseFiles(DUE_EPOCH));
     model.view.oldest_epoch = 400;
+    administer(&mut model, create_deletion_record(300)).unwrap();
     start_attempt_after_block(&mut model, 2 * INTERVAL_MS);
     assert_eq!(plan_step(&model, 0), ErasureStep::ForceSnapshot(400));
 }
@@ -194,4 +195,16 @@ fn unscanned_pruned_input_counts_as_unerased() {
     assert_eq!(model.view.get_first_unerased_epoch(10), Some(4));
     administer(&mut model, create_deletion_record(DELETION_EPOCH)).unwrap();
     assert_eq!(model.view.get_first_unerased_epoch(6), Some(DELETION_EPOCH));
+}
+
+#[test]
+fn attempt_forces_no_snapshot_if_the_committed_one_follows_the_deletion() {
+    let mut model = start_attempt();
+    model.view.oldest_epoch = 400;
+    start_attempt_after_block(&mut model, 2 * INTERVAL_MS);
+    assert_eq!(plan_step(&model, 0), ErasureStep::EraseFiles(400));
+    // Any snapshot that follows this deletion by 128 epochs suffices.
+    administer(&mut model, create_deletion_record(200)).unwrap();
+    let step = ErasureStep::ForceSnapshot(200 + WINDOW_EPOCHS + 128);
+    assert_eq!(plan_step(&model, 0), step);
 }
