@@ -26,8 +26,14 @@ impl LogService {
         };
         let replica_count = self.partitions.groups().iterate_groups().count() as u64;
         let share_bytes = bytes_per_replica * replica_count;
+        // This also forgets the sizes of deleted segments.
+        let replica_bytes = Vec::from_iter(self.partitions.groups_mut().measure_replicas());
         let pending = self.measure_pending_snapshot();
-        let reserve_bytes = (self.snapshot_reserve).update_reserve(now, share_bytes, pending);
+        let mut reserve_bytes = (self.snapshot_reserve).update_reserve(now, share_bytes, pending);
+        if pending.is_none() && share_bytes > 0 {
+            let undeleted_bytes = self.count_undeleted_bytes();
+            reserve_bytes = reserve_bytes.min(share_bytes.saturating_sub(undeleted_bytes));
+        }
         // Only input leaves space for two snapshots.
         let (budget, snapshot_bytes) = (&self.context.disk_budget, reserve_bytes.min(share_bytes));
         budget.record_snapshot(now, snapshot_bytes);
@@ -37,7 +43,7 @@ impl LogService {
         health.disk.snapshot_reserve_bytes.set(snapshot_bytes);
         health.record_free_space(available_bytes);
         (health.disk).record_space(now, usable_bytes, space.total_bytes);
-        let replica_bytes = self.partitions.groups_mut().measure_replicas();
+        let replica_bytes = replica_bytes.into_iter();
         let usage = DiskUsage::new(available_bytes, budget, bytes_per_replica, replica_bytes);
         health.disk_usage = Some(usage);
 
@@ -46,6 +52,14 @@ impl LogService {
         self.record_disk_state(self.context.node_id, self.disk_shortage);
         self.limit_learners();
         Ok(())
+    }
+
+    /// Returns the bytes of the local segments that a committed snapshot has replaced. Their deletion is paced.
+    fn count_undeleted_bytes(&mut self) -> u64 {
+        match self.view.get_first_required_input_epoch() {
+            0 => 0,
+            epoch => self.partitions.measure_snapshot(None, epoch).replaced_bytes,
+        }
     }
 
     /// Returns the local space of the snapshot that the pruner has yet to commit, if there is one.

@@ -170,6 +170,9 @@ impl LogService {
         if let Some(settings) = &view.settings {
             self.adopt_settings(settings);
         }
+        if view.get_first_log_epoch() != self.view.get_first_log_epoch() {
+            self.snapshot_reserve.record_commit();
+        }
         if let Some(archive) = &self.context.archive
             && let Some(info) = view.nodes.get(&self.context.node_id)
             && let Some((former_address, version)) = &info.former_address

@@ -1,4 +1,4 @@
-//! The free space that input leaves for snapshots, while one is between its start and its commit.
+//! The free space that input leaves for snapshots, from the start of one until its replaced input is deleted.
 
 use std::time::Duration;
 
@@ -7,8 +7,6 @@ use gyre_protocol::Instant;
 
 /// How long a lowered reserve outlasts its cause, for a retry to start.
 const GRACE_PERIOD: Duration = Duration::from_secs(3);
-/// The same for a written snapshot. The deletion of several gigabytes after its commit is paced.
-const DELETION_PERIOD: Duration = Duration::from_secs(30);
 
 /// A snapshot that the pruner has not committed yet, as one node sees it.
 #[derive(Clone, Copy)]
@@ -26,6 +24,11 @@ pub(super) struct SnapshotReserve {
 }
 
 impl SnapshotReserve {
+    /// Ends the grace period of a snapshot that has been committed. The space that it frees would count twice.
+    pub fn record_commit(&mut self) {
+        self.lowered_reserve = None;
+    }
+
     /// Returns the bytes with which `pending` can be finished, and with which another snapshot of
     /// `share_bytes` fits after its commit.
     pub fn update_reserve(
@@ -47,11 +50,7 @@ impl SnapshotReserve {
             }
         });
         if reserve_bytes < share_bytes {
-            let period = match pending.is_some_and(|pending| pending.is_written) {
-                true => DELETION_PERIOD,
-                false => GRACE_PERIOD,
-            };
-            self.lowered_reserve = Some((reserve_bytes, now + period));
+            self.lowered_reserve = Some((reserve_bytes, now + GRACE_PERIOD));
         }
         (self.lowered_reserve.filter(|&(_, expiry)| now < expiry))
             .map_or(reserve_bytes, |(byte_count, _)| {
@@ -94,19 +93,6 @@ mod tests {
                 SnapshotReserve::default().update_reserve(Instant::ZERO, 100, Some(pending));
             assert_eq!(reserve_bytes, expected_bytes, "{:?}", pending.space);
         }
-    }
-
-    #[test]
-    fn reserve_stays_lowered_during_the_deletion_after_a_commit() {
-        let (mut reserve, now) = (SnapshotReserve::default(), Instant::ZERO);
-        let pending = PendingSnapshot {
-            is_written: true,
-            ..create_pending(100, 70)
-        };
-        reserve.update_reserve(now, 100, Some(pending));
-        let reserves =
-            [15, 30].map(|it| reserve.update_reserve(now + Duration::from_secs(it), 100, None));
-        assert_eq!(reserves, [30, 100]);
     }
 
     #[test]

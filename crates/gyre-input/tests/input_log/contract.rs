@@ -7,7 +7,7 @@ use std::time::Duration;
 use gyre_protocol::control::{InputSnapshot, RebuildGoal, RebuildStage};
 use gyre_protocol::input::BatchKind;
 use gyre_protocol::input::*;
-use gyre_protocol::{Address, NodeId, Settings};
+use gyre_protocol::{Address, NodeId, Settings, WriteClass};
 
 use crate::cluster::Cluster;
 use crate::workload::create_batch;
@@ -394,6 +394,42 @@ fn events_leave_space_for_a_pending_snapshot_and_for_its_successor() {
             "next_epoch {next_epoch:?}, {spare_mebibytes} MiB: {result:?}"
         );
     }
+}
+
+#[test]
+fn snapshot_reserve_returns_with_the_deletion_of_the_replaced_input() {
+    const SNAPSHOT_BYTES: u64 = 1 << 20;
+    let mut cluster = Cluster::start(1, 3, 1, create_manual_settings());
+    fill_epochs(&mut cluster, 130);
+    cluster.set_snapshot_estimate(0, SNAPSHOT_BYTES);
+    cluster.commit_checkpoint(125);
+    let get_reserve = |cluster: &Cluster| {
+        let budget = cluster.nodes[0].disk_budget.as_ref().unwrap();
+        budget.get_reserve(WriteClass::Input) - budget.get_min_reserve(WriteClass::Input)
+    };
+    let snapshot = InputSnapshot {
+        next_epoch: 125,
+        ..InputSnapshot::default()
+    };
+    cluster.view.oldest_epoch = 125;
+    let goal = RebuildGoal::VerifySnapshot(snapshot);
+    cluster.view.request_rebuild(goal, 0, Some(129)).unwrap();
+    cluster.publish_view();
+    cluster.run_for(500);
+    let lowered_bytes = get_reserve(&cluster);
+    assert!(lowered_bytes < SNAPSHOT_BYTES);
+
+    let segment_count = cluster.list_segments(0).len();
+    cluster.view.input_snapshot = Some(snapshot);
+    cluster.publish_view();
+    cluster.run_until("the first deletion", |cluster| {
+        let is_deleted = cluster.list_segments(0).len() < segment_count;
+        assert!(is_deleted || get_reserve(cluster) == lowered_bytes);
+        is_deleted
+    });
+    cluster.run_until("all deletions", |it| it.list_segments(0).len() <= 2);
+    cluster.run_for(500);
+    assert_eq!(get_reserve(&cluster), SNAPSHOT_BYTES);
 }
 
 #[test]
