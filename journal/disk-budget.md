@@ -16,7 +16,7 @@ Seven writers each stopped at a multiple of `min_free_disk_bytes` of their own, 
 | Checkpoints, and their merges | M/4, and M/2 |
 | Snapshot parts | M/2 + G |
 | Memory overflow, and batches of a paused worker | M + G |
-| A copy whose partition refuses input already | 3M/4 + G + S |
+| A copy whose partition has another disk below the reserve of other copies | 3M/4 + G + S |
 | A snapshot's temporary files | M + G + S |
 | Input | M + G + S + W |
 | Other copies | 5M/4 + G + S + W |

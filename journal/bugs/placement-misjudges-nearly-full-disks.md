@@ -13,5 +13,12 @@ The controller's test model deleted a replica at once, which hid the first bug. 
 
 **Cost.** An urgent copy can make its target refuse input, also for its other partitions. It still leaves the space for checkpoints and the snapshot.
 
-**Open.** Disks that are within a copy's margins, but still accept input, do not fit on an equal replacement until one refuses input.
-Dropping the margins for every repair would let a copy stop input. `equal_disk_takes_all_replicas_of_one_that_is_almost_full` is expected to fail.
+## Disks that still accept input
+
+Disks that were within a copy's margins, but still accepted input, did not fit on an equal replacement. Dropping the margins for every repair would let a copy stop input that had far to go.
+
+**Fix.** A copy is urgent once another replica's disk lacks the margin of a copy itself, which its node tells its peers. The margin for growth is at most half of what that disk has left until then.
+
+**Tests:** `equal_disk_takes_all_replicas_of_one_that_is_almost_full`, which was expected to fail, and `copy_takes_its_margin_only_if_another_replica_lacks_that_too`. Both failed without the fix.
+
+**Cost.** An urgent copy can stop input up to a quarter of `min_free_disk_bytes` earlier than the other disks would. The peers' message has a further variant.

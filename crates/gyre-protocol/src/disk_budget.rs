@@ -27,7 +27,8 @@ pub enum WriteClass {
     /// Memory or batches that a worker must move to the disk in order to continue. They may take
     /// the snapshot's space, because no snapshot is committed while a worker is paused.
     Overflow,
-    /// The copy of a log replica whose partition refuses input already.
+    /// The copy of a log replica whose partition has another one without the reserve of [`Self::Copy`].
+    /// An equal disk could not take it otherwise.
     UrgentCopy,
     /// The temporary files from which a snapshot is merged.
     SortRun,

@@ -100,8 +100,10 @@ impl LogService {
         if writes_rollout_snapshot && share_bytes > 0 && available_bytes < input_reserve_bytes {
             return Some(DiskShortage::AllBatches);
         }
-        (available_bytes < input_reserve_bytes.saturating_add(extra_bytes))
-            .then_some(DiskShortage::Events)
+        if available_bytes < input_reserve_bytes.saturating_add(extra_bytes) {
+            return Some(DiskShortage::Events);
+        }
+        (available_bytes < budget.get_reserve(WriteClass::Copy)).then_some(DiskShortage::Copies)
     }
 
     /// Sets the free space that the copy of each partition to this node must leave.

@@ -433,6 +433,22 @@ fn snapshot_reserve_returns_with_the_deletion_of_the_replaced_input() {
 }
 
 #[test]
+fn copy_takes_its_margin_only_if_another_replica_lacks_that_too() {
+    let mut cluster = Cluster::start(1, 4, 1, Settings::default());
+    let min_free_bytes = Settings::default().min_free_disk_bytes;
+    let capacity_bytes = min_free_bytes + min_free_bytes / 8;
+    cluster.nodes[3].disk.set_capacity(capacity_bytes);
+    cluster.append(1, create_batch(None, "first")).unwrap();
+    cluster.view.partitions[0].replicas[2].0 = 3;
+    cluster.publish_view();
+    cluster.run_for(5000);
+    assert!(!cluster.is_healthy());
+    cluster.nodes[1].disk.set_capacity(capacity_bytes);
+    cluster.run_until("the copy", Cluster::is_healthy);
+    cluster.append(1, create_batch(None, "second")).unwrap();
+}
+
+#[test]
 fn events_leave_space_for_the_peak_of_the_checkpoints() {
     let mut cluster = Cluster::start(1, 3, 1, Settings::default());
     let min_free_bytes = Settings::default().min_free_disk_bytes;

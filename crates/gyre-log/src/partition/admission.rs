@@ -73,12 +73,18 @@ pub enum DiskShortage {
     Events,
     /// Any batch.
     AllBatches,
+    /// The margin of a copy. It still takes all batches, but will soon refuse events.
+    Copies,
 }
 
 impl DiskShortage {
     /// Returns whether the disk has no space for `request`.
     pub(super) fn refuses_batch(self, request: &AppendRequest) -> bool {
-        self == Self::AllBatches || request.kind != BatchKind::SnapshotPart
+        match self {
+            Self::Copies => false,
+            Self::Events => request.kind != BatchKind::SnapshotPart,
+            Self::AllBatches => true,
+        }
     }
 }
 

@@ -202,16 +202,19 @@ impl<'a> DiskSpace<'a> {
         (self.disks.get(&node)).is_some_and(|disk| disk.count_usable_bytes() < 0)
     }
 
-    /// Returns whether another of `replicas` than `node` refuses input, which makes a copy to `node` a
-    /// [`WriteClass::UrgentCopy`].
-    fn is_copy_urgent(&self, node: NodeId, replicas: &[NodeId]) -> bool {
-        (replicas.iter()).any(|&other| other != node && self.is_short(other))
+    /// Returns by how much the others of `replicas` can grow until their copy to `node` is a
+    /// [`WriteClass::UrgentCopy`]. It is negative if the copy is one.
+    fn count_bytes_until_urgent(&self, node: NodeId, replicas: &[NodeId]) -> i128 {
+        let others = replicas.iter().filter(|&&other| other != node);
+        (others.filter_map(|other| self.disks.get(other)))
+            .map(|disk| disk.count_usable_bytes() - self.copy_margin_bytes)
+            .fold(i128::MAX, i128::min)
     }
 
     /// Returns the bytes that `node` could write now for a copy from `replicas`, as its Log service decides.
     fn count_copyable_bytes(&self, node: NodeId, replicas: &[NodeId]) -> i128 {
         let disk = &self.disks[&node];
-        if self.is_copy_urgent(node, replicas) {
+        if self.count_bytes_until_urgent(node, replicas) < 0 {
             i128::from(disk.usage.available_bytes)
                 - i128::from(disk.usage.urgent_copy_reserve_bytes)
         } else {
@@ -223,11 +226,10 @@ impl<'a> DiskSpace<'a> {
     /// copies that are under way.
     pub fn can_fit(&self, node: NodeId, partition: usize, replicas: &[NodeId]) -> bool {
         self.disks.get(&node).is_some_and(|disk| {
-            // A partition that refuses input does not grow during its copy.
-            let required_bytes = match self.is_copy_urgent(node, replicas) {
-                true => self.count_missing_bytes(disk, partition),
-                false => self.count_required_bytes(disk, partition),
-            };
+            // The other disks bound the growth during the copy. Half of that lets a nearly equal disk fit.
+            let growth_bytes = self.count_bytes_until_urgent(node, replicas).max(0) / 2;
+            let required_bytes = (self.count_required_bytes(disk, partition))
+                .min(self.count_missing_bytes(disk, partition) + growth_bytes);
             self.count_copyable_bytes(node, replicas) >= disk.incoming_bytes + required_bytes
         })
     }

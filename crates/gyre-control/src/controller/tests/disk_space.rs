@@ -227,12 +227,12 @@ fn equal_disk_takes_all_replicas_of_one_that_input_has_filled() {
     }
 }
 
-/// Known issue: the margins of a copy apply until a replica of its partition refuses input.
 #[test]
-#[should_panic(expected = "a replica is missing")]
 fn equal_disk_takes_all_replicas_of_one_that_is_almost_full() {
-    let model = replace_node_by_equal_one(1 << 20, false);
-    assert_eq!(count_replicas(&model)[3], 3, "a replica is missing");
+    for usable_mebibytes in [1, 63, 65, 600] {
+        let model = replace_node_by_equal_one(usable_mebibytes << 20, false);
+        assert_eq!(count_replicas(&model)[3], 3, "{usable_mebibytes} MiB");
+    }
 }
 
 #[test]
