@@ -16,5 +16,22 @@ The first nodes of a copied cluster have no such witnesses, so their markers sta
 
 **Cost.** A field in the view, and one small object per move. A single node that moves, or most members at once, still count as a copy.
 
-**Open.** `archive_is_pruned_after_a_change_of_address` moves a member while all nodes restart, and still fails as expected. Two causes fit, and were not told apart: the new address is committed before half of the members
-have reported, which lasts, or a deletion is refused in the 5 s before the former marker is deleted, which a retry ends. An independent model tester then saw the marker stay for good whenever node 0 had moved, which fits the first. Two moves within 5 s also leave one. Confirming the move later would fix the first, if members that join afterwards do not count as witnesses.
+## A move while all nodes restart
+
+An independent model tester saw the former marker stay for good if the moved node was among the first to start. Its address was committed before half of the members had reported, and that decision was final.
+
+**Fix.** The view keeps the unwitnessed move, and the version in which each member got its address. A witness may report at any later time, but its address must be older than the move.
+So neither a node that joins a clone nor one that the clone moves later is a witness, and the first moved node of a copy keeps both markers.
+A node also deletes its former marker as soon as it learns of the confirmation, instead of up to 5 s later.
+
+| Rejected | Reason |
+|---|---|
+| Commit the address only once it has witnesses | The others could not reach the node meanwhile, and a restart can wait for it |
+| Keep the move in the leader's memory | An election would lose it |
+
+**Tests,** which failed without the fix: `archive_is_pruned_after_a_change_of_address`, which now waits for the marker's deletion, `member_that_starts_later_witnesses_a_move_only_at_its_former_address`
+and `confirmed_move_deletes_the_former_marker_before_the_next_refresh`. The two tests of real copies are unchanged.
+
+**Cost.** Two optional fields per member in the view.
+
+**Open.** The view keeps one move per member. A second one, before the first has its witnesses or its marker is deleted, leaves that marker, which is the safe side.

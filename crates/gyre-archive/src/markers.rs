@@ -23,8 +23,8 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
-use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, sleep_until, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{ArchiveError, PARTITION_PREFIX, read_object};
@@ -120,7 +120,7 @@ pub(crate) struct Markers {
     /// When this process last stored `own_marker`.
     stored_at: Mutex<Option<Instant>>,
     /// The last arguments of [`Self::record_move`].
-    last_move: std::sync::Mutex<Option<(String, u64)>>,
+    last_move: watch::Sender<Option<(String, u64)>>,
 }
 
 impl Markers {
@@ -136,22 +136,23 @@ impl Markers {
             own_marker,
             generation,
             stored_at: Mutex::default(),
-            last_move: std::sync::Mutex::default(),
+            last_move: watch::Sender::default(),
         }
     }
 
     /// See [`crate::Archive::record_move`].
     pub fn record_move(&self, former_address: &str, address: &str, move_id: u64) {
         if (self.own_marker.as_ref()).is_some_and(|marker| marker.peer_address == address) {
-            *self.last_move.lock().unwrap() = Some((former_address.to_owned(), move_id));
+            let new_move = Some((former_address.to_owned(), move_id));
+            (self.last_move).send_if_modified(|it| std::mem::replace(it, new_move) != *it);
         }
     }
 
     /// Keeps this node's marker in the store. It never returns.
     pub async fn publish_own_marker(self: Arc<Self>) {
-        let mut finished_move = None;
+        let (mut moves, mut finished_move) = (self.last_move.subscribe(), None);
         loop {
-            let last_move = self.last_move.lock().unwrap().clone();
+            let last_move = moves.borrow_and_update().clone();
             // A deletion repeats the call, and reports its error.
             if self.refresh_own_marker().await.is_ok()
                 && last_move != finished_move
@@ -160,7 +161,7 @@ impl Markers {
             {
                 finished_move = last_move;
             }
-            sleep(REFRESH_INTERVAL).await;
+            _ = timeout(REFRESH_INTERVAL, moves.changed()).await;
         }
     }
 

@@ -1,5 +1,6 @@
 use futures::StreamExt;
 use object_store::memory::InMemory;
+use tokio::time::sleep;
 
 use super::*;
 use crate::faulty_store::{FaultyStore, PlannedFault, StoreFault};
@@ -92,6 +93,19 @@ async fn confirmed_move_deletes_the_former_marker_once_and_only_on_the_same_mach
         assert!(!may_delete(&open_markers(&store, create_marker(4))).await);
         assert!(!may_delete(&*start_moved_node(5, true).await).await);
     }
+}
+
+/// The view keeps only the last move, so a marker that outlasts the next one stays for good.
+#[tokio::test(start_paused = true)]
+async fn confirmed_move_deletes_the_former_marker_before_the_next_refresh() {
+    let store = Arc::default();
+    assert!(may_delete(&open_markers(&store, create_marker(1))).await);
+    let mut marker = create_marker(2);
+    marker.peer_address = "host:2".to_owned();
+    let markers = start_node(&store, marker).await;
+    markers.record_move("host:1", "host:2", 7);
+    sleep(Duration::from_millis(1)).await;
+    assert!(may_delete(&markers).await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -60,6 +60,7 @@ impl Controller {
             } => {
                 let info = NodeInfo {
                     join_token: Some(join_token),
+                    address_version: view.version + 1,
                     ..NodeInfo::new(peer_address, http_address, is_spare, zone.clone())
                 };
                 let node = add_node(&mut view, state.leader, info)?;

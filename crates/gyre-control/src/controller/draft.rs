@@ -121,9 +121,7 @@ impl<'a> Draft<'a> {
 
     /// Copies the builds and the changed addresses from the nodes' reports into the view.
     pub fn update_member_details(&mut self) {
-        let reports = self.observations.list_reports(self.state.now);
-        let unmoved_count = reports.filter(|it| it.changed_descriptor.is_none()).count();
-        let is_move_witnessed = 2 * unmoved_count >= self.view.nodes.len();
+        let witness_count = self.view.nodes.len().div_ceil(2);
         for (&node, info) in &mut self.view.nodes {
             let Some(report) = self.observations.get_last_report(node) else {
                 continue;
@@ -133,11 +131,34 @@ impl<'a> Draft<'a> {
                 let address =
                     std::mem::replace(&mut info.peer_address, descriptor.peer_address.clone());
                 if address != info.peer_address {
-                    info.former_address =
-                        is_move_witnessed.then_some((address, self.view.version + 1));
+                    info.address_version = self.view.version + 1;
+                    info.unwitnessed_move = Some((address, witness_count));
+                    info.former_address = None;
                 }
                 info.http_address.clone_from(&descriptor.http_address);
                 info.has_changed_address = true;
+            }
+        }
+        self.confirm_moves();
+    }
+
+    /// Sets the `former_address` of each node whose move has its witnesses among the running members.
+    fn confirm_moves(&mut self) {
+        if (self.view.nodes.values()).all(|info| info.unwitnessed_move.is_none()) {
+            return;
+        }
+        let reports = self.observations.list_reports(self.state.now);
+        let witnesses = reports.filter(|report| report.changed_descriptor.is_none());
+        let mut versions = Vec::from_iter(
+            witnesses.filter_map(|report| Some(self.view.nodes.get(&report.node)?.address_version)),
+        );
+        versions.sort_unstable();
+        for info in self.view.nodes.values_mut() {
+            let witness_count = versions.partition_point(|&version| version < info.address_version);
+            let witnessed_move =
+                (info.unwitnessed_move).take_if(|(_, count)| *count <= witness_count);
+            if let Some((address, _)) = witnessed_move {
+                info.former_address = Some((address, info.address_version));
             }
         }
     }

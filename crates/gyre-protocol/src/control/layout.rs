@@ -379,6 +379,8 @@ impl NodeInfo {
             join_token: None,
             drained_incarnation: None,
             has_changed_address: false,
+            address_version: 0,
+            unwitnessed_move: None,
             former_address: None,
             job_build: None,
         }

@@ -123,8 +123,14 @@ pub struct NodeInfo {
     /// Whether the node has returned at other addresses than those with which it became a member.
     #[serde(default)]
     pub has_changed_address: bool,
-    /// The previous `peer_address`, and the version of the view that has replaced it. It is set only if half
-    /// of the members ran at their known addresses then, which the first nodes of a copied cluster do not.
+    /// The version of the view in which the node has joined or changed `peer_address`, or 0.
+    #[serde(default)]
+    pub address_version: u64,
+    /// The previous `peer_address`, and the witnesses that its change needs: half of the members at that time.
+    /// A witness runs at an address that precedes `address_version`, so the first nodes of a copied cluster get none.
+    #[serde(default)]
+    pub unwitnessed_move: Option<(String, usize)>,
+    /// The previous `peer_address` and `address_version`, once the change has those witnesses.
     #[serde(default)]
     pub former_address: Option<(String, u64)>,
     /// Whether the node may be given work.

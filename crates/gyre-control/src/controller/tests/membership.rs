@@ -213,20 +213,45 @@ fn drained_node_takes_replicas_back_if_only_three_members_remain() {
     model.run_until_healed();
 }
 
+fn change_address(model: &mut Model, id: NodeId) {
+    let descriptor = gyre_protocol::NodeDescriptor {
+        id,
+        peer_address: format!("moved-{id}:7500"),
+        http_address: String::new(),
+        is_spare: false,
+        zone: None,
+    };
+    model.descriptors.insert(id, descriptor);
+}
+
+/// The nodes of a copied cluster start one after another, all at new addresses.
+#[test]
+fn member_that_starts_later_witnesses_a_move_only_at_its_former_address() {
+    for is_copy in [false, true] {
+        let mut model = Model::start(3, 0, 3);
+        model.stopped_nodes.insert(NodeId(2));
+        model.run_for_seconds(5);
+        change_address(&mut model, NodeId(0));
+        let is_witnessed = |model: &mut Model| {
+            model.run_for_seconds(5);
+            model.view.nodes[&NodeId(0)].former_address.is_some()
+        };
+        assert!(!is_witnessed(&mut model));
+        if is_copy {
+            change_address(&mut model, NodeId(2));
+        }
+        model.stopped_nodes.clear();
+        assert_eq!(is_witnessed(&mut model), !is_copy);
+    }
+}
+
 #[test]
 fn new_address_is_a_move_only_beside_members_that_have_stayed() {
     for (moved_count, is_move) in [(1, true), (2, false)] {
         let mut model = Model::start(3, 0, 3);
         let former_address = model.view.nodes[&NodeId(0)].peer_address.clone();
         for id in (0..moved_count).map(NodeId) {
-            let descriptor = gyre_protocol::NodeDescriptor {
-                id,
-                peer_address: format!("moved-{id}:7500"),
-                http_address: String::new(),
-                is_spare: false,
-                zone: None,
-            };
-            model.descriptors.insert(id, descriptor);
+            change_address(&mut model, id);
         }
         model.run_for_seconds(2);
         let info = &model.view.nodes[&NodeId(0)];
@@ -234,4 +259,23 @@ fn new_address_is_a_move_only_beside_members_that_have_stayed() {
         let address = info.former_address.clone().map(|(address, _)| address);
         assert_eq!(address, is_move.then_some(former_address));
     }
+}
+
+/// A known issue: the view keeps only the last move of a member.
+#[test]
+#[should_panic(expected = "the first address is forgotten")]
+fn two_moves_without_witnesses_keep_the_first_address() {
+    let mut model = Model::start(3, 0, 3);
+    let first_address = model.view.nodes[&NodeId(0)].peer_address.clone();
+    model.stopped_nodes.insert(NodeId(2));
+    model.run_for_seconds(5);
+    change_address(&mut model, NodeId(0));
+    model.run_for_seconds(5);
+    model.descriptors.get_mut(&NodeId(0)).unwrap().peer_address = "third:7500".to_owned();
+    model.run_for_seconds(5);
+    let text = format!("{:?}", model.view.nodes[&NodeId(0)]);
+    assert!(
+        text.contains(&first_address),
+        "the first address is forgotten"
+    );
 }

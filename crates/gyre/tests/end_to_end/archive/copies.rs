@@ -146,13 +146,26 @@ fn clone_of_a_sole_member_deletes_no_object_after_a_join() {
     ));
 }
 
-/// A known issue: a move counts only beside running members, and here all nodes start together.
+/// All nodes start together, so the new address is usually committed before the others have reported.
 #[test]
-#[should_panic(expected = "the moved member counts as a copy")]
 fn archive_is_pruned_after_a_change_of_address() {
     let directory = tempfile::tempdir().unwrap();
     let bucket = Bucket::serve(directory.path().to_owned());
     let (cluster, nodes, epoch) = restart_archived_cluster_with_new_address(&bucket, 3);
+    let former_prefix = format!(
+        "peer_address 127.0.0.1:{},",
+        cluster.ports.first_port + 1000
+    );
+    let count_markers = |prefix: &str| {
+        let paths = list_files(directory.path()).into_iter();
+        let texts = paths.filter_map(|path| fs::read_to_string(path).ok());
+        texts
+            .filter(|text| text.starts_with(prefix) && text.contains("machine"))
+            .count()
+    };
+    wait_until("the replacement of the former marker", || {
+        count_markers(&former_prefix) == 0 && count_markers("peer_address") == 3
+    });
     let is_refused = is_deletion_refused(&cluster, 3, &nodes, epoch, directory.path());
     assert!(!is_refused, "the moved member counts as a copy");
 }
