@@ -157,6 +157,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [A full checkpoint that did not fit was never tried again](full-checkpoint-is-not-retried.md)
 - [A spinning worker was not moved](spinning-worker-is-not-moved.md)
 - [A move between healthy disks read as `degraded`](optional-move-reads-as-degraded.md)
+- [A deployment discarded a snapshot on full disks](deployment-discards-snapshot-on-full-disks.md)
 - [Input was refused for seconds at a snapshot's commit](brief-refusal-at-a-snapshots-commit.md)
 
 ## History, snapshots and pruning

@@ -1,7 +1,7 @@
 //! Turns an operator's command into the next view.
 
 use gyre_protocol::control::{AdminCommand, ClusterView, ControlError, NodeInfo, NodeState};
-use gyre_protocol::{NodeId, WriteClass};
+use gyre_protocol::{ClusterId, NodeId, WriteClass};
 
 use super::{Controller, LeaderState};
 
@@ -29,6 +29,31 @@ impl Controller {
                 return Err(ControlError::Postponed(format!(
                     "the disk of node {} has {} free bytes, and full checkpoints need {required_bytes}; prune, or free space on it",
                     report.node, usage.available_bytes
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if a snapshot is uncommitted, and a disk could not hold another. A new version of the job
+    /// discards that snapshot, whose parts stay in the log and have used the reserve.
+    fn check_second_snapshot_space(&self, state: &LeaderState<'_>) -> Result<(), ControlError> {
+        // Only the snapshot's id depends on that of the cluster.
+        if state.view.find_uncommitted_snapshot(ClusterId(0)).is_none() {
+            return Ok(());
+        }
+        for report in self.observations.list_reports(state.now) {
+            if let Some(usage) = &report.disk_usage
+                && let share_bytes =
+                    usage.snapshot_bytes_per_replica * usage.replica_bytes.len() as u64
+                && usage
+                    .available_bytes
+                    .saturating_sub(usage.input_reserve_bytes)
+                    < share_bytes
+            {
+                return Err(ControlError::Postponed(format!(
+                    "another version of the job would discard the snapshot that is being written, and the disk of node {} has no space for a second; retry once it is committed, or free space",
+                    report.node
                 )));
             }
         }
@@ -131,6 +156,9 @@ impl Controller {
             }
             AdminCommand::Deploy(ref request, required_history) => {
                 view.start_rollout(request, required_history, state.complete_epoch)?;
+                if view.is_job_change_pending() && !state.view.is_job_change_pending() {
+                    self.check_second_snapshot_space(state)?;
+                }
                 None
             }
             AdminCommand::Erasure(ref command) => {

@@ -63,6 +63,7 @@ pub struct Model {
     replica_deletion_times: BTreeMap<(NodeId, usize), Instant>,
     /// The space for replicas and input, by node, if it is limited.
     pub log_capacities: BTreeMap<NodeId, u64>,
+    pub snapshot_bytes_per_replica: u64,
     /// The voter that stays a member while a learner has no space, and that learner, by partition.
     pub stopped_copies: BTreeMap<usize, [NodeId; 2]>,
     /// Running nodes whose replicas cannot write.
@@ -191,6 +192,7 @@ impl Model {
             replica_deletion_delay: Duration::ZERO,
             replica_deletion_times: BTreeMap::new(),
             log_capacities: BTreeMap::new(),
+            snapshot_bytes_per_replica: 0,
             stopped_copies: BTreeMap::new(),
             unhealthy_replica_nodes: BTreeSet::new(),
             store_step_counts: BTreeMap::new(),
@@ -496,7 +498,7 @@ impl Model {
             },
             input_reserve_bytes,
             urgent_copy_reserve_bytes: input_reserve_bytes / 4 * 3,
-            snapshot_bytes_per_replica: 0,
+            snapshot_bytes_per_replica: self.snapshot_bytes_per_replica,
             replica_bytes,
         }
     }

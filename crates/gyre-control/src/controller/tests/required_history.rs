@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use gyre_dataflow::Grid;
+use gyre_protocol::NodeId;
 use gyre_protocol::control::{
-    AdminCommand, DeploymentRequest, InputSnapshot, Rebuild, RebuildGoal, RebuildStage,
+    AdminCommand, DeploymentRequest, InputSnapshot, NewJob, Rebuild, RebuildGoal, RebuildStage,
     RequiredHistory,
 };
 
@@ -62,4 +63,35 @@ fn deployment_never_reuses_the_snapshot_of_an_earlier_rollout() {
     model.view.rebuilds.insert(1, Arc::new(rebuild));
     (model.administer(create_command(RequiredHistory::None))).unwrap();
     assert!(model.view.find_rebuild(goal, 0).is_none());
+}
+
+#[test]
+fn job_change_discards_a_snapshot_only_if_another_one_fits() {
+    for (is_writing, capacity_gibibytes, is_started) in
+        [(true, 2, false), (true, 4, true), (false, 2, true)]
+    {
+        let mut model = start_model();
+        model.snapshot_bytes_per_replica = 1 << 30;
+        (model.log_capacities).insert(NodeId(1), capacity_gibibytes << 30);
+        model.run_for_seconds(2);
+        if is_writing {
+            let goal = RebuildGoal::WriteSnapshot {
+                next_epoch: 10,
+                is_for_rollout: false,
+            };
+            model.view.request_rebuild(goal, 0, Some(100)).unwrap();
+        }
+        let mut command = create_command(RequiredHistory::None);
+        if let AdminCommand::Deploy(request, _) = &mut command {
+            request.job = Some(NewJob {
+                job_file: String::new(),
+                identity: Vec::new(),
+                build: None,
+                former_window_epochs: None,
+                state_reset: None,
+            });
+        }
+        let result = model.administer(command);
+        assert_eq!(result.is_ok(), is_started, "{result:?}");
+    }
 }
