@@ -18,3 +18,17 @@ reserving that would stop healthy clusters at half of their disks. Nodes that sh
 
 Letting the parts use the reserve of a disk that other files have filled was considered, and not built. They stop at half of `min_free_disk_bytes` and checkpoints at a quarter, and a snapshot is committed only after a later epoch, which a worker
 that cannot save its checkpoints soon stops. So it would help mainly within that quarter. Below it, the input would have to be deleted before its replacement is durable.
+
+## An attempt for disks that other files have filled
+
+A patch let the parts use the reserve while twice the estimated snapshot fitted in the free space. Three nodes had 1 million edges, 180 MB of messages and the default `min_free_disk_bytes` of 256 MiB. A file then filled each disk. Each case ran once.
+
+| Free space | Without the patch | With it |
+|---|---|---|
+| 104 MiB, where checkpoints continue | The prune fails | It succeeds, and leaves 258 MiB |
+| 52 MiB, where they stop | Not run | The parts are written, but no epoch completes, so nothing is committed. 48 MiB are left. |
+
+It was not kept. It helps only between a quarter and a half of `min_free_disk_bytes`, and only a snapshot of some tens of megabytes. A larger or underestimated one takes the checkpoints' quarter, and stops epochs that would have continued.
+
+On a disk without free space, any fix must delete something first. The pruned input is the only source of the snapshot, and no epoch completes without checkpoints. What remains is to hold the reserve in an allocated file,
+which would also add up the reserves of nodes that share a disk. That is not built.
