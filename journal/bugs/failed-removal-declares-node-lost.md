@@ -12,6 +12,17 @@ or expelled it from a group of two and acknowledged a revocation alone.
 
 **Test.** `failed_removal_does_not_let_a_replica_expel_the_member_later`.
 
-**What remains.** The survivor of two voters expels the other from the metadata group while the request waits. If the controller then refuses
-the removal because of a partition, the node stays a member, and is added to the group again when it returns.
-That stays: the check of the partitions needs a leader, which the expulsion has to elect first.
+## A refused removal in a cluster of two
+
+**Found by** a model's review, as K65.
+
+**How it showed.** The survivor expelled its peer from the metadata group, elected itself, and then refused the removal or the join, because its replica of a partition was damaged or had not caught up.
+The peer stayed a member, while the survivor committed settings and revocations on one disk.
+
+**Cause.** Only a leader checked the partitions, and the expulsion had to elect it first.
+
+**Fix.** With two members, that check needs only the survivor's own report. So the survivor applies it before it accepts the declaration, and the refusal names the partition. `--accept-data-loss` is unchanged.
+
+**Tests.** `refused_removal_leaves_both_voters_in_a_cluster_of_two` fails without the fix. `survivor_of_two_nodes_with_intact_logs_needs_no_confirmation` passes with and without it.
+
+A peer that returns between its expulsion and the removal is still refused as running. The leader then adds it to the group again.

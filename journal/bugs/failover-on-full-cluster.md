@@ -20,3 +20,6 @@ Resident memory overstates a worker, so this is conservative. In one run of the 
 **Not covered:** with two copies, a lost copy is replaced only where it fits. The job continues meanwhile, and the redundancy is degraded.
 Two fixes were rejected by reasoning, and not built. Placing the copy regardless stops the input of a cluster that has survived its failure. A reserve like that for one copy would stop it earlier
 in every cluster without a spare, only to tolerate a second failure. A spare avoids both.
+
+A later review reached the same result. The memory that is missing can only come from input that was refused before the failure, while the cluster was `full` and tolerated that failure.
+`cluster_with_two_copies_that_accepts_input_regains_full_redundancy` is the expected failure, and the case is a known issue.

@@ -249,6 +249,10 @@ impl Reporter {
         self.log = report;
     }
 
+    pub fn get_log_report(&self) -> &LogReport {
+        &self.log
+    }
+
     pub fn record_load_keys(&mut self, keys: &KeySketch) {
         let previous_count = self.load_keys.estimate_key_count();
         self.load_keys.merge(keys);

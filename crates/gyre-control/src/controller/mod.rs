@@ -52,7 +52,7 @@ use self::health::repair_delay::update_repair_delays;
 use self::health::slow_disks::detect_slow_disks;
 use self::health::stragglers::StragglerPlanner;
 use self::observations::Observations;
-pub(super) use self::placement::departures::create_data_loss_error;
+pub(super) use self::placement::departures::{can_continue_alone, create_data_loss_error};
 use self::placement::disk_space::{DiskSpace, PressureTracker};
 use self::placement::leaders::LeaderPlanner;
 use self::placement::memory_rebalancer::MemoryRebalancer;

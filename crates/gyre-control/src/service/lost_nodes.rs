@@ -3,11 +3,13 @@
 //! The node that has the request declares the member lost to the replicas. Only the leader decides
 //! whether the removal is valid, so the declaration expires with the request.
 
-use gyre_protocol::control::{AdminCommand, ControlError, ControlPeerMessage, send_to_peer};
+use gyre_protocol::control::{
+    AdminCommand, ControlError, ControlPeerMessage, NodeState, send_to_peer,
+};
 use gyre_protocol::{Instant, NodeId, Outbox};
 
 use super::ControlService;
-use crate::controller::create_data_loss_error;
+use crate::controller::{can_continue_alone, create_data_loss_error};
 
 impl ControlService {
     pub(super) fn get_settings_version(&self) -> Option<u64> {
@@ -55,7 +57,10 @@ impl ControlService {
             && refused_node == node
             && now - refused_at < lifetime
         {
-            return Err(create_data_loss_error(node, "the metadata group"));
+            return Err(match self.find_blocking_partition(node) {
+                Some(partition) => create_data_loss_error(node, format!("partition {partition}")),
+                None => create_data_loss_error(node, "the metadata group"),
+            });
         }
         Ok(())
     }
@@ -80,6 +85,8 @@ impl ControlService {
         };
         if !is_unreachable {
             self.monitor.suspect_node(now, node);
+        } else if !accepts_data_loss && self.find_blocking_partition(node).is_some() {
+            send_to_peer(outbox, peer, ControlPeerMessage::RefuseLoss(node));
         } else if accepts_data_loss || !self.replica.may_lack_entries() {
             let expires_at = now + self.context.settings.failure_timeout;
             self.replica.declare_lost(node, expires_at);
@@ -88,6 +95,23 @@ impl ControlService {
         } else {
             send_to_peer(outbox, peer, ControlPeerMessage::RefuseLoss(node));
         }
+    }
+
+    /// Returns a partition because of which this node, once it has expelled its only peer `node` from
+    /// the metadata group, would refuse to remove it. The expulsion would outlast that refusal.
+    fn find_blocking_partition(&self, node: NodeId) -> Option<usize> {
+        let (view, host) = (self.feed.view(), self.context.node_id);
+        let members = (view.nodes.iter()).filter(|(_, info)| info.state != NodeState::Removed);
+        let is_only_peer = (members.map(|(&id, _)| id)).eq([host.min(node), host.max(node)]);
+        if !is_only_peer || self.replica.may_lack_entries() {
+            return None;
+        }
+        let report = self.reporter.get_log_report();
+        (0..view.partitions.len()).find(|&partition| {
+            !(report.led_partitions.iter()).any(|it| it.partition == partition)
+                && !(report.leaderless_replicas.iter())
+                    .any(|it| it.partition == partition && can_continue_alone(it, host, node))
+        })
     }
 
     /// Returns the member that `command` removes, or whose address it gives to a new node.

@@ -3,7 +3,7 @@
 //! Both need reports that the other nodes hold the node's logs. A missing report proves nothing.
 
 use gyre_protocol::NodeId;
-use gyre_protocol::control::{ControlError, NodeState};
+use gyre_protocol::control::{ControlError, NodeState, ReplicaReport};
 
 use crate::controller::health::group_health::GroupHealth;
 use crate::controller::{Controller, LeaderState};
@@ -143,13 +143,15 @@ impl Controller {
                 };
                 holders.filter(|&holder| holder != node).count() >= required_count
             }
-            None => group.leaderless_replicas.iter().any(|&(host, replica)| {
-                replica.is_current
-                    && !replica.is_damaged
-                    && replica.voters == [host.min(node), host.max(node)]
-            }),
+            None => (group.leaderless_replicas.iter())
+                .any(|&(host, replica)| can_continue_alone(replica, host, node)),
         }
     }
+}
+
+/// Returns whether `replica`, which is on `host`, is intact and has `node` as its only other voter.
+pub(crate) fn can_continue_alone(replica: &ReplicaReport, host: NodeId, node: NodeId) -> bool {
+    replica.is_current && !replica.is_damaged && replica.voters == [host.min(node), host.max(node)]
 }
 
 /// Returns the refusal to remove `node`, which may have the only copy of entries of `group`.

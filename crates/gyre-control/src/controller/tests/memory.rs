@@ -406,6 +406,32 @@ fn reserve_is_optional_and_needless_with_two_copies() {
     }
 }
 
+/// A known issue: with two copies, nothing reserves the memory for the replacement of a lost one.
+#[test]
+#[should_panic(expected = "the lost copy is not replaced")]
+fn cluster_with_two_copies_that_accepts_input_regains_full_redundancy() {
+    let mut cluster = build_cluster(4, 0, 2);
+    cluster.copy_count = 2;
+    let mut model = Model::from_cluster(&cluster, Settings::default());
+    model.run_until_healed();
+    for mebibytes in (300..=450).step_by(10) {
+        if model.view.refusal_reason.is_none() {
+            model.resident_bytes = (0..4).map(|id| (NodeId(id), mebibytes << 20)).collect();
+            model.run_for_seconds(2);
+        }
+    }
+    assert_eq!(model.get_status().redundancy, Redundancy::Full);
+    (model.stopped_nodes).extend(model.view.workers[1].copy);
+    model.run_for_seconds(120);
+    let status = model.get_status();
+    assert_eq!(
+        status.redundancy,
+        Redundancy::Full,
+        "the lost copy is not replaced: {:?}",
+        status.redundancy_issues
+    );
+}
+
 #[test]
 fn larger_nodes_end_a_refusal_without_a_pause_of_any_worker() {
     for copy_count in [1, 2] {

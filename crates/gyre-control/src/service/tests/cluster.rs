@@ -303,12 +303,18 @@ impl Cluster {
             has_lost_records: false,
             has_input: false,
         };
-        let message = ControlMessage::LogReport(LogReport {
+        let report = LogReport {
             led_partitions: Vec::from_iter(
                 (0..self.config.partition_count()).map(describe_partition),
             ),
             ..LogReport::default()
-        });
+        };
+        self.report_logs(node, report);
+    }
+
+    /// Delivers `report` as that of the Log service of `node`, and lets it reach the leader.
+    pub fn report_logs(&mut self, node: NodeId, report: LogReport) {
+        let message = ControlMessage::LogReport(report);
         self.run_process(
             node,
             vec![Delivery::Message(Address::log(node), message.into())],
@@ -325,6 +331,15 @@ impl Cluster {
         {
             self.report_complete_logs(node);
         }
+        self.call_without_log_report(node, request)
+    }
+
+    /// Like [`Self::call`], but a removal is decided by the last [`Self::report_logs`].
+    pub fn call_without_log_report(
+        &mut self,
+        node: NodeId,
+        request: ControlRequest,
+    ) -> ControlResult {
         let request_id = self.send_request(node, request);
         self.run_until(|cluster| cluster.replies.contains_key(&request_id));
         self.replies.remove(&request_id).unwrap()

@@ -5,7 +5,8 @@ use std::time::Duration;
 use gyre_fs::SimulatedFileSystem;
 use gyre_protocol::NodeId;
 use gyre_protocol::control::{
-    AdminCommand, ControlError, ControlReply, ControlRequest, ControlResult, SettingsSource,
+    AdminCommand, ControlError, ControlReply, ControlRequest, ControlResult, LogReport,
+    ReplicaReport, SettingsSource,
 };
 
 use super::cluster::Cluster;
@@ -58,6 +59,75 @@ fn failed_removal_does_not_let_a_replica_expel_the_member_later() {
     cluster.isolate_node(NodeId(2));
     cluster.run_for(OUTAGE);
     assert_eq!(cluster.find_leader(), None);
+}
+
+/// Returns a cluster of two without node 1, in which node 0 reports its replica of partition 1 as
+/// `change_report` leaves it, and the others as intact.
+fn start_survivor(change_report: fn(&mut ReplicaReport)) -> Cluster {
+    let mut cluster = Cluster::start(2);
+    cluster.cut_power(NodeId(1));
+    cluster.run_for(OUTAGE);
+    let describe_replica = |partition| ReplicaReport {
+        partition,
+        voters: vec![NodeId(0), NodeId(1)],
+        is_current: true,
+        is_damaged: false,
+        is_awaiting_placement: false,
+    };
+    let mut report = LogReport {
+        leaderless_replicas: [0, 1].map(describe_replica).into(),
+        ..LogReport::default()
+    };
+    change_report(&mut report.leaderless_replicas[1]);
+    cluster.report_logs(NodeId(0), report);
+    cluster
+}
+
+#[test]
+fn refused_removal_leaves_both_voters_in_a_cluster_of_two() {
+    let changes: [fn(&mut ReplicaReport); 3] = [
+        |report| report.is_current = false,
+        |report| report.is_damaged = true,
+        |report| report.voters = vec![NodeId(1)],
+    ];
+    let join = AdminCommand::Join {
+        join_token: 7,
+        peer_address: Cluster::start(2).get_view(NodeId(0)).nodes[&NodeId(1)]
+            .peer_address
+            .clone(),
+        http_address: String::new(),
+        is_spare: false,
+        zone: None,
+    };
+    for change_report in changes {
+        for command in [AdminCommand::Remove(NodeId(1)), join.clone()] {
+            let mut cluster = start_survivor(change_report);
+            let request = ControlRequest::Administer(command);
+            let result = cluster.call_without_log_report(NodeId(0), request);
+            cluster.run_for(OUTAGE);
+            assert_eq!(cluster.find_leader(), None, "node 0 commits alone");
+            assert!(
+                matches!(&result, Err(ControlError::ConfirmationRequired(message))
+                    if message.contains("partition 1")),
+                "{result:?}"
+            );
+
+            let request = ControlRequest::Administer(AdminCommand::ForceRemove(NodeId(1)));
+            cluster.call_without_log_report(NodeId(0), request).unwrap();
+        }
+    }
+}
+
+#[test]
+fn survivor_of_two_nodes_with_intact_logs_needs_no_confirmation() {
+    let mut cluster = start_survivor(|_| {});
+    let request = ControlRequest::Administer(AdminCommand::Remove(NodeId(1)));
+    // A new leader postpones the removal until it has the node's report.
+    let result =
+        std::iter::repeat_with(|| cluster.call_without_log_report(NodeId(0), request.clone()))
+            .take(1000)
+            .find(|result| !matches!(result, Err(ControlError::Postponed(_))));
+    assert!(matches!(result, Some(Ok(_))), "{result:?}");
 }
 
 #[test]
