@@ -46,7 +46,15 @@ Disks that slow down together have no such fast syncs, and a second slow one wit
 After the speed work (`3e177327`), seeds 0 to 209 had 420 handovers, and none was late. In 52 of those seeds an outlier sync extended the test's three seconds. All 52 also pass without
 that extension, so it is deleted, and the test runs seeds 0 to 5 besides its two former regressions.
 
-Seed 175 still has a gap of 401 ms, but seven seconds after its handover, which took 2.15 s. The Log thread of the seal timer, on a healthy node, was silent for 288 ms. That matches one of the simulator's
-40-fold delays, which I did not confirm. The expected failure searched for any such gap, so it would have passed for that reason alone, and is deleted.
+Seed 175 still has a gap of 401 ms, but seven seconds after its handover, which took 2.15 s. The expected failure searched for any such gap, so it would have passed for that reason alone, and is deleted.
 
-The wait for a follower with two slow syncs remains, on purpose. A learner that always lags is still not promoted; that was not tried.
+The wait for a follower with two slow syncs remains, on purpose. A learner that always lags [now replaces a failed voter](bugs/new-replica-never-catches-up.md#a-constant-lag).
+
+## The gap of seed 175
+
+**Wrong guess:** one of the simulator's 40-fold delays. A trace at `3e177327` shows no step of over 60 ms on any healthy node.
+
+The gap is an idle cluster's run of seals: epochs 207 to 210 are empty, and are sealed together after 400 ms. The last batch was in epoch 194. It had entered through the slow node, whose Log thread then took 1.1 s to pass its receipt on.
+The timer becomes idle 50 epochs after the last batch that it knows of, which was in epoch 157. The new leader of partition 1 reports a batch only 38 epochs after that, so it would have reported the one of epoch 195.
+
+No input waited during the gap, so nothing was changed.

@@ -19,9 +19,19 @@ pub(super) enum ReconfigurationStep {
     ChangeMembership(Membership),
 }
 
-/// Returns what `leader` should do next. `is_caught_up` tells whether a follower is responsive and
-/// lags by at most an election timeout. `may_lead` tells whether a transfer to it may start, for
-/// which it must hold the committed log.
+/// How closely a follower follows its leader.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FollowerProgress {
+    /// It responds, and lags by at most an election timeout.
+    CaughtUp,
+    /// It responds, and has had a larger but bounded lag for a long time.
+    Lagging,
+    /// It is silent, or is still being copied.
+    Behind,
+}
+
+/// Returns what `leader` should do next. `may_lead` tells whether a transfer to a follower may start,
+/// for which that must hold the committed log.
 ///
 /// A voter is removed only after its replacement has become one, so the number of copies of the
 /// log never drops below the desired number. In between, a group of three is in a
@@ -32,10 +42,11 @@ pub(super) fn choose_step(
     placement: &Placement,
     down_nodes: &[NodeId],
     may_lead: impl Fn(NodeId) -> bool,
-    is_caught_up: impl Fn(NodeId) -> bool,
+    get_progress: impl Fn(NodeId) -> FollowerProgress,
 ) -> Option<ReconfigurationStep> {
     let is_desired = |node: &NodeId| placement.replicas.contains(node);
-    let is_available = |node: &NodeId| *node == leader || is_caught_up(*node);
+    let is_available =
+        |node: &NodeId| *node == leader || get_progress(*node) == FollowerProgress::CaughtUp;
     let Membership {
         voters, learners, ..
     } = membership;
@@ -73,13 +84,18 @@ pub(super) fn choose_step(
     }
 
     let surplus = voters.iter().filter(|node| !is_desired(node));
+    // A lagging voter is better than none, but would weaken a group whose voters are all caught up.
+    let lacks_voter = voters.len() < 3 || !surplus.clone().all(is_available);
+    let may_promote = |node: &NodeId| {
+        is_available(node) || (lacks_voter && get_progress(*node) == FollowerProgress::Lagging)
+    };
     if let Some(index) = learners.iter().position(|node| !is_desired(node)) {
         next.learners.remove(index);
     } else if let Some(&node) =
         (placement.replicas.iter()).find(|&&node| !membership.contains(node))
     {
         next.learners.push(node);
-    } else if let Some(index) = learners.iter().position(is_available) {
+    } else if let Some(index) = learners.iter().position(may_promote) {
         let joining = next.learners.remove(index);
         let leaving = surplus.min_by_key(|&node| (is_available(node), *node == leader));
         next.voters.push(joining);
@@ -103,6 +119,13 @@ pub(super) fn choose_step(
 mod tests {
     use super::*;
 
+    fn convert_to_progress(is_caught_up: bool) -> FollowerProgress {
+        match is_caught_up {
+            true => FollowerProgress::CaughtUp,
+            false => FollowerProgress::Behind,
+        }
+    }
+
     /// Follows the steps from voters 0, 1, 2 with leader 0, and returns each state.
     fn trace_steps(replicas: &[NodeId], down_nodes: &[NodeId]) -> Vec<String> {
         let placement = Placement {
@@ -115,14 +138,11 @@ mod tests {
         };
         let (mut leader, mut trace) = (0, Vec::new());
         let is_caught_up = |node| !down_nodes.contains(&node);
-        while let Some(step) = choose_step(
-            leader,
-            &membership,
-            &placement,
-            &[],
-            is_caught_up,
-            is_caught_up,
-        ) {
+        while let Some(step) =
+            choose_step(leader, &membership, &placement, &[], is_caught_up, |node| {
+                convert_to_progress(is_caught_up(node))
+            })
+        {
             match step {
                 ReconfigurationStep::TransferLeadership(node) => leader = node,
                 ReconfigurationStep::ChangeMembership(next) => membership = next,
@@ -174,7 +194,7 @@ mod tests {
             &placement,
             &[0],
             |node| node == 2,
-            |node| node == 2,
+            |node| convert_to_progress(node == 2),
         );
         assert_eq!(step, Some(ReconfigurationStep::TransferLeadership(2)));
     }

@@ -14,7 +14,7 @@ use crate::group::driver::Shared;
 use crate::group::message::{Body, FollowerState};
 use crate::group::pacing::PacedAppends;
 use crate::group::raft_adapter::{convert_to_proposal, to_raft_id};
-use crate::group::reconfiguration::{ReconfigurationStep, choose_step};
+use crate::group::reconfiguration::{FollowerProgress, ReconfigurationStep, choose_step};
 use crate::group::{GroupEvent, HEARTBEAT_TICKS, NotLeader, StateMachine};
 use crate::storage::Entry;
 
@@ -22,6 +22,10 @@ use crate::storage::Entry;
 const TRANSFER_TIMEOUT_TICKS: usize = 6;
 /// The election timeouts between two attempts to transfer the leadership.
 const TRANSFER_BACKOFF_TIMEOUTS: usize = 4;
+
+/// A learner that has trailed by at most this many election timeouts, for as long, has finished its
+/// copy. It may then replace a failed voter although it never catches up.
+const MAX_LEARNER_LAG_TIMEOUTS: usize = 10;
 
 /// The idle ticks after which a follower gets a heartbeat. They outlast the default epoch interval.
 const MAX_IDLE_TICKS: usize = HEARTBEAT_TICKS - 1;
@@ -33,7 +37,7 @@ pub(super) struct Leadership {
     /// The ticks since the election.
     tick_count: usize,
     followers: BTreeMap<NodeId, Follower>,
-    /// The commit indexes at the ticks of the last election timeout, newest first. A follower that
+    /// The commit indexes at the ticks within [`MAX_LEARNER_LAG_TIMEOUTS`], newest first. A follower that
     /// holds the first is caught up, and one that holds another counts as caught up at that tick.
     previous_commit_indexes: VecDeque<u64>,
     /// The last index at the previous tick.
@@ -57,6 +61,8 @@ struct Follower {
     last_response_tick: usize,
     last_append_response_tick: Option<usize>,
     last_caught_up_tick: Option<usize>,
+    /// The successive ticks at which the lag has been within [`MAX_LEARNER_LAG_TIMEOUTS`].
+    bounded_lag_tick_count: usize,
     /// The nonce of the last restart that has been accounted for.
     nonce: Option<u64>,
     /// Whether the last response reported a damaged log.
@@ -305,6 +311,7 @@ impl<S: StateMachine> Replica<S> {
         leadership.previous_last_index = raft.raft_log.last_index();
         leadership.tick_count += 1;
         let now = leadership.tick_count;
+        let max_lag_ticks = MAX_LEARNER_LAG_TIMEOUTS * shared.election_ticks;
         leadership
             .followers
             .retain(|&node, _| self.membership.contains(node));
@@ -319,10 +326,12 @@ impl<S: StateMachine> Replica<S> {
                 follower.last_caught_up_tick =
                     follower.last_caught_up_tick.max(Some(now - lag_ticks));
             }
+            follower.bounded_lag_tick_count =
+                lag_ticks.map_or(0, |_| follower.bounded_lag_tick_count + 1);
         }
         let commit_indexes = &mut leadership.previous_commit_indexes;
         commit_indexes.push_front(commit_indexes[0].max(raft.raft_log.committed));
-        commit_indexes.truncate(shared.election_ticks + 1);
+        commit_indexes.truncate(max_lag_ticks + 1);
         if leadership
             .transfer_started_tick
             .is_some_and(|tick| now - tick == TRANSFER_TIMEOUT_TICKS)
@@ -381,17 +390,26 @@ impl<S: StateMachine> Replica<S> {
             leadership.tick_count - tick > TRANSFER_BACKOFF_TIMEOUTS * shared.election_ticks
         });
         let may_lead = |node| may_transfer && leadership.was_caught_up(node, 0);
-        let is_caught_up = |node| {
+        let get_progress = |node| {
+            // A damaged learner must not replace a voter.
+            let is_learner = self.membership.learners.contains(&node);
+            let Some(follower) = (leadership.followers.get(&node)).filter(|follower| {
+                follower.is_responsive(leadership.tick_count)
+                    && !(is_learner && follower.is_damaged)
+            }) else {
+                return FollowerProgress::Behind;
+            };
             // A promotion would send the rest of a paced copy at once.
             let is_copying = (leadership.paced_appends.get(&node)).is_some_and(|it| !it.is_empty());
             let max_lag_ticks = if is_copying { 0 } else { shared.election_ticks };
-            let follower = leadership.followers.get(&node);
-            // A damaged learner must not replace a voter.
-            let is_learner = self.membership.learners.contains(&node);
-            follower.is_some_and(|follower| {
-                follower.is_responsive(leadership.tick_count)
-                    && !(is_learner && follower.is_damaged)
-            }) && leadership.was_caught_up(node, max_lag_ticks)
+            let min_tick_count = MAX_LEARNER_LAG_TIMEOUTS * shared.election_ticks;
+            if leadership.was_caught_up(node, max_lag_ticks) {
+                FollowerProgress::CaughtUp
+            } else if !is_copying && follower.bounded_lag_tick_count >= min_tick_count {
+                FollowerProgress::Lagging
+            } else {
+                FollowerProgress::Behind
+            }
         };
         match choose_step(
             self.node,
@@ -399,7 +417,7 @@ impl<S: StateMachine> Replica<S> {
             placement,
             &shared.down_nodes,
             may_lead,
-            is_caught_up,
+            get_progress,
         ) {
             Some(ReconfigurationStep::TransferLeadership(node)) => {
                 leadership.transfer_started_tick = Some(leadership.tick_count);
