@@ -154,8 +154,6 @@ The check of confined recovery has none of its three former exceptions. The cell
 
 No seed lost data, answered wrongly or restored a healthy worker.
 
-**`--deploy --seed 120020164` is open.** Its 22nd deployment exceeds the 90 s for liveness, without a fault in that time. The candidate starts 685 epochs behind, and computes 9 to 10 a second
-while 3 complete, so it is 120 behind at the limit and would need about 18 s more. It is as slow while it coalesces, probably because each of that seed's frequent checkpoints ends a segment;
-that was not confirmed. The limit was not changed.
+In `--deploy --seed 120020164`, a deployment exceeded the 90 s for liveness. That [is fixed](bugs/tiny-window-serializes-catch-up.md).
 
 Seed 104550168, the unexplained loss of history in 0.4.0, was a real bug and [is fixed](bugs/clock-jumps.md).

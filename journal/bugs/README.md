@@ -96,6 +96,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [`deploy --cancel` did not stop a delayed first deployment](cancel-leaves-fence.md)
 - [A candidate's second copy never started on slow disks](candidate-copy-never-starts.md)
 - [A candidate as fast as its input stayed pending](candidate-neither-catches-up-nor-aborts.md)
+- [A tiny window serialized a candidate's epochs](tiny-window-serializes-catch-up.md)
 - [Recent epochs were unreadable after a takeover](candidate-outruns-recent-epochs.md)
 - [`deploy` reported another deployment as its own](deploy-reports-other-deployment.md)
 - [A deployment with two copies was never placed](deployment-is-never-placed.md)

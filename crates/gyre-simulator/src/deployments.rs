@@ -165,9 +165,10 @@ pub(crate) mod tests {
     use crate::faults::record_fault;
     use crate::operator::{replace_node, wait_for_progress};
     use crate::readers::read_account;
+    use crate::scale_test::run_with_clients;
     use crate::settings::change_epoch_interval;
     use crate::world::Shutdown;
-    use crate::{Report, Scenario, run_alongside, run_world, writers};
+    use crate::{Profile, Report, Scenario, run_alongside, run_world, writers};
 
     /// Starts or restarts the node on `machine` with `job_build`.
     fn install_build(handle: &WorldHandle, machine: usize, job_build: Option<&str>) {
@@ -419,6 +420,34 @@ pub(crate) mod tests {
             let rollout = &view.deployments.rollout;
             assert!(find_slow_request(view).is_some(), "{rollout:?}");
         });
+    }
+
+    /// The settings and the backlog are those of `--deploy --seed 120020164`. Its small `part_bytes`
+    /// prevents coalescing and multiplies the rounds, and its requested seals cannot be throttled.
+    #[test]
+    fn candidate_catches_up_through_a_tiny_window() {
+        let scenario = Scenario {
+            layout: Grid::new(&[1]).into(),
+            ..Scenario::generate(120020164, Some(Profile::Calm))
+        };
+        assert_eq!(scenario.settings.batch_window_bytes, 256);
+        let node_count = scenario.node_count;
+        let report = run_world(&scenario, async move |handle| {
+            (0..node_count).for_each(|machine| handle.world().start_process(machine));
+            writers::load_initial_graph(&handle).await?;
+            let script = run_with_clients(&handle, async {
+                while handle.world().checker.announced_epoch < Some(685) {
+                    handle.sleep(Duration::from_secs(1)).await;
+                }
+                let mut request = draw_layout_request(&handle, 6, 1);
+                request.layout = request.layout.with_region("communities", 1, 1);
+                request.node_count += 1;
+                send_request(&handle, || request.clone()).await?;
+                expect_takeover(&handle).await
+            });
+            run_alongside(writers::run_sealer(&handle), script).await
+        });
+        assert!(report.violation.is_none(), "{report}");
     }
 
     #[test]

@@ -12,7 +12,7 @@ use gyre_protocol::execution::{
 };
 use gyre_protocol::{Address, NodeId, Outbox, Settings};
 
-use self::subscription::Subscription;
+use self::subscription::{MIN_WINDOW_BYTES_PER_EPOCH, Subscription};
 use super::flush::FlushPolicy;
 use super::retention::BatchRetention;
 
@@ -53,7 +53,9 @@ impl BatchPublisher {
             generation,
             own_group,
             retention,
-            window_bytes: settings.batch_window_bytes,
+            window_bytes: (settings.batch_window_bytes).max(
+                MIN_WINDOW_BYTES_PER_EPOCH.saturating_mul(settings.max_epochs_in_flight as u64),
+            ),
             subscriptions: Vec::new(),
             receivers: Vec::new(),
         }

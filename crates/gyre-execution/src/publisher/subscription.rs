@@ -11,6 +11,10 @@ const BATCH_OVERHEAD: usize = 64;
 /// round trip, a subscriber that trails would compute small epochs no faster than they are sealed.
 const OLDEST_EPOCH_CREDIT_BYTES: u64 = 4 << 10;
 
+/// The least size of the window, per epoch in flight. It holds two rounds of small batches. With less,
+/// the epochs of a backlog could not overlap, and each would cost the latency of all its rounds.
+pub(super) const MIN_WINDOW_BYTES_PER_EPOCH: u64 = 4 * BATCH_OVERHEAD as u64;
+
 /// The least number of sent batches between two passes over the outstanding ones, while credit is ample.
 const MIN_RELEASE_INTERVAL: usize = 32;
 
