@@ -23,7 +23,7 @@ stalls: a restart does not wait for a node that was down before. W never drops b
 ## The model
 
 `rejoin_model/moves.rs` runs the real `Rejoin` and `Witnesses`. Each write reaches any set of nodes, a disk returns to any earlier step or is emptied, and a
-replica hears from any set of nodes. It does not model `choose_witnesses`, removals, joint configurations or the messages.
+replica hears from any set of nodes. It does not model the messages. The counts in this table precede [joint configurations and removals](#further-checks).
 
 | Rule | Script | Bad disks | Result |
 |---|---|---|---|
@@ -99,3 +99,24 @@ whose configuration has other ports than their views, then never connected. Init
 No fix was found, and none was built. After two failures, at most three witnesses can store a move. A restart must then read all five, or two old disks could hide it, whereas today it can do without one node.
 That would trade a stall after two simultaneous failures, during which epochs complete, for one after a power failure that a single node does not survive. With zones of 2, 2 and 1, only two nodes are left,
 which cannot hold three confirmations at all. The expected failure is `group_moves_after_two_of_five_nodes_have_failed_at_once`.
+
+The model now confirms both halves, in `three_of_five_witnesses_suffice_only_if_every_restart_needs_all_five`:
+
+| Rule after the nodes 2 and 4 have failed | Result with two bad disks |
+|---|---|
+| The three survivors store the move | Unsafe in 5 steps: node 0 is emptied, node 1 is rolled back, and they form a quorum with node 2 while node 3 is unreachable |
+| They first become the only witnesses | Unsafe in 6 steps, in the same way |
+| W is three from the start | Safe in 211,984 states, but every restart without a leader needs all five |
+
+No rule can have both. The four disks that answer in the first row equal those of a cluster that never moved, in which the restart must proceed without node 3.
+The same two disks also lose what the blocked group commits. But that group reports `degraded`, whereas the moved one would report `full` without the guarantee. So the stall stays.
+
+## Further checks
+
+The model's moves now pass through the real joint configuration, in which two voters are a quorum; they had needed three of four. A script can also remove a node, which counts as having stored every record, and is lost to those who know of that.
+The earlier results hold: two moves are safe in 4,425,388 states, and the move off a removed voter in 43,337.
+
+`gyre-log` cannot call `choose_witnesses`, so `witnesses_of_any_small_cluster_are_stable_safe_and_survive_a_failure` enumerates its inputs instead: up to six nodes in all combinations of four states, and up to twelve that are up,
+without zones and in three. The choice must be a fixed point, include the replicas, have a W of three unless a failure leaves fewer nodes, and survive any node or zone if all are up. It found nothing.
+
+Not modeled: two removals, a removed node that runs again, learners, and the declaration of a loss without a leader. Two fixed scripts stand for all sequences of witnesses.

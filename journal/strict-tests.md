@@ -17,7 +17,7 @@ A model's review of release 0.4.0 listed sixteen weakened tests and gaps, as K70
 | K81 | No test of the job merged runs | **Closed**, see below. |
 | K82 | The simulator ran no erasure | **Closed** by `70cd43d1` and `8f0002eb`. No archived object is [overwritten](archive-replacements.md) any more. |
 | K83 | The simulator had no proportional scale and no pause | **Closed** for those two, see below. Independent histories are no larger. |
-| K84 | The model checks omit witnesses' choice, removals and joint configurations | **Open.** |
+| K84 | The model checks omit witnesses' choice, removals and joint configurations | **Closed** for [those three](metadata-witnesses.md#further-checks). A silent copy's retained batches and a copy whose lag falls still run only in the controller's model. |
 | K85 | The edge digest, and fuzz targets | The digest now [samples the stored lists](bugs/edge-digest-ignores-pairing.md). [Fuzzing](fuzzing.md) lists the targets. |
 
 The review has no K79.

@@ -178,6 +178,84 @@ mod tests {
         }
     }
 
+    /// Calls `check_view` with every view that extends `view` by up to `node_count` nodes of `kinds`.
+    fn visit_views(
+        view: &mut ClusterView,
+        kinds: &[NodeInfo],
+        node_count: usize,
+        check_view: fn(&mut ClusterView),
+    ) {
+        check_view(view);
+        let node = NodeId(view.nodes.len() as u32);
+        for (index, info) in kinds.iter().enumerate().filter(|_| node_count > 0) {
+            view.nodes.insert(node, info.clone());
+            visit_views(view, &kinds[index..], node_count - 1, check_view);
+            view.nodes.remove(&node);
+        }
+    }
+
+    fn check_witnesses(view: &mut ClusterView) {
+        view.witness_record = None;
+        view.witness_record = Some(view.get_witness_record());
+        let witnesses = view.get_witness_record().witnesses;
+        let (nodes, members) = (&view.nodes, || {
+            (view.nodes.iter()).filter(|(_, info)| info.state != NodeState::Removed)
+        });
+        assert_eq!(view.choose_witnesses(), witnesses, "{nodes:?}");
+        assert!(witnesses.nodes.len() <= MAX_WITNESS_COUNT, "{nodes:?}");
+        for (node, info) in nodes {
+            let is_witness = witnesses.nodes.contains(&node.0);
+            match view.metadata_replicas.contains(node) {
+                true => assert_eq!(is_witness, info.state != NodeState::Removed, "{nodes:?}"),
+                false => assert!(!is_witness || info.state.is_live(), "{nodes:?}"),
+            }
+        }
+
+        // A failure domain is one node, or a zone if there are three.
+        let has_zones = count_by_zone(members()).len() >= REPLICA_COUNT;
+        let survives = |node: &NodeId, failed_node: &NodeId| {
+            node != failed_node && !(has_zones && nodes[node].zone == nodes[failed_node].zone)
+        };
+        let count_remaining = |failed| members().filter(|it| survives(it.0, failed)).count();
+        let min_remaining_count = members().map(|it| count_remaining(it.0)).min().unwrap_or(0);
+        let min_size = (Witnesses::OVERLAP.min(min_remaining_count)).min(witnesses.nodes.len());
+        assert!(
+            (min_size..=witnesses.nodes.len()).contains(&witnesses.write_quorum_size),
+            "{nodes:?}"
+        );
+        if members().all(|(_, info)| info.state == NodeState::Up) && min_remaining_count > 0 {
+            for (failed_node, _) in members() {
+                let has_stored = |node| survives(&NodeId(node), failed_node);
+                assert!(witnesses.is_write_quorum(has_stored), "{nodes:?}");
+            }
+        }
+    }
+
+    /// The model of `gyre-log` shows that a write quorum of three survives two bad disks.
+    #[test]
+    fn witnesses_of_any_small_cluster_are_stable_safe_and_survive_a_failure() {
+        use NodeState::{Down, Draining, Removed, Up};
+        for (replica_zones, zones) in [("...", "."), ("abc", "abc"), ("aab", "abc")] {
+            // The second pass exceeds `MAX_WITNESS_COUNT`.
+            for (states, node_count) in [(&[Up, Down, Draining, Removed][..], 3), (&[Up], 9)] {
+                let infos = build_view(zones).nodes.into_values();
+                let kinds = Vec::from_iter(infos.flat_map(|info| {
+                    (states.iter()).map(move |&state| NodeInfo {
+                        state,
+                        ..info.clone()
+                    })
+                }));
+                let mut view = build_view(replica_zones);
+                for combination in 0..states.len().pow(REPLICA_COUNT as u32) {
+                    for (index, info) in (0..).zip(view.nodes.values_mut()) {
+                        info.state = states[combination / states.len().pow(index) % states.len()];
+                    }
+                    visit_views(&mut view, &kinds, node_count, check_witnesses);
+                }
+            }
+        }
+    }
+
     #[test]
     fn returning_node_does_not_replace_a_witness() {
         let mut view = build_view(&"abc".repeat(5));

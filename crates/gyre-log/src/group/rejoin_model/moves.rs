@@ -31,13 +31,28 @@ enum Rule {
 /// The group after one step of the script.
 #[derive(Clone)]
 struct Stage {
-    /// The last stage that has changed `placement` or `witnesses`.
+    /// The last stage that has changed `placement`, `witnesses` or `removed_nodes`.
     record: u8,
     placement: Vec<NodeId>,
     witnesses: Witnesses,
     /// The last stage that has changed `voters`.
     entry: u8,
     voters: Vec<NodeId>,
+    /// See [`Membership::replacement`].
+    replacement: Option<[NodeId; 2]>,
+    /// The nodes that have been removed from the cluster. They never run again.
+    removed_nodes: Vec<NodeId>,
+}
+
+impl Stage {
+    fn get_membership(&self) -> Membership {
+        Membership {
+            index: u64::from(self.entry) + 2,
+            voters: self.voters.clone(),
+            learners: Vec::new(),
+            replacement: self.replacement,
+        }
+    }
 }
 
 /// A set of nodes, as a bit for each.
@@ -51,7 +66,7 @@ impl NodeSet {
 }
 
 /// A node, whose numbers are indexes of stages.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Node {
     record: Option<u8>,
     last_entry: Option<u8>,
@@ -104,6 +119,8 @@ impl MoveModel {
             },
             entry: 0,
             voters: vec![0, 1, 2],
+            replacement: None,
+            removed_nodes: Vec::new(),
         };
         Self {
             rule,
@@ -131,10 +148,19 @@ impl MoveModel {
         .add_stage(|stage, index| {
             stage.entry = index;
             stage.voters.push(target);
+            stage.replacement = Some([source, target]);
         })
         .add_stage(|stage, index| {
             stage.entry = index;
             stage.voters.retain(|&node| node != source);
+            stage.replacement = None;
+        })
+    }
+
+    fn remove_node(self, node: NodeId) -> Self {
+        self.add_stage(|stage, index| {
+            stage.record = index;
+            stage.removed_nodes.push(node);
         })
     }
 
@@ -160,32 +186,39 @@ impl MoveModel {
         let previous = self.get_stage(state.stage);
         state.stage += 1;
         let next = self.get_stage(state.stage);
+        for &id in &next.removed_nodes {
+            (!receivers.contains(id)).then_some(())?;
+            state.nodes[id as usize] = Node::default();
+        }
         let nodes = (0..).zip(&mut state.nodes);
         let nodes = nodes.filter(|(id, _)| receivers.contains(*id));
         if next.record == state.stage {
             nodes.for_each(|(_, node)| node.record = Some(next.record));
-            state.is_blocked = [previous, next].iter().any(|stage| {
-                let mut witnesses = stage.witnesses.clone();
-                witnesses.write_quorum_size -= usize::from(self.rule == Rule::ShortWrite);
-                !witnesses.is_write_quorum(|node| receivers.contains(node))
-            });
+            let is_removal = next.removed_nodes != previous.removed_nodes;
+            let has_stored = |node| receivers.contains(node) || next.removed_nodes.contains(&node);
+            // A removal waits for no witness.
+            state.is_blocked = !is_removal
+                && [previous, next].iter().any(|stage| {
+                    let mut witnesses = stage.witnesses.clone();
+                    witnesses.write_quorum_size -= usize::from(self.rule == Rule::ShortWrite);
+                    !witnesses.is_write_quorum(has_stored)
+                });
             return Some(());
         }
-        let (mut has_leader, mut voter_count) = (false, 0);
+        let mut has_leader = false;
         for (id, node) in nodes {
             let is_voter = previous.voters.contains(&id);
             node.floor
                 .filter(|_| is_voter || next.voters.contains(&id))?;
             has_leader |= node.last_entry == Some(previous.entry);
-            voter_count += usize::from(is_voter);
             // A replica that learns of its removal is deleted.
             node.last_entry = next.voters.contains(&id).then_some(next.entry);
             node.floor = node.last_entry.and(Some(0));
         }
         let is_learner_caught_up =
             (next.voters.iter()).all(|&id| previous.voters.contains(&id) || receivers.contains(id));
-        (has_leader && is_learner_caught_up && voter_count > previous.voters.len() / 2)
-            .then_some(())
+        let is_committed = (previous.get_membership()).is_quorum(|id| receivers.contains(id));
+        (has_leader && is_learner_caught_up && is_committed).then_some(())
     }
 
     fn summarize_replica(&self, node: &Node) -> Option<ReplicaSummary> {
@@ -198,12 +231,7 @@ impl MoveModel {
             term: position.term,
             last_position: position,
             committed_position: position,
-            membership: Membership {
-                index: position.index,
-                voters: self.get_stage(entry).voters.clone(),
-                learners: Vec::new(),
-                replacement: None,
-            },
+            membership: self.get_stage(entry).get_membership(),
             ..Default::default()
         })
     }
@@ -226,7 +254,9 @@ impl MoveModel {
             Rule::OwnWitnesses => state.nodes[id as usize].record.unwrap_or(0),
             _ => newest_record,
         };
+        let removed_nodes = &self.get_stage(newest_record).removed_nodes;
         let get_answer = |witness: NodeId| match state.nodes[witness as usize].record {
+            _ if removed_nodes.contains(&witness) => WitnessAnswer::Removed,
             _ if !reachable.contains(witness) => WitnessAnswer::Missing,
             Some(_) => WitnessAnswer::Current,
             None => WitnessAnswer::Blank,
@@ -237,15 +267,25 @@ impl MoveModel {
     }
 
     fn compute_floor(&self, state: &State, id: NodeId, reachable: NodeSet) -> Option<u8> {
+        let removed_nodes = &self.get_stage(state.stage).removed_nodes;
+        let reachable =
+            NodeSet((removed_nodes.iter()).fold(reachable.0, |set, id| set & !(1 << id)));
+        reachable.contains(id).then_some(())?;
         let placement = self.read_placement(state, id, reachable)?;
+        let mut newest_record = 0;
         let mut rejoin = Rejoin::default();
         for (other, node) in (0..).zip(&state.nodes) {
+            if reachable.contains(other) {
+                newest_record = newest_record.max(node.record.unwrap_or(0));
+            }
             if other != id && reachable.contains(other) {
                 rejoin.record_answer(other, self.summarize_replica(node));
             }
         }
         let own = self.summarize_replica(&state.nodes[id as usize]);
-        let admission = rejoin.evaluate(id, &own.unwrap_or_default(), &[], Some(&placement))?;
+        let lost_nodes = &self.get_stage(newest_record).removed_nodes;
+        let admission =
+            rejoin.evaluate(id, &own.unwrap_or_default(), lost_nodes, Some(&placement))?;
         Some((admission.floor.index - 2) as u8)
     }
 
@@ -254,13 +294,15 @@ impl MoveModel {
         let last_entries = || state.nodes.iter().filter_map(|node| node.last_entry);
         let mut stale_entries = last_entries().filter(|&entry| Some(entry) < last_entries().max());
         stale_entries.any(|entry| {
-            let voters = &self.get_stage(entry).voters;
-            let mut supporters =
-                (voters.iter().map(|&voter| &state.nodes[voter as usize])).filter(|node| {
-                    node.floor.is_some() && node.floor.max(node.last_entry) <= Some(entry)
-                });
-            supporters.clone().count() > voters.len() / 2
-                && supporters.any(|node| node.last_entry == Some(entry))
+            let membership = self.get_stage(entry).get_membership();
+            let is_supporter = |voter: NodeId| {
+                let node = &state.nodes[voter as usize];
+                node.floor.is_some() && node.floor.max(node.last_entry) <= Some(entry)
+            };
+            membership.is_quorum(is_supporter)
+                && (membership.voters.iter()).any(|&voter| {
+                    is_supporter(voter) && state.nodes[voter as usize].last_entry == Some(entry)
+                })
         })
     }
 
@@ -340,7 +382,9 @@ impl Model for MoveModel {
         vec![
             Property::always(SAFETY, |model: &Self, state| !model.has_stale_quorum(state)),
             Property::always(LIVENESS, |model: &Self, state: &State| {
+                // A removal that no disk has stored must be repeated.
                 state.count_bad_disks() > 1
+                    || !model.get_stage(state.stage).removed_nodes.is_empty()
                     || (model.get_stage(state.stage).voters.iter())
                         .all(|&id| model.compute_floor(state, id, NodeSet(u16::MAX)).is_some())
             }),
@@ -392,6 +436,32 @@ fn three_witnesses_keep_a_move_with_only_one_bad_disk() {
     model.max_bad_disk_count = 1;
     model.assert_properties();
     build_model().assert_unsafe();
+}
+
+#[test]
+fn witnesses_keep_the_move_off_a_removed_node_with_two_bad_disks() {
+    (MoveModel::new(Rule::Witnesses, 5, 4).remove_node(2))
+        .move_replica(2, 3)
+        .assert_properties();
+}
+
+/// After a failure of the nodes 2 and 4, three witnesses are left to store a change.
+#[test]
+fn three_of_five_witnesses_suffice_only_if_every_restart_needs_all_five() {
+    let build_move = |rule, size| MoveModel::new(rule, 5, size).move_replica(2, 3);
+    build_move(Rule::ShortWrite, 4).assert_unsafe();
+    // The three first replace the five, and all of them store the move: `ShortWrite` subtracts one.
+    (MoveModel::new(Rule::ShortWrite, 5, 4).replace_witnesses(&[0, 1, 3], 4))
+        .move_replica(2, 3)
+        .assert_unsafe();
+
+    let model = build_move(Rule::Witnesses, 3);
+    let get_answer = |node| match node {
+        4 => WitnessAnswer::Missing,
+        _ => WitnessAnswer::Current,
+    };
+    assert!(!model.stages[0].witnesses.is_read_quorum(get_answer));
+    model.assert_properties();
 }
 
 #[test]
