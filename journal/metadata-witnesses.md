@@ -119,4 +119,4 @@ The earlier results hold: two moves are safe in 4,425,388 states, and the move o
 `gyre-log` cannot call `choose_witnesses`, so `witnesses_of_any_small_cluster_are_stable_safe_and_survive_a_failure` enumerates its inputs instead: up to six nodes in all combinations of four states, and up to twelve that are up,
 without zones and in three. The choice must be a fixed point, include the replicas, have a W of three unless a failure leaves fewer nodes, and survive any node or zone if all are up. It found nothing.
 
-Not modeled: two removals, a removed node that runs again, learners, and the declaration of a loss without a leader. Two fixed scripts stand for all sequences of witnesses.
+Not modeled: two removals, a removed node that runs again, learners, and the declaration of a loss without a leader. A few scripts stand for all sequences of witnesses.

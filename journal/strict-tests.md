@@ -13,11 +13,11 @@ A model's review of release 0.4.0 listed sixteen weakened tests and gaps, as K70
 | K76 | Lost coverage | **Partly restored.** A chain's initial load also runs with the defaults, and K81 covers trending. `i64::MIN` is in the tests of the change lists, the history and the masses, but of no whole job. Skipped batches no longer exist. Five nodes still wait for two that are down, and expiring tables keep their bound of 1.7; both are deliberate. |
 | K77 | Memory tests were resized | **Kept.** Two reviews found them as strict. `full_nodes.rs` adds random loads on nearly full nodes. The margin of the hostile traffic was not measured again. |
 | K78 | Failures under load | **Open.** The race in the restart's test is fixed. The four failures at a load of 250 left no output, and nobody has reproduced them. The tests still run without compilers beside them. |
-| K80 | Seed 104550168 lost history | **Fixed** in the [product](bugs/clock-jumps.md); the check was right. |
+| K80 | Seed 104550168 lost history | **Fixed** in the [product](bugs/clock-jumps.md); the check was right. The seed has another schedule now, so `stall_between_a_seal_and_its_summary_does_not_count_toward_max_age` scripts it, and fails if the age counts from the seal. |
 | K81 | No test of the job merged runs | **Closed**, see below. |
 | K82 | The simulator ran no erasure | **Closed** by `70cd43d1` and `8f0002eb`. No archived object is [overwritten](archive-replacements.md) any more. |
 | K83 | The simulator had no proportional scale and no pause | **Closed** for those two, see below. Independent histories are no larger. |
-| K84 | The model checks omit witnesses' choice, removals and joint configurations | **Closed** for [those three](metadata-witnesses.md#further-checks). A silent copy's retained batches and a copy whose lag falls still run only in the controller's model. |
+| K84 | The model checks omit witnesses' choice, removals and joint configurations | **Closed** for [those three](metadata-witnesses.md#further-checks). A candidate's crash loop has a test. A silent copy's retained batches and a copy whose lag falls still run only in the controller's model. |
 | K85 | The edge digest, and fuzz targets | The digest now [samples the stored lists](bugs/edge-digest-ignores-pairing.md). [Fuzzing](fuzzing.md) lists the targets. |
 
 The review has no K79.

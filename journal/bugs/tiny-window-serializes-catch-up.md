@@ -2,7 +2,7 @@
 
 **Found by** the simulator. In `--deploy --seed 120020164`, a candidate started 685 epochs behind, computed 9 to 10 a second while 3 completed, and was 120 behind after the 90 s for liveness.
 
-The seed no longer has that schedule. It passes at `790d0a07`, and also at `3e177327`, for which the failure was recorded, so that run must have used another tree. A script with the seed's settings and that backlog shows the same rates.
+The seed no longer has that schedule. It passes at `790d0a07`, and also at `3e177327`, for which the failure was recorded, so that run must have used another tree. A script with the seed's settings and that backlog shows similar rates.
 
 ## Cause
 

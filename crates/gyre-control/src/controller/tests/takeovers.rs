@@ -323,3 +323,16 @@ fn node_is_not_drained_while_it_has_a_worker_of_the_candidate() {
         model.run_step();
     }
 }
+
+#[test]
+fn candidate_is_aborted_once_three_nodes_have_failed_under_one_worker() {
+    let mut model = add_candidate(Model::start(3, 9, 3));
+    for _ in 0..3 {
+        model.run_for_seconds(10);
+        assert_eq!(get_phase(&model), RolloutPhase::CatchingUp);
+        let candidate = model.view.project_other().unwrap();
+        model.stopped_nodes.insert(candidate.workers[1].primary);
+    }
+    model.run_for_seconds(10);
+    assert_aborted(&model, "3 nodes have failed under its worker 1");
+}

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use gyre_protocol::NodeId;
 use gyre_protocol::control::{
-    AdminCommand, ClusterSettings, ControlReply, ControlRequest, SettingValues, SettingsProposal,
-    SettingsSource,
+    AdminCommand, ClusterSettings, ControlReply, ControlRequest, EncodedSummary, SettingValues,
+    SettingsProposal, SettingsSource,
 };
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, build_summary};
 use super::complete_epochs;
 
 const KEY: &str = ClusterSettings::MAX_AGE;
@@ -284,4 +284,21 @@ fn removal_that_outdated_settings_admitted_ends_no_wait() {
     cluster.run_for(SETTLING_TIME);
     assert_eq!(cluster.find_leader(), None);
     cluster.call(gateway, removal).unwrap();
+}
+
+#[test]
+fn stall_between_a_seal_and_its_summary_does_not_count_toward_max_age() {
+    let mut cluster = start_network(3, "20s");
+    let sealed_at = cluster.get_true_time();
+    cluster.seal_epoch(1, sealed_at);
+    cluster.run_for(Duration::from_secs(13));
+    let summary = EncodedSummary {
+        sealed_at,
+        ..build_summary(1, 1)
+    };
+    cluster.offer_summary(NodeId(0), summary);
+    for (seconds, expected_epoch) in [(19, 0), (4, 1)] {
+        cluster.run_for(Duration::from_secs(seconds));
+        assert_eq!(cluster.get_view(NodeId(0)).oldest_epoch, expected_epoch);
+    }
 }
