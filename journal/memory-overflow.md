@@ -22,7 +22,7 @@ The worker then waited for memory that only later epochs would free, so the job 
   one comparison of the size, and one test in `realloc`.
 - The arena's commit callback calls `fallocate`, so a full disk fails an allocation instead of raising `SIGBUS`. A purge punches a hole. The worker waits as before if the disk is full too.
 - A `LargeArray` that may not grow its mapping moves to that heap, and back at a later resize. So does any block that is reallocated. Other blocks stay in the file until they are freed.
-- The overflow counts as used memory, so input stays refused, and the rebalancer moves the worker if a larger node exists.
+- The live blocks of the overflow count as used memory, so input stays refused, and the rebalancer moves the worker if a larger node exists.
 - The kernel reclaims the file's pages by itself under a real limit. For `memory_limit_bytes`, which it does not know, a thread unmaps them at 92%. So do [the workers and the store themselves](bugs/resident-memory-exceeds-limit.md).
 
 The reserve for views and the charge for deletions are deleted. The arbiter of large batches stays: it limits the input's rate, and predicts nothing.
@@ -58,8 +58,8 @@ The view took nodes to 185% with the overflow, and the deletion of a hub to 116%
 - The resident memory [passed the limit](bugs/resident-memory-exceeds-limit.md) by up to 9%.
 - The fixed 16 MiB for the moves of collected changes helped to take a node of 135 MB from 77% to 100%. That share now follows the limit.
 
-Of seeds 0 to 11, seed 8 still fails, in its one run. After its topics had expired, a node with a limit of 104 MB kept 83 MB for 1,500 epochs, and refused input; restored, it had 72 MB.
-[Later measurements](bugs/refusal-outlasts-its-cause.md) found sparse pages of the overflow, and large live blocks.
+Of seeds 0 to 11, seed 8 failed, in its one run. After its topics had expired, a node with a limit of 104 MB kept 83 MB for 1,500 epochs, and refused input; restored, it had 72 MB.
+[Later measurements](bugs/refusal-outlasts-its-cause.md) found large live blocks, and sparse pages of the overflow, which no longer count.
 
 ## Attempts at what remains
 

@@ -300,7 +300,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [A restore rejected a valid checkpoint, and accepted a malformed one](valid-checkpoint-with-high-index-is-rejected.md)
 - [A node's resident memory could pass its limit](resident-memory-exceeds-limit.md)
 - [A checkpoint or a repair refused input from 60% of the memory limit](short-rise-refuses-input.md)
-- [A refusal for memory can outlast its cause](refusal-outlasts-its-cause.md)
+- [A refusal for memory could outlast its cause](refusal-outlasts-its-cause.md)
 
 ## Reads and monitoring
 

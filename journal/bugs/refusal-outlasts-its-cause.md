@@ -1,7 +1,6 @@
-# A refusal for memory can outlast its cause
+# A refusal for memory could outlast its cause
 
 **Found by** seeds 3 and 8 of `full_nodes`. A thousand epochs after a view was deleted or topics expired, a node with a limit of about 110 MB still refused input, although its restored state took 67% to 69%.
-**It is fixed only in part.** The ignored test `state_below_70_percent_keeps_no_input_refused` still fails in some runs.
 
 ## Where the memory is
 
@@ -22,7 +21,7 @@ One failing run of seed 8, in a test build, measured with `smaps` and `mi_heap_v
 
 **Wrong guess:** fragmentation of the main heap. It is large, but a restored node has nearly as much.
 
-## The part that is fixed
+## First fix: the hysteresis
 
 Input stopped at 80% of the limit, and resumed only below 76%. Several runs settled between the two, where a node that had never refused input accepts it.
 A shortage now also ends once its node has stayed below the threshold for 10 s. The rebalancer's 5 s still come first.
@@ -36,9 +35,17 @@ With that, two of seven runs of seeds 3 and 8 still failed, at 84% and 87%. That
 **Releasing the part of each page that holds no blocks yet,** with `mi_theap_visit_blocks` and `MADV_DONTNEED` in each thread's release. It returned about 2.5 MiB of the 7 that seemed possible, and one of two runs still failed.
 That does not justify unsafe code that depends on the allocator's layout, so it was dropped.
 
-## Direction
+## Second fix: the overflow counts by its live blocks
 
-1. Count the overflow by its live bytes. Its free space is page cache, which the kernel can reclaim. `GuardedAllocator::dealloc` would need the address test that `realloc` has, whose cost must be measured. `max_overflow_bytes` would still count blocks.
-2. Find the owners of the large blocks with mimalloc's profiler, and shrink them in idle epochs.
+The free space between its blocks is page cache, which the kernel can reclaim, and whose mappings the node removes at 92% as before. `max_overflow_bytes` and that unmapping still use the file's size.
 
-In seed 8 the difference is about 12 MB, so it matters only under very small limits. Whether the overflow's remainder grows with the size of the overflow was not measured.
+- `GuardedAllocator::dealloc` compares each address with the overflow's range: two loads of a constant cache line. Its cost was not measured. A block of the overflow bypasses the thread's cache, which would hand it out uncounted.
+- The refusal also made all threads release their pages, and so returned the disk's space. They now do that whenever the unused part of the file has grown by a sixteenth of the limit.
+
+**Tests:** `free_space_between_blocks_does_not_count_as_used_memory` and `overflow_is_released_once_after_each_growth_of_its_unused_part`, in `gyre`. `full_nodes` again rejects a lasting refusal below 70%.
+
+Seeds 3 and 8 then passed 29 of 29 runs at a load average above 100. Without the fix, 1 of 8 failed in the same hour, and 2 of 7 earlier.
+
+## What remains
+
+The large live blocks, about 4 MB per node, still count. Their owners were not identified.

@@ -104,6 +104,10 @@ mod overflow_file {
     }
 
     pub fn release_free_pages() {}
+
+    pub fn measure_unused_bytes() -> u64 {
+        0
+    }
 }
 
 /// What to do after one observation.
@@ -124,6 +128,8 @@ struct PurgePolicy {
     has_unsaved_bulk_work: bool,
     workers: Vec<WorkerId>,
     release_end_time: Instant,
+    /// The least unused bytes of the overflow since its last release.
+    min_unused_bytes: u64,
 }
 
 impl PurgePolicy {
@@ -136,6 +142,7 @@ impl PurgePolicy {
             has_unsaved_bulk_work: false,
             workers: Vec::new(),
             release_end_time: now,
+            min_unused_bytes: 0,
         }
     }
 
@@ -167,6 +174,16 @@ impl PurgePolicy {
     /// resident memory of all nodes, so none may keep free pages meanwhile.
     fn record_refusal(&mut self, now: Instant) {
         self.purge_deadline = now;
+    }
+
+    /// Records the overflow's `unused_bytes`, and returns whether all threads must release their pages.
+    /// Those bytes take the disk but cause no refusal, which would otherwise have that effect.
+    fn record_unused_overflow(&mut self, unused_bytes: u64, usage: MemoryUsage) -> bool {
+        let must_release = unused_bytes > self.min_unused_bytes + usage.limit_bytes / 16;
+        if must_release || unused_bytes < self.min_unused_bytes {
+            self.min_unused_bytes = unused_bytes;
+        }
+        must_release
     }
 
     /// Takes the node's `usage`, and whether an epoch has completed since the last call.
@@ -289,7 +306,8 @@ pub async fn manage_pages(node: NodeHandle) {
                 _ = tokio::task::spawn_blocking(|| mimalloc::collect(true)).await;
             }
             // This follows the purge, so that the other threads release only their own pages.
-            if is_refusing {
+            let unused_bytes = overflow_file::measure_unused_bytes();
+            if policy.record_unused_overflow(unused_bytes, usage) || is_refusing {
                 request_page_release();
                 run_on_runtime_threads(release_free_pages).await;
             }
@@ -440,6 +458,14 @@ mod tests {
         policy.record_refusal(now);
         assert!(policy.observe(now, usage, true).must_purge);
         assert!(!policy.observe(now, usage, true).must_purge);
+    }
+
+    #[test]
+    fn overflow_is_released_once_after_each_growth_of_its_unused_part() {
+        let mut policy = PurgePolicy::new(Instant::now());
+        let releases = [10, 500, 500, 20, 60, 100]
+            .map(|mebibytes| policy.record_unused_overflow(mebibytes << 20, create_usage(300)));
+        assert_eq!(releases, [false, true, false, false, false, true]);
     }
 
     #[test]

@@ -17,7 +17,7 @@ use gyre_dataflow::MappingEvent;
 
 use super::MemoryLimit;
 use super::large_blocks;
-use super::overflow::{AccessScope, Overflow, get_overflow};
+use super::overflow::{AccessScope, Overflow, find_owning_overflow, get_overflow};
 use super::page_release::release_free_pages;
 use super::shared_budget::{self, CHUNK_BYTES};
 use crate::control::MemoryUsage;
@@ -98,7 +98,7 @@ pub fn set_near_limit(is_near_limit: bool) {
 #[derive(Debug)]
 pub struct GuardedAllocator<A>(pub A);
 
-// SAFETY: Every block is from `A` or from the overflow, whose blocks `A` can free. `charge_bytes` does
+// SAFETY: Every block is from `A` or from the overflow, and is freed by the same. `charge_bytes` does
 // not unwind, and its own allocations are not charged.
 unsafe impl<A: GlobalAlloc> GlobalAlloc for GuardedAllocator<A> {
     #[inline]
@@ -118,7 +118,12 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for GuardedAllocator<A> {
     #[inline]
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
         // SAFETY: The caller upholds the contract of `dealloc`.
-        unsafe { self.0.dealloc(pointer, layout) }
+        unsafe {
+            match find_owning_overflow(pointer) {
+                Some(overflow) => overflow.deallocate(pointer, layout),
+                None => self.0.dealloc(pointer, layout),
+            }
+        }
     }
 
     #[inline]
@@ -128,14 +133,14 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for GuardedAllocator<A> {
             let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
             let new_pointer = match allocate_overflow(new_layout, false) {
                 Some(new_pointer) => new_pointer,
-                None if get_overflow().is_some_and(|overflow| overflow.contains(pointer)) => {
+                None if find_owning_overflow(pointer).is_some() => {
                     check_allocation(self.0.alloc(new_layout))
                 }
                 None => return check_allocation(self.0.realloc(pointer, layout, new_size)),
             };
             if !new_pointer.is_null() {
                 new_pointer.copy_from_nonoverlapping(pointer, layout.size().min(new_size));
-                self.0.dealloc(pointer, layout);
+                self.dealloc(pointer, layout);
             }
             new_pointer
         }

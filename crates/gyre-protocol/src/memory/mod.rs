@@ -11,7 +11,7 @@ mod shared_budget;
 pub use guard::{GuardedAllocator, guard_mapping, set_near_limit};
 pub use guard::{MemoryGuard, RETRY_INTERVAL, is_any_thread_blocked, set_block_handler};
 use overflow::get_overflow;
-pub use overflow::{AccessScope, Overflow, set_overflow};
+pub use overflow::{AccessScope, Overflow, set_overflow, set_overflow_addresses};
 pub use page_release::{
     release_free_pages, request_page_release, serve_release_request, set_release_hook,
 };
@@ -86,7 +86,9 @@ impl MemoryLimit {
                 configured_bytes => configured_bytes.min(system_bytes),
             }
         };
-        let overflow_bytes = get_overflow().map_or(0, Overflow::measure_used_bytes);
+        // The free space between the overflow's blocks takes only the disk and the page cache.
+        let overflow_bytes = get_overflow().map_or(0, Overflow::count_live_bytes);
+        let file_bytes = get_overflow().map_or(0, Overflow::measure_used_bytes);
         let max_limit_bytes = get_limit(reading.available_bytes);
         let spare_memory_bytes = reading.available_bytes.saturating_sub(max_limit_bytes);
         let free_bytes = get_overflow().map_or(0, |overflow| {
@@ -96,7 +98,7 @@ impl MemoryLimit {
             resident_bytes: reading.resident_bytes + overflow_bytes,
             overflow_bytes,
             spare_overflow_bytes: (free_bytes.saturating_sub(self.disk_reserve_bytes))
-                .min(self.max_overflow_bytes.saturating_sub(overflow_bytes)),
+                .min(self.max_overflow_bytes.saturating_sub(file_bytes)),
             growth_bytes: 0,
             transient_bytes: 0,
             awaited_bytes: guard::count_awaited_bytes(),

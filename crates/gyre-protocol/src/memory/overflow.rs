@@ -4,16 +4,22 @@
 //! accepted input fits. Only later epochs would free memory, so a worker that waited for it could wait forever.
 
 use std::alloc::Layout;
+use std::ops::Range;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 static OVERFLOW: OnceLock<&'static dyn Overflow> = OnceLock::new();
+
+/// The addresses of the overflow's blocks. The range is empty unless a thread sees both final values.
+static START_ADDRESS: AtomicUsize = AtomicUsize::new(usize::MAX);
+static END_ADDRESS: AtomicUsize = AtomicUsize::new(0);
 
 /// An allocator whose blocks the operating system can write to the disk.
 ///
 /// # Safety
 ///
-/// [`allocate`](Self::allocate) must return null, or a block for its layout that
-/// [`contains`](Self::contains) recognizes and that the global allocator's `dealloc` can free.
+/// [`allocate`](Self::allocate) must return null, or a block for its layout within the range of an
+/// earlier [`set_overflow_addresses`]. No other allocator may use that range.
 pub unsafe trait Overflow: Sync {
     /// Returns the free space of the disk, given the `spare_memory_bytes` that a disk in memory could take.
     fn measure_free_bytes(&self, spare_memory_bytes: u64) -> u64;
@@ -25,14 +31,21 @@ pub unsafe trait Overflow: Sync {
     /// Returns a block for `layout`, or null if the disk is full.
     fn allocate(&self, layout: Layout, is_zeroed: bool) -> *mut u8;
 
+    /// Frees `block`.
+    ///
+    /// # Safety
+    ///
+    /// `block` must be from [`allocate`](Self::allocate) with `layout`, and is not used afterwards.
+    unsafe fn deallocate(&self, block: *mut u8, layout: Layout);
+
     /// Sets whether this thread is in an [`AccessScope`], and returns whether it was.
     fn set_in_scope(&self, is_in_scope: bool) -> bool;
 
-    /// Returns whether `block` is from [`allocate`](Self::allocate).
-    fn contains(&self, block: *mut u8) -> bool;
-
-    /// Returns the bytes that the blocks take on the disk.
+    /// Returns the bytes that the blocks take on the disk, including the free space between them.
     fn measure_used_bytes(&self) -> u64;
+
+    /// Returns the total size of the blocks that have not been freed.
+    fn count_live_bytes(&self) -> u64;
 
     /// Returns the resident memory of the process without these blocks, unless there never were any.
     fn measure_other_bytes(&self) -> Option<u64>;
@@ -46,6 +59,19 @@ pub fn set_overflow(overflow: &'static dyn Overflow) {
 #[inline]
 pub(super) fn get_overflow() -> Option<&'static dyn Overflow> {
     OVERFLOW.get().copied()
+}
+
+/// Declares the `addresses` of all blocks of the overflow, once and before its first allocation.
+pub fn set_overflow_addresses(addresses: Range<usize>) {
+    START_ADDRESS.store(addresses.start, Ordering::Relaxed);
+    END_ADDRESS.store(addresses.end, Ordering::Relaxed);
+}
+
+/// Returns the overflow if `block` is from it. Every deallocation calls this.
+#[inline]
+pub(super) fn find_owning_overflow(block: *mut u8) -> Option<&'static dyn Overflow> {
+    let addresses = START_ADDRESS.load(Ordering::Relaxed)..END_ADDRESS.load(Ordering::Relaxed);
+    addresses.contains(&block.addr()).then(get_overflow)?
 }
 
 /// A period in which this thread may access much of the overflow. An access maps pages without a call

@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use gyre_protocol::memory::{Overflow, set_overflow};
+use gyre_protocol::memory::{Overflow, set_overflow, set_overflow_addresses};
 use mimalloc::sys;
 
 use super::thread_cache::round_layout;
@@ -38,6 +38,9 @@ const UNMAP_PRIORITY: i32 = 2;
 const UNMAP_INTERVAL: Duration = Duration::from_micros(500);
 const RELAXED_UNMAP_INTERVAL: Duration = Duration::from_millis(10);
 
+/// The size of the smallest page of mimalloc. One thread allocates all blocks of a page.
+const MIN_PAGE_BYTES: usize = 64 << 10;
+
 static OVERFLOW_FILE: OnceLock<OverflowFile> = OnceLock::new();
 
 thread_local! {
@@ -55,7 +58,13 @@ struct OverflowFile {
     arena: OnceLock<Option<Arena>>,
     /// The address of the file's first byte, which `set_committed` needs before `arena` exists.
     start_address: OnceLock<usize>,
+    /// Each block counts in the element that its page selects, so that threads rarely share one.
+    live_byte_counters: [ByteCounter; 32],
 }
+
+#[derive(Default)]
+#[repr(align(128))]
+struct ByteCounter(AtomicU64);
 
 struct Arena {
     addresses: Range<usize>,
@@ -82,6 +91,7 @@ pub(super) fn enable_overflow(directory: &Path) -> io::Result<()> {
         is_near_limit: AtomicBool::new(false),
         arena: OnceLock::new(),
         start_address: OnceLock::new(),
+        live_byte_counters: Default::default(),
     };
     set_overflow(OVERFLOW_FILE.get_or_init(|| overflow));
     Ok(())
@@ -93,6 +103,13 @@ pub(super) fn release_free_pages() {
         // SAFETY: The heap is never deleted.
         unsafe { sys::mi_heap_collect(arena.heap_address as *mut _, true) };
     }
+}
+
+/// Returns the bytes of the file that take space on the disk, but hold no live block.
+pub(super) fn measure_unused_bytes() -> u64 {
+    (OVERFLOW_FILE.get()).map_or(0, |overflow| {
+        (overflow.measure_used_bytes()).saturating_sub(overflow.count_live_bytes())
+    })
 }
 
 /// Lets `thread` preempt the workers from its start, if the process has that privilege.
@@ -164,6 +181,10 @@ impl OverflowFile {
         self.arena.get()?.as_ref()
     }
 
+    fn get_live_byte_counter(&self, block: *mut u8) -> &AtomicU64 {
+        &self.live_byte_counters[block.addr() / MIN_PAGE_BYTES % self.live_byte_counters.len()].0
+    }
+
     /// Returns the resident bytes of the process, and those of files among them.
     fn measure_resident_bytes(&self) -> Option<(u64, u64)> {
         let mut buffer = [0; 256];
@@ -220,6 +241,7 @@ impl OverflowFile {
                 + 2 * sys::mi_arena_min_alignment();
             let start = self.map_file(null_mut(), byte_count)?;
             self.start_address.get_or_init(|| start.addr());
+            set_overflow_addresses(start.addr()..start.addr() + byte_count);
             thread_timer::set_callback(|| OVERFLOW_FILE.wait().unmap_pages_above_limit());
             // Pages that are committed on demand would bypass `set_committed`, and larger objects the arena.
             mimalloc::option_set(sys::mi_option_page_commit_on_demand, 0);
@@ -293,8 +315,8 @@ impl OverflowFile {
     }
 }
 
-// SAFETY: The heap allocates only in `addresses`, with the layouts of the global allocator, and
-// mimalloc frees the blocks of all its heaps alike.
+// SAFETY: The heap allocates only in `addresses`, which `create_arena` has declared, and its arena is
+// exclusive to it.
 unsafe impl Overflow for OverflowFile {
     fn measure_free_bytes(&self, spare_memory_bytes: u64) -> u64 {
         let has_failed = self.arena.get().is_some_and(Option::is_none);
@@ -330,13 +352,25 @@ unsafe impl Overflow for OverflowFile {
         self.is_near_limit.store(true, Ordering::Relaxed);
         self.update_timer();
         // SAFETY: The heap is never deleted.
-        unsafe {
+        let block: *mut u8 = unsafe {
             match is_zeroed {
                 true => sys::mi_heap_zalloc_aligned(heap, layout.size(), layout.align()),
                 false => sys::mi_heap_malloc_aligned(heap, layout.size(), layout.align()),
             }
         }
-        .cast()
+        .cast();
+        if !block.is_null() {
+            (self.get_live_byte_counter(block)).fetch_add(layout.size() as u64, Ordering::Relaxed);
+        }
+        block
+    }
+
+    // It bypasses the thread's cache, which would hand the block out again without counting it.
+    unsafe fn deallocate(&self, block: *mut u8, layout: Layout) {
+        let byte_count = round_layout(layout).size() as u64;
+        (self.get_live_byte_counter(block)).fetch_sub(byte_count, Ordering::Relaxed);
+        // SAFETY: The caller passes a live block of the heap.
+        unsafe { sys::mi_free(block.cast()) };
     }
 
     fn set_in_scope(&self, is_in_scope: bool) -> bool {
@@ -345,8 +379,9 @@ unsafe impl Overflow for OverflowFile {
         was_in_scope
     }
 
-    fn contains(&self, block: *mut u8) -> bool {
-        (self.get_arena()).is_some_and(|arena| arena.addresses.contains(&block.addr()))
+    fn count_live_bytes(&self) -> u64 {
+        let counters = self.live_byte_counters.iter();
+        counters.map(|it| it.0.load(Ordering::Relaxed)).sum()
     }
 
     fn measure_used_bytes(&self) -> u64 {
@@ -363,6 +398,13 @@ unsafe impl Overflow for OverflowFile {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use gyre_protocol::NodeId;
+    use gyre_protocol::control::ClusterView;
+    use gyre_protocol::memory::MemoryLimit;
+    use gyre_protocol::testing::{build_cluster, create_context};
+
     use super::*;
 
     fn read_peak_bytes() -> u64 {
@@ -396,17 +438,48 @@ mod tests {
         assert!(peak_bytes < limit_bytes, "peak_bytes is {peak_bytes}");
     }
 
-    /// The arena and the peak belong to the process, so the test runs itself in a new one.
-    #[test]
-    fn accessing_threads_keep_the_resident_memory_within_the_limit() {
+    /// The arena and the peak belong to the process, so the current test calls `run_test` in a new one.
+    fn run_in_own_process(run_test: fn()) {
         const VARIABLE: &str = "GYRE_TEST_HAS_OWN_PROCESS";
         if std::env::var_os(VARIABLE).is_some() {
-            return fill_file_without_polling();
+            return run_test();
         }
         let mut command = std::process::Command::new(std::env::current_exe().unwrap());
-        command.arg("accessing_threads_keep").env(VARIABLE, "1");
+        (command.arg(std::thread::current().name().unwrap())).env(VARIABLE, "1");
         let output = command.output().unwrap();
         let text = String::from_utf8_lossy(&output.stdout);
         assert!(text.contains(" 1 passed"), "{output:?}");
+    }
+
+    #[test]
+    fn accessing_threads_keep_the_resident_memory_within_the_limit() {
+        run_in_own_process(fill_file_without_polling);
+    }
+
+    /// Leaves one live block in each page of the overflow.
+    fn free_most_blocks() {
+        let (cluster, settings) = (Arc::new(build_cluster(1, 0, 1)), Arc::default());
+        let disk = gyre_fs::SimulatedFileSystem::new(0);
+        let mut context = create_context(NodeId(0), &cluster, &settings, &disk);
+        context.measure_memory = gyre_protocol::memory::measure_memory;
+        let limit = MemoryLimit::new(&context, &ClusterView::default());
+        enable_overflow(&std::env::temp_dir()).unwrap();
+        let (overflow, layout) = (OVERFLOW_FILE.wait(), Layout::new::<[u8; 512]>());
+        assert!(overflow.prepare(1 << 30));
+        let blocks = Vec::from_iter((0..40_000).map(|_| overflow.allocate(layout, false)));
+        assert!(limit.measure_usage().unwrap().overflow_bytes >= 40_000 * 512);
+        for &block in blocks.chunks(100).flat_map(|chunk| &chunk[1..]) {
+            // SAFETY: Each block is freed once, with its layout.
+            unsafe { std::alloc::dealloc(block, layout) };
+        }
+        // A block of the overflow that the thread's cache handed out would be subtracted twice.
+        drop(std::hint::black_box(Box::new([0u8; 512])));
+        release_free_pages();
+        assert_eq!(limit.measure_usage().unwrap().overflow_bytes, 400 * 512);
+    }
+
+    #[test]
+    fn free_space_between_blocks_does_not_count_as_used_memory() {
+        run_in_own_process(free_most_blocks);
     }
 }

@@ -74,19 +74,45 @@ impl Shape {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
-enum Action {
-    AddSeed,
-    RemoveSeed,
-    RenameCommunities,
-    SendMessages,
-    Unfollow,
-    DeleteHub,
-    DefineView,
-    RunQueries,
-    Crash,
-    Restart,
-}
+/// A name for the output, and what the scenario does.
+type Action = (&'static str, fn(&mut Scenario));
+
+const ACTIONS: [Action; 11] = [
+    ("new seed", |it| {
+        it.send_events(
+            &[Event::AddSeed {
+                source: FIRST_ACCOUNT,
+            }],
+            false,
+        )
+    }),
+    ("removed seed", |it| {
+        it.send_events(
+            &[Event::RemoveSeed {
+                source: FIRST_ACCOUNT,
+            }],
+            false,
+        )
+    }),
+    ("renamed communities", Scenario::rename_communities),
+    ("messages", Scenario::send_messages),
+    ("unfollows", Scenario::send_unfollows),
+    ("deleted hub", |it| {
+        it.send_events(
+            &[Event::DeleteAccount {
+                source: FIRST_ACCOUNT,
+            }],
+            false,
+        )
+    }),
+    ("view", |it| {
+        it.send_view(Method::PUT, &json!({"where": "in_degree < 9"}).to_string())
+    }),
+    ("queries", |it| it.run_queries()),
+    ("further queries", |it| it.run_queries()),
+    ("crash", |it| it.restart_cluster(true, "")),
+    ("restart", |it| it.restart_cluster(false, "")),
+];
 
 struct Scenario {
     seed: u64,
@@ -267,42 +293,30 @@ impl Scenario {
         );
     }
 
-    fn apply_action(&mut self, action: Action) {
-        let (source, authors) = (FIRST_ACCOUNT, 0..AUTHOR_COUNT);
-        match action {
-            Action::AddSeed => self.send_events(&[Event::AddSeed { source }], false),
-            Action::RemoveSeed => self.send_events(&[Event::RemoveSeed { source }], false),
-            Action::DeleteHub => self.send_events(&[Event::DeleteAccount { source }], false),
-            Action::RenameCommunities => {
-                let follows = authors.map(|target| Event::Follow {
-                    source: source + target,
-                    target,
-                });
-                self.send_events(&Vec::from_iter(follows), false);
-            }
-            Action::SendMessages => {
-                let messages = authors.map(|index| Event::Message {
-                    source: source + index,
-                    topics: vec![index.to_string(), "common".to_owned()],
-                });
-                self.send_events(&Vec::from_iter(messages), false);
-            }
-            Action::Unfollow => {
-                let unfollows = self.unfollows.iter().step_by(40).cloned();
-                self.send_events(&Vec::from_iter(unfollows), false);
-            }
-            Action::DefineView => {
-                self.send_view(Method::PUT, &json!({"where": "in_degree < 9"}).to_string());
-            }
-            Action::RunQueries => self.run_queries(),
-            Action::Crash => self.restart_cluster(true, ""),
-            Action::Restart => self.restart_cluster(false, ""),
-        }
+    fn rename_communities(&mut self) {
+        let follows = (0..AUTHOR_COUNT).map(|target| Event::Follow {
+            source: FIRST_ACCOUNT + target,
+            target,
+        });
+        self.send_events(&Vec::from_iter(follows), false);
     }
 
-    /// Asserts that input is accepted again without further input, unless the state takes
-    /// `min_percent` of the limit. A restore shows the state's size, without anything that could be freed.
-    fn check_refusal_ends(&mut self, min_percent: u64) {
+    fn send_messages(&mut self) {
+        let messages = (0..AUTHOR_COUNT).map(|index| Event::Message {
+            source: FIRST_ACCOUNT + index,
+            topics: vec![index.to_string(), "common".to_owned()],
+        });
+        self.send_events(&Vec::from_iter(messages), false);
+    }
+
+    fn send_unfollows(&mut self) {
+        let unfollows = self.unfollows.iter().step_by(40).cloned();
+        self.send_events(&Vec::from_iter(unfollows), false);
+    }
+
+    /// Asserts that input is accepted again without further input, unless the state takes 70% of the
+    /// limit. A restore shows the state's size, without anything that could be freed.
+    fn check_refusal_ends(&mut self) {
         let batch = json!({"type": "add_seed", "source": 0}).to_string();
         let end_epoch = self.wait_for_new_epoch() + WINDOW_EPOCHS;
         let is_accepted = wait_for("accepted input, or the expiry of all history", || {
@@ -315,7 +329,7 @@ impl Scenario {
             std::thread::sleep(SAMPLING_DELAY);
             let percent = 100 * self.measure_usage() / self.limit_bytes;
             assert!(
-                percent >= min_percent,
+                percent >= 70,
                 "a state of {percent}% has kept input refused"
             );
         }
@@ -334,8 +348,7 @@ impl Scenario {
     }
 }
 
-fn run_scenario(seed: u64, min_refusing_percent: u64) {
-    use Action::*;
+fn run_scenario(seed: u64) {
     let (shape, percent) = (Shape::ALL[seed as usize % 6], 50 + mix(seed + 1) % 30);
     let mut scenario = Scenario::start(seed);
     scenario.send_events(&shape.generate_events(seed), true);
@@ -349,27 +362,11 @@ fn run_scenario(seed: u64, min_refusing_percent: u64) {
     scenario.limit_bytes = limit_bytes;
     scenario.check_completion(&format!("limit_bytes {limit_bytes}"));
 
-    let mut actions = [
-        AddSeed,
-        RemoveSeed,
-        RenameCommunities,
-        SendMessages,
-        Unfollow,
-        DeleteHub,
-        DefineView,
-        RunQueries,
-        RunQueries,
-        Crash,
-        Restart,
-    ]
-    .into_iter()
-    .zip(0..)
-    .map(|(action, index)| (mix(mix(seed) ^ index), action))
-    .collect::<Vec<_>>();
-    actions.sort_by_key(|&(key, _)| key);
-    for (_, action) in actions {
-        scenario.apply_action(action);
-        scenario.check_completion(&format!("{action:?}"));
+    let mut actions = Vec::from_iter(ACTIONS.into_iter().zip(0..));
+    actions.sort_by_key(|&(_, index)| mix(mix(seed) ^ index));
+    for ((name, apply_action), _) in actions {
+        apply_action(&mut scenario);
+        scenario.check_completion(name);
     }
 
     scenario.send_view(Method::DELETE, "");
@@ -379,7 +376,7 @@ fn run_scenario(seed: u64, min_refusing_percent: u64) {
             || epoch > Some(scenario.last_message_epoch + WINDOW_EPOCHS)
     });
     scenario.check_completion("expired");
-    scenario.check_refusal_ends(min_refusing_percent);
+    scenario.check_refusal_ends();
     scenario.check_completion("finished");
 
     // The earlier epochs are rebuilt, which needs memory for a second state.
@@ -392,32 +389,16 @@ fn run_scenario(seed: u64, min_refusing_percent: u64) {
     assert_eq!(match_count, epochs.len(), "{output}");
 }
 
-/// The known issue of the next test explains a refusal by a state of 60% to 70%.
 #[test]
 fn full_nodes_complete_input_restore_and_end_their_refusals() {
-    run_scenarios("0..4", 60);
-}
-
-#[test]
-#[ignore = "known issue: seeds 3 and 8 fail in some runs, because freed memory stays resident"]
-fn state_below_70_percent_keeps_no_input_refused() {
-    run_scenarios("0..12", 70);
-}
-
-fn run_scenarios(default_range: &str, min_refusing_percent: u64) {
-    let range = std::env::var("GYRE_FULL_NODE_SEEDS").unwrap_or(default_range.to_owned());
+    let range = std::env::var("GYRE_FULL_NODE_SEEDS").unwrap_or("0..4".to_owned());
     let (first, end) = (range.split_once("..")).expect("GYRE_FULL_NODE_SEEDS is a range");
     let seeds = Vec::from_iter(first.parse::<u64>().unwrap()..end.parse().unwrap());
     let mut failed_seeds = Vec::new();
     for seeds in seeds.chunks(CONCURRENT_SCENARIO_COUNT) {
         let spawn_scenario = |&seed: &u64| {
             let builder = std::thread::Builder::new().name(format!("seed {seed}"));
-            (
-                seed,
-                builder
-                    .spawn(move || run_scenario(seed, min_refusing_percent))
-                    .unwrap(),
-            )
+            (seed, builder.spawn(move || run_scenario(seed)).unwrap())
         };
         let threads = Vec::from_iter(seeds.iter().map(spawn_scenario));
         failed_seeds.extend(
