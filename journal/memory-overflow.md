@@ -75,5 +75,5 @@ The kernel could choose among all pages if the whole heap were in the file, but 
 
 - A restore still peaks at over 110% in one test: `contract nodes` decodes a large record whole (123%), and `graph.edit` saves the expiry of its history only in its next run.
 - Other threads overflow only with [blocks of 16 KiB or more](bugs/checkpoint-after-overflow-kills-nodes.md). Requests [fail instead](request-memory.md).
-- Without space on the disk, a view that the reserve refused now stops the job. `view_without_space_to_overflow_does_not_stop_the_job` is expected to fail.
+- A view is [refused without space on the disk](bugs/view-without-space-stops-job.md), but stops the job if that space is lost later.
 - A copy-on-write file system can need new blocks for a page that has some. On a full disk, that ends the node with `SIGBUS`.

@@ -12,4 +12,4 @@ Beside a view, the reserve for it refused input after a query of an old epoch, a
 **Tests:** `memory_overflow.rs`, which holds two former expected failures, `epoch_that_does_not_fit_completes_on_the_disk`, `deletion_of_a_hub_completes`, and the last tests of `views.rs`, in `gyre`'s end-to-end tests.
 Those of the wait now set `max_overflow_bytes=0`.
 
-**Cost.** A view or a deletion that does not fit is accepted and slow, instead of refused. `PUT /v1/views/{name}` no longer answers 507.
+**Cost.** A view or a deletion that does not fit is accepted and slow, instead of refused. `PUT /v1/views/{name}` answers 507 only if [the disk lacks the space too](view-without-space-stops-job.md).

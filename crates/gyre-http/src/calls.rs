@@ -26,6 +26,7 @@ pub(crate) enum Endpoint {
     Changes,
     Settings,
     Erasure,
+    SpareMemory,
 }
 
 /// A request to another node. Its reply is the encoding of a `Result` with an [`ApiError`].

@@ -12,6 +12,7 @@ mod seed_preparation;
 mod subscription;
 mod traversal;
 mod view_definitions;
+mod view_memory;
 mod views;
 
 use std::sync::Arc;
@@ -88,6 +89,7 @@ impl SocialApi {
     /// Starts to serve the calls of other nodes.
     pub fn start(context: JobContext) -> Arc<Self> {
         account_events::serve_filter_requests(&context);
+        view_memory::serve_memory_requests(&context);
         export_leases::serve_lease_requests(&context);
         Arc::new(Self {
             provisional_feed: ProvisionalFeed::start(context.node.clone()),

@@ -13,11 +13,12 @@ use gyre_model::api::{ErrorCode, ErrorReply, FenceReply, NamedView, ViewList, Vi
 use gyre_model::{MAX_VIEW_COUNT, ViewCatalog, ViewDefinition, ViewRule};
 use gyre_node::NodeHandle;
 use gyre_protocol::input::{AppendRequest, BatchKind, LogError, ProducerSequence, ProducerStatus};
-use gyre_social::views::get_view_id;
+use gyre_social::views::{estimate_max_growth_bytes, get_view_id};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::SocialApi;
+use super::view_memory::check_view_memory;
 use super::views::ViewPath;
 use crate::access::AccessGrant;
 use crate::extract::{Path, Query};
@@ -83,11 +84,18 @@ impl SocialApi {
                 );
                 return Err(ApiError::new(ErrorCode::StaleFence, message));
             }
-            if catalog.replace_rule(name, rule.clone()).is_none() && rule.is_none() {
+            let former_rule = catalog.replace_rule(name, rule.clone());
+            if former_rule.is_none() && rule.is_none() {
                 let message = format!("view {name:?} is not defined");
                 return Err(ApiError::new(ErrorCode::NotFound, message));
             }
             check_catalog(&catalog, name)?;
+            // A retry, or a step towards a smaller bound, needs no further memory.
+            let estimate_bytes = |rule| estimate_max_growth_bytes(rule, 0);
+            if rule.as_ref().map(estimate_bytes) > former_rule.as_ref().map(estimate_bytes) {
+                (check_view_memory(&self.context, &catalog, name).await)
+                    .map_err(ApiError::into_refusal)?;
+            }
             let producer = ProducerSequence {
                 name: String::new(),
                 sequence: status.next_sequence,
@@ -166,6 +174,7 @@ pub(super) async fn get_view_fence(
     responses(
         (status = 200, description = "The definition is saved.", body = ViewReceipt),
         (status = 400, description = "The name, a limit or the condition is invalid; the message names its position.", body = ErrorReply),
+        (status = 507, description = "The accounts that could match fit neither in memory nor on the disk.", body = ErrorReply),
     ),
 )]
 pub(super) async fn apply_view(

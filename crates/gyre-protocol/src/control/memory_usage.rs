@@ -10,7 +10,7 @@ const PAUSE_PERCENT: u64 = 93;
 pub struct MemoryUsage {
     /// The resident memory of the process, and `overflow_bytes`.
     pub resident_bytes: u64,
-    /// The memory of workers that is [on the disk](crate::memory::Overflow).
+    /// The live allocations that are [on the disk](crate::memory::Overflow).
     pub overflow_bytes: u64,
     /// The bytes by which `overflow_bytes` may grow.
     pub spare_overflow_bytes: u64,
@@ -39,6 +39,13 @@ impl MemoryUsage {
             overflow_bytes: 0,
             ..self
         }
+    }
+
+    /// Returns the bytes that the node's workers can still allocate in memory and in the overflow.
+    pub fn count_spare_bytes(self) -> u64 {
+        let resident_bytes = self.without_overflow().resident_bytes;
+        (self.max_planned_bytes().saturating_sub(resident_bytes))
+            .saturating_add(self.spare_overflow_bytes)
     }
 
     /// Returns the usage at which input stops. The rest is for epochs in flight and for queries.

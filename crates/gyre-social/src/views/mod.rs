@@ -16,6 +16,7 @@ mod evaluation;
 mod groups;
 mod matches;
 mod members;
+mod memory_bound;
 mod query;
 mod sorted_run;
 mod store;
@@ -25,6 +26,7 @@ mod versioned_map;
 use gyre_dataflow::{Dataflow, Stream};
 use gyre_model::{ViewCatalog, ViewSummary, fnv1a_64};
 
+pub use self::memory_bound::estimate_max_growth_bytes;
 pub(crate) use self::query::ViewHandler;
 pub use self::query::ViewReader;
 use crate::graph::GraphOutput;

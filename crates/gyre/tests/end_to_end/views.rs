@@ -451,8 +451,8 @@ fn create_edge_event(kind: &str, source: u64, target: u64) -> Value {
 }
 
 impl StarWithView {
-    fn start(limit_bytes: u64, options: &str) -> Self {
-        let options = format!("--set memory_limit_bytes={limit_bytes} {options}");
+    fn start(limit_bytes: u64) -> Self {
+        let options = format!("--set memory_limit_bytes={limit_bytes}");
         let cluster = Cluster::start_with_files(1, &[], &options);
         let api = cluster.get_api(0);
         api.complete_epoch();
@@ -466,6 +466,12 @@ impl StarWithView {
             account_count: 2,
             batch_length: 8_000,
         }
+    }
+
+    fn restart_without_overflow(&mut self) {
+        self.cluster.stop();
+        self.cluster.up_arguments += " --set max_overflow_bytes=0";
+        self.cluster.restart();
     }
 
     /// Adds accounts until there are `account_count`. A refusal is retried with a shorter batch.
@@ -507,7 +513,7 @@ impl StarWithView {
 
 #[test]
 fn graph_whose_view_fits_in_memory_is_accepted_and_can_match_at_once() {
-    let mut star = StarWithView::start(1280 << 20, "");
+    let mut star = StarWithView::start(1280 << 20);
     star.grow_to(400_000);
     star.match_all_accounts();
 }
@@ -515,18 +521,45 @@ fn graph_whose_view_fits_in_memory_is_accepted_and_can_match_at_once() {
 /// The view needs more memory than the graph leaves.
 #[test]
 fn view_that_was_defined_on_an_empty_graph_does_not_stop_the_job() {
-    let mut star = StarWithView::start(memory::LIMIT_BYTES, "");
+    let mut star = StarWithView::start(memory::LIMIT_BYTES);
     star.grow_to(400_000);
     star.match_all_accounts();
     send_rule(&star.api, "a", None).expect_json();
     star.grow_to(401_000);
 }
 
-/// A known issue: nothing refuses a view that fits neither in memory nor on the disk.
+#[test]
+fn view_without_space_to_overflow_is_refused_and_a_smaller_one_refuses_no_input() {
+    let mut star = StarWithView::start(memory::LIMIT_BYTES);
+    star.restart_without_overflow();
+    let define_view = |name, max_degree_sum: u64| {
+        let rule = json!({"where": "rank_units = 0", "max_degree_sum": max_degree_sum});
+        send_rule(&star.api, name, Some(&rule))
+    };
+    // A lower bound is accepted even if it does not fit yet.
+    define_view("a", 1 << 19).expect_json();
+    define_view("a", 85_000).expect_json();
+    // Each of these views would fit alone.
+    for (name, max_degree_sum) in [("a", 1 << 20), ("b", 85_000)] {
+        let message = define_view(name, max_degree_sum).expect_error(507, "insufficient_memory");
+        assert!(message.contains("lower max_degree_sum"), "{message}");
+    }
+    define_view("b", 1000).expect_json();
+    star.grow_to(400_000);
+    let receipt = (star.api).send_events("/v1/events", [create_edge_event("unfollow", 0, 1)]);
+    let path = format!("/v1/epochs/{}/views/a?wait_ms=100000", receipt["epoch"]);
+    assert_eq!(
+        star.api.get_with_retries(&path).expect_json()["overflow"],
+        true
+    );
+}
+
+/// A known issue: a view stops the job if the space that it had at its definition has since gone.
 #[test]
 #[should_panic(expected = "the view waits for memory")]
-fn view_without_space_to_overflow_does_not_stop_the_job() {
-    let mut star = StarWithView::start(memory::LIMIT_BYTES, "--set max_overflow_bytes=0");
+fn view_that_has_lost_its_space_to_overflow_does_not_stop_the_job() {
+    let mut star = StarWithView::start(memory::LIMIT_BYTES);
+    star.restart_without_overflow();
     star.grow_to(400_000);
     star.match_all_accounts();
 }

@@ -64,7 +64,8 @@ fn assert_read_is_refused(cluster: &Cluster, send: impl Fn() -> Reply + Sync) {
 fn topics_of_a_group_are_counted_only_if_they_fit() {
     let (cluster, api) = start_node("trending.window_epochs = 100_000");
     let request = api.create_request(Method::PUT, "/v1/views/rings");
-    Reply::receive(request.body(json!({"where": "in_degree = 1"}).to_string())).expect_json();
+    let rule = json!({"where": "in_degree = 1", "max_degree_sum": 20_000});
+    Reply::receive(request.body(rule.to_string())).expect_json();
     // The first ring needs more than the fixed share of replies, and the second more than the node has.
     let rings = [0..600, 1000..6000];
     let follows = rings.iter().flat_map(|ring| {
