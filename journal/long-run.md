@@ -48,7 +48,7 @@ My pin also delayed the third snapshot by about two minutes.
 - **An erasure forces a snapshot at once.** Its parts stay in the log for a window and `max_age`, beside two others. The disks then stayed short, so three more snapshots followed early, and each freed little.
   The deleted account had left the log before, so that snapshot was not needed for it. Forcing one only if the pruned input still holds a deletion would avoid it; snapshots outside the log would end the kind.
 - **An old epoch takes longer than `max_age` to rebuild,** so it needs a pin, and a pin holds the log. In the second run the rebuild started over after 3.5 minutes, because a spare with 8.9 GB for it was too small.
-  The retry replayed the window at under five epochs a second on the idle cluster, and failed halfway on a machine that had workers and 3.7 GB for it. Its steps [overlap](holding-epochs.md) since, but that has not run at this size.
+  The retry replayed the window at under five epochs a second on the idle cluster, and failed halfway on a machine that had workers and 3.7 GB for it. It [ran the window before the graph](bugs/rebuild-runs-window-before-graph.md). The fix has not run at this size.
 - The refusal at minute 20 has [two fixes](bugs/brief-refusal-at-a-snapshots-commit.md), which have not run at this size.
 - No cluster runs this load indefinitely, because its graph grows by a quarter per hour. The mix 10/10/80 would not, and was not run.
 

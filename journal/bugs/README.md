@@ -203,6 +203,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [Queries by time selected wrong epochs while `sealed_at` was frozen](frozen-time-selects-wrong-epochs.md)
 - [An erasure could not fit at full size](erasure-never-fits-at-full-size.md)
 - [A rebuild showed no progress, failed late, and waited for snapshots](rebuild-looks-hung.md)
+- [A rebuild needed over twice the job's memory, and failed late](rebuild-runs-window-before-graph.md)
 
 ## Input and sealing
 

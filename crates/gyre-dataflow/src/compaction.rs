@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! input ─► split ─► exchange by key ─► compact ─┬─► the job
-//!            └─ events that stay in their epoch ┘
+//!            └─ the epochs of the job's window ──┘
 //! ```
 
 use std::cell::RefCell;
@@ -74,15 +74,13 @@ pub trait InputCompactor {
 
 /// A job behind the operators that compact its input.
 ///
-/// An epoch before `window_start` may hold the batches of several epochs of the log. Through
-/// `compacted_epoch`, the `offset` of a batch must be its epoch in the log.
+/// Through `compacted_epoch`, an epoch may hold the batches of several epochs of the log, and the
+/// `offset` of a batch must be its epoch in the log.
 pub struct CompactedJob {
     /// Without a job, each query takes the next compacted payload, which is empty at the end.
     pub job: Option<Arc<dyn Job>>,
     /// The job's rule.
     pub rule: SnapshotRule,
-    /// The first epoch whose expiring events the job receives.
-    pub window_start: Epoch,
     /// The last epoch that is compacted. The job receives the outcome as input of that epoch.
     pub compacted_epoch: Epoch,
 }
@@ -105,18 +103,12 @@ impl CompactedJob {
         let ((section_output, sections), (batch_output, batches)) =
             (builder.new_output(), builder.new_output());
         let (rule, scope) = (self.rule.clone(), dataflow.root());
-        let (window_start, compacted_epoch) = (self.window_start, self.compacted_epoch);
+        let compacted_epoch = self.compacted_epoch;
         let (mut pending_batches, mut batch_count) = (VecDeque::new(), 0);
         builder.build(move |context: &mut Context| {
             let (batches, partitioner) = (input.take(context), scope.partitioner());
             if context.epoch() > compacted_epoch {
                 return batch_output.send_all(batches);
-            }
-            if let Some(filters) = rule.filters
-                && context.epoch() >= window_start
-            {
-                let batches = batches.iter().map(filters.select_expiring_events);
-                batch_output.send_all(Vec::from_iter(batches));
             }
             pending_batches.extend(batches);
             let mut byte_count = 0;

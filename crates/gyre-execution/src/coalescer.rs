@@ -51,7 +51,7 @@ impl Coalescer {
                 Some(SegmentPart::Tail(inputs)) => (inputs, true),
                 None => break,
             };
-            self.move_lasting_events(&mut inputs);
+            move_lasting_events(&mut inputs, self.filters, self.window_start);
             for input in &mut inputs {
                 self.is_checkpoint_due |= std::mem::take(&mut input.checkpoint);
             }
@@ -64,20 +64,19 @@ impl Coalescer {
             worker.push_input(input);
         }
     }
+}
 
-    /// Moves the lasting events of `inputs` to the first, and drops the expiring ones before the window.
-    fn move_lasting_events(&self, inputs: &mut [EpochInput]) {
-        for section in 0..inputs.len() {
-            let input = &mut inputs[section];
-            let batches = std::mem::take(&mut input.batches);
-            if input.epoch >= self.window_start {
-                (input.batches).extend(batches.iter().map(self.filters.select_expiring_events));
-            }
-            let payloads = (batches.into_iter())
-                .filter_map(|it| (self.filters.select_lasting_events)(&it.payload));
-            (inputs[0].batches)
-                .extend(payloads.map(|it| InputBatch::new_deferred(section as u16, it)));
+/// Moves the lasting events of `inputs` to the first, and drops the expiring ones before `window_start`.
+pub fn move_lasting_events(inputs: &mut [EpochInput], filters: EventFilters, window_start: Epoch) {
+    for section in 0..inputs.len() {
+        let input = &mut inputs[section];
+        let batches = std::mem::take(&mut input.batches);
+        if input.epoch >= window_start {
+            (input.batches).extend(batches.iter().map(filters.select_expiring_events));
         }
+        let payloads =
+            (batches.into_iter()).filter_map(|it| (filters.select_lasting_events)(&it.payload));
+        (inputs[0].batches).extend(payloads.map(|it| InputBatch::new_deferred(section as u16, it)));
     }
 }
 

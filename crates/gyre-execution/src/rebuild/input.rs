@@ -2,14 +2,18 @@
 //!
 //! The epochs before the job's window are only compacted, so the dataflow takes them in **steps** of
 //! many at a time. A step is a part of a segment, and has the number of its last epoch.
+//!
+//! The compacted input precedes the window, because a message takes several times the memory while its
+//! author has no community. The window is [coalesced](crate::coalescer) if the job allows that.
 
 use std::ops::Range;
 
-use gyre_dataflow::{Epoch, EpochInput, Worker};
+use gyre_dataflow::{Epoch, EpochInput, EventFilters, Worker};
 use gyre_protocol::control::ReplayPlan;
 use gyre_protocol::input::InputDelivery;
 use gyre_protocol::{Outbox, ServiceContext};
 
+use crate::coalescer::move_lasting_events;
 use crate::feed::InputFeed;
 use crate::segments::{MAX_SEGMENT_EPOCHS, SegmentPart, Segmenter};
 
@@ -26,10 +30,16 @@ fn can_overlap_step(worker: &Worker) -> bool {
     (worker.get_segment_end()).is_some_and(|epoch| epoch <= worker.next_input_epoch())
 }
 
+fn is_checkpoint_due(epoch: Epoch) -> bool {
+    (epoch + 1).is_multiple_of(CHECKPOINT_INTERVAL_EPOCHS)
+}
+
 /// One worker's input.
 pub(super) struct RebuildInput {
-    /// The last epoch that the [`CompactedJob`](gyre_dataflow::CompactedJob) compacts, if any.
-    compacted_epoch: Option<Epoch>,
+    /// The [`CompactedJob`](gyre_dataflow::CompactedJob) compacts the earlier epochs.
+    window_start: Epoch,
+    /// Set if the segments continue until the first exact epoch.
+    filters: Option<EventFilters>,
     /// `None` if the worker has no partition. Its neighbors set its pace then.
     feed: Option<InputFeed>,
     /// The epochs that have been read completely.
@@ -42,18 +52,20 @@ pub(super) struct RebuildInput {
 }
 
 impl RebuildInput {
-    /// Subscribes to `partitions`, from the start of `plan` through `last_epoch`.
+    /// Subscribes to `partitions`, from the start of `plan` through `last_epoch`. With `filters`, the
+    /// window before the first exact epoch is coalesced.
     pub fn subscribe(
         context: &ServiceContext,
         plan: &ReplayPlan,
-        compacted_epoch: Option<Epoch>,
+        filters: Option<EventFilters>,
         partitions: Range<usize>,
         last_epoch: Epoch,
         outbox: &mut Outbox,
     ) -> Self {
         let next_epoch = plan.get_snapshot_epoch().unwrap_or(0);
         Self {
-            compacted_epoch,
+            window_start: plan.window_start,
+            filters,
             next_epoch,
             feed: (!partitions.is_empty()).then(|| {
                 InputFeed::subscribe(
@@ -65,7 +77,9 @@ impl RebuildInput {
                     outbox,
                 )
             }),
-            segmenter: Segmenter::new(plan.window_start),
+            segmenter: Segmenter::new(
+                filters.map_or(plan.window_start, |_| plan.first_exact_epoch),
+            ),
             single_step_count: 0,
             byte_count: 0,
         }
@@ -78,7 +92,7 @@ impl RebuildInput {
         else {
             return;
         };
-        if Some(input.epoch) <= self.compacted_epoch {
+        if input.epoch < self.window_start {
             for batch in &mut input.batches {
                 batch.offset = input.epoch;
             }
@@ -100,19 +114,30 @@ impl RebuildInput {
             }
         }
         while (worker.is_idle() || can_overlap_step(worker))
-            && let Some(inputs) = self.pop_step(worker)
+            && let Some(mut inputs) = self.pop_step(worker)
         {
-            if let Some(&EpochInput { epoch, .. }) = inputs.last() {
-                if epoch != worker.next_input_epoch() {
-                    worker.skip_dormant_epochs(epoch);
+            let Some(&EpochInput { epoch, .. }) = inputs.last() else {
+                continue;
+            };
+            self.next_epoch = epoch + 1;
+            if let Some(filters) = self.filters.filter(|_| epoch >= self.window_start) {
+                move_lasting_events(&mut inputs, filters, self.window_start);
+                for input in inputs {
+                    worker.push_input(EpochInput {
+                        checkpoint: is_checkpoint_due(input.epoch),
+                        ..input
+                    });
                 }
-                worker.push_input(EpochInput {
-                    epoch,
-                    batches: inputs.into_iter().flat_map(|it| it.batches).collect(),
-                    checkpoint: false,
-                });
-                self.next_epoch = epoch + 1;
+                continue;
             }
+            if epoch != worker.next_input_epoch() {
+                worker.skip_dormant_epochs(epoch);
+            }
+            worker.push_input(EpochInput {
+                epoch,
+                batches: inputs.into_iter().flat_map(|it| it.batches).collect(),
+                checkpoint: false,
+            });
         }
     }
 
@@ -123,7 +148,12 @@ impl RebuildInput {
             self.single_step_count -= 1;
             return Some(vec![input]);
         }
-        Some(match self.segmenter.pop_part(worker, MAX_SEGMENT_EPOCHS)? {
+        // No segment has both compacted epochs and epochs of the window.
+        let max_epoch_count = match self.window_start.saturating_sub(self.next_epoch) {
+            0 => MAX_SEGMENT_EPOCHS,
+            compacted_count => compacted_count.min(MAX_SEGMENT_EPOCHS as Epoch) as usize,
+        };
+        Some(match self.segmenter.pop_part(worker, max_epoch_count)? {
             SegmentPart::Head(input) => vec![input],
             SegmentPart::Tail(inputs) => {
                 self.single_step_count = SINGLE_STEP_COUNT * usize::from(inputs.is_empty());
@@ -138,8 +168,7 @@ impl RebuildInput {
         let input = self.segmenter.pop_later_input()?;
         self.next_epoch += 1;
         Some(EpochInput {
-            checkpoint: may_checkpoint
-                && self.next_epoch.is_multiple_of(CHECKPOINT_INTERVAL_EPOCHS),
+            checkpoint: may_checkpoint && is_checkpoint_due(input.epoch),
             ..input
         })
     }
@@ -209,14 +238,8 @@ mod tests {
             window_start,
             ..ReplayPlan::default()
         };
-        let mut input = RebuildInput::subscribe(
-            &context,
-            &plan,
-            Some(last_epoch),
-            0..1,
-            last_epoch,
-            &mut outbox,
-        );
+        let mut input =
+            RebuildInput::subscribe(&context, &plan, None, 0..1, last_epoch, &mut outbox);
         let config = WorkerConfig {
             index: 0,
             layout: Grid::new(&[1]).into(),

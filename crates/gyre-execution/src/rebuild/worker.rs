@@ -439,30 +439,19 @@ impl RebuildWorker {
         let resumed_job = (self.replay.find_resume_point(plan))
             .map(|point| self.replay.resume_job(&point, &context.cluster, view));
         let resumed_job = resumed_job.transpose().map_err(Failure::permanent)?;
-        // A job that can coalesce also gets the lasting events of its window in compacted form.
-        let compacted_epoch = match resumed_job {
-            Some(_) if JobWindow::from_job(&*self.job).can_coalesce => Some(plan.first_exact_epoch),
-            _ => plan.window_start.checked_sub(1),
-        };
-        let mut job = Arc::clone(&self.job);
-        if let Some((compacted_epoch, rule)) = compacted_epoch.zip(job.get_snapshot_rule()) {
+        let mut job = Arc::clone(resumed_job.as_ref().unwrap_or(&self.job));
+        let rule = self.job.get_snapshot_rule();
+        let filters = (resumed_job.as_ref().and(rule.as_ref())).and_then(|rule| rule.filters);
+        if let Some((compacted_epoch, rule)) = plan.window_start.checked_sub(1).zip(rule) {
             job = Arc::new(CompactedJob {
                 job: resumed_job,
                 rule,
-                window_start: plan.window_start,
                 compacted_epoch,
             });
         }
         let (index, last_epoch) = (self.id.index, self.target_epoch);
         let partitions = view.get_partition_assignment().get_partitions(index);
-        let input = RebuildInput::subscribe(
-            context,
-            plan,
-            compacted_epoch,
-            partitions,
-            last_epoch,
-            outbox,
-        );
+        let input = RebuildInput::subscribe(context, plan, filters, partitions, last_epoch, outbox);
         // The new job's compaction would merge the events before its candidate could check them.
         if let RebuildGoal::WriteSnapshot {
             is_for_rollout: true,

@@ -247,6 +247,37 @@ fn rebuild_whose_summary_exceeds_the_budget_is_refused_before_it_reads_input() {
     assert!(message.contains("needs at least"), "{message}");
 }
 
+/// A message takes several times the memory while its author has no community, so these fit only if the
+/// rebuild has the graph first.
+#[test]
+fn rebuild_of_a_window_full_of_messages_needs_no_more_memory_than_the_job() {
+    const AUTHOR_COUNT: u64 = 20_000;
+    let edges = String::from_iter((1..=AUTHOR_COUNT).map(|source| format!("{source} 0\n")));
+    let job = "epochs.interval_ms = 0\ntrending.window_epochs = 20";
+    let options = "--job job.toml --edges edges --set max_rebuild_bytes=60000000";
+    let mut cluster =
+        Cluster::start_with_files(1, &[("job.toml", job), ("edges", &edges)], options);
+    let api = cluster.get_api(0);
+    api.wait_for_summary(0);
+    for epoch in 1..=22_u64 {
+        let create_message = |source: u64| {
+            let topics = [0, 1].map(|index: u64| ((source + 2 * epoch + index) % 50).to_string());
+            json!({"type": "message", "source": source, "topics": topics})
+        };
+        api.send_epoch((1..=AUTHOR_COUNT).map(create_message));
+    }
+    api.wait_for_summary(22);
+    // The window of the first epoch starts with the graph, and that of the second after it.
+    let paths = [19, 22].map(|epoch| format!("/v1/epochs/{epoch}/communities/0"));
+    let expected = (paths.each_ref()).map(|path| api.get_with_retries(path).expect_json());
+    api.complete_epochs(EXPIRY_EPOCH_COUNT);
+    for (path, expected) in paths.iter().zip(expected).rev() {
+        // The budget bounds the node's growth, which free pages would hide.
+        restart_cluster(&mut cluster);
+        assert_eq!(api.get_after_rebuild(path).expect_json(), expected);
+    }
+}
+
 #[test]
 fn pruning_keeps_pinned_and_later_epochs_answerable() {
     let mut cluster = start_cluster("");
