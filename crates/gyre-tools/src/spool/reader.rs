@@ -132,10 +132,12 @@ impl FeedReader {
         };
         match result {
             Ok(()) => *slot = Some(subscription),
-            // The epoch itself may be retained, although its predecessor is not.
+            // All rows need neither the previous epoch, nor memory for the accounts that have moved.
             Err(error)
-                if error.downcast_ref().and_then(ClientError::code)
-                    == Some(ErrorCode::EpochPruned) =>
+                if matches!(
+                    error.downcast_ref().and_then(ClientError::code),
+                    Some(ErrorCode::EpochPruned | ErrorCode::InsufficientMemory)
+                ) =>
             {
                 (self.download_rows(&self.selection.clone(), Baseline::EmptyResults, true)).await?
             }

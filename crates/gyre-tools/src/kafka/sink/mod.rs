@@ -297,7 +297,13 @@ impl Session<'_> {
                 send_row(&line?).await?;
             }
         } else {
-            let mut reader = self.client.open_changes(epoch, &selection).await?;
+            let mut reader = match self.client.open_changes(epoch, &selection).await {
+                // All rows need no memory for the accounts that have moved.
+                Err(error) if error.code() == Some(ErrorCode::InsufficientMemory) => {
+                    (self.client.open_changes_from_empty(epoch, &selection)).await?
+                }
+                result => result?,
+            };
             while let Some(lines) = reader.read_lines().await? {
                 for line in lines.lines() {
                     send_row(line).await?;

@@ -6,6 +6,7 @@ use super::bridge::{expect_failure, wait_for_fetches};
 use super::fake_broker::FakeBroker;
 use super::sink::{read_epochs, spawn_sink, wait_for_epoch};
 use crate::changes::{get_changes, sort_rows};
+use crate::memory::LIMIT_BYTES;
 use crate::support::*;
 
 /// Returns a cluster of one node, and a sink with `options` that has committed epoch 0.
@@ -49,6 +50,39 @@ fn restarted_sink_waits_for_a_replica_that_lacks_the_last_commit() {
     broker.lock_state().partitions[0].replica_end_offset = None;
     commit_next_epoch(&cluster, &broker);
     assert_eq!(list_epochs(&broker), [0, 1, 2]);
+}
+
+#[test]
+fn sinks_deliver_all_rows_of_an_epoch_whose_changes_do_not_fit_in_memory() {
+    const PAIR_COUNT: u64 = 120_000;
+    let edges = (0..PAIR_COUNT).map(|index| Event::Follow {
+        source: 2 * index,
+        target: 2 * index + 1,
+    });
+    let options = format!("--job job.toml --set memory_limit_bytes={LIMIT_BYTES}");
+    let cluster = Cluster::start_with_files(1, &[("job.toml", MANUAL_SEAL_JOB)], &options);
+    let api = cluster.get_api(0);
+    api.wait_for_summary(0);
+    let epoch = api.send_epoch(edges);
+    api.wait_for_summary(epoch);
+    let reply = api.get_with_retries(&format!("/v1/epochs/{epoch}/changes"));
+    reply.expect_error(507, "insufficient_memory");
+
+    let (broker, receiver) = (FakeBroker::start(), WebhookReceiver::start(0));
+    let options = format!("--from-epoch {epoch} --results communities");
+    let _kafka_sink = spawn_sink(&cluster, &broker, &options);
+    let (address, url) = (cluster.ports.get_address(0), &receiver.url);
+    let arguments = format!("webhook-sink --url {address} {options} {url}");
+    let _webhook_sink = Process::spawn(cluster.path(), &arguments);
+    let expected_rows = get_changes(&api, epoch, "results=communities&from_empty=true");
+    wait_for_epoch(&broker, epoch);
+    assert!(read_epochs(&broker) == [(epoch, expected_rows.clone())]);
+    let bodies = wait_for("the last part", || {
+        let bodies = Vec::from_iter(receiver.list_requests().into_iter().map(|it| it.body));
+        (bodies.first()?["part_count"] == bodies.len()).then_some(bodies)
+    });
+    let rows = (bodies.iter()).flat_map(|body| body["changes"].as_array().unwrap());
+    assert!(sort_rows(rows.cloned().collect()) == expected_rows);
 }
 
 #[test]
