@@ -293,6 +293,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [A deployment of two copies waited for epoch 0](two-copies-wait-for-the-initial-load.md)
 - [Accepted input stopped the job for memory](accepted-input-stops-job-for-memory.md)
 - [A view without space to overflow stopped the job](view-without-space-stops-job.md)
+- [A corrupt page of the overflow gives wrong results (open)](corrupt-overflow-gives-wrong-results.md)
 - [Unfollows were refused from 85% of the memory limit](unfollows-refused-in-overflow.md)
 - [An epoch whose changes did not fit in memory ended the sinks](large-epoch-ends-sinks.md)
 - [A batch above the whole memory budget was refused for ever](batch-above-memory-budget-is-never-admitted.md)

@@ -439,21 +439,24 @@ mod tests {
     }
 
     /// The arena and the peak belong to the process, so the current test calls `run_test` in a new one.
-    fn run_in_own_process(run_test: fn()) {
+    /// Returns the output of that process unless `run_test` returns.
+    fn run_in_own_process(run_test: fn()) -> Result<(), String> {
         const VARIABLE: &str = "GYRE_TEST_HAS_OWN_PROCESS";
+        const SUCCESS_LINE: &str = "run_test has returned";
         if std::env::var_os(VARIABLE).is_some() {
-            return run_test();
+            run_test();
+            println!("{SUCCESS_LINE}");
+            return Ok(());
         }
         let mut command = std::process::Command::new(std::env::current_exe().unwrap());
-        (command.arg(std::thread::current().name().unwrap())).env(VARIABLE, "1");
-        let output = command.output().unwrap();
-        let text = String::from_utf8_lossy(&output.stdout);
-        assert!(text.contains(" 1 passed"), "{output:?}");
+        command.args([std::thread::current().name().unwrap(), "--nocapture"]);
+        let output = format!("{:?}", command.env(VARIABLE, "1").output().unwrap());
+        output.contains(SUCCESS_LINE).then_some(()).ok_or(output)
     }
 
     #[test]
     fn accessing_threads_keep_the_resident_memory_within_the_limit() {
-        run_in_own_process(fill_file_without_polling);
+        run_in_own_process(fill_file_without_polling).unwrap();
     }
 
     /// Leaves one live block in each page of the overflow.
@@ -480,6 +483,29 @@ mod tests {
 
     #[test]
     fn free_space_between_blocks_does_not_count_as_used_memory() {
-        run_in_own_process(free_most_blocks);
+        run_in_own_process(free_most_blocks).unwrap();
+    }
+
+    /// Changes a block in the file, as a disk can once the kernel has reclaimed the page, and reads it.
+    fn read_corrupt_block() {
+        enable_overflow(&std::env::temp_dir()).unwrap();
+        let overflow = OVERFLOW_FILE.wait();
+        assert!(overflow.prepare(1 << 30));
+        let block = overflow.allocate(Layout::new::<[u8; 4096]>(), true);
+        let offset = block.addr() - overflow.start_address.wait();
+        overflow.file.write_all_at(&[1], offset as u64).unwrap();
+        // SAFETY: The block is initialized, and is never freed.
+        let byte = unsafe { block.read_volatile() };
+        assert_eq!(byte, 0, "the worker reads corrupt memory");
+    }
+
+    /// A known issue: nothing verifies the pages that the kernel reads back from the file.
+    #[test]
+    #[should_panic(expected = "the worker reads corrupt memory")]
+    fn corrupt_page_of_the_file_is_not_read() {
+        // A fix may end the process.
+        if let Err(output) = run_in_own_process(read_corrupt_block) {
+            assert!(!output.contains("reads corrupt memory"), "{output}");
+        }
     }
 }
