@@ -67,6 +67,7 @@ A generation in the signal mask would be exact for a thread of its own, but wron
 
 ## Open
 
-Each node learns of a crash only by repeating it. A crash in a query is never remembered. `_exit` runs no handler.
+Each node learns of a crash only by repeating it. A crash in a query is never remembered.
+`_exit` runs no handler: `immediate_exit_in_an_operator_ends_no_node` is expected to fail. Defining that symbol in the executable was rejected by reasoning: it would also run in forked children, and miss the system call itself.
 With several busy workers on a node, a thread's crash can be attributed to a neighboring epoch.
 A pool's threads keep the origin of the code that started it: a conversion's crash in a pool of `main` counts for the workers, and an operator's crash in a pool that a conversion has started is not counted.

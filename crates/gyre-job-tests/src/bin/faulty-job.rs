@@ -48,6 +48,8 @@ enum Event {
     ExitInPool,
     /// Exits the process, unless the file `fixed` exists.
     Exit,
+    /// Ends the process without its exit handlers.
+    ExitImmediately,
     /// Aborts the process that converts it from JSON.
     AbortInConversion {
         #[serde(deserialize_with = "abort_conversion")]
@@ -58,6 +60,10 @@ enum Event {
         #[serde(deserialize_with = "abort_conversion_in_thread")]
         value: u8,
     },
+}
+
+unsafe extern "C" {
+    safe fn _exit(status: std::ffi::c_int) -> !;
 }
 
 static EXIT_REQUEST: Once = Once::new();
@@ -179,6 +185,7 @@ fn trigger_faults(events: &Stream<Event>) -> Stream<((u32, u32), i64)> {
                     block_forever();
                 }
                 Event::Exit if !Path::new("fixed").exists() => std::process::exit(1),
+                Event::ExitImmediately => _exit(1),
                 Event::Hang => block_forever(),
                 Event::WaitForRelease => wait_for_release(),
                 Event::Allocate => drop(std::hint::black_box(vec![0_u8; 300 << 20])),

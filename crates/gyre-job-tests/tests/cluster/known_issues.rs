@@ -1,6 +1,6 @@
 //! Expected failures. Each test asserts the promised behavior for a known issue of users' jobs.
 
-use gyre_testing::{Cluster, MANUAL_SEAL_JOB, wait_for};
+use gyre_testing::{Cluster, MANUAL_SEAL_JOB, Reply, wait_for, wait_until};
 use serde_json::json;
 
 use crate::FAULTY_JOB;
@@ -41,4 +41,19 @@ fn nondeterministic_state_is_detected_before_it_affects_a_result() {
             "the differing state is undetected"
         );
     }
+}
+
+/// A known issue: `_exit` raises no signal and runs no handler.
+#[test]
+#[should_panic(expected = "a node has ended")]
+fn immediate_exit_in_an_operator_ends_no_node() {
+    let cluster = Cluster::start_program(FAULTY_JOB, 1, "");
+    let (api, event) = (cluster.get_api(0), json!({"type": "exit_immediately"}));
+    wait_until("a restart", || {
+        let request = api.create_request("POST".parse().unwrap(), "/v1/events");
+        Reply::try_receive(request.body(event.to_string()));
+        let output = cluster.up.get_output();
+        assert!(!output.contains("ended with"), "a node has ended: {output}");
+        output.contains("restarting the process")
+    });
 }
