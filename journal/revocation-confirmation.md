@@ -33,11 +33,17 @@ The only choice is which credentials those are.
 Every other token now takes a quorum read for `/v1/status`, `/metrics`, `/v1/cluster`, `/v1/job`, `/v1/deployments` and `/v1/pins`, as for results. A recovery token that
 the node knows to be revoked is refused as before. Two exceptions remain for other tokens:
 
-- `/v1/activation` and `/v1/membership-fence` answer any stored token, so that a sole member can be activated and a node removed. They hold a phase, the founders' addresses and opaque ids.
+- `/v1/activation` and `/v1/membership-fence` answer any stored token, so that a sole member can be activated and the API can remove a node. They hold a phase, the founders' addresses and opaque ids.
 - A node without any settings shows its status to each token of its bundle, because the dashboard of a new cluster names the activation.
 
 **Cost.** Without a quorum, Prometheus and the dashboard get 503 with a read token. `GyreNoQuorum` fires on the missing series, and `GyreNodeDown` fires for each such node.
-The operator reads `/metrics` with a recovery token. A cluster that has revoked the bundle's admin token needs `--admin-token-file` on its nodes, or a restart with it in the outage.
+The operator needs a recovery token for `/metrics`, `gyre status` and `gyre remove`.
+A client with another token no longer learns the members from a cut-off node, so it needs a second URL to start then.
+
+**A regression.** An independent model tester showed that a cluster which had revoked the bundle's admin token could neither read a status nor remove a lost node without a restart.
+A node whose settings have no recovery token left now takes every admin token for one; `--admin-token-file` ends that. Removing without the status was rejected, because the command
+checks the id against it. The command also reported a dead node's refused connection instead of the 503 that names the token, so a read now ends with another node's 503.
+Tests: `other_admin_tokens_restore_a_quorum_once_that_of_the_bundle_is_revoked` and `read_reports_an_unavailable_node_instead_of_a_dead_one`.
 
 **Left.** A revoked recovery token is still accepted by a node that missed the revocation, which no check on that node can change.
 `removed_node_refuses_its_status_to_the_revoked_admin_token_of_its_bundle` is the expected failure.

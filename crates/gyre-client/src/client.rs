@@ -435,6 +435,8 @@ impl Client {
         let mut started_at = Instant::now();
         let (mut failure_count, mut timeout_count) = (0, 0);
         let mut is_outcome_unknown = false;
+        // The last 503 to a read, and its node. In an outage it says more than a dead node's refusal.
+        let mut unavailable_reply: Option<(usize, ClientError)> = None;
         let mut suspect_indexes = BTreeSet::from([self.get_node_index()]);
         loop {
             let node_index = self.select_node(&mut suspect_indexes);
@@ -507,6 +509,7 @@ impl Client {
             };
 
             failure_count += 1;
+            unavailable_reply.take_if(|(index, _)| *index == node_index);
             is_outcome_unknown |= error.is_outcome_unknown();
             let is_overloaded = error.code() == Some(ErrorCode::Overloaded);
             if error.code() == Some(ErrorCode::Refused) {
@@ -521,6 +524,11 @@ impl Client {
                 || is_overloaded && overload_policy == OverloadPolicy::Return && !is_outcome_unknown
                 || failure_count >= self.urls.len() && !self.retries_unreachable.load(Relaxed)
             {
+                if let (ClientError::Unreachable { .. }, Some((_, reply))) =
+                    (&error, unavailable_reply)
+                {
+                    return Err(reply);
+                }
                 // A refusal promises that nothing was saved, which no longer holds.
                 let is_refusal = error.is_transient() && !error.is_outcome_unknown();
                 return Err(
@@ -535,6 +543,9 @@ impl Client {
                         error
                     },
                 );
+            }
+            if method == Method::GET && error.code() == Some(ErrorCode::Unavailable) {
+                unavailable_reply = Some((node_index, error));
             }
             let backoff = MAX_BACKOFF.min(MIN_BACKOFF * (1 << (failure_count - 1).min(8)));
             if is_overloaded {

@@ -217,6 +217,27 @@ async fn refusal_after_an_unknown_outcome_is_not_reported_as_a_refusal() {
 }
 
 #[tokio::test]
+async fn read_reports_an_unavailable_node_instead_of_a_dead_one() {
+    let (client, _) = start_nodes(Vec::from_iter((0..100).map(|_| fail(503, "unavailable")))).await;
+    // A socket that does not listen refuses connections.
+    let dead_socket = tokio::net::TcpSocket::new_v4().unwrap();
+    dead_socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let urls = [
+        client.urls()[0].clone(),
+        dead_socket.local_addr().unwrap().to_string(),
+    ];
+    // The last attempt goes to either node.
+    for timeout_ms in [10, 40, 100, 200, 400] {
+        let config = ClientConfig {
+            retry_timeout: Duration::from_millis(timeout_ms),
+            ..ClientConfig::new(&urls)
+        };
+        let error = Client::new(config).unwrap().get_status().await.unwrap_err();
+        assert_eq!(error.code(), Some(ErrorCode::Unavailable), "{error}");
+    }
+}
+
+#[tokio::test]
 async fn permanent_errors_are_not_retried() {
     let (client, log) = start_nodes([fail(401, "unauthorized")]).await;
     assert_eq!(

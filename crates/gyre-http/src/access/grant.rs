@@ -61,8 +61,11 @@ impl AccessGrant {
     /// Like [`Self::confirm_validity`], but a recovery token needs no quorum. Nor does any token of the
     /// bundle on a node without settings, which has nothing to show but its wait for an activation.
     async fn confirm_unless_recovery(&self) -> Result<(), ApiError> {
-        if (self.token_key.as_ref()).is_some_and(|key| is_recovery_token(&self.node, key))
-            || self.node.find_cluster_settings().await?.0.is_none()
+        let (Some(settings), _) = self.node.find_cluster_settings().await? else {
+            return Ok(());
+        };
+        if (self.token_key.as_ref())
+            .is_some_and(|key| is_recovery_token(&self.node, &settings, key))
         {
             return Ok(());
         }

@@ -8,13 +8,22 @@ use gyre_protocol::control::ClusterSettings;
 
 use crate::TokenScope;
 
-/// Returns whether `token_key` is the admin token of the bundle or of `--admin-token-file`. Only
-/// these read the status of `node` without a quorum, because they are the operator's.
-pub(super) fn is_recovery_token(node: &NodeHandle, token_key: &str) -> bool {
-    (node.settings().proposal.iter())
-        .flat_map(|proposal| [&proposal.stored_values, &proposal.option_values])
-        .filter_map(|values| values.get(token_key))
-        .any(|scope| scope == TokenScope::Admin.name())
+/// Returns whether `token_key` reads the status of `node` without a quorum, as the admin token of the
+/// bundle and that of `--admin-token-file` do. If `settings` have neither, every admin token does, so
+/// that an operator can still restore the quorum without a restart.
+pub(super) fn is_recovery_token(
+    node: &NodeHandle,
+    settings: &ClusterSettings,
+    token_key: &str,
+) -> bool {
+    let is_admin = |scope: &String| scope == TokenScope::Admin.name();
+    let mut own_keys = (node.settings().proposal.iter())
+        .flat_map(|proposal| proposal.stored_values.iter().chain(&proposal.option_values))
+        .filter(|(key, scope)| key.starts_with(ClusterSettings::TOKEN_PREFIX) && is_admin(scope))
+        .map(|(key, _)| key);
+    own_keys.clone().any(|key| key == token_key)
+        || settings.values.get(token_key).is_some_and(is_admin)
+            && !own_keys.any(|key| settings.values.contains_key(key))
 }
 
 /// Returns whether `node` was started with the token of `token_key`, and `settings` have neither

@@ -84,7 +84,7 @@ pub(super) fn get_confirmation(
     let parameters = Query::<StalenessParameters>::try_from_uri(uri);
     let allows_stale = parameters.is_ok_and(|parameters| parameters.allow_stale);
     match route {
-        // An activation or a removal with any admin token needs their replies.
+        // An activation or a removal needs their replies, which hold no data or settings.
         "/v1/activation" | "/v1/membership-fence" => Confirmation::Never,
         _ if !has_token && (describes_cluster || allows_stale) => Confirmation::Never,
         _ if describes_cluster => Confirmation::UnlessRecovery,

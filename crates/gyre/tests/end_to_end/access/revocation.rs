@@ -341,6 +341,24 @@ fn token_of_the_admin_token_file_reads_the_status_without_a_quorum() {
     assert_eq!(status.expect_json()["has_quorum"], false);
 }
 
+#[test]
+fn other_admin_tokens_restore_a_quorum_once_that_of_the_bundle_is_revoked() {
+    let (mut deployment, apis) = start_nodes();
+    revoke_admin_token_of_bundle(&deployment, &apis[1].with_token(REVOKED_TOKEN));
+    (1..3).for_each(|index| deployment.kill_node(index));
+    deployment.start_node(1);
+    let api = apis[0].with_token(REVOKED_TOKEN);
+    wait_until("the loss of the quorum", || {
+        api.get_with_retries("/v1/status").expect_json()["has_quorum"] == false
+    });
+    let read_api = api.with_token(&deployment.read_token("read"));
+    assert_unconfirmed(&read_api, &["/v1/status"]);
+    let options = format!("GYRE_URL={} GYRE_TOKEN={REVOKED_TOKEN}", api.url);
+    let command = format!("remove 2 --accept-data-loss {options}");
+    run_gyre(&deployment.get_path(""), &command).unwrap();
+    api.get_with_retries("/v1/tokens").expect_json();
+}
+
 /// A known issue: that token needs no quorum, and the node cannot know of its revocation.
 #[test]
 #[should_panic(expected = "the token has read /v1/status")]
