@@ -1,8 +1,8 @@
 //! The social job continues exactly after a restore from runs that were merged in any order.
 
+use gyre_dataflow::testing::create_single_worker;
 use gyre_dataflow::{
-    Epoch, EpochInput, Grid, HISTORY_EPOCHS, InputBatch, StateDelta, TableDelta, Worker,
-    WorkerConfig, WorkerEvent,
+    Epoch, EpochInput, HISTORY_EPOCHS, InputBatch, StateDelta, TableDelta, Worker, WorkerEvent,
 };
 use gyre_fs::SimulatedFileSystem;
 use gyre_model::{BatchWriter, GraphEvent, JobSettings, SummaryPayload, mix};
@@ -27,16 +27,6 @@ impl Random {
         self.0 = mix(self.0);
         self.0 % bound
     }
-}
-
-fn create_worker(job: &SocialJob) -> Worker {
-    let config = WorkerConfig {
-        index: 0,
-        layout: Grid::new(&[1]).into(),
-        seed: 0,
-        max_epochs_in_flight: 1,
-    };
-    Worker::new(config, job)
 }
 
 /// Returns random edges, seeds and messages. Each topic is used for a few epochs only.
@@ -108,7 +98,8 @@ fn job_that_is_restored_from_merged_runs_equals_an_uninterrupted_one() {
     for seed in 0..4 {
         let random = &mut Random(seed);
         let (directory, mut runs) = (create_directory(SimulatedFileSystem::new(0)), Vec::new());
-        let (mut uninterrupted_worker, mut worker) = (create_worker(&job), create_worker(&job));
+        let (mut uninterrupted_worker, mut worker) =
+            (create_single_worker(&job), create_single_worker(&job));
         let mut trim_count = 0;
         // The histories expire only after `HISTORY_EPOCHS`.
         for epoch in 0..2 * HISTORY_EPOCHS {
@@ -124,7 +115,7 @@ fn job_that_is_restored_from_merged_runs_equals_an_uninterrupted_one() {
             }
             if random.draw_below(4) == 0 {
                 let mut reader = MergedRuns::new(directory.open_runs(&runs).unwrap()).unwrap();
-                worker = create_worker(&job);
+                worker = create_single_worker(&job);
                 let result = worker.restore(epoch, &mut reader);
                 result.unwrap_or_else(|error| panic!("seed {seed}, epoch {epoch}: {error}"));
             }

@@ -11,7 +11,7 @@ pub use seeded::TestCluster;
 pub use threaded::{ThreadedCluster, ThreadedReport};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Dataflow, Grid, Job, QueryHandler, Worker, WorkerLayout};
+use crate::{Dataflow, Grid, Job, QueryHandler, Worker, WorkerConfig, WorkerLayout};
 
 /// Returns byte strings of which stored state has one if it holds `id`, which must be large and random.
 pub fn list_id_patterns(id: u64) -> Vec<Vec<u8>> {
@@ -49,6 +49,17 @@ where
     }
 
     Arc::new(FunctionJob(build))
+}
+
+/// Returns a worker that runs all of `job`, one epoch at a time.
+pub fn create_single_worker(job: &dyn Job) -> Worker {
+    let config = WorkerConfig {
+        index: 0,
+        layout: Grid::new(&[1]).into(),
+        seed: 0,
+        max_epochs_in_flight: 1,
+    };
+    Worker::new(config, job)
 }
 
 /// Returns a valid layout of `job` with `base_worker_count` base workers, which `seed` selects.

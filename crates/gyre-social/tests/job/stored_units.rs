@@ -1,11 +1,11 @@
 //! Recomputations that must take `units_per_seed` from a stored summary.
 
-use gyre_dataflow::testing::MemoryCheckpoint;
-use gyre_dataflow::{EpochInput, Grid, InputBatch, Job, Worker, WorkerConfig, WorkerEvent};
+use gyre_dataflow::testing::{MemoryCheckpoint, create_single_worker};
+use gyre_dataflow::{EpochInput, InputBatch, Job, Worker, WorkerEvent};
 use gyre_model::{BatchWriter, Event, JobSettings, RankScale, SummaryContent};
 use gyre_social::SocialJob;
 
-use crate::fixture::{add_seed, follow};
+use crate::fixture::{add_seed, follow, unfollow};
 
 /// One worker that checkpoints every epoch.
 struct SingleWorker {
@@ -13,26 +13,16 @@ struct SingleWorker {
     checkpoint: MemoryCheckpoint,
 }
 
-fn create_worker(job: &SocialJob) -> Worker {
-    let config = WorkerConfig {
-        index: 0,
-        layout: Grid::new(&[1]).into(),
-        seed: 0,
-        max_epochs_in_flight: 1,
-    };
-    Worker::new(config, job)
-}
-
 impl SingleWorker {
     fn new(job: &SocialJob) -> Self {
         Self {
-            worker: create_worker(job),
+            worker: create_single_worker(job),
             checkpoint: MemoryCheckpoint::default(),
         }
     }
 
     fn restore_checkpoint(&mut self, job: &SocialJob) {
-        self.worker = create_worker(job);
+        self.worker = create_single_worker(job);
         let epoch = self.checkpoint.epoch().unwrap();
         self.worker.restore(epoch, &mut self.checkpoint).unwrap();
     }
@@ -167,6 +157,33 @@ fn pinned_units_are_not_halved_in_the_epochs_that_stored_them_whole() {
         let expected_units = if is_stored { 1 << 44 } else { 1 << 43 };
         assert_eq!(summary.units_per_seed, expected_units, "epoch {epoch}");
         assert_eq!(summary.total_rank_units, 5000 * expected_units);
+        single.restore_checkpoint(&job);
+    }
+}
+
+/// Halving keeps each mass below 2^63, so only stored units reach that difference.
+#[test]
+fn mass_that_changes_by_2_to_the_63_is_exact() {
+    const SEED_COUNT: u64 = 1 << 19;
+    let mut settings = JobSettings::default();
+    (settings.rank.iterations, settings.rank.damping_percent) = (1, 100);
+    settings.rank.units_per_seed = Some(1 << 44);
+    let job = SocialJob::new(settings);
+    let stored_summary = SummaryContent {
+        units_per_seed: 1 << 44,
+        ..SummaryContent::default()
+    };
+    let seeds = || 2..2 + SEED_COUNT;
+    let load = seeds().flat_map(|seed| [add_seed(seed), follow(seed, 0)]);
+    let moves = seeds().flat_map(|seed| [unfollow(seed, 0), follow(seed, 1)]);
+    let mut single = SingleWorker::new(&job);
+    for (epoch, events) in [(0, Vec::from_iter(load)), (1, Vec::from_iter(moves))] {
+        let outputs = single.worker.get_stored_outputs();
+        outputs.insert_output(epoch, stored_summary.encode().into());
+        let top_ranks = single.run_epoch(&events).top_ranks;
+        let rows = top_ranks[..2].iter().map(|it| (it.account, it.rank_units));
+        // All seeds follow the account whose id is the epoch.
+        assert_eq!(Vec::from_iter(rows), [(epoch, 1 << 63), (2, 1 << 44)]);
         single.restore_checkpoint(&job);
     }
 }
