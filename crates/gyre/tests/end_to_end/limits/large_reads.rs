@@ -79,11 +79,16 @@ fn topics_of_a_group_are_counted_only_if_they_fit() {
     });
     save_events(&api, messages, 200);
 
+    let path = "/v1/epochs/latest/views/rings/groups";
     // The state takes 55% of the limit, but the buffers of its input can take another 20% for seconds.
+    // The fixed share of a read may then pass the level of a refusal, but not the limit.
+    let status = api.get(&format!("{path}/1000")).status;
+    assert!(matches!(status, 429 | 507), "status is {status}");
+    let peak_bytes = read_process_bytes(cluster.get_pid(0), "VmHWM:");
+    assert!(peak_bytes < LIMIT_BYTES, "peak_bytes is {peak_bytes}");
     wait_until("the release of the input's buffers", || {
         read_process_bytes(cluster.get_pid(0), "VmRSS:") < LIMIT_BYTES / 5 * 3
     });
-    let path = "/v1/epochs/latest/views/rings/groups";
     assert_read_is_refused(&cluster, || api.get(&format!("{path}/1000")));
     let group = api.get_with_retries(&format!("{path}/0")).expect_json();
     assert_eq!(
