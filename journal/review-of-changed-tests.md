@@ -134,3 +134,17 @@ A model tester that wrote none of these changes compared every test function of 
 | Epochs of 20 ms | They draw a window of 256 bytes again, after [a fix](bugs/copy-never-catches-up.md) |
 | `view_that_was_defined_on_an_empty_graph_does_not_stop_the_job` | With 256 MiB, it requires the acceptance of 50,000 accounts, a refusal for the view before 140,000, and their acceptance without the view. A second test requires all 400,000 with 1,280 MiB. Both check the peak when all accounts match. |
 | A rollback of all workers | Less strict in one case. After [another change](handover-from-a-slow-disk.md), seed 101 with views lost one copy to a crash and the other to a corrupt run, and the controller placed a replacement 0.2 s before the rollback. That had nothing to restore, but counted as a healthy copy. It now counts once it runs. |
+
+## The last changes before 790d0a07
+
+A model reviewer that wrote none of these changes read them.
+
+| Tests | Verdict |
+|---|---|
+| `stack_overflow_of_a_candidate_aborts_only_its_deployment` (36ea5829) | As strict: its body moved into a function. The faulty job only gained modes. |
+| `crash_in_a_detached_thread_of_a_candidate_aborts_only_its_deployment` (36ea5829) | Weak from the start: it accepted any error with "abort", and never required a crash. **Repaired** by 17907863: each such test waits for a restart. |
+| `crash_in_a_thread_of_a_json_conversion_ends_no_node` (36ea5829) | As an expected failure, it would have accepted any 400. Since 17907863 it is an ordinary test of the message, the status and a later result. |
+| `sink_catches_up_after_an_outage_although_no_rebuild_fits` (27653f87, 790d0a07) | As strict: the second commit undoes the first, and two edges make the rebuild exceed its limit. It still requires 507, every epoch and the same changes. It passed 10 of 10 runs. |
+| `topics_of_a_group_are_counted_only_if_they_fit` (790d0a07) | Less strict: its wait removed the reads beside the input's buffers, which had taken the node to 80%. **Partly restored:** one read precedes the wait, and must be refused within the node's limit. It passed 10 of 10 runs. The bound of 80% applies only after the wait, because a request gets its fixed share on a node of any fullness. Without the wait, six runs began at 58% to 76%, and peaked at 61% to 75%. |
+| `restore_accepts_exactly_the_indexes_that_suit_the_former_arrays` (9a72b071) | Stricter: both former cases remain, and it adds one in which only appended elements and `finish_restore` exceed the limit. |
+| `snapshot_of_the_pruner_precedes_queued_rebuilds` (76125f40) | It requires `Running` again. The order of the generations replaces the queued second rebuild, which now runs beside the merge on purpose. |
