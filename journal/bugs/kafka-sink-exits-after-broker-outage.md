@@ -14,3 +14,6 @@ A second tester found that this default overrode the alias `delivery.timeout.ms`
 Nothing is lost. A second producer would recover, but could fence a successor.
 The expected failures were `sink_continues_after_its_transaction_has_expired` and `sink_continues_after_a_message_timeout_before_kafka_2_5`.
 For the latter, the fake broker refuses a batch after a sequence gap; it had acknowledged and dropped one.
+
+**An outage that began during a commit** still ended the sink after ten timeouts of 60 s, and its spool with it. An independent model tester showed that with an outage of 700 s.
+A commit that times out is now repeated without a limit. `commit_outlasts_an_outage_of_the_brokers` failed without that.

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::SinkDestination;
 use crate::kafka::bootstrap::BootstrapBrokers;
-use crate::kafka::messages::WarningPrinter;
+use crate::kafka::messages::{WarningPrinter, print_warning};
 use crate::parallel::run_blocking;
 
 const TRANSACTION_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -90,6 +90,8 @@ pub(super) struct TransactionWriter {
     destination: SinkDestination,
     state: TransactionState,
     transaction_timeout: Duration,
+    /// The time after which a commit is attempted again.
+    commit_timeout: Duration,
     /// When the last transaction began.
     began_at: Instant,
 }
@@ -109,6 +111,7 @@ impl TransactionWriter {
             transaction_timeout: timeout_ms
                 .parse()
                 .map_or(Duration::MAX, Duration::from_millis),
+            commit_timeout: TRANSACTION_REQUEST_TIMEOUT,
             began_at: Instant::now(),
             producer: config.create_with_context(DeliveryMonitor::default())?,
             state: TransactionState::Closed,
@@ -168,14 +171,26 @@ impl TransactionWriter {
         }
     }
 
+    /// Waits for unreachable brokers without a limit, as the delivery of records does.
     pub async fn commit_transaction(&mut self) -> KafkaResult<()> {
         // The library's own flush waits in steps of 100 ms.
         while self.producer.in_flight_count() > 0 {
             sleep(POLL_INTERVAL).await;
         }
-        let producer = self.producer.clone();
-        let result =
-            run_blocking(move || producer.commit_transaction(TRANSACTION_REQUEST_TIMEOUT)).await;
+        let result = loop {
+            let (producer, timeout) = (self.producer.clone(), self.commit_timeout);
+            match run_blocking(move || producer.commit_transaction(timeout)).await {
+                Err(KafkaError::Transaction(error))
+                    if error.is_retriable() && error.code() == Code::OperationTimedOut =>
+                {
+                    print_warning(format_args!(
+                        "a commit to {} has had no reply for {timeout:?}; retrying",
+                        self.destination
+                    ));
+                }
+                result => break result,
+            }
+        };
         self.state = match &result {
             Ok(()) => {
                 (self.producer.context().has_expired_record).store(false, Relaxed);
@@ -220,6 +235,8 @@ impl TransactionWriter {
 #[cfg(test)]
 mod tests {
     use rdkafka::mocking::MockCluster;
+    use rdkafka::producer::DefaultProducerContext;
+    use rdkafka::util::Timeout;
 
     use super::*;
     use crate::kafka::properties::create_base_config;
@@ -231,8 +248,11 @@ mod tests {
         assert_eq!(config.get("message.timeout.ms"), None);
     }
 
-    #[tokio::test]
-    async fn large_row_is_committed_unless_it_exceeds_the_queue() {
+    /// Returns a broker, and a writer with an open transaction.
+    async fn begin_mock_transaction() -> (
+        MockCluster<'static, DefaultProducerContext>,
+        TransactionWriter,
+    ) {
         let broker = MockCluster::new(1).unwrap();
         broker.create_topic("changes", 1, 1).unwrap();
         let mut config = create_base_config(&broker.bootstrap_servers());
@@ -245,6 +265,27 @@ mod tests {
             .await
             .unwrap();
         writer.begin_transaction().unwrap();
+        (broker, writer)
+    }
+
+    #[tokio::test]
+    async fn commit_outlasts_an_outage_of_the_brokers() {
+        let (broker, mut writer) = begin_mock_transaction().await;
+        writer.send_record("row").await.unwrap();
+        writer.producer.flush(Timeout::Never).unwrap();
+        writer.commit_timeout = Duration::from_millis(100);
+        broker.broker_down(1).unwrap();
+        let end_outage = async {
+            sleep(Duration::from_secs(2)).await;
+            broker.broker_up(1).unwrap();
+        };
+        let (result, ()) = tokio::join!(writer.commit_transaction(), end_outage);
+        result.unwrap();
+    }
+
+    #[tokio::test]
+    async fn large_row_is_committed_unless_it_exceeds_the_queue() {
+        let (_broker, mut writer) = begin_mock_transaction().await;
         writer.send_record(&"x".repeat(1_100_000)).await.unwrap();
         writer.commit_transaction().await.unwrap();
         writer.begin_transaction().unwrap();
