@@ -17,3 +17,13 @@ That happens once per worker and complete epoch, as for a blocked thread, and ne
 `thread_that_spins_without_progress_is_stuck` stays an expected failure for that.
 
 **Run.** On three real processes, with an operator that spins on the first node to process an event, the epoch completed after 30.8 s with the right result. That is too long for a regular test.
+
+## The node was readmitted beside that thread
+
+**Found by** an independent model tester. After its quarantine, the node got the worker back, whose new thread waited for the former one without end. A failover onto it stalled all epochs for 40 s, although `redundancy` had been `full`.
+
+**Fix.** A `slow` node also reports a worker as stuck if its thread still runs ten samples after its removal. The quarantine then lasts until that thread ends.
+Other nodes do not report it, because a removal during a long restore would then move their remaining workers.
+
+**Tests.** `running_thread_of_a_removed_worker_is_overdue_until_it_ends` covers the watchdog's half. The whole case takes three minutes, and ran once on four real processes:
+the node was still `slow` after 160 s, and the failover took 0.2 s. In the control, whose spin ends, the node was readmitted after two minutes.

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use gyre_dataflow::trace::{self, Span};
 use gyre_dataflow::{Epoch, Job};
-use gyre_protocol::control::{ClusterView, ControlMessage, DiskFault, WatchdogReport};
+use gyre_protocol::control::{ClusterView, ControlMessage, DiskFault, NodeState, WatchdogReport};
 use gyre_protocol::input::LogMessage;
 use gyre_protocol::job_threads::run_worker_thread;
 use gyre_protocol::memory::is_any_thread_blocked;
@@ -170,7 +170,16 @@ impl Supervisor {
 
     fn send_watchdog_report(self: &Arc<Self>) -> Result<(), Fatal> {
         self.watchdog.sample_threads();
-        let services = self.list_stuck_services();
+        let mut services = self.list_stuck_services();
+        // A worker could not return beside its former thread, so that extends the node's quarantine.
+        let is_quarantined = (self.view.borrow().as_ref())
+            .and_then(|view| view.nodes.get(&self.context.node_id))
+            .is_some_and(|node| node.state == NodeState::Slow);
+        if is_quarantined {
+            services.extend(self.watchdog.list_overdue_workers());
+            services.sort_unstable();
+            services.dedup();
+        }
         // The code of a candidate or a rebuild can hang on every node, which says nothing about those.
         let generation = self.view.borrow().as_ref().map(|view| view.generation);
         let workers = services.iter().filter_map(|service| match service {

@@ -26,6 +26,8 @@ struct MonitoredThread {
     stat_path: Option<PathBuf>,
     cpu_time: Option<Duration>,
     stalled_sample_count: u32,
+    /// The samples since `mailbox` was closed.
+    closed_sample_count: u32,
 }
 
 /// The running service threads of a node.
@@ -48,6 +50,7 @@ impl Watchdog {
             stat_path: std::fs::canonicalize("/proc/thread-self/stat").ok(),
             cpu_time: None,
             stalled_sample_count: 0,
+            closed_sample_count: 0,
         };
         self.threads.lock().insert(service, thread);
         let result = run();
@@ -58,6 +61,7 @@ impl Watchdog {
     /// Takes one sample of every thread.
     pub fn sample_threads(&self) {
         for (service, thread) in self.threads.lock().iter_mut() {
+            thread.closed_sample_count += u32::from(thread.mailbox.is_closed());
             let cpu_time = thread.clock.read_cpu_time();
             if cpu_time.is_some()
                 && cpu_time == thread.cpu_time
@@ -79,6 +83,16 @@ impl Watchdog {
     pub fn list_stuck_services(&self) -> Vec<ServiceId> {
         (self.threads.lock().iter())
             .filter(|(_, thread)| thread.stalled_sample_count >= STUCK_SAMPLE_COUNT)
+            .map(|(&service, _)| service)
+            .collect()
+    }
+
+    /// Returns the workers whose threads have not ended long after their removal. Unlike a stuck
+    /// thread, such a one may be in a step that is only long.
+    pub fn list_overdue_workers(&self) -> Vec<ServiceId> {
+        (self.threads.lock().iter())
+            .filter(|(service, _)| matches!(service, ServiceId::Worker(_)))
+            .filter(|(_, thread)| thread.closed_sample_count >= STUCK_SAMPLE_COUNT)
             .map(|(&service, _)| service)
             .collect()
     }
@@ -135,6 +149,7 @@ mod tests {
     use gyre_testing::wait_until;
 
     use super::*;
+    use crate::runtime::mailbox::Closure;
 
     fn create_mailbox(is_busy: bool) -> Arc<Mailbox> {
         let mailbox = Arc::<Mailbox>::default();
@@ -204,6 +219,23 @@ mod tests {
             let task = builder.spawn_scoped(scope, sample_threads).unwrap();
             assert_eq!(task.join().unwrap(), []);
         });
+    }
+
+    #[test]
+    fn running_thread_of_a_removed_worker_is_overdue_until_it_ends() {
+        let (watchdog, service) = (Watchdog::default(), ServiceId::worker(0, 0));
+        let mailbox = create_mailbox(true);
+        let take_samples = |count| {
+            (0..count).for_each(|_| watchdog.sample_threads());
+            watchdog.list_overdue_workers()
+        };
+        watchdog.monitor_service(service, &mailbox, || {
+            assert_eq!(take_samples(2 * STUCK_SAMPLE_COUNT), []);
+            mailbox.close(Closure::Removed);
+            assert_eq!(take_samples(STUCK_SAMPLE_COUNT - 1), []);
+            assert_eq!(take_samples(1), [service]);
+        });
+        assert_eq!(take_samples(1), []);
     }
 
     /// A known issue: the watchdog counts any processor time as progress.
