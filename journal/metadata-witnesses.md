@@ -120,3 +120,15 @@ The earlier results hold: two moves are safe in 4,425,388 states, and the move o
 without zones and in three. The choice must be a fixed point, include the replicas, have a W of three unless a failure leaves fewer nodes, and survive any node or zone if all are up. It found nothing.
 
 Not modeled: two removals, a removed node that runs again, learners, and the declaration of a loss without a leader. A few scripts stand for all sequences of witnesses.
+
+## Two failures in turn among four nodes
+
+An independent model tester killed one of four nodes, waited for `full`, killed a second, and restarted the first. The group was not repaired until the second was removed. The first failure leaves three witnesses with a W of three, which no later set can replace without all of them.
+
+| Rule | Outcome |
+|---|---|
+| The two remaining witnesses and the returned node suffice | Unsafe in 6 steps with two bad disks (`two_of_three_witnesses_and_a_former_one_do_not_suffice`) |
+| The down node stays as a fourth witness | Safe, but a restart reads all four. A power failure would then stop a cluster that has been `full` on three nodes for any time. |
+
+It is the choice of the five nodes again, and has the same answer: epochs continue in this stall, and would not in the other. Removing the first node avoids both, with the weaker guarantee of three nodes.
+The expected failure is `group_moves_to_a_node_that_returns_after_a_second_of_four_has_failed`.

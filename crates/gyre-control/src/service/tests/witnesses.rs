@@ -85,6 +85,24 @@ fn group_moves_after_two_of_five_nodes_have_failed_at_once() {
     );
 }
 
+/// A known issue: the last three witnesses are their own write quorum. With the down node as a fourth,
+/// each restart would need that node.
+#[test]
+#[should_panic(expected = "the returned node is no voter")]
+fn group_moves_to_a_node_that_returns_after_a_second_of_four_has_failed() {
+    let mut cluster = Cluster::start(4);
+    for node in [0, 1] {
+        cluster.run_for(OUTAGE);
+        cluster.cut_power(NodeId(node));
+        cluster.run_for(OUTAGE);
+    }
+    cluster.start_node(NodeId(0));
+    cluster.run_for(OUTAGE);
+    assert!(cluster.find_leader().is_some());
+    let voters = list_healthy_voters(&cluster);
+    assert_eq!(voters, [0, 2, 3], "the returned node is no voter");
+}
+
 #[test]
 fn large_cluster_elects_a_leader_once_six_witnesses_have_started() {
     let mut cluster = Cluster::start(100);

@@ -464,6 +464,14 @@ fn three_of_five_witnesses_suffice_only_if_every_restart_needs_all_five() {
     model.assert_properties();
 }
 
+/// Node 3 has failed and returned, and one of the three remaining witnesses has failed since.
+#[test]
+fn two_of_three_witnesses_and_a_former_one_do_not_suffice() {
+    (MoveModel::new(Rule::ShortWrite, 4, 4).replace_witnesses(&[0, 1, 2], 3))
+        .move_replica(2, 3)
+        .assert_unsafe();
+}
+
 #[test]
 fn weaker_witness_rules_are_unsafe() {
     build_two_moves(Rule::ShortWrite).assert_unsafe();
