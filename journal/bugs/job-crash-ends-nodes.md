@@ -63,6 +63,9 @@ A generation in the signal mask would be exact for a thread of its own, but wron
 **Tests.** `crash_in_a_thread_of_a_json_conversion_ends_no_node` was an expected failure. `crash_in_a_thread_of_the_build_function_refuses_the_deployment` and
 `crashes_of_a_candidates_thread_do_not_stop_the_epoch_of_the_active_job` are new.
 
+**A regression.** The first version also erased the active job's epoch beside a stopped candidate, so its complete epochs became unreadable. An independent model tester found that.
+Test: `crash_of_the_active_job_keeps_its_epoch_beside_a_stopped_candidate`.
+
 **Cost.** Four system calls and two locks per batch of a user's events; not measured.
 
 ## Open

@@ -183,9 +183,10 @@ fn retain_newest_generation(suspects: &mut Vec<JobCrash>, crashes: &[JobCrash]) 
             .all(|phase| count_occurrences(&JobCrash { phase, ..crash }, crashes) < MAX_CRASH_COUNT)
     };
     if let Some(generation) = suspects.iter().filter(is_running).map(get_generation).max() {
-        let previous_count = suspects.len();
+        let has_older_generation =
+            (suspects.iter().filter(is_running)).any(|it| get_generation(it) < generation);
         suspects.retain(|it| get_generation(it) == generation);
-        if suspects.len() < previous_count {
+        if has_older_generation {
             let counted_crashes = suspects.iter_mut().filter(|it| it.phase != JobPhase::Query);
             counted_crashes.for_each(|crash| crash.phase = JobPhase::Other);
         }
@@ -278,6 +279,15 @@ mod tests {
             add_suspects(&mut crashes, &suspects);
         }
         assert_eq!(crashes, [create_crash(1, JobPhase::Other); 2]);
+    }
+
+    #[test]
+    fn crash_of_the_active_job_keeps_its_epoch_beside_a_stopped_candidate() {
+        let active = create_crash(0, JobPhase::Epoch(4));
+        let candidate = create_crash(1, JobPhase::Other);
+        let mut suspects = vec![active, candidate];
+        retain_newest_generation(&mut suspects, &[candidate; MAX_CRASH_COUNT]);
+        assert_eq!(suspects, [active]);
     }
 
     #[test]
