@@ -38,7 +38,8 @@ the node knows to be revoked is refused as before. Two exceptions remain for oth
 
 **Cost.** Without a quorum, Prometheus and the dashboard get 503 with a read token. `GyreNoQuorum` fires on the missing series, and `GyreNodeDown` fires for each such node.
 The operator needs a recovery token for `/metrics`, `gyre status` and `gyre remove`.
-A client with another token no longer learns the members from a cut-off node, so it needs a second URL to start then.
+A client with another token no longer learns the members from a cut-off node, so it needs a second URL to start then. A Kafka bridge that starts in an outage waits for the quorum
+(`bridge_that_starts_without_a_quorum_waits_for_it`).
 
 **A regression.** An independent model tester showed that a cluster which had revoked the bundle's admin token could neither read a status nor remove a lost node without a restart.
 A node whose settings have no recovery token left now takes every admin token for one; `--admin-token-file` ends that. Removing without the status was rejected, because the command

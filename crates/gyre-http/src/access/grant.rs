@@ -70,8 +70,8 @@ impl AccessGrant {
             return Ok(());
         }
         let message = "this node reaches no metadata quorum, so it cannot rule out a revocation of the \
-                       bearer token; use another node, or the admin token of the bundle or of \
-                       --admin-token-file, which needs no quorum";
+                       bearer token; retry, or use another node; an operator can diagnose that with the \
+                       admin token of the bundle or of --admin-token-file";
         let settings = self.node.read_cluster_settings().await;
         self.check_settings(&*settings.map_err(|_| ApiError::new(ErrorCode::Unavailable, message))?)
     }

@@ -38,6 +38,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use gyre_client::{Client, ClientError};
+use gyre_model::api::ErrorCode;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
@@ -46,9 +47,9 @@ use self::consumer::TopicConsumer;
 use self::copier::{Copier, CopyOutcome};
 use self::dead_letters::DeadLetterFile;
 use self::monitor::TopicMonitor;
-use self::partition::Destination;
+use self::partition::{Destination, retry_request};
 use self::progress::Progress;
-use crate::connection::ConnectionArgs;
+use crate::connection::{ClusterClients, ConnectionArgs};
 use crate::output::print_report;
 use crate::shard::Shard;
 
@@ -155,6 +156,22 @@ impl KafkaArgs {
         Ok(print_report(self.json, &totals, totals)?)
     }
 
+    /// Discovers the cluster, whose status a client's token reads only with a quorum.
+    async fn wait_for_quorum(&self) -> Result<ClusterClients> {
+        loop {
+            match self.connection.discover_pinned_cluster().await {
+                Err(error)
+                    if error.downcast_ref().and_then(ClientError::code)
+                        == Some(ErrorCode::Unavailable) =>
+                {
+                    messages::print_warning(format_args!("{error}; retrying"));
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
     async fn copy_topic(&self, progress: Arc<Progress>) -> Result<()> {
         let (config, topic) = (
             properties::build_client_config(self)?,
@@ -163,8 +180,9 @@ impl KafkaArgs {
         let consumer = TopicConsumer::new(&config, topic)?;
         let dead_letters = self.dead_letter.as_deref().map(DeadLetterFile::open);
         let dead_letters = dead_letters.transpose()?;
-        let cluster = self.connection.discover_pinned_cluster().await?;
-        let epoch_interval = cluster.client.get_job_settings().await?.epochs.interval();
+        let cluster = self.wait_for_quorum().await?;
+        let settings = retry_request!(cluster.client.get_job_settings())?;
+        let epoch_interval = settings.epochs.interval();
         let monitor = tokio::select! {
             monitor = TopicMonitor::connect(&config, topic) => monitor?,
             // Polling prints why a connection fails.

@@ -25,6 +25,24 @@ fn bridge_continues_after_its_only_node_is_replaced() {
     });
 }
 
+#[test]
+fn bridge_that_starts_without_a_quorum_waits_for_it() {
+    let (broker, mut deployment) = (FakeBroker::start(), Deployment::start(3, ""));
+    broker.lock_state().partitions[0].append_events(0, 0..5);
+    let api = deployment.get_api(0);
+    api.wait_until_healthy(3);
+    (1..3).for_each(|index| deployment.kill_node(index));
+    let (source, token) = (broker.format_options(), deployment.read_token("write"));
+    let arguments = format!(
+        "kafka {source} --url {} --ca bundle/client/ca.pem --token {token} --retry-timeout 1s",
+        api.url
+    );
+    let mut bridge = Process::spawn(deployment.path(), &arguments);
+    bridge.wait_for_output("(HTTP 503); retrying");
+    (1..3).for_each(|index| deployment.start_node(index));
+    bridge.wait_for_output("partitions of events");
+}
+
 /// Restores a backup that lacks records of partition 0, and then appends `later_record_count` to partition 1.
 fn assert_bridge_stops_after_restore(later_record_count: u64) {
     let (broker, mut cluster) = (FakeBroker::start(), Cluster::start_with_files(1, &[], ""));
