@@ -13,3 +13,4 @@
 **Cost.** The first 507 decides, although another node or a later attempt might have the memory. A receiver then gets the whole results instead of the changes.
 
 **What remains.** `gyre watch` and the clients' subscriptions still end with the 507. The server does not substitute a reset, because the answer for one epoch would then depend on the node.
+`changes_that_do_not_fit_in_memory_are_listed` is expected to fail.

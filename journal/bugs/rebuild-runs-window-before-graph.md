@@ -29,6 +29,7 @@ The peak of this load now comes first, so a rebuild that cannot fit fails before
 ## What remains
 
 - The 507 comes at once only below the lower bound, which is a quarter of this peak. Otherwise it comes when the memory is full, and the attempt on the spares still precedes the one on all nodes.
+  `rebuild_whose_window_exceeds_the_budget_is_refused_before_it_reads_input` is expected to fail.
 - The active workers' size is no lower bound: it is above the peak here, and an old epoch can be far smaller. Scaling it needs the size of that epoch's window, which no summary has.
 - The compaction holds all events of one epoch, including a snapshot's, in an uncompressed form before it sorts them. That is the peak.
 - Hosts get equal shares, so the smallest one bounds the whole.

@@ -247,6 +247,24 @@ fn rebuild_whose_summary_exceeds_the_budget_is_refused_before_it_reads_input() {
     assert!(message.contains("needs at least"), "{message}");
 }
 
+/// A known issue: the lower bound omits the window, so this rebuild runs until its memory is full.
+#[test]
+#[should_panic(expected = "the rebuild needs more than")]
+fn rebuild_whose_window_exceeds_the_budget_is_refused_before_it_reads_input() {
+    let options = "--job job.toml --set max_rebuild_bytes=5000000";
+    let mut cluster = Cluster::start_with_files(1, &[("job.toml", JOB)], options);
+    let api = cluster.get_api(0);
+    api.wait_for_summary(0);
+    let create_message =
+        |source: u64| json!({"type": "message", "source": source, "topics": [source.to_string()]});
+    let epoch = api.send_epoch((0..150_000).map(create_message));
+    api.wait_for_summary(api.complete_epochs(EXPIRY_EPOCH_COUNT));
+    restart_cluster(&mut cluster);
+    let reply = api.get_after_rebuild(&format!("/v1/epochs/{epoch}/seeds"));
+    let message = reply.expect_error(507, "insufficient_memory");
+    assert!(message.contains("needs at least"), "{message}");
+}
+
 /// A message takes several times the memory while its author has no community, so these fit only if the
 /// rebuild has the graph first.
 #[test]

@@ -52,8 +52,8 @@ fn restarted_sink_waits_for_a_replica_that_lacks_the_last_commit() {
     assert_eq!(list_epochs(&broker), [0, 1, 2]);
 }
 
-#[test]
-fn sinks_deliver_all_rows_of_an_epoch_whose_changes_do_not_fit_in_memory() {
+/// Returns a small node, and its epoch that moves more accounts than a request may hold.
+fn complete_large_epoch() -> (Cluster, u64) {
     const PAIR_COUNT: u64 = 120_000;
     let edges = (0..PAIR_COUNT).map(|index| Event::Follow {
         source: 2 * index,
@@ -65,6 +65,21 @@ fn sinks_deliver_all_rows_of_an_epoch_whose_changes_do_not_fit_in_memory() {
     api.wait_for_summary(0);
     let epoch = api.send_epoch(edges);
     api.wait_for_summary(epoch);
+    (cluster, epoch)
+}
+
+/// A known issue: a node holds all moves of an epoch at once, so other readers than the sinks stop.
+#[test]
+#[should_panic(expected = "insufficient_memory")]
+fn changes_that_do_not_fit_in_memory_are_listed() {
+    let (cluster, epoch) = complete_large_epoch();
+    get_changes(&cluster.get_api(0), epoch, "");
+}
+
+#[test]
+fn sinks_deliver_all_rows_of_an_epoch_whose_changes_do_not_fit_in_memory() {
+    let (cluster, epoch) = complete_large_epoch();
+    let api = cluster.get_api(0);
     let reply = api.get_with_retries(&format!("/v1/epochs/{epoch}/changes"));
     reply.expect_error(507, "insufficient_memory");
 
