@@ -44,7 +44,7 @@ The free space between its blocks is page cache, which the kernel can reclaim, a
 
 **Tests:** `free_space_between_blocks_does_not_count_as_used_memory` and `overflow_is_released_once_after_each_growth_of_its_unused_part`, in `gyre`. `full_nodes` again rejects a lasting refusal below 70%.
 
-Seeds 3 and 8 then passed 29 of 29 runs at a load average above 100. Without the fix, 1 of 8 failed in the same hour, and 2 of 7 earlier.
+Seeds 3 and 8 then passed 29 of 29 runs on a busy machine, and seeds 0 to 11 one further run each. Without the fix, 1 of 8 failed in the same hour, and 2 of 7 earlier.
 
 ## What remains
 
