@@ -65,6 +65,7 @@ A generation in the signal mask would be exact for a thread of its own, but wron
 
 **A regression.** The first version also erased the active job's epoch beside a stopped candidate, so its complete epochs became unreadable. An independent model tester found that.
 Test: `crash_of_the_active_job_keeps_its_epoch_beside_a_stopped_candidate`.
+That tester's script also showed that a pin's idle rebuild got the active job's crashes, so the pinned epoch got 500. A worker in an epoch outranks an idle rebuild again (`idle_rebuild_is_no_suspect_while_the_active_worker_computes`).
 
 **Cost.** Four system calls and two locks per batch of a user's events; not measured.
 

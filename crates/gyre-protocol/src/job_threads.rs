@@ -123,11 +123,12 @@ fn select_suspects(workers: &[(WorkerId, Option<JobPhase>)]) -> Vec<JobCrash> {
         Some(JobPhase::Query | JobPhase::Validation(_) | JobPhase::Configuration(_)) => 3,
     };
     // A busy worker does not rule out the detached thread of another generation. A query does,
-    // because a reader must not be able to stop the job.
+    // because a reader must not be able to stop the job. A rebuild only repeats what has succeeded.
     let is_outranked = |&(worker, phase): &(WorkerId, Option<JobPhase>)| {
         workers.iter().any(|&(other_worker, other_phase)| {
             get_rank(other_phase) > get_rank(phase)
                 && (other_phase == Some(JobPhase::Query)
+                    || worker.is_rebuild() && other_phase != Some(JobPhase::Other)
                     || other_worker.generation == worker.generation)
         })
     };
@@ -176,6 +177,20 @@ mod tests {
             let actual = Vec::from_iter(suspects.map(|it| (it.worker.unwrap().index, it.phase)));
             assert_eq!(actual, expected);
         }
+    }
+
+    #[test]
+    fn idle_rebuild_is_no_suspect_while_the_active_worker_computes() {
+        let generations = [0, crate::control::REBUILD_GENERATION_FLAG];
+        let [active, rebuild] = generations.map(|generation| WorkerId {
+            generation,
+            index: 0,
+        });
+        let suspects = select_suspects(&[(active, Some(JobPhase::Epoch(4))), (rebuild, None)]);
+        assert_eq!(
+            Vec::from_iter(suspects.iter().map(|it| it.worker)),
+            [Some(active)]
+        );
     }
 
     #[test]
