@@ -47,6 +47,6 @@ requires to load without options. No reader can refuse one and accept the other.
 
 An independent model tester found that `user_id,follower_id`, which is refused as a header, loaded every edge reversed if it was a comment, or if a trailing separator gave it or the rows another width.
 Only a title with the rows' field count was judged by its names. Above a table without a header, every line that lists the names of ids now is. Such a line still selects nothing, because it may be prose.
-A first row after a re-encoded byte order mark, which was dropped as a title, is refused too.
+A first row after a re-encoded byte order mark, which was dropped as a title, is refused too. So is a deletion mark in such a line, which a second tester found.
 
-Tests: `ambiguous_header_is_refused_in_a_comment_or_with_another_width` and `first_row_after_a_reencoded_byte_order_mark_is_no_title`.
+Tests: `ambiguous_header_is_refused_in_a_comment_or_with_another_width`, `deletion_mark_in_an_unused_header_is_refused` and `first_row_after_a_reencoded_byte_order_mark_is_no_title`.

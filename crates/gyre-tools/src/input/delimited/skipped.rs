@@ -4,6 +4,7 @@ use super::fields::{Row, RowError, Separator, Syntax, parse_id, split_rows};
 use super::layout::Layout;
 use super::preamble::split_names;
 use crate::input::columns::Schema;
+use crate::input::row_marks::RowMark;
 
 /// A byte order mark that was read as Latin-1 and saved as UTF-8.
 const REENCODED_BYTE_ORDER_MARK: &str = "\u{ef}\u{bb}\u{bf}";
@@ -101,7 +102,7 @@ impl<const N: usize> Layout<N> {
     }
 
     /// Refuses a title or a comment above a table without a header, if it lists names that would be
-    /// refused as the header or would select other columns.
+    /// refused as the header, would select other columns, or include a deletion mark.
     pub fn check_unused_header(&self, row: Row) -> Result<(), RowError> {
         let text = row.get_comment().unwrap_or(row.text).trim_ascii();
         let field_count = self.schema.could_hold_ids.len();
@@ -109,14 +110,30 @@ impl<const N: usize> Layout<N> {
             let mut names = split_names(separator, text);
             while names.pop_if(|name| name.is_empty()).is_some() {}
             let is_id_name = |name: &String| self.columns.is_id_name(name);
-            // Spaces also separate the words of prose, and those of one name.
-            let has_id_names = match separator.matches(b' ') {
-                true => names.len() <= field_count && names.iter().all(is_id_name),
-                false => names.iter().any(is_id_name),
-            };
-            let is_name = |field: &[u8]| !field.trim_ascii().iter().any(|it| b" :<>".contains(it));
-            if names.len() < 2 || !has_id_names || !separator.split_fields(text).all(is_name) {
+            let Some(first_names) = names.get(..2) else {
                 continue;
+            };
+            let has_any = |bytes: &[u8]| {
+                (separator.split_fields(text))
+                    .any(|field| field.trim_ascii().iter().any(|it| bytes.contains(it)))
+            };
+            // Spaces also separate the words of prose, and those of one name.
+            let is_header = if separator.matches(b' ') {
+                let is_id = |name: &String| is_id_name(name) && name.ends_with("id");
+                names.len() <= field_count
+                    && (names.iter().all(is_id_name) || first_names.iter().all(is_id))
+            } else {
+                first_names.iter().all(is_id_name) || names.iter().any(is_id_name) && !has_any(b" ")
+            };
+            if !is_header || has_any(b":<>") {
+                continue;
+            } else if (names.iter().take(field_count))
+                .any(|name| RowMark::from_name(name).is_some())
+            {
+                return Err(row.reject(
+                    "this line may be a header with a column that marks rows as deleted; give it the rows' \
+                     separator and number of fields and no comment marker, or delete it",
+                ));
             }
             names.resize(names.len().max(field_count), String::new());
             let schema = Schema {

@@ -171,6 +171,8 @@ fn ambiguous_header_is_refused_in_a_comment_or_with_another_width() {
         "user_id,follower_id\n12\t11\n",
         "# user_id,follower_id\n12,11\n",
         "# user_id follower_id\n12 11\n",
+        "# user_id follower_id weight\n12 11 0.5\n",
+        "User ID,Follower ID,Created At\n12,11,today,\n",
     ] {
         assert_refused(
             read_edges(text, &EdgeListArgs::default()),
@@ -199,4 +201,17 @@ fn first_row_after_a_reencoded_byte_order_mark_is_no_title() {
         read_edges(text, &EdgeListArgs::default()),
         &["a title or a row"],
     );
+}
+
+#[test]
+fn deletion_mark_in_an_unused_header_is_refused() {
+    for text in [
+        "source,target,is_deleted\n1,2,true,\n",
+        "# user_id,friend_id,is_deleted\n1,2,true\n",
+    ] {
+        assert_refused(
+            read_edges(text, &EdgeListArgs::default()),
+            &["marks rows as deleted"],
+        );
+    }
 }
