@@ -35,3 +35,5 @@ The five that cannot pass did not on 0.4.0 either:
 | `j20` | The known issue of a [restart beside a down member](bugs/restart-beside-down-member.md) |
 | `restarted-survivor-cannot-remove-peer` | Its token needs a quorum. [A test](reproductions-0.4.0.md#the-replacing-tests) uses a new local one. |
 | `j33`, `one-wrong-endpoint-removes-input`, `upgrade-resumes-pinned-units` | The cluster refuses their set-up: a seal without a quorum, an upload to another store, and an unpinning |
+
+All 216 ran again on `c5e4b77b`, with the adapted copies in place of their scripts: **211 pass,** all but those five.

@@ -7,7 +7,7 @@ A model's review of release 0.4.0 listed sixteen weakened tests and gaps, as K70
 | K70 | The simulator excused three kinds of rollback | **Restored.** [All three exceptions are deleted](bugs/all-workers-roll-back.md), with the skipping that needed them. |
 | K71 | The erasure tests paused between seals | **Restored** by `630f07a9`. An erasure has no candidate any more, and the tests seal continuously. |
 | K72 | The slow disk's 3 s grew by any outlier sync, on selected seeds | **Restored** by `263605d6`, on [unselected seeds](handover-from-a-slow-disk.md#the-strict-limit-again). |
-| K73 | Two expected failures got easier cases | **Restored.** The token's former case is the expected failure `member_that_has_missed_a_revocation_refuses_its_status_to_that_token`, and a known issue. The hidden partition has a test of its stop, and an expected failure for the undetected case. |
+| K73 | Two expected failures got easier cases | **Restored.** The token's former case is fixed, and `member_that_has_missed_a_revocation_refuses_its_status_to_that_token` is an ordinary test. The hidden partition has a test of its stop, and an expected failure for the undetected case. |
 | K74 | Expected failures left with their known issues | **Restored** as strict tests that need no root: the exact clone, the equal batch of a second writer, and the numeric header. The restart beside a down member has two in `gyre-log`. The scripts of `reproductions.toml` are still not strict. Foreign files at an upgrade from 0.2.0 have no expected failure: their logs name no owner, so no fix could make one pass. |
 | K75 | The fake broker defaulted to `LogAppendTime` | **Restored** by `36209047`. One test runs both types. Tests of a merge by timestamps still pass `--assume`, which is their subject. |
 | K76 | Lost coverage | **Restored, apart from two deliberate changes.** A chain's initial load also runs with the defaults, and K81 covers trending. `mass_that_changes_by_2_to_the_63_is_exact` has `i64::MIN` in a whole job of one worker, with a restore; only stored units reach it. Skipped batches no longer exist. Five nodes still wait for two that are down, and expiring tables keep their bound of 1.7; both are deliberate. |
