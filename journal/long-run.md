@@ -46,7 +46,7 @@ My pin also delayed the third snapshot by about two minutes.
 - **24 GB leave no room for a third snapshot.** A zone stores 28 MB/s of input and 14 to 15 GB per snapshot, and a machine's checkpoints grow from 6.6 to 8.6 GB in 25 minutes, because the graph gains 150,000 edges a second.
   With two snapshots in the log, the fullest disk had 1.1 and 2.7 GB left at the peaks after the loss.
 - **An erasure forces a snapshot at once.** Its parts stay in the log for a window and `max_age`, beside two others. The disks then stayed short, so three more snapshots followed early, and each freed little.
-  The deleted account had left the log before, so that snapshot was not needed for it. Forcing one only if the pruned input still holds a deletion would avoid it; snapshots outside the log would end the kind.
+  The deleted account had left the log before, so that snapshot was not needed for it. It is [no longer forced](bugs/erasure-refuses-input.md), which has not run at this size; snapshots outside the log would end the kind.
 - **An old epoch takes longer than `max_age` to rebuild,** so it needs a pin, and a pin holds the log. In the second run the rebuild started over after 3.5 minutes, because a spare with 8.9 GB for it was too small.
   The retry replayed the window at under five epochs a second on the idle cluster, and failed halfway on a machine that had workers and 3.7 GB for it. It [ran the window before the graph](bugs/rebuild-runs-window-before-graph.md). The fix has not run at this size.
 - The refusal at minute 20 has [two fixes](bugs/brief-refusal-at-a-snapshots-commit.md), which have not run at this size.

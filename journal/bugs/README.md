@@ -201,6 +201,7 @@ Each entry records a bug, its cause and its fix. The [README](../../README.md#kn
 - [The edge digest did not cover the stored lists](edge-digest-ignores-pairing.md)
 - [A prune during a switch of `rank.scale` left no epoch to resume from](prune-during-scale-switch.md)
 - [Queries by time selected wrong epochs while `sealed_at` was frozen](frozen-time-selects-wrong-epochs.md)
+- [An erasure made nearly full disks refuse input repeatedly](erasure-refuses-input.md)
 - [An erasure could not fit at full size](erasure-never-fits-at-full-size.md)
 - [A rebuild showed no progress, failed late, and waited for snapshots](rebuild-looks-hung.md)
 - [A rebuild needed over twice the job's memory, and failed late](rebuild-runs-window-before-graph.md)

@@ -296,8 +296,14 @@ impl Service for StoreService {
         }
         deadlines.extend(self.advance_compaction(now)?);
         self.send_report(outbox);
-        (self.context.disk_budget)
-            .record_checkpoints(self.stores.values().map(WorkerStore::count_stored_bytes));
+        let (budget, stores) = (&self.context.disk_budget, self.stores.values());
+        let count_rewritten_bytes = |store: &WorkerStore| {
+            store.count_rewritten_bytes(view.deployments.full_checkpoint_epoch)
+        };
+        budget.record_rewritten_checkpoints(stores.clone().map(count_rewritten_bytes).sum());
+        budget.record_checkpoints(
+            stores.map(|store| store.count_stored_bytes() - count_rewritten_bytes(store)),
+        );
         self.metrics.stored_bytes.set(
             self.stores
                 .values()
@@ -394,6 +400,7 @@ mod tests {
 
     #[test]
     fn workers_of_a_node_write_their_full_checkpoints_in_turn() {
+        const STATE_BYTES: usize = 100_000;
         let (cluster, node) = (Arc::new(build_cluster(1, 0, 3)), NodeId(0));
         let context = create_context(
             node,
@@ -412,9 +419,10 @@ mod tests {
             (service.handle_notice(now, Notice::View(Arc::new(view.clone())), outbox)).unwrap();
             for worker in 0..3 {
                 let request = epoch.map_or(LocalRequest::Open { session }, |epoch| {
-                    let mut delta = build_delta(epoch, [(0, vec![0], Some(vec![0]))]);
-                    (delta.previous_epoch)
-                        .take_if(|_| due_workers.last().unwrap().contains(&worker));
+                    let is_full = epoch == 0 || due_workers.last().unwrap().contains(&worker);
+                    let value = vec![0; if is_full { STATE_BYTES } else { 1 }];
+                    let mut delta = build_delta(epoch, [(0, vec![is_full.into()], Some(value))]);
+                    delta.previous_epoch.take_if(|_| is_full);
                     LocalRequest::Save { session, delta }
                 });
                 send_request(&mut service, now, (generation, worker), request, outbox);
@@ -441,6 +449,17 @@ mod tests {
         }
         due_workers.retain(|workers| !workers.is_empty());
         assert_eq!(due_workers, [[0], [1], [2]]);
+
+        // Input leaves space for the merge of one state, and none for the erasure's second set.
+        let (budget, class) = (
+            &service.context.disk_budget,
+            gyre_protocol::WriteClass::Input,
+        );
+        let reserve_bytes = (budget.get_reserve(class) - budget.get_min_reserve(class)) as usize;
+        assert!(
+            (STATE_BYTES..STATE_BYTES * 3 / 2).contains(&reserve_bytes),
+            "{reserve_bytes}"
+        );
     }
 
     #[test]

@@ -138,6 +138,14 @@ impl WorkerStore {
         self.catalog.count_bytes()
     }
 
+    /// Returns the bytes that are stored twice for the full checkpoint from `epoch` on: those of the runs with
+    /// an earlier origin, or of the others if they are fewer.
+    pub fn count_rewritten_bytes(&self, epoch: Epoch) -> u64 {
+        let runs = (self.catalog.iterate_runs()).filter(|run| run.id.origin_epoch < epoch);
+        let earlier_bytes: u64 = runs.map(|run| run.byte_count).sum();
+        earlier_bytes.min(self.count_stored_bytes().saturating_sub(earlier_bytes))
+    }
+
     /// Returns the checkpoints from the committed one on, or `None` if there are none.
     pub fn build_report(&self, view: &ClusterView) -> Option<StoredCheckpoints> {
         (self.catalog).build_report(self.worker, view.generation, view.checkpoint_epoch())

@@ -70,6 +70,7 @@ pub struct DiskBudget {
 struct RecordedSizes {
     snapshot_bytes: u64,
     checkpoint_bytes: u64,
+    rewritten_bytes: u64,
     stored_worker_count: usize,
     /// The peaks of the current and of the previous period.
     peaks: [CheckpointPeak; 2],
@@ -107,6 +108,12 @@ impl DiskBudget {
         peak.worker_bytes = (worker_bytes.into_iter()).fold(peak.worker_bytes, u64::max);
     }
 
+    /// Records the further `byte_count` of checkpoints that an erasure is rewriting. They do not raise the
+    /// peak, because they do not recur, and the next erasure checks its own space.
+    pub fn record_rewritten_checkpoints(&self, byte_count: u64) {
+        self.sizes.lock().unwrap().rewritten_bytes = byte_count;
+    }
+
     /// Records the node's share of the next snapshot, and expires the peaks that are old at `now`.
     pub fn record_snapshot(&self, now: Instant, snapshot_bytes: u64) {
         let sizes = &mut *self.sizes.lock().unwrap();
@@ -127,7 +134,8 @@ impl DiskBudget {
         let sizes = self.sizes.lock().unwrap();
         let [current, previous] = sizes.peaks;
         let peak_bytes = current.total_bytes.max(previous.total_bytes);
-        let growth_bytes = peak_bytes.saturating_sub(sizes.checkpoint_bytes);
+        let growth_bytes =
+            peak_bytes.saturating_sub(sizes.checkpoint_bytes + sizes.rewritten_bytes);
         let merge_bytes = current.worker_bytes.max(previous.worker_bytes);
         [
             (WriteClass::SnapshotPart, growth_bytes),
