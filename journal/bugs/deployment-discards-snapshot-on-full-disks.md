@@ -15,3 +15,11 @@ Keeping the snapshot for the built-in job was rejected, because a longer window 
 
 **Open.** An [upgrade of Gyre](upgrade-during-snapshot.md) also starts a snapshot over, with the same effect, which that tester showed from 0.4.0. The new release cannot delete the old parts from retained epochs, nor continue them.
 The changelog's steps therefore wait for the snapshot.
+A merge that is repeated in more passes also gets another id, so its earlier parts may have the same effect. That is read from the code, and was not reproduced.
+
+## A snapshot that waits for a seal
+
+Another independent model tester passed the check with manual epochs. The view forgot a written snapshot after a minute, although the pruner still waited for its last epoch.
+That minute now starts when the epoch is complete. Keeping it only until then failed: a deployment's retry came between that epoch and the request for the verification.
+
+**Test:** `written_snapshot_stays_in_the_view_until_its_parts_are_complete`, which failed without the fix.

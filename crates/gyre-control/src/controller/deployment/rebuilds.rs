@@ -68,9 +68,11 @@ impl RebuildPlanner {
         let mut stalled_numbers = Vec::new();
         self.merge_shares.record_backlog(draft);
         for (&number, rebuild) in rebuilds {
-            self.stages
-                .entry(number)
-                .or_insert((rebuild.stage.clone(), now));
+            let (_, start_time) =
+                (self.stages.entry(number)).or_insert((rebuild.stage.clone(), now));
+            if is_awaiting_last_part(draft, rebuild) {
+                *start_time = now;
+            }
             let rebuild = &self.merge_shares.update_attempt(draft, number, rebuild);
             let report = rebuild.attempt.as_ref().and_then(|attempt| {
                 (find_misplaced_host(draft, rebuild, attempt).map(RebuildReport::Failed)).or_else(
@@ -381,6 +383,19 @@ impl Controller {
         let (rebuild, attempt) = view.find_rebuild_attempt(generation)?;
         merge_reports(&self.observations, now, view, rebuild, attempt)
     }
+}
+
+/// Returns whether `rebuild` has written a snapshot that the pruner cannot verify yet. Nothing else in the
+/// view names that snapshot, so the outcome's timeout starts afterwards.
+fn is_awaiting_last_part(draft: &Draft, rebuild: &Rebuild) -> bool {
+    let (RebuildGoal::WriteSnapshot { .. }, RebuildStage::Finished(snapshot)) =
+        (rebuild.goal, &rebuild.stage)
+    else {
+        return false;
+    };
+    draft.state.complete_epoch < Some(snapshot.last_part_epoch)
+        && snapshot.next_epoch > draft.view.get_first_log_epoch()
+        && draft.view.check_snapshot_job(snapshot).is_ok()
 }
 
 /// Returns whether a rebuild for `goal` may start while one for `running_goal` runs.

@@ -95,3 +95,27 @@ fn job_change_discards_a_snapshot_only_if_another_one_fits() {
         assert_eq!(result.is_ok(), is_started, "{result:?}");
     }
 }
+
+#[test]
+fn written_snapshot_stays_in_the_view_until_its_parts_are_complete() {
+    for (last_part_epoch, is_kept) in [(100, false), (10_000, true)] {
+        let mut model = start_model();
+        model.administer(AdminCommand::PruneBefore(50)).unwrap();
+        let goal = RebuildGoal::WriteSnapshot {
+            next_epoch: 10,
+            is_for_rollout: false,
+        };
+        model.view.request_rebuild(goal, 0, Some(100)).unwrap();
+        let rebuild = Arc::make_mut(model.view.rebuilds.values_mut().next().unwrap());
+        rebuild.stage = RebuildStage::Finished(InputSnapshot {
+            next_epoch: 10,
+            last_part_epoch,
+            ..InputSnapshot::default()
+        });
+        model.run_for_seconds(70);
+        // The pruner needs a moment to request the verification.
+        model.complete_epoch = Some(last_part_epoch).max(model.complete_epoch);
+        model.run_for_seconds(2);
+        assert_eq!(model.view.find_rebuild(goal, 0).is_some(), is_kept);
+    }
+}
