@@ -157,3 +157,20 @@ No seed lost data, answered wrongly or restored a healthy worker.
 In `--deploy --seed 120020164`, a deployment exceeded the 90 s for liveness. That [is fixed](bugs/tiny-window-serializes-catch-up.md).
 
 Seed 104550168, the unexplained loss of history in 0.4.0, was a real bug and [is fixed](bugs/clock-jumps.md).
+
+## Seeds before release 0.5.0
+
+None of 765 new seeds failed. Row n, counted from 0, starts at 130000000 plus 10,000 n, and the second column continues the first. Each seed ran in a process of its own, on a development build.
+
+| Options | `b28b7af9` | `364b9d37` |
+|---|---|---|
+| None | 85 | 69 |
+| `--deploy` | 85 | 68 |
+| `--zones` | 43 | 34 |
+| `--limits` | 42 | 35 |
+| `--views` | 42 | 34 |
+| `--investigate` | 42 | 34 |
+| The last three together | 42 | 34 |
+| All five | 42 | 34 |
+
+The later changes to snapshots and erasures, `27fb20f2` and `c84be6db`, are in neither column.
