@@ -9,3 +9,6 @@
 **Fix.** While a shortage refuses all other input, a node that can overflow has a budget of a 64th of its limit. A node that cannot still refuses removals from 85%, since they could stop its workers.
 
 **Test:** `removals_keep_a_budget_while_a_full_node_can_overflow`, in `gyre-control`.
+
+**A regression.** An independent model tester stopped the job with unfollows and a `max_overflow_bytes` of 15 MB: they were admitted until the overflow was nearly full, and their history first grows the state by 45%.
+They now need overflow space of half the limit. The test's third case failed without that.

@@ -409,3 +409,9 @@ fn full_nodes_complete_input_restore_and_end_their_refusals() {
     }
     assert_eq!(failed_seeds, [0; 0]);
 }
+
+/// This seed frees most of an overflow, whose pages once kept the refusal from ending.
+#[test]
+fn refusal_ends_after_an_overflow_has_been_freed() {
+    run_scenario(8);
+}

@@ -169,8 +169,10 @@ fn update_max_pending_bytes(draft: &mut Draft) {
         let mut headroom = usage
             .max_planned_bytes()
             .saturating_sub(usage.resident_bytes);
-        // A shortage admits only removals, which may be what ends it.
-        if draft.view.memory_shortage.is_some() && usage.can_overflow() {
+        // A shortage admits only removals, which may be what ends it. Their history first grows the
+        // state by up to a half.
+        let has_overflow_space = usage.spare_overflow_bytes >= usage.limit_bytes / 2;
+        if draft.view.memory_shortage.is_some() && has_overflow_space {
             headroom = headroom.max(usage.limit_bytes / REMOVAL_DIVISOR);
         }
         let list_workers = || draft.view.hosted_workers(node);
