@@ -23,6 +23,8 @@ Bugs have [their own index](bugs/README.md).
 - [A reference for 20 billion edges](reference-memory.md)
 - [Where the time goes at full size](time-table-0.5.0.md)
 - [Forty-five minutes at full size](long-run.md)
+- [Freshness after a machine returns](return-of-a-machine.md)
+- [Figures that were last measured for release 0.4.0](performance-0.4.0.md)
 
 ## Dataflow runtime
 
