@@ -6,9 +6,9 @@
 
 **Cause.** The budget of pending input is the memory that is left below 85%. It covers removals, because their history takes memory first. The overflow counts as used, so the budget was 0.
 
-**Fix.** While a shortage refuses all other input, a node that can overflow has a budget of a 64th of its limit. A node that cannot still refuses removals from 85%, since they could stop its workers.
+**A fix was undone.** `8f1326a2` gave removals a budget of a 64th of the limit while the node could overflow. It caused two worse bugs:
 
-**Test:** `removals_keep_a_budget_while_a_full_node_can_overflow`, in `gyre-control`.
+- An independent model tester stopped the job with unfollows and a `max_overflow_bytes` of 15 MB. `c3e60582` then required overflow space of half the limit.
+- Unfollows of unknown accounts take memory too, and were never refused. `accepted_stream_of_new_accounts_fits_in_memory` did not end, and its node had reached 795 MiB with a limit of 340.
 
-**A regression.** An independent model tester stopped the job with unfollows and a `max_overflow_bytes` of 15 MB: they were admitted until the overflow was nearly full, and their history first grows the state by 45%.
-They now need overflow space of half the limit. The test's third case failed without that.
+Removing accounts does not return their memory either, so the fix did not end such a refusal. The manual now states the 85%.

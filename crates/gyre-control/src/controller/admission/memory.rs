@@ -33,9 +33,6 @@ const GATHERING_SHARE_COUNT: u64 = 5;
 const MIN_GATHERED_BYTES: u64 = 128 << 20;
 const GATHERED_DIVISOR: u64 = 5;
 
-/// A full node that can overflow leaves its limit divided by this for pending removals.
-const REMOVAL_DIVISOR: u64 = 64;
-
 /// `shared_at` holds when each node last ran two deployments. The inactive one leaves before the
 /// node's memory is short, so its usage must not stop the input. `below_threshold_since` holds
 /// since when the node of the view's shortage has been below its threshold.
@@ -166,15 +163,9 @@ fn update_max_pending_bytes(draft: &mut Draft) {
             .observations
             .get_report(draft.state.now, node)?
             .memory?;
-        let mut headroom = usage
+        let headroom = usage
             .max_planned_bytes()
             .saturating_sub(usage.resident_bytes);
-        // A shortage admits only removals, which may be what ends it. Their history first grows the
-        // state by up to a half.
-        let has_overflow_space = usage.spare_overflow_bytes >= usage.limit_bytes / 2;
-        if draft.view.memory_shortage.is_some() && has_overflow_space {
-            headroom = headroom.max(usage.limit_bytes / REMOVAL_DIVISOR);
-        }
         let list_workers = || draft.view.hosted_workers(node);
         let worker_headroom = headroom.checked_div(list_workers().count() as u64)?;
         let total_headroom = worker_headroom.saturating_mul(count_input_shares(draft));

@@ -41,18 +41,6 @@ fn input_resumes_after_ten_seconds_just_below_the_threshold() {
 }
 
 #[test]
-fn removals_keep_a_budget_while_a_full_node_can_overflow() {
-    let mut model = Model::start(4, 0, 4);
-    model.resident_bytes.insert(NodeId(2), 900 << 20);
-    for (spare_overflow_bytes, has_budget) in [(0, false), (1 << 30, true), (100 << 20, false)] {
-        model.spare_overflow_bytes = spare_overflow_bytes;
-        model.run_for_seconds(1);
-        assert!(model.view.memory_shortage.is_some());
-        assert_eq!(model.view.max_pending_bytes.unwrap() > 0, has_budget);
-    }
-}
-
-#[test]
 fn input_stops_while_the_job_refuses_it_on_any_worker() {
     let mut model = Model::start(4, 0, 4);
     model.refusal_reasons.insert(2, "full".to_owned());

@@ -86,7 +86,6 @@ pub struct Model {
     pub refusal_reasons: BTreeMap<usize, String>,
     /// The memory by node.
     pub resident_bytes: BTreeMap<NodeId, u64>,
-    pub spare_overflow_bytes: u64,
     /// The memory limits that differ from 1,000 MiB, by node.
     pub limit_bytes: BTreeMap<NodeId, u64>,
     /// The allocations that wait for memory, by node.
@@ -205,7 +204,6 @@ impl Model {
             region_checkpoint_bytes: None,
             backlog_epoch_count: 4,
             resident_bytes: BTreeMap::new(),
-            spare_overflow_bytes: 0,
             limit_bytes: BTreeMap::new(),
             refusal_reasons: BTreeMap::new(),
             awaited_bytes: BTreeMap::new(),
@@ -674,7 +672,7 @@ impl Model {
                 growth_bytes: 0,
                 transient_bytes: 0,
                 overflow_bytes: 0,
-                spare_overflow_bytes: self.spare_overflow_bytes,
+                spare_overflow_bytes: 0,
                 awaited_bytes: self.awaited_bytes.get(&node).copied().unwrap_or(0),
                 limit_bytes,
                 max_limit_bytes: limit_bytes,
