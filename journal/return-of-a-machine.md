@@ -63,5 +63,5 @@ So packets remain 61% of the path. One machine held 29% of it, and its workers w
 - **The repair took 217 s,** and refused nothing. Its copies went to one spare.
 - **The median was 69% higher afterwards,** though 0.38 s from 330 to 360. Only one of the four workers had returned when the next machine fell behind, and at the end both machines' workers were split. The hosts' variation and the filling window are not separated from that.
 - **The first epoch after the crash took 53 s,** and the former freshness 65 s. The last committed checkpoint was 317 epochs old; that distance had grown since the copies began to lag. 51 million events were refused.
-- VERIFY
+- **The last epoch, 4,827, equals the reference.**
 - **The query of epoch 3,500 had no answer after 9.5 minutes** on the idle cluster, when the run had to end. [Its first attempt ran out of memory](bugs/rebuild-runs-window-before-graph.md) on the spares.
